@@ -17,6 +17,8 @@ export const launcher = localStorage.getItem("launcher") || null;
 /** When a loss is accepted, a cell's epoch leaps into a later era. */
 const EPOCHS_AN_ERA = 1_000_000;
 
+const isListening = () => fetch("/healthz", { cache: "no-store" }).then(Boolean, () => false);
+
 export function connect(): Client {
   // So that not even a reload shows an island as older than it has been seen.
   const sight = new Sight(JSON.parse(sessionStorage.getItem(`seen ${token}`) ?? "[]"));
@@ -24,7 +26,7 @@ export function connect(): Client {
   let isNewEra = false;
   const seen = () => (isNewEra || sight.waiting === "set_back" ? [] : sight.positions());
   addEventListener("pagehide", () => sessionStorage.setItem(`seen ${token}`, JSON.stringify(seen())));
-  const client = new Client({ sight, open: () => openProven(`ws://${location.host}/api?token=${token}`) });
+  const client = new Client({ sight, isListening, open: () => openProven(`ws://${location.host}/api?token=${token}`) });
 
   // The ground and the neighbours that the page remembers may be of the history that was given up.
   const eras = new Map<number, number>();

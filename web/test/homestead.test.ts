@@ -113,9 +113,19 @@ test("a stall sells while its owner is away, and she sails home to the takings",
     .first()
     .click();
   await bob.locator(".place", { hasText: " 1 here" }).waitFor();
-  await click(bob, "Open Market Stall", "Buy Skyflax");
+  await click(bob, "Open Market Stall", "Buy Skyflax", "Pay one Sunmelon");
   await expect.poll(() => satchel(bob)).toEqual({ sunberry: 1, skyflax: 1 });
   await ada.locator(`.place:not([data-cell="${meadow}"])`).waitFor();
+  await ada.locator(".outcomes .news", { hasText: "Takings to collect: 1 Sunmelon" }).waitFor();
   await click(ada, "Home", "Sail home", "Open Market Stall", "Take Sunmelon");
   await expect.poll(() => satchel(ada)).toEqual({ sunmelon: 1 });
+});
+
+test("befriending puts the friend's home on the map, and tells the friend", async () => {
+  await click(bob, "Friends", "Befriend Ada");
+  await ada.locator(".outcomes .news", { hasText: "Alder has befriended you" }).waitFor();
+  await bob.getByText("Lives on Haven").waitFor();
+  expect(await bob.locator(".friends [role=status]").textContent()).not.toContain("Stale");
+  await click(bob, "Map");
+  await bob.locator(".chart [title=Haven] .friend", { hasText: "Ada" }).waitFor();
 });

@@ -42,7 +42,7 @@ test("a friend joins by an invite from the page, brings another, and both are ex
   await (await start(92, "Di", forBo)).getByText("Your invite is used up").waitFor();
 
   await ada.getByText("Invite for Bo <b> used up").waitFor();
-  const row = ada.getByRole("listitem", { name: "Bo", exact: true });
+  const row = ada.getByRole("listitem", { name: /^Bo \([0-9a-f]{8}\)$/ });
   await row.getByRole("button", { expanded: false }).click();
   await row.getByRole("listitem", { name: "Cy" }).waitFor();
   if (process.env.SCREENSHOTS) await ada.screenshot({ path: join(process.env.SCREENSHOTS, "invitations.png") });

@@ -1,29 +1,12 @@
 /** What the page shows at each moment of an action's life, and of a hostile player's words. */
 
 import { limits, type Reply, toData } from "@driftmoor/client";
-import type { Browser, Page } from "playwright-core";
-import { afterAll, afterEach, beforeAll, beforeEach, expect, onTestFinished, test } from "vitest";
-import { button, launch, newPage, satchel, staleMark } from "./browser";
+import { expect, onTestFinished, test } from "vitest";
+import { button, satchel, staleMark } from "./browser";
 import { ME, Puppet } from "./puppet";
+import { outcome, page, peer, playWithPuppet } from "./scripted";
 
-let browser: Browser, page: Page, peer: Puppet;
-const faults: string[] = [];
-
-beforeAll(async () => void (browser = await launch()));
-afterAll(() => browser.close());
-beforeEach(async () => {
-  [peer, page] = [await Puppet.start(), await newPage(browser, faults)];
-  await page.goto(peer.page);
-  await page.locator(".tag").waitFor({ state: "attached" });
-  await button(page, "Overview").click();
-});
-afterEach(async () => {
-  await page.context().close();
-  await peer.stop();
-  expect(faults.splice(0)).toEqual([]);
-});
-
-const outcome = (state: string, hasText = "") => page.locator(`.outcomes .${state}`, { hasText });
+playWithPuppet();
 
 async function gather() {
   await button(page, "Gather Driftwood").click();
@@ -176,20 +159,20 @@ test("on a phone nothing covers anything else, and every window fits", async () 
   }
 });
 
-test("the mailbox is marked stale, and says why while it cannot be read", async () => {
-  const mark = (hasText: string) => page.locator(".window.friends [role=status]", { hasText });
+test("the mailbox is marked stale, and says why, only while it is frozen or cannot be read", async () => {
+  const mark = (hasText: RegExp) => page.locator(".window.friends [role=status]", { hasText });
   await button(page, "Friends").click();
-  await mark("Stale").waitFor();
+  await mark(/not answered yet/).waitFor();
   peer.afar.set(null, { stale: "out_of_touch" });
   // The first look is still waiting for its answer, and is sent again on a new connection.
   peer.hangUp();
-  await mark("newest letters may be missing").waitFor();
+  await mark(/^A new letter takes a few seconds/).waitFor();
   peer.afar.set(null, { stale: "no_majority" });
-  await mark("are away").waitFor();
+  await mark(/^Stale.*are away/).waitFor();
   peer.afar.set(null, "no host has as much");
-  await mark("no host has as much").waitFor();
+  await mark(/^Stale.*no host has as much/).waitFor();
   peer.afar.set(null, { stale: "out_of_touch" });
-  await mark("newest letters may be missing").waitFor();
+  await mark(/^A new letter takes a few seconds/).waitFor();
 });
 
 test("a page that is out of play tells no friend where the player lives", async () => {
@@ -241,7 +224,7 @@ test("an offer that is meant for somebody who has left does not go to anybody el
   await page.locator(".proposal section").last().getByRole("button").first().click();
   expect(await button(page, "Make the offer").isEnabled()).toBe(true);
   peer.show({ ...before, version: peer.scene.version + 1 });
-  await page.locator(".proposal option", { hasText: /^Bo$/ }).waitFor({ state: "detached" });
+  await page.locator(".proposal option", { hasText: /^Bo / }).waitFor({ state: "detached" });
   expect(await button(page, "Make the offer").isEnabled()).toBe(false);
 });
 
@@ -313,4 +296,46 @@ test("at night it is dark, the pufflings hide and the moths come out", async () 
   await expect.poll(sky).toEqual(["0", 1, 0]);
   earnest.commit([], { tick: limits.DAY_TICKS - limits.NIGHT_TICKS });
   await expect.poll(sky).toEqual(["1", 0, 1]);
+});
+
+test("a player who is alone is led past trading, and to it once there is company", async () => {
+  const next = (hasText: string) => page.locator(".goals .next", { hasText }).waitFor();
+  peer.scene.satchel.feats = ["gathered", "crafted"];
+  peer.show(peer.scene);
+  await next("Leave your mark");
+  peer.scene.satchel.feats.push("built", "departed");
+  peer.show(peer.scene);
+  await next("Claim an island");
+  peer.arrive("2".repeat(64), "Bo");
+  await next("Trade with somebody");
+});
+
+test("gathering goes on when the page's timers run as seldom as a hidden tab's", async () => {
+  const earnest = await Puppet.start({ sandbox: false });
+  onTestFinished(() => earnest.stop());
+  // A browser that is being driven never slows a tab down by itself.
+  await page.addInitScript(`for (const name of ["setInterval", "setTimeout"]) {
+    const set = window[name];
+    window[name] = (work, ...rest) => set((...given) => window.isHidden || work(...given), ...rest);
+  }`);
+  await page.goto(earnest.page);
+  await button(page, "Gather Driftwood").press("Enter");
+  await expect.poll(() => earnest.actions).toHaveLength(1);
+  await page.evaluate("window.isHidden = true");
+  const { id, action } = earnest.actions[0]!;
+  if ("walk" in action) earnest.save(id, { walked: { who: 0, ...action.walk } });
+  earnest.commit([], { tick: 500 });
+  await expect.poll(() => earnest.actions[1]?.action).toHaveProperty("gather");
+});
+
+test("no WebSocket is tried while the peer is away, since Firefox holds back the next after each that fails", async () => {
+  let [probes, sockets] = [0, 0];
+  await page.route("**/healthz", (route) => (probes++, route.abort()));
+  page.on("websocket", () => sockets++);
+  peer.hangUp();
+  await expect.poll(() => probes + sockets).toBeGreaterThan(0);
+  await page.waitForTimeout(1000);
+  expect([sockets, await staleMark(page).count()]).toEqual([0, 1]);
+  await page.unroute("**/healthz");
+  await staleMark(page).waitFor({ state: "detached" });
 });

@@ -43,6 +43,8 @@ export class Puppet {
   /** What is seen from afar, by cell, or the words of an error. Under null is the mailbox. */
   readonly afar = new Map<number | null, Partial<Scene> | string>();
 
+  onRequest = (_: Request) => {};
+
   private constructor(
     private readonly server: Server,
     sandbox: boolean,
@@ -82,7 +84,9 @@ export class Puppet {
           if (typeof seen === "string") return this.say({ type: "error", tag: request.tag, message: seen });
           return seen && this.say({ type: "peek", tag: request.tag, scene: { ...this.scene, ...seen } });
         }
+        if (request.type === "look") return this.say({ ...request, scene: this.scene });
         this.requests.push(request);
+        this.onRequest(request);
         if (request.type !== "subscribe") return;
         this.say({ type: "view", scene: this.scene });
         // A real peer is never silent for long.
@@ -117,6 +121,10 @@ export class Puppet {
     return this.requests.filter((request) => request.type === "act");
   }
 
+  get posts() {
+    return this.requests.filter((request) => request.type === "post");
+  }
+
   say(reply: Reply): void {
     this.sockets.clients.forEach((socket) => this.proven.has(socket) && socket.send(JSON.stringify(reply)));
   }
@@ -133,6 +141,12 @@ export class Puppet {
     const reply: Reply = { type: "events", cell, epoch, tick, events: committed };
     this.say(reply);
     this.sight.follow(ME, reply);
+  }
+
+  /** Answers an action with its event. */
+  save(id: number, event: Event): void {
+    this.commit([event], { action: id });
+    this.say({ type: "outcome", id, outcome: { saved: { cell: this.scene.cell, version: this.scene.version } } });
   }
 
   arrive(player: string, name: string, at = { x: 128, y: 128 }): void {

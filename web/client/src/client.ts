@@ -23,6 +23,11 @@ export type Socket = Pick<WebSocket, "send" | "close" | "onmessage" | "onclose" 
 export interface Options {
   /** Opens a WebSocket to the peer. It is called again whenever the last one has ended. */
   open: () => Socket;
+  /**
+   * Asked before each attempt but the first. After WebSockets that fail, Firefox holds the next back for up to a minute,
+   * so a page should find out in another way when to open one.
+   */
+  isListening?: () => Promise<boolean>;
   sight?: Sight;
 }
 
@@ -274,7 +279,14 @@ export class Client {
     [this.socket, this.connected] = [null, false];
     this.sight.loseTouch();
     this.listeners.change.forEach((listener) => listener());
-    if (!this.closed) setTimeout(() => this.connect(), RETRY_MS);
+    void this.reconnect();
+  }
+
+  private async reconnect(): Promise<void> {
+    while (!this.closed) {
+      await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+      if ((await this.options.isListening?.()) ?? true) return this.connect();
+    }
   }
 
   private hear(reply: Reply): void {

@@ -47,7 +47,7 @@ export function Group({ watch, status }: Props) {
   return (
     <section aria-label="This cell">
       <h2>
-        {islandName(client.hello!.world, cell)} <small>cell {cell}</small>
+        {live.view.homestead?.title ?? islandName(client.hello!.world, cell)} <small>cell {cell}</small>
         <b class={live.stale ? "pill bad" : "pill good"}>
           {live.stale ? `stale: ${live.stale.replaceAll("_", " ")}` : "current"}
         </b>
@@ -81,7 +81,7 @@ function repair({ cell, role, voters, voters_up, learners }: Hosted): [Tone, str
 function waitsFor(watch: Watch, { cells, cause, needed, absent, thaw }: Waiting): string {
   const subject = cells.length === 1 ? `Cell ${cells[0]} waits` : `Cells ${cells.join(", ")} wait`;
   if (needed === 0) return `${subject}: ${causes[cause] ?? cause.replaceAll("_", " ")}`;
-  const names = absent.map(({ peer, name }) => name ?? watch.nameOf(peer)).join(", ");
+  const names = absent.map(({ peer, name }) => watch.nameOf(peer, name)).join(", ");
   const how = thaw
     ? `, together or not. Cell ${thaw.custodian} has ${thaw.promised} ${thaw.promised === 1 ? "promise" : "promises"}`
     : needed > 1

@@ -1,6 +1,7 @@
 /** What the atlas knows. It asks the peer as any client may, and listens to the launcher if there is one. */
 
 import type { Client, Scene, Status } from "@driftmoor/client";
+import { nameOf, shortKey } from "../game/people";
 import type { Order, Survey } from "./generated/launcher";
 
 const ASK_EVERY_MS = 500;
@@ -48,11 +49,12 @@ export class Watch {
     return Object.entries(last.bytes).map(([kind, bytes]) => [kind, rate(kind, bytes)]);
   }
 
-  nameOf(peer: string): string {
+  nameOf(peer: string, heard?: string | null): string {
     if (peer === this.client.hello?.player) return "You";
     const known =
       this.survey?.peers.find(({ id }) => id === peer) ?? this.scene?.view.avatars.find((it) => it?.player === peer);
-    return known?.name ?? peer.slice(0, 6);
+    const name = heard ?? known?.name;
+    return name ? nameOf({ player: peer, name }) : shortKey(peer);
   }
 
   private async keepAsking(ask: () => Promise<void>): Promise<void> {

@@ -11,6 +11,7 @@ import {
   type View,
 } from "@driftmoor/client";
 import type { Game } from "./game";
+import { islandName } from "./names";
 
 /** For a neighbour with people on it, for one without, and for one that nobody seems ever to have entered. */
 const [LIVELY_MS, QUIET_MS, UNBORN_MS] = [2500, 8000, 45_000];
@@ -20,6 +21,8 @@ const CROSSING_MS = 2000;
 const ONLOOKERS = 8;
 /** A whole world looks at this one island. */
 const HEARTH_MS = 600_000;
+/** For an island that an open window is about. */
+const SHOWN_MS = 10_000;
 
 interface Glimpse {
   scene?: Scene;
@@ -56,6 +59,11 @@ export class Afar {
     return scene && { view: scene.view, tick: scene.tick + ((performance.now() - heard) / 1000) * TICKS_PER_SECOND };
   }
 
+  /** What its owner calls it, if it is known to be a homestead. */
+  titleOf(cell: CellId): string {
+    return this.of(cell)?.view.homestead?.title ?? islandName(this.game.world, cell);
+  }
+
   /** Whether a festival is on there. An empty island's time is not known from afar, and nobody is there to celebrate. */
   isFestive(cell: CellId): boolean {
     const seen = this.of(cell);
@@ -63,7 +71,7 @@ export class Afar {
   }
 
   /** Asks again, unless the last answer is younger than `ageMs`. */
-  async look(cell: CellId, ageMs: number): Promise<void> {
+  async look(cell: CellId, ageMs = SHOWN_MS): Promise<void> {
     const known = this.seen.get(cell) ?? { tried: -Infinity, asking: false };
     if (known.asking || performance.now() - known.tried < ageMs || cell === this.game.scene.cell) return;
     this.seen.set(cell, Object.assign(known, { asking: true }));

@@ -14,27 +14,26 @@ import {
   flat,
   isSaved,
   type ItemId,
-  type OfferId,
-  type PeerId,
+  type Outcome,
   pick,
   recipeFor,
-  type Slot,
 } from "@driftmoor/client";
-import { describe, designInfo, sentence } from "./names";
+import { designInfo, sentence } from "./names";
 
 /** Through an outage an action is retried for this long, and only then is it given up as unknown. */
-const PATIENCE_MS = 120_000;
+export const PATIENCE_MS = 120_000;
 /** More than this are pending only if nothing is being answered, and then more would not help. */
 const MAX_PENDING = 24;
 const MAX_KEPT = MAX_PENDING + 8;
-const SHOWN_MS = { saved: 3000, undone: 8000, unknown: 20_000 };
+const SHOWN_MS = { saved: 3000, undone: 8000, unknown: 20_000, news: 12_000 };
 
 export interface Attempt {
   key: number;
   id: ActionId | null;
-  action: Flat<Action>;
+  /** Null for what is not done on the island: a post, or news. */
+  action: Flat<Action> | null;
   words: string;
-  state: "pending" | "saved" | "undone" | "unknown";
+  state: "pending" | keyof typeof SHOWN_MS;
   /** How long it took, or why it was undone. */
   note: string;
   /** Whether it is still to be drawn over the scene. Its event may come before or after its outcome. */
@@ -51,13 +50,14 @@ export class Attempts {
   constructor(
     private readonly client: Client,
     private readonly changed: () => void,
+    private readonly describe: (action: Action) => string,
   ) {
     client.on("event", ({ action }) => this.stopAwaiting((attempt) => action !== null && attempt.id === action));
     client.on("view", () => this.stopAwaiting((attempt) => attempt.state === "saved"));
   }
 
   awaited<Type extends Flat<Action>["type"]>(type: Type): Extract<Flat<Action>, { type: Type }>[] {
-    const actions = this.all.filter((attempt) => attempt.awaited && attempt.action.type === type);
+    const actions = this.all.filter((attempt) => attempt.awaited && attempt.action?.type === type);
     return actions.map(({ action }) => action as Extract<Flat<Action>, { type: Type }>);
   }
 
@@ -67,83 +67,66 @@ export class Attempts {
     return (this.client.sight.scene?.satchel.items ?? []).filter(({ id }) => !spent.includes(id));
   }
 
-  /** Says whether it was saved. With `to`, it is posted to that player, and not done here. */
-  async act(action: Action, to?: PeerId): Promise<boolean> {
+  /** Says whether it was saved. */
+  async act(asked: Action): Promise<boolean> {
     const { hello, sight } = this.client;
     if (!hello || !sight.scene) return false;
-    const words = describe(action, sight.scene, hello.world);
-    const attempt: Attempt = {
-      key: this.count++,
-      id: null,
-      action: flat(action),
-      words,
-      state: "pending",
-      note: "",
-      awaited: true,
-      spends: this.cost(flat(action)),
-    };
-    const crowded = this.all.filter(({ state }) => state === "pending").length >= MAX_PENDING;
+    const action = flat(asked);
+    const crowded = this.all.filter((it) => it.action && it.state === "pending").length >= MAX_PENDING;
     // These come in runs, of which only the latest is worth a line.
-    const runs = "walk" in action || "sculpt" in action;
-    const replaced = (old: Attempt) => runs && old.action.type === attempt.action.type && old.state !== "pending";
-    this.all = [...this.all.filter((old) => !replaced(old)), attempt];
-    if (this.all.length > MAX_KEPT)
-      this.all.splice(
-        this.all.findIndex(({ state }) => state !== "pending"),
-        1,
-      );
-    this.changed();
+    if (action.type === "walk" || action.type === "sculpt")
+      this.all = this.all.filter((old) => old.action?.type !== action.type || old.state === "pending");
+    const attempt = this.begin(this.describe(asked));
+    Object.assign(attempt, { action, awaited: true, spends: this.cost(action) });
 
     const began = performance.now();
     // A click on this island must not be done to the next.
-    const cell = ["say", "craft", "rename", "cross", "sail"].includes(attempt.action.type)
-      ? undefined
-      : sight.scene.cell;
+    const cell = ["say", "craft", "rename", "cross", "sail"].includes(action.type) ? undefined : sight.scene.cell;
     const options = { patienceMs: PATIENCE_MS, cell, onId: (id: ActionId) => void (attempt.id = id) };
-    const outcome = crowded ? { refused: { why: "overloaded" as const } } : await this.send(action, to, options);
-    const state = isSaved(outcome) ? "saved" : outcome === "unknown" ? "unknown" : "undone";
-    attempt.state = state;
-    if (state === "undone") this.onUndone();
-    attempt.note = isSaved(outcome) ? `${Math.round(performance.now() - began)} ms` : sentence(explain(outcome));
-    const { waiting } = this.client.sight;
-    if (state === "undone" && waiting && typeof waiting !== "string" && "not_admitted" in waiting)
-      attempt.note = "You have no place in this world. Only another invite lets you in.";
+    const outcome = crowded ? { refused: { why: "overloaded" as const } } : await this.client.act(asked, options);
     attempt.awaited &&=
       isSaved(outcome) && outcome.saved.cell === sight.scene.cell && outcome.saved.version > sight.scene.version;
-    this.changed();
-    this.forget(attempt, SHOWN_MS[state]);
+    if (isSaved(outcome)) this.end(attempt, "saved", `${Math.round(performance.now() - began)} ms`);
+    else this.fail(attempt, outcome);
     return isSaved(outcome);
   }
 
-  /** The one change to a satchel that somebody else brings about. It is listed as if the player had asked for it. */
-  offerTaken(by: string, from: Slot, offer: OfferId): void {
-    const [action, words] = [flat({ accept: { from, offer } }), `${by} took your offer`];
-    const news: Attempt = {
-      key: this.count++,
-      id: null,
-      action,
-      words,
-      state: "saved",
-      note: "",
-      awaited: false,
-      spends: [],
-    };
-    this.all.push(news);
-    this.forget(news, SHOWN_MS.undone);
+  /** Lists something as pending. */
+  begin(words: string): Attempt {
+    const idle = { id: null, action: null, awaited: false, spends: [] };
+    const attempt: Attempt = { key: this.count++, words, state: "pending", note: "", ...idle };
+    this.list(attempt);
+    return attempt;
   }
 
-  private async send(action: Action, to: PeerId | undefined, options: Parameters<Client["act"]>[1]) {
-    if (!to) return this.client.act(action, options);
-    const posted = await this.client.post(to, action, options);
-    // No event will tell of it.
-    return posted === "posted" ? { saved: { cell: -1, version: 0 } } : posted;
-  }
-
-  private forget(attempt: Attempt, afterMs: number): void {
+  /** Shows how it has ended, for a while. What has ended as unknown may end once more. */
+  end(attempt: Attempt, state: keyof typeof SHOWN_MS, note = ""): void {
+    Object.assign(attempt, { state, note });
+    if (state === "undone") this.onUndone();
+    this.list(attempt);
     setTimeout(() => {
-      this.all = this.all.filter((kept) => kept !== attempt);
+      this.all = this.all.filter((kept) => kept !== attempt || kept.state !== state);
       this.changed();
-    }, afterMs);
+    }, SHOWN_MS[state]);
+  }
+
+  fail(attempt: Attempt, outcome: Outcome): void {
+    const { waiting } = this.client.sight;
+    const isBarred = outcome !== "unknown" && waiting && typeof waiting !== "string" && "not_admitted" in waiting;
+    const why = isBarred ? "you have no place in this world. Only another invite lets you in" : explain(outcome);
+    this.end(attempt, outcome === "unknown" ? "unknown" : "undone", sentence(why));
+  }
+
+  /** Lists something that another player has done to this one. */
+  tell(words: string, note = ""): void {
+    this.end(this.begin(words), "news", note);
+  }
+
+  private list(attempt: Attempt): void {
+    if (!this.all.includes(attempt)) this.all.push(attempt);
+    const oldest = this.all.findIndex(({ state }) => state !== "pending");
+    if (this.all.length > MAX_KEPT && oldest >= 0 && this.all[oldest] !== attempt) this.all.splice(oldest, 1);
+    this.changed();
   }
 
   private cost(action: Flat<Action>): ItemId[] {

@@ -15,6 +15,7 @@ import {
   workedAt,
 } from "@driftmoor/client";
 import type { Game } from "./game";
+import { evenWhileHidden } from "./timer";
 
 const LOOK_EVERY_MS = 50;
 
@@ -25,7 +26,7 @@ export class Errands {
   private acting = false;
 
   constructor(private readonly game: Game) {
-    setInterval(() => this.step(), LOOK_EVERY_MS);
+    evenWhileHidden(() => this.step(), LOOK_EVERY_MS);
   }
 
   /** Gathering goes on until the player does something else, or it is refused. In a sandbox it is one action. */

@@ -30,6 +30,7 @@ import {
   slotOf,
   type Spot,
   stock,
+  subject,
   TICKS_PER_SECOND,
   toData,
   type WorldInfo,
@@ -37,10 +38,14 @@ import {
 import { clamp } from "../art/pen";
 import { Afar } from "./afar";
 import { Attempts } from "./attempts";
+import { Drafts } from "./drafts";
 import { Errands } from "./errands";
 import { type Goal, nextGoal } from "./goals";
 import { Ground } from "./ground";
 import { Mail } from "./mail";
+import { describe } from "./names";
+import { meet, nameOf, type Person } from "./people";
+import { Stalls } from "./stalls";
 
 /** A cell tells its time at least once a second. Beyond this it has fallen silent, and its clock is not run on. */
 const MAX_GUESSED_TICKS = 20;
@@ -61,7 +66,9 @@ export class Game {
   readonly afar = new Afar(this);
   /** Rises whenever the logbook may have changed. */
   writings = 0;
-  readonly mail = new Mail(this);
+  readonly drafts = new Drafts(() => this.changed());
+  readonly mail: Mail;
+  readonly stalls: Stalls;
   readonly ground: Ground;
   readonly player: PeerId;
   readonly world: WorldInfo;
@@ -86,10 +93,18 @@ export class Game {
   constructor(readonly client: Client) {
     ({ player: this.player, world: this.world } = client.hello!);
     this.cell = this.scene.cell;
-    this.attempts = new Attempts(client, () => this.changed());
+    this.attempts = new Attempts(
+      client,
+      () => this.changed(),
+      (action) => this.describe(action),
+    );
     this.ground = new Ground(this);
+    this.mail = new Mail(this);
+    this.stalls = new Stalls(this);
     client.on("event", ({ event }) => this.note(flat(event)));
     client.on("view", () => this.writings++);
+    client.on("view", () => this.meetAll());
+    this.meetAll();
     client.on("change", () => this.follow());
     this.follow();
     if (this.name === null) this.panel = { name: "name" };
@@ -107,7 +122,7 @@ export class Game {
   }
 
   get goal(): Goal | undefined {
-    return nextGoal(this.scene.satchel);
+    return nextGoal(this.scene.satchel, this.scene.view.present > 1);
   }
 
   get scene(): Scene {
@@ -118,6 +133,21 @@ export class Game {
   get tick(): number {
     const since = ((performance.now() - this.clock.heard) / 1000) * TICKS_PER_SECOND;
     return this.scene.tick + Math.floor(Math.min(since, MAX_GUESSED_TICKS));
+  }
+
+  /** A name that was stored may be an old one, and whoever is present shows their own. */
+  asNamedHere<P extends Person>(person: P): P {
+    const figure = this.scene.view.avatars.find((it) => it?.player === person.player);
+    return figure ? { ...person, name: figure.name } : person;
+  }
+
+  /** Failing that, a friend has told theirs. */
+  asNamedNow(person: Person): Person {
+    return this.asNamedHere(this.mail.mailbox?.find(({ player }) => player === person.player) ?? person);
+  }
+
+  describe(action: Action): string {
+    return describe(action, this.scene, (cell) => this.afar.titleOf(cell));
   }
 
   watch(watcher: () => void): void {
@@ -176,12 +206,13 @@ export class Game {
   }
 
   /** With no spot, on the nearest clear ground. A spot that is taken is refused, and another can be chosen. */
-  buildAt(spot?: Spot): void {
+  async buildAt(spot?: Spot): Promise<void> {
     if (!this.siting) return;
     const [{ design, inscription, moving }, at] = [this.siting, spot ? whole(spot) : null];
     if (!at || isClear(this.scene.view, design, at, moving)) this.siting = null;
-    if (moving === undefined) this.act({ build: { design, at, inscription: toData(inscription) } });
-    else this.act({ move: { building: moving, to: at ?? whole(this.here) } });
+    if (moving !== undefined) return void this.act({ move: { building: moving, to: at ?? whole(this.here) } });
+    const saved = await this.act({ build: { design, at, inscription: toData(inscription) } });
+    if (saved && this.drafts.get("inscription") === inscription) this.drafts.set("inscription", "");
   }
 
   /** The hand, held down, is over this spot. */
@@ -201,7 +232,7 @@ export class Game {
   /** Where the latest pending action sends the avatar, if any does. */
   pendingGoal(): Spot | undefined {
     const goals = this.attempts.all.map(({ awaited, action }) => {
-      if (!awaited) return;
+      if (!awaited || !action) return;
       const node = action.type === "gather" && this.scene.view.nodes[action.node ?? -1];
       if (node) return spotOf(node, this.scene.view.shape, this.tick);
       return action.type === "walk" ? action.to : action.type === "build" ? action.at : undefined;
@@ -212,10 +243,16 @@ export class Game {
   private note(event: Flat<Event>): void {
     if (event.type === "departed") this.afar.expect(event.to);
     if (event.type === "wrote" || event.type === "built") this.writings++;
-    if (this.me === null) return;
-    if (event.type === "traded" && event.with === this.me) {
-      this.attempts.offerTaken(this.scene.view.avatars[event.who]?.name ?? "Somebody", this.me, event.offer);
-    }
+    const figure = this.scene.view.avatars[subject(event) ?? -1];
+    if (!figure) return;
+    if ("name" in event) meet(figure);
+    if (event.type === "traded" && event.with === this.me) this.attempts.tell(`${nameOf(figure)} took your offer`);
+    // A card tells them the new name.
+    if (event.type === "renamed" && event.who === this.me) this.mail.friends.forEach((it) => this.mail.write(it));
+  }
+
+  private meetAll(): void {
+    for (const figure of this.scene.view.avatars) if (figure) meet(figure);
   }
 
   private follow(): void {

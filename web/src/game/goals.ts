@@ -9,6 +9,7 @@ export interface Goal {
   hint: string;
   /** The window that it takes. */
   tool?: string;
+  needsCompany?: boolean;
 }
 
 const FIRST_STEPS: Goal[] = [
@@ -19,12 +20,6 @@ const FIRST_STEPS: Goal[] = [
   },
   { feat: "crafted", title: "Craft a Plank", hint: "Gather two driftwood, and open Craft.", tool: "craft" },
   {
-    feat: "traded",
-    title: "Trade with somebody",
-    hint: "Open Trade. Offer a thing that you have for a thing that grows here.",
-    tool: "trade",
-  },
-  {
     feat: "built",
     title: "Leave your mark",
     hint: "Open Build. A cairn takes any one thing, and stays when you have gone.",
@@ -34,6 +29,13 @@ const FIRST_STEPS: Goal[] = [
     feat: "departed",
     title: "Cross to another island",
     hint: "Click a neighbour at the edge of the screen. Other biomes grow other things.",
+  },
+  {
+    feat: "traded",
+    title: "Trade with somebody",
+    hint: "Open Trade. Offer a thing that you have for a thing that grows here. Or go on without: claim an island, under Home.",
+    tool: "trade",
+    needsCompany: true,
   },
 ];
 
@@ -98,8 +100,10 @@ export const CHAPTERS = [
   { title: "The long road", goals: MASTERY },
 ];
 
-/** One who has claimed an island has gone on to the second chapter, even with nobody to trade with. */
-export function nextGoal(satchel: Satchel): Goal | undefined {
+/** One who has claimed an island has gone on to the second chapter, with or without a trade. */
+export function nextGoal(satchel: Satchel, hasCompany: boolean): Goal | undefined {
   const chapters = CHAPTERS.slice(satchel.feats.includes("claimed") ? 1 : 0);
-  return chapters.flatMap(({ goals }) => goals).find((goal) => !isMet(goal, satchel));
+  return chapters
+    .flatMap(({ goals }) => goals)
+    .find((goal) => !isMet(goal, satchel) && (hasCompany || !goal.needsCompany));
 }

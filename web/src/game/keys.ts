@@ -1,6 +1,7 @@
 /** The keyboard. Whatever it does not name is reached with Tab, since all that can be clicked is a button. */
 
 import type { Direction } from "@driftmoor/client";
+import { steerTab } from "../ui/focus";
 import type { Game, Panel } from "./game";
 
 export const TOOLS = [
@@ -29,6 +30,7 @@ export function listenToKeys(game: Game): void {
   const held = new Set<Direction>();
   let striding = 0;
   const stride = () => {
+    if (game.panel) held.clear();
     const along = (more: Direction, less: Direction) => Number(held.has(more)) - Number(held.has(less));
     const [dx, dy] = [along("east", "west"), along("south", "north")];
     const reach = STRIDE / (Math.hypot(dx, dy) || 1);
@@ -49,13 +51,15 @@ export function listenToKeys(game: Game): void {
       return game.open(null);
     }
     if (event.defaultPrevented || event.ctrlKey || event.metaKey || event.altKey) return;
+    if (event.key === "Tab") return steerTab(event);
     if (target.matches("input, textarea, select") || (event.key === "Enter" && target.matches("button, a"))) return;
     const [heading, key] = [HEADINGS[event.code], event.key.toUpperCase()];
     const tool = key === "?" ? "help" : TOOLS.find((tool) => tool.key === key)?.name;
-    if (event.repeat) return;
-    if (heading && event.shiftKey) game.errands.begin({ cross: heading });
+    // Nothing is done to the island behind a window, and the arrows are left to scroll that.
+    if (event.repeat || (game.panel && !tool && key !== "ENTER")) return;
+    if (tool && (game.panel || !heading)) game.open(game.panel?.name === tool ? null : { name: tool });
+    else if (heading && event.shiftKey) game.errands.begin({ cross: heading });
     else if (heading) held.add(heading) && stride();
-    else if (tool) game.open(game.panel?.name === tool ? null : { name: tool });
     else if (key === " " && (game.paving || game.sculpting) && !target.matches("button")) paveUnderfoot();
     else if (key === "E") game.gatherNearest();
     else if (key === "Z") game.toggleOverview();

@@ -1,51 +1,106 @@
 /** The player's friends and their letters. The mailbox is in the world; only what has been read is kept in the browser. */
 
-import { type CellId, drawNonce, type Letter, type PeerId, type PenFriend, stalenesses } from "@driftmoor/client";
+import { type CellId, explain, type Letter, type PeerId, type PenFriend, stalenesses } from "@driftmoor/client";
+import { type Attempt, PATIENCE_MS } from "./attempts";
 import type { Game } from "./game";
 import { sentence } from "./names";
+import { MAILBOX_LAG_MS, Outbox, type Outgoing } from "./outbox";
+import { meet, nameOf, type Person } from "./people";
+import { evenWhileHidden } from "./timer";
 
 const [CHECK_EVERY_MS, WHILE_OPEN_MS] = [12_000, 2000];
 
 export const homeOf = ({ received }: PenFriend): CellId | null => received.at(-1)?.home ?? null;
 
+/** The field of the drafts in which a letter to that friend is written. */
+export const letterTo = (friend: PeerId) => `letter ${friend}`;
+
 export class Mail {
-  friends: PenFriend[] = [];
-  /** Why `friends` may be out of date. A mailbox is seen from afar, so there always is a reason. */
-  staleness = "Your mailbox has not answered yet.";
+  /** Why the mailbox may be far behind, if it may. It always is by a moment, since it is read from afar. */
+  trouble: string | null = null;
+  /** As it was last read. */
+  mailbox: PenFriend[] | null = null;
+  private readonly outbox: Outbox;
   private checked = -Infinity;
   private busy = false;
   /** The home that each friend was last sent a card about, so that one which fails is not sent for ever. */
   private readonly told = new Map<PeerId, CellId | null>();
 
   constructor(private readonly game: Game) {
-    setInterval(() => this.check(), 500);
+    this.outbox = new Outbox(game.client, game.player);
+    for (const outgoing of this.outbox.letters) void this.send(outgoing);
+    evenWhileHidden(() => this.check(), 500);
   }
 
+  /** The mailbox, with the letters that are still on their way to it. */
+  get friends(): PenFriend[] {
+    const friends = new Map(this.mailbox?.map((it) => [it.player, it]));
+    for (const { friend, letter } of this.outbox.letters) {
+      const known = friends.get(friend.player) ?? { ...friend, received: [], sent: [] };
+      if (!known.sent.some(({ sent, text }) => sent === letter.sent && text === letter.text))
+        friends.set(friend.player, { ...known, sent: [...known.sent, letter] });
+    }
+    return [...friends.values()].map((friend) => this.game.asNamedHere(friend));
+  }
+
+  stageOf(letter: Letter): Outgoing["stage"] {
+    return this.outbox.letters.find((it) => it.letter === letter)?.stage ?? "saved";
+  }
+
+  /** A new friend counts as one letter, though they have only sent a card. */
   unread({ player, received }: PenFriend): number {
     // By their own dates and not by the latest, since a friend's clock may have been set back.
-    const read = localStorage.getItem(`read ${this.game.player} ${player}`)?.split(",") ?? [];
-    return received.filter(({ sent, text }) => text && !read.includes(`${sent}`)).length;
+    const read = localStorage.getItem(`read ${this.game.player} ${player}`)?.split(",");
+    const letters = received.filter(({ sent, text }) => text && !read?.includes(`${sent}`)).length;
+    return letters || Number(!read && received.length > 0);
   }
 
   markRead({ player, received }: PenFriend): void {
     localStorage.setItem(`read ${this.game.player} ${player}`, received.map(({ sent }) => sent).join());
   }
 
-  /** With no text it is a calling card, which makes the two friends. Says whether it was saved. */
-  async write(friend: { player: PeerId; name: string }, text = "", festival: CellId | null = null): Promise<boolean> {
-    const { game } = this;
+  /** With no text it is a calling card, which makes the two friends. */
+  write(friend: Person, text = "", festival: CellId | null = null): void {
     const letter: Letter = { sent: Date.now(), text, home: this.homeToTell(), festival };
     this.told.set(friend.player, letter.home);
-    const [name, nonce] = [game.name || "A drifter", drawNonce()];
-    if (!(await game.attempts.act({ letter: { name, letter, nonce } }, friend.player))) return false;
-    await game.client.post(game.player, { keep_copy: { friend: friend.player, name: friend.name, letter, nonce } });
-    this.checked = -Infinity;
-    return true;
+    void this.send(this.outbox.add(friend, this.game.name || "A drifter", letter));
   }
 
   async forget(friend: PeerId): Promise<void> {
-    await this.game.attempts.act({ forget: { friend } }, this.game.player);
+    const { attempts } = this.game;
+    const attempt = this.begin(this.game.describe({ forget: { friend } }));
+    const posted = await this.outbox.forget(friend, PATIENCE_MS);
+    if (posted !== "posted") return attempts.fail(attempt, posted);
+    attempts.end(attempt, "saved");
+    // Until the mailbox shows that they are gone, they must not be taken for somebody new.
+    setTimeout(() => this.told.delete(friend), MAILBOX_LAG_MS);
     this.checked = -Infinity;
+  }
+
+  /** A letter is saved only once the writer's copy is. */
+  private async send(outgoing: Outgoing): Promise<void> {
+    const [{ attempts, drafts }, { friend, name, letter }] = [this.game, outgoing];
+    const attempt = this.begin(this.game.describe({ letter: { name, letter } }));
+    const delivery = outgoing.stage === "sending" ? await this.outbox.advance(outgoing) : "posted";
+    if (delivery !== "posted") {
+      drafts.giveBack(letterTo(friend.player), letter.festival === null ? letter.text : "");
+      return attempts.fail(attempt, delivery);
+    }
+    const copy = await this.outbox.advance(outgoing);
+    this.checked = -Infinity;
+    if (copy === "posted") return attempts.end(attempt, "saved");
+    attempt.words = "Keep your copy";
+    const why = `${nameOf(friend)} has it. As for your own mailbox: ${explain(copy)}.`;
+    attempts.end(attempt, copy === "unknown" ? "unknown" : "undone", why);
+  }
+
+  /** A mailbox may be frozen for days, and the list of actions is for the last few minutes. */
+  private begin(words: string): Attempt {
+    const { attempts } = this.game;
+    const attempt = attempts.begin(words);
+    const why = "A mailbox is not answering. This page keeps trying.";
+    setTimeout(() => attempt.state === "pending" && attempts.end(attempt, "unknown", why), PATIENCE_MS);
+    return attempt;
   }
 
   /** A stale scene may be from before the key moved, and friends may have been told of another home since. */
@@ -62,19 +117,26 @@ export class Mail {
     [this.busy, this.checked] = [true, performance.now()];
     try {
       const { friends, stale } = await game.client.peek();
-      this.friends = friends;
-      this.staleness = stale === "no_majority" ? sentence(stalenesses[stale]) : "The newest letters may be missing.";
+      this.mailbox = friends;
+      friends.forEach(meet);
+      this.trouble = stale === "no_majority" ? sentence(stalenesses[stale]) : null;
     } catch (error) {
-      this.staleness = `This page keeps trying to read your mailbox: ${(error as Error).message}`;
+      this.trouble = `This page keeps trying to read your mailbox: ${(error as Error).message}`;
     }
     this.busy = false;
     game.changed();
-    // Those to whom the player has written learn where the player lives now, which an old scene may not know.
-    if (game.client.sight.waiting || game.scene.stale) return;
-    const { home } = game.scene.satchel;
+    // An old scene may not know where the player lives now.
+    if (!game.client.sight.waiting && !game.scene.stale) this.sendCards();
+  }
+
+  /** Every friend learns where the player lives: when that changes, and in answer to befriending. */
+  private sendCards(): void {
+    const { home } = this.game.scene.satchel;
     for (const friend of this.friends) {
       const last = friend.sent.at(-1);
-      if (last && last.home !== home && this.told.get(friend.player) !== home) this.write(friend);
+      if (last?.home === home || this.told.get(friend.player) === home) continue;
+      if (!last) this.game.attempts.tell(`${nameOf(friend)} has befriended you`, "Open Friends to write to them.");
+      this.write(friend);
     }
   }
 }

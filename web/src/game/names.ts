@@ -15,6 +15,7 @@ import {
   TICKS_PER_SECOND,
   type WorldInfo,
 } from "@driftmoor/client";
+import { nameOf } from "./people";
 
 const words = (list: string) => list.trim().split(/\s+/);
 const EPITHETS = words(`
@@ -44,6 +45,11 @@ export function sentence(words: string): string {
   return `${words.charAt(0).toUpperCase()}${words.slice(1)}.`;
 }
 
+/** Each kind once, in order of first appearance, with how often it appears. */
+export function tally(kinds: Kind[]): [Kind, number][] {
+  return [...new Set(kinds)].map((kind) => [kind, kinds.filter((other) => other === kind).length]);
+}
+
 /** Such as "3 h 20 min". */
 export function span(ticks: number): string {
   const seconds = Math.max(1, Math.ceil(ticks / TICKS_PER_SECOND));
@@ -60,7 +66,7 @@ export function hourName(tick: number): string {
 }
 
 /** An action in a few words, as the scene stands before it. */
-export function describe(action: Action, { view, satchel }: Scene, world: WorldInfo): string {
+export function describe(action: Action, { view, satchel }: Scene, titleOf: (cell: CellId) => string): string {
   const about = flat(action);
   const named = (kind?: Kind) => (kind ? kindInfo(kind).name : "something");
   const inSight = [
@@ -90,8 +96,10 @@ export function describe(action: Action, { view, satchel }: Scene, world: WorldI
       return `Take ${thing}`;
     case "offer":
       return "Make an offer";
-    case "accept":
-      return `Trade with ${view.avatars[about.from]?.name ?? "somebody"}`;
+    case "accept": {
+      const partner = view.avatars[about.from];
+      return `Trade with ${partner ? nameOf(partner) : "somebody"}`;
+    }
     case "cancel":
       return "Withdraw your offer";
     case "say":
@@ -144,6 +152,6 @@ export function describe(action: Action, { view, satchel }: Scene, world: WorldI
     case "cross":
       return `Cross ${about.direction}`;
     case "sail":
-      return `Sail to ${islandName(world, about.cell)}`;
+      return `Sail to ${titleOf(about.cell)}`;
   }
 }

@@ -17,8 +17,9 @@ import {
 } from "@driftmoor/client";
 import { times } from "../art/pen";
 import { designInfo, kindInfo, span } from "../game/names";
-import { Icon, kindsOf, type Props, Stacks, Twice, Window } from "./parts";
-
+import { withKey } from "../game/people";
+import { takings } from "../game/stalls";
+import { Icon, kindsOf, type Props, Stacks, Twice, Wares, Window } from "./parts";
 import { designPicture } from "./pictures";
 
 type Part = Props & { building: Built };
@@ -40,7 +41,11 @@ export function Building({ game }: Props) {
   };
   const remove = async () => (await game.act({ remove: { building: building.id } })) && game.open(null);
   return (
-    <Window game={game} title={name} about={locked && sells ? `${view.homestead!.owner.name}'s.` : about}>
+    <Window
+      game={game}
+      title={name}
+      about={locked && sells ? `Kept by ${withKey(game.asNamedNow(view.homestead!.owner))}.` : about}
+    >
       {stages.length > 0 && <Growth view={view} building={building} game={game} />}
       {holds > 0 && !locked && <Contents {...{ game, building }} />}
       {holds > 0 && locked && !sells && <Stacks kinds={kindsOf(building.items)} empty="It is locked, and empty." />}
@@ -52,7 +57,7 @@ export function Building({ game }: Props) {
           <button class="plain" onClick={move}>
             Move
           </button>
-          <Twice label="Remove" again="Remove it for good" onClick={remove} />
+          <Twice key={building.id} label="Remove" again="Remove it for good" onClick={remove} />
         </footer>
       )}
     </Window>
@@ -138,21 +143,39 @@ function Contents({ game, building: { id: chest, design, items } }: Part) {
 }
 
 function Pricing({ game, building: { id: stall } }: Part) {
-  const price = priceOf(game.scene.view, stall);
+  const [{ view }, { repricing }] = [game.scene, game.stalls];
+  const [price, taken] = [priceOf(view, stall), takings(view, stall).length];
+  const asked = repricing.has(stall) ? repricing.get(stall) : price;
   return (
-    <label>
-      Each thing in it sells for{" "}
-      <select
-        aria-label="Price"
-        value={(game.attempts.awaited("price").at(-1) ?? { price }).price ?? ""}
-        onChange={({ currentTarget }) => game.act({ price: { stall, price: currentTarget.value || null } })}
-      >
-        <option value="">nothing: it is closed</option>
-        {catalog.kinds.map(({ id, name }) => (
-          <option value={id}>one {name}</option>
-        ))}
-      </select>
-    </label>
+    <>
+      <label>
+        Each thing in it sells for{" "}
+        <select
+          aria-label="Price"
+          value={asked ?? ""}
+          onChange={({ currentTarget }) => game.stalls.reprice(stall, currentTarget.value || null)}
+        >
+          <option value="">nothing: it is closed</option>
+          {catalog.kinds.map(({ id, name }) => (
+            <option value={id}>one {name}</option>
+          ))}
+        </select>
+      </label>
+      {price && taken > 0 && (
+        <footer>
+          <p class="inline">
+            Takings: {taken} <Icon kind={price} /> {kindInfo(price).name}. <em>A new price collects them first.</em>
+          </p>
+          <button
+            class="primary"
+            disabled={repricing.has(stall) || game.attempts.awaited("take").length > 0}
+            onClick={() => game.stalls.takeOut(stall, price)}
+          >
+            Collect
+          </button>
+        </footer>
+      )}
+    </>
   );
 }
 
@@ -162,18 +185,22 @@ function Goods({ game, building: { id: stall, items } }: Part) {
   const goods = items.filter(
     ({ id, kind }) => kind !== price && !game.attempts.awaited("buy").some(({ item }) => item === id),
   );
+  const purse = count(game.attempts.freeItems(), price);
   return (
     <>
-      <Stacks
+      <p class="inline">
+        Each costs one <Icon kind={price} /> {kindInfo(price).name}. <em>You have {purse}.</em>
+      </p>
+      {goods.length === 0 && <em>Sold out.</em>}
+      <Wares
+        // A new price must be agreed to anew.
+        key={price}
         kinds={kindsOf(goods)}
         verb="Buy"
-        empty="Sold out."
+        again={`Pay one ${kindInfo(price).name}`}
+        disabled={purse === 0}
         onPick={(kind) => game.act({ buy: { stall, item: oneOf(goods, kind), price } })}
       />
-      <p class="inline">
-        Each costs one <Icon kind={price} /> {kindInfo(price).name}.{" "}
-        <em>You have {count(game.attempts.freeItems(), price)}.</em>
-      </p>
     </>
   );
 }
@@ -184,6 +211,7 @@ function Growing({ game, building: { id, design, items } }: Part) {
   const [{ view }, carried] = [game.scene, game.attempts.freeItems()];
   const [crop, ready] = [cropOf(view, id), ripe(view, id, game.tick)];
   const seeds = kindsOf(carried).filter((kind) => kindInfo(kind).grows);
+  const plant = (kind: Kind) => game.act({ plant: { garden: id, item: oneOf(carried, kind) } });
   const all = catalog.kinds.filter(({ grows }) => grows).map(({ name }) => name);
   return (
     <>
@@ -205,12 +233,11 @@ function Growing({ game, building: { id, design, items } }: Part) {
       {!designInfo(design).yields && (
         <>
           <h3>{crop ? "Plant something else" : "Plant"}</h3>
-          <Stacks
-            kinds={seeds}
-            verb="Plant"
-            empty={`Bring one of these: ${all.join(", ")}.`}
-            onPick={(kind) => game.act({ plant: { garden: id, item: oneOf(carried, kind) } })}
-          />
+          {crop && seeds.length > 0 ? (
+            <Wares kinds={seeds} verb="Plant" again={`Dig up the ${kindInfo(crop.kind).name}`} onPick={plant} />
+          ) : (
+            <Stacks kinds={seeds} verb="Plant" empty={`Bring one of these: ${all.join(", ")}.`} onPick={plant} />
+          )}
         </>
       )}
     </>

@@ -1,15 +1,12 @@
 import { limits } from "@driftmoor/client";
-import { useState } from "preact/hooks";
 import { hashOf } from "../art/pen";
-import { fit, type Props } from "./parts";
+import { type Props, useDraft } from "./parts";
 
 export function Chat({ game }: Props) {
-  const [draft, setDraft] = useState("");
+  const draft = useDraft(game, "chat", limits.MAX_SAY);
   const say = (event: SubmitEvent) => {
-    event.preventDefault();
-    if (draft.trim()) game.act({ say: { text: draft.trim() } });
-    setDraft("");
-    (document.activeElement as HTMLElement | null)?.blur();
+    draft.submit((text) => game.act({ say: { text } }))(event);
+    draft.input.ref.current?.blur();
   };
   // The list is laid out from the bottom up, which keeps it scrolled to the newest line.
   const lines = [
@@ -23,12 +20,7 @@ export function Chat({ game }: Props) {
   return (
     <form class="chat glass" onSubmit={say}>
       <ol aria-label="Chat">{lines}</ol>
-      <input
-        aria-label="Say something"
-        placeholder="Press Enter to say something"
-        value={draft}
-        onInput={({ currentTarget: input }) => setDraft((input.value = fit(input.value, limits.MAX_SAY)))}
-      />
+      <input aria-label="Say something" placeholder="Press Enter to say something" {...draft.input} />
     </form>
   );
 }

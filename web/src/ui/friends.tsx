@@ -2,23 +2,24 @@
 
 import { type CellId, limits, type PeerId, type PenFriend } from "@driftmoor/client";
 import { useState } from "preact/hooks";
-import { homeOf } from "../game/mail";
-import { islandName } from "../game/names";
-import { fit, Icon, type Props, Twice, Window } from "./parts";
+import { homeOf, letterTo } from "../game/mail";
+import { nameOf } from "../game/people";
+import { Icon, type Props, Twice, useDraft, Window } from "./parts";
+import { useSearch, Who } from "./people";
 import { portrait } from "./pictures";
 
-/** In a crowd, this many are offered as friends. */
-const LISTED = 8;
+const STAGES = { sending: "Not delivered yet.", delivered: "Delivered. Your own copy is not saved yet.", saved: "" };
 
 export function Friends({ game }: Props) {
   const [chosen, choose] = useState<PeerId>();
-  const { friends } = game.mail;
+  const { friends, mailbox, trouble } = game.mail;
   const friend =
     friends.find(({ player }) => player === chosen) ?? friends.find((it) => game.mail.unread(it)) ?? friends[0];
   if (friend && friend.player !== chosen) choose(friend.player);
   const strangers = game.scene.view.avatars.flatMap((it) =>
     it && it.player !== game.player && !friends.some(({ player }) => player === it.player) ? [it] : [],
   );
+  const [listed, search] = useSearch(strangers);
   return (
     <Window game={game} title="Friends" about="A letter finds them on any island, and waits while they are away.">
       <ul class="people">
@@ -26,17 +27,18 @@ export function Friends({ game }: Props) {
           <li key={it.player}>
             <button aria-pressed={it === friend} onClick={() => choose(it.player)}>
               <img src={portrait(it.player)} alt="" />
-              <bdi>{it.name}</bdi>
+              <Who person={it} />
               {it !== friend && game.mail.unread(it) > 0 && <b>{game.mail.unread(it)}</b>}
             </button>
           </li>
         ))}
         {strangers.length > 0 && <h3>On this island</h3>}
-        {strangers.slice(0, LISTED).map((it) => (
+        {search}
+        {listed.map((it) => (
           <li key={it.player}>
-            <button aria-label={`Befriend ${it.name}`} onClick={() => game.mail.write(it)}>
+            <button aria-label={`Befriend ${nameOf(it)}`} onClick={() => (game.mail.write(it), choose(it.player))}>
               <img src={portrait(it.player)} alt="" />
-              <bdi>{it.name}</bdi>
+              <Who person={it} />
               <small>Befriend</small>
             </button>
           </li>
@@ -50,53 +52,49 @@ export function Friends({ game }: Props) {
         </p>
       )}
       <small role="status">
-        <b>Stale.</b> {game.mail.staleness}
+        {trouble && <b>Stale. </b>}
+        {trouble ?? (mailbox ? "A new letter takes a few seconds to show." : "Your mailbox has not answered yet.")}
       </small>
     </Window>
   );
 }
 
 function Letters({ game, friend }: Props & { friend: PenFriend }) {
-  const [draft, setDraft] = useState("");
+  const draft = useDraft(game, letterTo(friend.player), limits.MAX_SAY);
   game.mail.markRead(friend);
   const letters = [...friend.received, ...friend.sent].filter(({ text }) => text).sort((a, b) => b.sent - a.sent);
-  const send = async (event: SubmitEvent) => {
-    event.preventDefault();
-    setDraft("");
-    // Words that were not saved go back to the writer.
-    if (!(await game.mail.write(friend, draft.trim()))) setDraft((since) => since || draft);
-  };
+  // The outbox has the words from here on, and gives them back if they are refused.
+  const send = draft.submit(async (text) => (game.mail.write(friend, text), true));
   const home = homeOf(friend);
+  if (home !== null) void game.afar.look(home);
+  const homeless = friend.received.length ? "Has no homestead" : "Their home shows once their game has answered";
+  const card = friend.sent.findLast(({ text }) => !text);
+  const cardStage = card && STAGES[game.mail.stageOf(card)];
   return (
     <section class="letters">
       <footer>
         <p>
-          <bdi>{friend.name}</bdi>{" "}
-          <small>
-            {friend.player.slice(0, 6)} · {home === null ? "no known home" : `lives on ${islandName(game.world, home)}`}
-          </small>
+          <Who person={friend} />
+          <small>{home === null ? homeless : ["Lives on ", <bdi>{game.afar.titleOf(home)}</bdi>]}</small>
         </p>
         {home !== null && <Voyage game={game} to={home} verb="Visit" />}
         <Twice label="Forget" again="With all letters" onClick={() => game.mail.forget(friend.player)} />
       </footer>
       <ol class="paper">
+        {cardStage && <em class="unsaved">Your calling card: {cardStage}</em>}
         {letters.map((letter) => (
           <li class={friend.sent.includes(letter) ? "mine" : ""}>
             <p>{letter.text}</p>
             <small>{new Date(letter.sent).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" })}</small>
+            <small class="unsaved">{STAGES[game.mail.stageOf(letter)]}</small>
             {letter.festival !== null && <Voyage game={game} to={letter.festival} verb="Go there" />}
           </li>
         ))}
         {!letters.length && <em>No letters yet.</em>}
       </ol>
       <form onSubmit={send}>
-        <input
-          aria-label="Your letter"
-          placeholder="Write a letter"
-          value={draft}
-          onInput={({ currentTarget: input }) => setDraft((input.value = fit(input.value, limits.MAX_SAY)))}
-        />
-        <button class="primary" disabled={!draft.trim()}>
+        <input aria-label="Your letter" placeholder="Write a letter" {...draft.input} />
+        <button class="primary" disabled={draft.isBlank}>
           Send
         </button>
       </form>

@@ -18,10 +18,10 @@ const CONTROLS = [
 export function Name({ game }: Props) {
   const [[name, setName], input] = [useState(game.name ?? ""), useRef<HTMLInputElement>(null)];
   useEffect(() => input.current?.focus(), []);
-  const submit = (event: SubmitEvent) => {
+  const submit = async (event: SubmitEvent) => {
     event.preventDefault();
-    game.act({ rename: { name: name.trim() } });
-    game.open(null);
+    input.current?.focus();
+    if ((await game.act({ rename: { name: name.trim() } })) && game.panel?.name === "name") game.open(null);
   };
   return (
     <Window game={game} title={game.name === null ? "Welcome, drifter" : "Your name"}>
@@ -34,7 +34,7 @@ export function Name({ game }: Props) {
           value={name}
           onInput={({ currentTarget: input }) => setName((input.value = fit(input.value, limits.MAX_NAME)))}
         />
-        <button class="primary" disabled={!name.trim()}>
+        <button class="primary" disabled={!name.trim() || game.attempts.awaited("rename").length > 0}>
           That is me
         </button>
       </form>

@@ -3,20 +3,20 @@
 import { type Homestead, isKeeper, isWild, limits } from "@driftmoor/client";
 import { useState } from "preact/hooks";
 import { islandName } from "../game/names";
+import { nameOf } from "../game/people";
 import { fit, type Props, Twice, Window } from "./parts";
+import { useSearch, Who } from "./people";
 import { portrait } from "./pictures";
-
-/** In a crowd, this many are offered as friends. */
-const LISTED = 12;
 
 export function Home({ game }: Props) {
   const { cell, view, satchel } = game.scene;
   const [home, away] = [view.homestead, satchel.home !== null && satchel.home !== cell];
+  if (away) void game.afar.look(satchel.home!);
   return (
     <Window
       game={game}
       title={home?.title ?? "A place of your own"}
-      about={home ? `${home.owner.name}'s homestead.` : "One island may be yours."}
+      about={home ? `${nameOf(game.asNamedNow(home.owner))}'s homestead.` : "One island may be yours."}
     >
       {!home && !away && <Claim game={game} />}
       {home?.owner.player === game.player && (
@@ -34,7 +34,10 @@ export function Home({ game }: Props) {
       )}
       {away && (
         <footer>
-          <p>Your own homestead is at cell {satchel.home}. The way home takes no wind.</p>
+          <p>
+            Your own homestead is <bdi>{game.afar.titleOf(satchel.home!)}</bdi>, at cell {satchel.home}. The way home
+            takes no wind.
+          </p>
           <button class="primary" onClick={() => game.act({ sail: { cell: satchel.home! } })}>
             Sail home
           </button>
@@ -87,15 +90,17 @@ function Title({ game, verb, initial }: Props & { verb: string; initial: string 
 function Keepers({ game, home: { owner, friends } }: Props & { home: Homestead }) {
   const { view } = game.scene;
   const owns = owner.player === game.player;
-  const guests = view.avatars.flatMap((it) => (owns && it && !isKeeper(view, it.player) ? [it] : [])).slice(0, LISTED);
+  const guests = view.avatars.flatMap((it) => (owns && it && !isKeeper(view, it.player) ? [it] : []));
+  const [listed, search] = useSearch(guests);
   return (
     <>
       <h3>Keepers</h3>
       <ul class="keepers">
-        {[owner, ...friends, ...guests].map(({ player, name }) => (
+        {search}
+        {[...[owner, ...friends].map((it) => game.asNamedNow(it)), ...listed].map(({ player, name }) => (
           <li key={player} class={isKeeper(view, player) ? "" : "guest"}>
             <img src={portrait(player)} alt="" />
-            <bdi>{name}</bdi> <small>{player.slice(0, 6)}</small>
+            <Who person={{ player, name }} />
             {owns && player !== game.player && (
               <button
                 class="plain"

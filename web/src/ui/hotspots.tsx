@@ -22,6 +22,7 @@ import type { ComponentChildren } from "preact";
 import { project } from "../art/island";
 import { times } from "../art/pen";
 import { designInfo, kindInfo, span } from "../game/names";
+import { takings } from "../game/stalls";
 import { berthOf } from "../world/archipelago";
 import { strewn } from "../world/things";
 import { Icon, type Props } from "./parts";
@@ -86,8 +87,9 @@ function Door({ game, building: { id, design, at, items } }: Props & { building:
     : crop
       ? `in ${span(crop.ripe - game.tick)}`
       : stageOf(view, id)?.name;
+  const taken = takings(view, id).length;
   const badge = price
-    ? ["⇄", <Icon kind={price} />]
+    ? [!game.keeps ? "Buy for" : taken ? `Took ${taken}` : "Sells for", <Icon kind={price} />]
     : crop
       ? ready > 0 && [<Icon kind={crop.kind} />, ready]
       : stageOf(view, id) && `${stagesDone(view, id)}/${stages.length}`;

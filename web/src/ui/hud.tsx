@@ -3,7 +3,8 @@
 import { festivalAt, offerOf } from "@driftmoor/client";
 import { CHAPTERS, isMet } from "../game/goals";
 import { TOOLS } from "../game/keys";
-import { biomeInfo, hourName, islandName, span } from "../game/names";
+import { biomeInfo, hourName, span } from "../game/names";
+import { nameOf } from "../game/people";
 import { sound } from "../game/sound";
 import { Building } from "./building";
 import { Chat } from "./chat";
@@ -92,10 +93,10 @@ function Place({ game }: Props) {
   const [festival, { missing }] = [festivalAt(view, game.tick), game.ground];
   return (
     <header class="place" data-cell={cell}>
-      <h1>{view.homestead?.title ?? islandName(game.world, cell)}</h1>
+      <h1>{game.afar.titleOf(cell)}</h1>
       <p>
-        {view.homestead ? `${view.homestead.owner.name}'s` : biomeInfo(view.biome).name} · cell {cell} · {view.present}{" "}
-        here · {hourName(game.tick)}
+        {view.homestead ? `${nameOf(game.asNamedNow(view.homestead.owner))}'s` : biomeInfo(view.biome).name} · cell{" "}
+        {cell} · {view.present} here · {hourName(game.tick)}
       </p>
       {festival && (
         <p class="festival">

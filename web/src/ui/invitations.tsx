@@ -4,8 +4,10 @@ import type { Admission, Client, Forecast, Guest, Invitation, PeerId, Rejection 
 import { useEffect, useState } from "preact/hooks";
 import { launcher } from "../connect";
 import { sentence } from "../game/names";
+import { shortKey, withKey } from "../game/people";
 import "../style/invitations.css";
 import { type Props, Twice, Window } from "./parts";
+import { Who } from "./people";
 import { portrait } from "./pictures";
 import { useStatus } from "./status";
 
@@ -65,11 +67,18 @@ export function Invitations({ game }: Props) {
 
 function NewInvite({ client, onMade }: { client: Client; onMade: () => void }) {
   const [[command, setCommand], [trouble, setTrouble], [busy, setBusy]] = [useState(""), useState(""), useState(false)];
+  const [copied, setCopied] = useState(false);
+  const copy = () =>
+    navigator.clipboard.writeText(command).then(
+      () => setCopied(true),
+      () => setTrouble("The browser did not allow copying. Select the invite, and copy it yourself."),
+    );
   const submit = async (event: SubmitEvent) => {
     event.preventDefault();
     const form = new FormData(event.currentTarget as HTMLFormElement);
     const limit = (name: string) => Number(form.get(name)) || undefined;
     setBusy(true);
+    setCopied(false);
     try {
       const options = { label: String(form.get("label")).trim(), uses: limit("uses"), seconds: limit("seconds") };
       setCommand(`driftmoor join ${await client.invite(options)}`);
@@ -97,8 +106,8 @@ function NewInvite({ client, onMade }: { client: Client; onMade: () => void }) {
         <>
           <div class="made">
             <input readOnly aria-label="Invite" value={command} onFocus={(it) => it.currentTarget.select()} />
-            <button class="primary" onClick={() => navigator.clipboard.writeText(command)}>
-              Copy
+            <button class="primary" onClick={copy}>
+              {copied ? "Copied" : "Copy"}
             </button>
           </div>
           <small>
@@ -129,8 +138,13 @@ type Viewer = { client: Client; above: PeerId[]; edition: number };
 function Invites({ client, above, maker, edition }: Viewer & { maker: PeerId }) {
   const [list, setList] = useState<{ invites: Invitation[]; is_complete: boolean }>();
   const [[trouble, setTrouble], [changes, setChanges]] = [useState(""), useState(0)];
+  const [unread, setUnread] = useState("");
   useEffect(() => {
-    const ask = () => client.invitations(maker).then(setList, () => {});
+    const ask = () =>
+      client.invitations(maker).then(
+        (list) => (setList(list), setUnread("")),
+        (error: Error) => setUnread(`This page keeps trying to read the invites: ${error.message}`),
+      );
     const timer = setInterval(ask, ASK_EVERY_MS);
     ask();
     return () => clearInterval(timer);
@@ -147,7 +161,7 @@ function Invites({ client, above, maker, edition }: Viewer & { maker: PeerId }) 
     return caveat(await client.forecast([{ maker, invite: invite.id, guest }]).catch(() => null));
   };
 
-  if (!list) return <em>Asking…</em>;
+  if (!list) return <em>{unread || "Asking…"}</em>;
   return (
     <ul class="invites">
       {list.invites.map((invite) => (
@@ -174,6 +188,7 @@ function Invites({ client, above, maker, edition }: Viewer & { maker: PeerId }) 
       ))}
       {list.is_complete && list.invites.length === 0 && <em>No invites.</em>}
       {!list.is_complete && <em>The island that keeps these invites is not answering, so there may be more.</em>}
+      {unread && <em>{unread}</em>}
       {trouble && <p role="alert">{trouble}</p>}
     </ul>
   );
@@ -189,7 +204,8 @@ function GuestRow(props: Viewer & { guest: Guest; expel?: () => void }) {
       <div class={guest.expelled_by ? "row closed" : "row"}>
         <button class="guest" aria-expanded={isOpen} onClick={() => setOpen(!isOpen)}>
           <img src={portrait(guest.peer)} alt="" />
-          {name} <small>{guest.expelled_by ? "expelled from this invite" : guest.name && guest.peer.slice(0, 8)}</small>
+          {guest.name ? <Who person={{ player: guest.peer, name: guest.name }} /> : name}
+          {guest.expelled_by && <small>expelled from this invite</small>}
         </button>
         {expel && !isOutForGood && <Twice label="Expel" again="With all whom they invited?" onClick={expel} />}
       </div>
@@ -216,7 +232,7 @@ function caveat(forecast: Forecast | null): string {
 }
 
 function nameOf(peer: PeerId, name: string | null): string {
-  return name ?? `Player ${peer.slice(0, 8)}`;
+  return name ? withKey({ player: peer, name }) : `Player ${shortKey(peer)}`;
 }
 
 function terms({ uses, expires, closed, guests }: Invitation): string {

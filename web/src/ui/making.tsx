@@ -13,7 +13,7 @@ import {
 } from "@driftmoor/client";
 import { useState } from "preact/hooks";
 import { designInfo, kindInfo, span } from "../game/names";
-import { fit, Price, type Props, Window } from "./parts";
+import { Price, type Props, useDraft, Window } from "./parts";
 import { designPicture, itemPicture } from "./pictures";
 
 /** Where each thing that a cost takes comes from. */
@@ -99,7 +99,7 @@ export function Craft({ game }: Props) {
 }
 
 export function Build({ game }: Props) {
-  const [inscription, inscribe] = useState("");
+  const { input } = useDraft(game, "inscription", limits.MAX_INSCRIPTION);
   const designs = catalog.designs.filter(({ homely, shared }) => !shared && (game.keeps || !homely));
   const entries = designs
     .toSorted((a, b) => a.rank - b.rank)
@@ -108,7 +108,7 @@ export function Build({ game }: Props) {
       if (hastens) about += " At home it makes everything grow twice as fast.";
       const make = () => {
         game.open(null);
-        game.siting = { design, inscription };
+        game.siting = { design, inscription: input.value };
       };
       return { name, about, picture: designPicture(design), cost, make };
     });
@@ -123,12 +123,7 @@ export function Build({ game }: Props) {
       }
     >
       <Book game={game} verb="Build" entries={entries} />
-      <input
-        aria-label="Inscription"
-        placeholder="An inscription for the island's logbook, if you like"
-        value={inscription}
-        onInput={({ currentTarget: input }) => inscribe((input.value = fit(input.value, limits.MAX_INSCRIPTION)))}
-      />
+      <input aria-label="Inscription" placeholder="An inscription for the island's logbook, if you like" {...input} />
     </Window>
   );
 }

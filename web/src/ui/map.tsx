@@ -7,13 +7,13 @@ import { ISLAND_FRAME } from "../art/island";
 import { clamp, paint, times } from "../art/pen";
 import { HEADINGS } from "../game/keys";
 import { homeOf } from "../game/mail";
-import { biomeInfo, islandName, kindInfo } from "../game/names";
+import { biomeInfo, kindInfo } from "../game/names";
+import { nameOf } from "../game/people";
 import { islandOf } from "../world/archipelago";
 import { Growth } from "./building";
 import { Icon, type Props, Window } from "./parts";
 
 const [COLUMNS, ROWS] = [13, 9];
-const FRESH_MS = 10_000;
 const STEPS = { north: [0, -1], east: [1, 0], south: [0, 1], west: [-1, 0] } satisfies Record<string, [number, number]>;
 const tokens = new Map<Biome, string>();
 
@@ -62,7 +62,7 @@ export function WorldMap({ game }: Props) {
   const places = [
     { label: "You", cell: scene.cell, sort: "here" },
     { label: "Home", cell: scene.satchel.home, sort: "home" },
-    ...game.mail.friends.map((friend) => ({ label: friend.name, cell: homeOf(friend), sort: "friend" })),
+    ...game.mail.friends.map((friend) => ({ label: nameOf(friend), cell: homeOf(friend), sort: "friend" })),
     { label: "Skyspire", cell: world.sandbox ? null : hearth(world), sort: "spire" },
   ].filter(({ cell }) => cell !== null);
   const tile = (index: number) => {
@@ -75,9 +75,9 @@ export function WorldMap({ game }: Props) {
         tabIndex={-1}
         class={game.fare(cell) > scene.satchel.wind ? "becalmed" : ""}
         aria-pressed={cell === chosen}
-        title={islandName(world, cell)}
+        title={game.afar.titleOf(cell)}
         onClick={() => choose(cell)}
-        onDblClick={sail}
+        onDblClick={() => game.fare(cell) === 0 && sail()}
       >
         <img src={token(biomeOf(world, cell))} alt="" style={{ translate: adrift }} />
         <span class="pins">{places.map((it) => it.cell === cell && <bdi class={it.sort}>{it.label}</bdi>)}</span>
@@ -86,7 +86,7 @@ export function WorldMap({ game }: Props) {
   };
   const biome = biomeInfo(biomeOf(world, chosen));
   // Only an island that is known to have been entered is asked about.
-  if (places.some(({ cell }) => cell === chosen)) game.afar.look(chosen, FRESH_MS);
+  if (places.some(({ cell }) => cell === chosen)) game.afar.look(chosen);
   const [seen, fare] = [game.afar.of(chosen)?.view, game.fare(chosen)];
   const spire = seen?.buildings.find(({ design }) => designInfo(design).shared);
   const picture = useMemo(() => paint(ISLAND_FRAME, 0.16, islandOf(world, chosen)).toDataURL(), [chosen]);
@@ -98,6 +98,7 @@ export function WorldMap({ game }: Props) {
     >
       <div
         class="chart"
+        data-steered
         tabIndex={0}
         aria-label="Chart: arrow keys choose, Enter sails"
         onKeyDown={steer}
@@ -117,7 +118,7 @@ export function WorldMap({ game }: Props) {
       </div>
       <aside>
         {spire ? <Growth view={seen!} building={spire} /> : <img src={picture} alt="" />}
-        <h3>{seen?.homestead?.title ?? islandName(world, chosen)}</h3>
+        <h3>{game.afar.titleOf(chosen)}</h3>
         <label>
           {biome.name}, cell{" "}
           <input

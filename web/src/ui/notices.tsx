@@ -2,7 +2,7 @@
 
 import { type Client, refusals, stalenesses, type Wait } from "@driftmoor/client";
 import type { Game } from "../game/game";
-import { designInfo, islandName, sentence } from "../game/names";
+import { designInfo, sentence } from "../game/names";
 import { AlarmNotice } from "./alarms";
 import { notAdmitted } from "./invitations";
 import { brushName } from "./ground";
@@ -41,7 +41,7 @@ export function Splash({ client }: { client: Client | null }) {
 }
 
 function notice(
-  { client, scene, siting, paving, sculpting, world }: Game,
+  { client, scene, siting, paving, sculpting, afar }: Game,
   friends?: string,
 ): { tone: string; title: string; words: string } | undefined {
   const { waiting } = client.sight;
@@ -53,7 +53,7 @@ function notice(
   if (waiting && (typeof waiting === "string" || "not_admitted" in waiting))
     return { tone: "warning", title: "Not in play", words: waitingFor(waiting) };
   if (waiting)
-    return { tone: "", title: `Bound for ${islandName(world, waiting.in_transit.to)}`, words: waitingFor(waiting) };
+    return { tone: "", title: `Bound for ${afar.titleOf(waiting.in_transit.to)}`, words: waitingFor(waiting) };
   if (scene.stale) {
     return {
       tone: "warning",
@@ -108,7 +108,7 @@ export function Outcomes({ game }: Props) {
         <li key={key} class={`glass ${state}`}>
           <i />
           <span>{words}</span>
-          <b>{state}</b>
+          {state !== "news" && <b>{state}</b>}
           <small>{note}</small>
         </li>
       ))}

@@ -2,10 +2,13 @@
 
 import { type Cost, count, type Item, type Kind } from "@driftmoor/client";
 import type { ComponentChildren } from "preact";
-import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Game } from "../game/game";
-import { kindInfo } from "../game/names";
+import { kindInfo, tally } from "../game/names";
 import { itemPicture } from "./pictures";
+
+/** As long as the two halves of a double click may be apart, by most systems' default. */
+const DOUBLE_CLICK_MS = 500;
 
 export interface Props {
   game: Game;
@@ -18,7 +21,11 @@ export function Window({
   children,
 }: Props & { title: string; about?: string; children: ComponentChildren }) {
   const self = useRef<HTMLElement>(null);
-  useLayoutEffect(() => self.current?.focus(), []);
+  useLayoutEffect(() => (self.current!.querySelector<HTMLElement>("[data-steered]") ?? self.current!).focus(), []);
+  // A button that is disabled or taken away would drop the focus.
+  useLayoutEffect(() => {
+    if (document.activeElement?.matches("body, :disabled")) self.current!.focus();
+  });
   return (
     <section class={`window ${game.panel?.name}`} role="dialog" aria-label={title} tabIndex={-1} ref={self}>
       <header>
@@ -39,23 +46,50 @@ export function Icon({ kind }: { kind: Kind }) {
   return <img class="icon" src={itemPicture(kind)} alt={name} title={name} />;
 }
 
-/** A button for what cannot be undone. It takes two clicks. */
-export function Twice({ label, again, onClick }: { label: string; again: string; onClick: () => void }) {
-  const [armed, arm] = useState(false);
+/** A button for what cannot be undone. It takes two presses, further apart than a double click, a double tap or a held key. */
+export function Twice(props: { label: string; again: string; name?: string; disabled?: boolean; onClick: () => void }) {
+  const [state, setState] = useState<"idle" | "asking" | "armed">("idle");
+  useEffect(() => {
+    if (state !== "asking") return;
+    const timer = setTimeout(() => setState("armed"), DOUBLE_CLICK_MS);
+    return () => clearTimeout(timer);
+  }, [state]);
+  const press = ({ currentTarget }: { currentTarget: HTMLElement }) => {
+    // Safari gives a button no focus by itself, and so no blur.
+    currentTarget.focus();
+    setState(state === "armed" ? "idle" : "asking");
+    if (state === "armed") props.onClick();
+  };
   return (
     <button
-      class={armed ? "plain armed" : "plain"}
-      onClick={() => (armed ? onClick() : arm(true))}
-      onBlur={() => arm(false)}
+      class={`plain ${state}`}
+      aria-label={state === "idle" ? props.name : undefined}
+      aria-disabled={state === "asking"}
+      disabled={props.disabled}
+      onClick={press}
+      onKeyDown={(event) => event.repeat && event.key === "Enter" && event.preventDefault()}
+      onBlur={() => setState("idle")}
     >
-      {armed ? again : label}
+      {state === "idle" ? props.label : props.again}
     </button>
   );
 }
 
-/** Each kind once, in order of first appearance, with how often it appears. */
-export function tally(kinds: Kind[]): [Kind, number][] {
-  return [...new Set(kinds)].map((kind) => [kind, kinds.filter((other) => other === kind).length]);
+/** One field of the game's drafts, of at most `bytes`. `input` is for the element in which it is typed. */
+export function useDraft({ drafts }: Game, field: string, bytes: number) {
+  const [ref, [, redraw]] = [useRef<HTMLInputElement>(null), useState({})];
+  const onInput = ({ currentTarget: input }: { currentTarget: HTMLInputElement }) => {
+    drafts.set(field, (input.value = fit(input.value, bytes)));
+    redraw({});
+  };
+  /** Gives a form's `onSubmit`. The focus goes back to the field, so that what is typed next is not taken for commands. */
+  const submit = (save: (text: string) => Promise<boolean>) => (event: SubmitEvent) => {
+    event.preventDefault();
+    void drafts.send(field, save);
+    ref.current?.focus();
+    redraw({});
+  };
+  return { isBlank: !drafts.get(field).trim(), input: { ref, value: drafts.get(field), onInput }, submit };
 }
 
 export const kindsOf = (items: Item[]) => items.map(({ kind }) => kind);
@@ -93,6 +127,32 @@ export function Stacks({
     );
   };
   return <div class="stacks">{kinds.length ? tally(kinds).map(stack) : <em>{empty}</em>}</div>;
+}
+
+/** Kinds in rows, each with a button that asks again. */
+export function Wares(props: {
+  kinds: Kind[];
+  verb: string;
+  again: string;
+  disabled?: boolean;
+  onPick: (kind: Kind) => void;
+}) {
+  const { kinds, verb, again, disabled, onPick } = props;
+  return (
+    <ul class="wares">
+      {tally(kinds.toSorted()).map(([kind, many]) => (
+        <li key={kind} class="inline">
+          <Icon kind={kind} /> {kindInfo(kind).name} <small>× {many}</small>
+          <Twice
+            label={verb}
+            name={`${verb} ${kindInfo(kind).name}`}
+            {...{ again, disabled }}
+            onClick={() => onPick(kind)}
+          />
+        </li>
+      ))}
+    </ul>
+  );
 }
 
 /** What something takes, and how much of that is at hand. */

@@ -2,6 +2,7 @@
 
 import type { Cause, Client, Friend, Status } from "@driftmoor/client";
 import { useEffect, useState } from "preact/hooks";
+import { meet, nameOf, shortKey } from "../game/people";
 
 const ASK_EVERY_MS = 2000;
 const UNITS = [
@@ -34,6 +35,7 @@ export function awaited(status: Status | undefined): string | undefined {
   if (!waiting) return;
   const { cause, needed, absent, thaw } = waiting;
   if (needed === 0) return causes[cause] && `The island saves nothing: ${causes[cause]}. See \`driftmoor doctor\`.`;
+  for (const { peer, name } of absent) if (name) meet({ player: peer, name });
   const friends = new Intl.ListFormat("en-GB", { type: needed === 1 ? "disjunction" : "conjunction" }).format(
     absent.map(describe),
   );
@@ -44,7 +46,7 @@ export function awaited(status: Status | undefined): string | undefined {
 }
 
 function describe({ peer, name, last_seen }: Friend): string {
-  const who = name ?? `peer ${peer.slice(0, 8)}`;
+  const who = name ? nameOf({ player: peer, name }) : `peer ${shortKey(peer)}`;
   if (last_seen === null) return who;
   const seconds = Date.now() / 1000 - last_seen;
   const unit = UNITS.find(([length]) => seconds >= 2 * length);

@@ -13,14 +13,16 @@ import {
 } from "@driftmoor/client";
 import { useState } from "preact/hooks";
 import { biomeInfo } from "../game/names";
+import { nameOf, withKey } from "../game/people";
 import { kindsOf, type Props, Stacks, Window } from "./parts";
+import { Who } from "./people";
 import { portrait } from "./pictures";
 
-/** In a crowd, this many offers and partners are listed. Anybody else can be clicked on the island. */
+/** In a crowd, this many offers are listed at first. */
 const LISTED = 30;
 
 export function Trade({ game }: Props) {
-  const { view } = game.scene;
+  const [{ view }, [listed, list]] = [game.scene, useState(LISTED)];
   const standing = view.avatars.flatMap((figure, slot) => {
     const offer = offerOf(view, slot, game.tick);
     return figure && offer && (slot === game.me || offer.to === null || offer.to === game.me)
@@ -39,9 +41,14 @@ export function Trade({ game }: Props) {
       <section class="offers">
         <h3>Offers</h3>
         {standing.length === 0 && <em>Nobody has an offer for you just now. Make one!</em>}
-        {standing.slice(0, LISTED).map((it) => (
+        {standing.slice(0, listed).map((it) => (
           <Standing key={it.offer.id} game={game} {...it} />
         ))}
+        {standing.length > listed && (
+          <button class="plain" onClick={() => list(listed + LISTED)}>
+            Show more
+          </button>
+        )}
       </section>
     </Window>
   );
@@ -53,17 +60,15 @@ function Proposal({ game }: Props) {
   const free = game.attempts.freeItems();
   const given = pick(free, { kinds: give, any: 0 });
   const partner = game.panel?.name === "trade" ? game.panel.partner : undefined;
-  const others = view.avatars.filter(
-    (it, slot) => it && slot !== game.me && (slot < LISTED || it.player === partner),
-  ) as Figure[];
+  const others = view.avatars.filter((it, slot) => it && slot !== game.me) as Figure[];
   const to = others.find(({ player }) => player === partner)?.player ?? null;
   const hasLeft = Boolean(partner) && to === null;
 
   const more = (kinds: Kind[], kind: Kind) => [...kinds, kind].slice(0, limits.MAX_TRADED);
   const less = (kinds: Kind[], kind: Kind) => kinds.toSpliced(kinds.lastIndexOf(kind), 1);
   const wishes = [...new Set([...biomeInfo(view.biome).resources, ...catalog.kinds.map(({ id }) => id)])];
-  const offer = () => {
-    game.act({ offer: { to, give: given!.map(({ id }) => id), want } });
+  const offer = async () => {
+    if (!(await game.act({ offer: { to, give: given!.map(({ id }) => id), want } }))) return;
     setGive([]);
     setWant([]);
   };
@@ -108,12 +113,16 @@ function Proposal({ game }: Props) {
             {hasLeft && <option value={partner}>somebody who has left</option>}
             {others.map(({ player, name }) => (
               <option key={player} value={player}>
-                {name}
+                {withKey({ player, name })}
               </option>
             ))}
           </select>
         </label>
-        <button class="primary" disabled={!given || hasLeft || give.length + want.length === 0} onClick={offer}>
+        <button
+          class="primary"
+          disabled={!given || game.attempts.awaited("offer").length > 0 || hasLeft || give.length + want.length === 0}
+          onClick={offer}
+        >
           Make the offer
         </button>
       </footer>
@@ -128,12 +137,13 @@ function Standing({ game, slot, figure, offer }: Props & { slot: Slot; figure: F
   );
   const able = mine || pick(game.attempts.freeItems(), { kinds: offer.want, any: 0 });
   const [give, get] = mine ? [kindsOf(offer.give), offer.want] : [offer.want, kindsOf(offer.give)];
-  const to = offer.to === null ? "anybody" : offer.to === game.me ? "you" : game.scene.view.avatars[offer.to]?.name;
+  const partner = game.scene.view.avatars[offer.to ?? -1];
+  const to = !partner ? "anybody" : offer.to === game.me ? "you" : nameOf(partner);
   return (
     <article>
       <img src={portrait(figure.player)} alt="" />
       <p>
-        <bdi>{mine ? "You" : figure.name}</bdi>
+        {mine ? "You" : <Who person={figure} />}
         <small>
           to <bdi>{to}</bdi> · {Math.ceil((offer.lapses - game.tick) / TICKS_PER_SECOND)} s
         </small>

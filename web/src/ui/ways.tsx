@@ -1,7 +1,7 @@
 /** The way to each neighbour, at the edge of the screen, with what can be seen of it. */
 
 import { biomeOf, DIRECTIONS, neighbour } from "@driftmoor/client";
-import { biomeInfo, islandName } from "../game/names";
+import { biomeInfo } from "../game/names";
 import { Icon, type Props } from "./parts";
 
 const ARROWS = { north: "↑", east: "→", south: "↓", west: "←" };
@@ -23,7 +23,7 @@ export function Ways({ game }: Props) {
             onClick={() => errands.begin({ cross })}
           >
             <span>
-              {ARROWS[cross]} <bdi>{seen?.view.homestead?.title ?? islandName(world, other)}</bdi>
+              {ARROWS[cross]} <bdi>{game.afar.titleOf(other)}</bdi>
             </span>
             <small>
               {game.afar.isFestive(other)

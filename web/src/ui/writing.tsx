@@ -6,10 +6,12 @@ import { MURAL_HEIGHT, MURAL_WIDTH, paintMural, PALETTE } from "../art/mural";
 import { clamp } from "../art/pen";
 import { HEADINGS } from "../game/keys";
 import { designInfo, sentence } from "../game/names";
-import { type Props, Window } from "./parts";
+import { type Props, useDraft, Window } from "./parts";
 
 /** The least time between two readings of the open page. */
 const REREAD_MS = 250;
+/** A few paragraphs in any script, and less than the rules take. */
+const MAX_ENTRY_BYTES = 6000;
 
 /** The rules take any bytes, and some players are programs. */
 function legible(data: Data): string | null {
@@ -23,7 +25,7 @@ function legible(data: Data): string | null {
 export function Logbook({ game }: Props) {
   const { cell, view } = game.scene;
   // Sealed pages have numbers. The open one has none, since it may be sealed while it is read.
-  const [[number, turn], [draft, setDraft]] = [useState<number | null>(null), useState("")];
+  const [[number, turn], draft] = [useState<number | null>(null), useDraft(game, "logbook", MAX_ENTRY_BYTES)];
   const [page, setPage] = useState<Inscription[] | string>("Turning the pages…");
   useEffect(() => {
     let wanted = true;
@@ -44,12 +46,7 @@ export function Logbook({ game }: Props) {
   }, [number]);
   const place = number ?? view.pages.length;
 
-  const write = async (event: SubmitEvent) => {
-    event.preventDefault();
-    setDraft("");
-    // Words that were not saved go back to the writer.
-    if (!(await game.act({ write: { data: toData(draft.trim()) } }))) setDraft((since) => since || draft);
-  };
+  const write = draft.submit((text) => game.act({ write: { data: toData(text) } }));
   const entry = ({ by, on, data }: Inscription) => {
     const design = view.buildings.find(({ id }) => id === on)?.design;
     return (
@@ -74,14 +71,8 @@ export function Logbook({ game }: Props) {
         )}
       </ol>
       <form onSubmit={write}>
-        <input
-          aria-label="Your entry"
-          placeholder="Write something for those who come later"
-          maxLength={2000}
-          value={draft}
-          onInput={({ currentTarget }) => setDraft(currentTarget.value)}
-        />
-        <button class="primary" disabled={!draft.trim()}>
+        <input aria-label="Your entry" placeholder="Write something for those who come later" {...draft.input} />
+        <button class="primary" disabled={draft.isBlank}>
           Write
         </button>
         <button type="button" class="plain" disabled={place === 0} onClick={() => turn(place - 1)}>
@@ -154,6 +145,7 @@ export function Mural({ game }: Props) {
     >
       <div
         class="easel"
+        data-steered
         role="img"
         aria-label="Mural: arrow keys move, Space paints"
         tabIndex={0}

@@ -2,6 +2,7 @@
 
 import { type Event, type Flat, offerOf, type PeerId, subject } from "@driftmoor/client";
 import type { Game } from "../game/game";
+import { nameOf } from "../game/people";
 import { itemPicture } from "../ui/pictures";
 import type { Crowd, Walker } from "./crowd";
 
@@ -72,7 +73,7 @@ export class Labels {
       const offer = offerOf(game.scene.view, walkers.indexOf(walker), game.tick);
       tag.classList.toggle("mine", walker.player === game.player);
       tag.classList.toggle("offering", !!offer && (offer.to === null || offer.to === game.me));
-      const [label, { name }] = [tag.querySelector("bdi")!, walker];
+      const [label, name] = [tag.querySelector("bdi")!, nameOf(walker)];
       if (label.textContent !== name) label.textContent = name;
       const [bubble, text] = [tag.querySelector("q")!, this.speech.get(walker.player)?.text ?? ""];
       if (bubble.textContent !== text) bubble.textContent = text;
@@ -83,7 +84,7 @@ export class Labels {
   private tag(walker: Walker): HTMLElement {
     const make = (name: string, properties = {}) => Object.assign(document.createElement(name), properties);
     const tag = this.layer.appendChild(make("div", { className: "tag" }));
-    tag.appendChild(make("div")).append(make("q"), make("bdi", { textContent: walker.name }));
+    tag.appendChild(make("div")).append(make("q"), make("bdi"));
     this.tags.set(walker, tag);
     return tag;
   }
@@ -107,7 +108,7 @@ function stack(tags: Map<Walker, HTMLElement>, rem: number): void {
   const placed: { x: number; y: number; width: number }[] = [];
   for (const walker of walkers.sort((a, b) => b.sprite.zIndex - a.sprite.zIndex)) {
     const { x, zIndex } = walker.sprite;
-    const box = { x, y: zIndex, width: height + letter * walker.name.length };
+    const box = { x, y: zIndex, width: height + letter * nameOf(walker).length };
     for (const other of placed.sort((a, b) => b.y - a.y)) {
       const covers = 2 * Math.abs(other.x - x) < other.width + box.width && Math.abs(other.y - box.y) < height;
       if (covers) box.y = other.y - height;

@@ -74,13 +74,24 @@ class Stage {
   listen(canvas: HTMLCanvasElement): void {
     const { game, camera, crowd } = this;
     const other = (event: MouseEvent) => [crowd.pick(camera.pointAt(event))].find((it) => it?.player !== game.player);
-    canvas.addEventListener("pointerdown", (event) => game.paveAt(unproject(camera.pointAt(event))));
-    for (const type of ["pointerup", "pointercancel"]) addEventListener(type, () => game.endStroke());
+    let [isMouse, isPressed] = [true, false];
+    const press = (event: MouseEvent) => {
+      isPressed = true;
+      game.paveAt(unproject(camera.pointAt(event)));
+    };
+    // Only a mouse's own event is held back if it is the stray half of a double click.
+    canvas.addEventListener("pointerdown", (event) => (isMouse = event.pointerType === "mouse") || press(event));
+    canvas.addEventListener("mousedown", (event) => isMouse && press(event));
+    for (const type of ["pointerup", "pointercancel"])
+      addEventListener(type, () => {
+        isPressed = false;
+        game.endStroke();
+      });
     canvas.addEventListener("pointermove", (event) => {
       // A quick hand skips tiles between one event and the next.
       const [x, y] = camera.pointAt(event);
       const [dx, dy] = [event.movementX / camera.scale, event.movementY / camera.scale];
-      if (event.buttons === 1)
+      if (isPressed && event.buttons === 1)
         times(16, (step) => game.paveAt(unproject([x - (dx * (15 - step)) / 16, y - (dy * (15 - step)) / 16])));
       this.pointer = whole(unproject(camera.pointAt(event)));
       this.labels.pointedAt = other(event);

@@ -1,0 +1,1 @@
+onmessage = ({ data: afterMs }: MessageEvent<number>) => setTimeout(() => postMessage(null), afterMs);

@@ -1,0 +1,42 @@
+/** Showing players, and choosing among them. */
+
+import { useState } from "preact/hooks";
+import { meet, type Person, shortKey } from "../game/people";
+
+/** A longer list gets a field to search it, and shows only so many at once. */
+const [SEARCHED_FROM, LISTED] = [9, 50];
+
+/** A name, and beside it the key, which no name can imitate. */
+export function Who({ person }: { person: Person }) {
+  meet(person);
+  return (
+    <span class="who" title={person.player}>
+      <bdi>{person.name}</bdi> <code>{shortKey(person.player)}</code>
+    </span>
+  );
+}
+
+/** Any one of a crowd can be found, by name or by key. */
+export function useSearch<P extends Person>(people: P[]) {
+  const [typed, setTyped] = useState("");
+  const sought = typed.trim().toLowerCase();
+  const found = people.filter(({ player, name }) => name.toLowerCase().includes(sought) || player.startsWith(sought));
+  const field = (people.length >= SEARCHED_FROM || typed !== "") && (
+    <li key="search" class="search">
+      <input
+        type="search"
+        aria-label="Find somebody"
+        placeholder="Find by name or key"
+        value={typed}
+        onInput={({ currentTarget }) => setTyped(currentTarget.value)}
+      />
+      {found.length > LISTED && (
+        <small>
+          The first {LISTED} of {found.length}
+        </small>
+      )}
+      {found.length === 0 && <small>Nobody here is called that.</small>}
+    </li>
+  );
+  return [found.slice(0, LISTED), field] as const;
+}

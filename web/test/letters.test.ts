@@ -1,0 +1,138 @@
+/** Letters and befriending, while either mailbox is frozen or full. */
+
+import type { Breach, PenFriend } from "@driftmoor/client";
+import { expect, test } from "vitest";
+import { button } from "./browser";
+import { ME } from "./puppet";
+import { actionsSoFar, BO, click, outcome, page, peer, picture, playWithPuppet, settle } from "./scripted";
+
+playWithPuppet();
+
+const card = (home: number | null = null) => ({ sent: 1, text: "", home, festival: null });
+const postsTo = (player: string) => peer.posts.filter(({ to }) => to === player).map(({ action }) => action);
+
+/** How each mailbox answers. One that is left out is frozen. */
+function mailboxes(answers: Record<string, Breach | null>): void {
+  peer.onRequest = (request) => {
+    if (request.type !== "post") return;
+    const [{ tag }, breach] = [request, answers[request.to]];
+    peer.say(breach === undefined ? { type: "error", tag, message: "no majority" } : { type: "posted", tag, breach });
+  };
+}
+
+function receive(friend: Partial<PenFriend> = {}): void {
+  const friends = [{ player: BO, name: "Bo", sent: [card()], received: [card()], ...friend }];
+  peer.afar.set(null, { stale: "out_of_touch", friends });
+  // The first look is still waiting for its answer, and is sent again on a new connection.
+  peer.hangUp();
+}
+
+async function write(text: string): Promise<void> {
+  await page.getByLabel("Your letter").fill(text);
+  await click("Send");
+}
+
+test.each(["letter", "card"])(
+  "a %s is not saved before its copy is, which outlasts an hour and a reload",
+  async (sort) => {
+    mailboxes({ [BO]: null });
+    await page.clock.install();
+    await page.reload();
+    await click("Friends");
+    if (sort === "letter") await (receive(), write("Hello"));
+    else await (peer.arrive(BO, "Bo"), click("Befriend Bo"));
+    await page.getByText("Delivered. Your own copy is not saved yet").waitFor();
+    expect([await outcome("pending", `Send a ${sort}`).count(), await outcome("saved").count()]).toEqual([1, 0]);
+    await picture(`unsaved-${sort}`);
+    await page.clock.fastForward("01:00:00");
+    await outcome("unknown", "keeps trying").waitFor();
+
+    await page.reload();
+    await outcome("pending", `Send a ${sort}`).waitFor();
+    mailboxes({ [ME]: null });
+    await outcome("saved", `Send a ${sort}`).waitFor();
+    expect(postsTo(BO)).toHaveLength(1);
+    expect(postsTo(ME).at(-1)).toEqual(postsTo(ME)[0]);
+  },
+);
+
+test("letters wait for a friend's frozen mailbox, and arrive in order under their first nonces", async () => {
+  receive();
+  mailboxes({ [ME]: null });
+  await click("Friends");
+  for (const text of ["One", "Two"]) await write(text);
+  await expect.poll(() => page.getByText("Not delivered yet").count()).toBe(2);
+  expect(postsTo(ME)).toEqual([]);
+  await page.reload();
+  mailboxes({ [ME]: null, [BO]: null });
+  await expect.poll(() => postsTo(ME)).toHaveLength(2);
+  const distinct = [...new Set(postsTo(BO).map((it) => JSON.stringify(it)))];
+  expect(distinct.map((json) => JSON.parse(json).letter.letter.text)).toEqual(["One", "Two"]);
+});
+
+test("a refused letter goes back to its writer, and a refused copy is told of", async () => {
+  receive();
+  mailboxes({ [BO]: "mailbox_full" });
+  await click("Friends");
+  await write("Hello");
+  await outcome("undone", "no room for another friend").waitFor();
+  await click("Close", "Friends");
+  expect(await page.getByLabel("Your letter").inputValue()).toBe("Hello");
+  mailboxes({ [BO]: null, [ME]: "mailbox_full" });
+  await click("Send");
+  await outcome("undone", "Bo has it").waitFor();
+  expect(await outcome("saved").count()).toBe(0);
+});
+
+test("what is typed after Send begins the next letter", async () => {
+  receive();
+  await click("Friends");
+  await write("Hello");
+  await page.keyboard.type("fWas sad");
+  expect(await page.getByLabel("Your letter").inputValue()).toBe("fWas sad");
+  expect(await actionsSoFar()).toEqual([]);
+});
+
+test("whoever is befriended is told, and answers with their home", async () => {
+  settle("cairn");
+  receive({ sent: [] });
+  await outcome("news", "Bo has befriended you").waitFor();
+  await page.getByTitle("Unread letters").waitFor();
+  await picture("befriended");
+  await expect.poll(() => postsTo(BO)).toMatchObject([{ letter: { letter: { text: "", home: peer.scene.cell } } }]);
+});
+
+test("friends are told a new name", async () => {
+  receive();
+  await click("Friends");
+  await page.getByLabel("Your letter").waitFor();
+  peer.commit([{ renamed: { who: 0, name: "Wren" } }]);
+  await expect.poll(() => postsTo(BO)).toMatchObject([{ letter: { name: "Wren" } }]);
+});
+
+test("a friend's home goes by its title", async () => {
+  const homestead = {
+    title: "Larkspur",
+    owner: { player: BO, name: "Bo" },
+    friends: [],
+    tiles: [],
+    crops: [],
+    prices: [],
+  };
+  peer.afar.set(20, { cell: 20, view: { ...peer.scene.view, homestead } });
+  receive({ received: [card(20)] });
+  await click("Friends");
+  await page.getByText("Lives on Larkspur").waitFor();
+  await click("Visit");
+  await outcome("pending", "Sail to Larkspur").waitFor();
+});
+
+test("a double click forgets nobody", async () => {
+  receive();
+  await click("Friends");
+  await button(page, "Forget").dblclick({ delay: 30 });
+  await actionsSoFar();
+  expect(peer.posts).toEqual([]);
+  await click("Forget", "With all letters");
+  await expect.poll(() => postsTo(ME)).toEqual([{ forget: { friend: BO } }]);
+});
