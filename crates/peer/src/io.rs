@@ -51,6 +51,7 @@ impl Guard {
     }
 }
 
+#[expect(clippy::large_enum_variant, reason = "there is one for each start")]
 pub enum Origin {
     /// Begin the world. A shell says this only for a world whose secret it has just drawn, and never again.
     Found,

@@ -4,6 +4,7 @@
 //! ([`encode`]), and the version that covers them all ([`WIRE_VERSION`]).
 
 mod admission;
+mod ancestor;
 mod blob;
 mod codec;
 mod contact;
@@ -24,6 +25,7 @@ mod versions;
 mod world;
 
 pub use admission::Admission;
+pub use ancestor::Ancestor;
 pub use blob::{Blob, ChunkRef, Data, Hash};
 pub use bytes::Bytes;
 pub use codec::{Malformed, decode, encode, encoded_len};

@@ -5,7 +5,8 @@
 //! ```
 //!
 //! Every invite has a key of its own, so that its maker need not be there when it is used: see [`Permit`](crate::Permit).
-//! Each signature covers the whole chain above it, so no link can be moved to another chain or another world.
+//! Each signature covers the whole chain above it, so no link can be moved to another chain or another world. A
+//! [successor](World::with_members_of) shares its ancestor's whole tree.
 
 use std::fmt;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard, PoisonError, Weak};
@@ -52,7 +53,7 @@ pub struct Grant {
 pub struct Lineage(Arc<Node>);
 
 struct Node {
-    /// Of the world and the whole chain, signatures included.
+    /// Of the world in which the tree began and the whole chain, signatures included.
     digest: Hash,
     peer: PeerId,
     /// The founder has none.
@@ -83,15 +84,17 @@ impl Chain {
 impl Lineage {
     /// `None` if this peer did not found the world.
     pub fn of_founder(world: &World, peer: PeerId) -> Option<Self> {
-        let digest = Hash::of(&encode(&(world, peer)));
-        Self::share(digest, peer, None, || world.is_founder(peer) && world.admission.admits(peer))
+        (world.is_founder(peer) && world.admission.admits(peer)).then_some(())?;
+        let inherited = world.ancestor.and_then(|ancestor| ancestor.root);
+        Self::share(inherited.unwrap_or_else(|| Hash::of(&encode(&(world, peer)))), peer, None, || true)
     }
 
     fn extended(self, world: &World, link: Link) -> Option<Self> {
+        // Worlds that share a tree share its cache, so that holds nothing that depends on the world.
+        world.admission.admits(link.peer).then_some(())?;
         let branch = self.branch_of(link.grant.key);
         let holds = || {
             self.depth() < MAX_DEPTH
-                && world.admission.admits(link.peer)
                 && self.has_granted(&link.grant)
                 && link.grant.key.signed(USE, &encode(&(branch, link.peer)), &link.signature)
         };
@@ -104,13 +107,16 @@ impl Lineage {
         origin: Option<(Self, Branch, Link)>,
         holds: impl FnOnce() -> bool,
     ) -> Option<Self> {
+        // A made-up successor could pair a true root with another founder.
+        let founder = origin.as_ref().map_or(peer, |(inviter, ..)| inviter.founder().peer());
         let known = verified().get(&digest).and_then(Weak::upgrade);
+        let known = known.map(Self).filter(|it| it.founder().peer() == founder);
         let checked = || {
             let node = holds().then(|| Arc::new(Node { digest, peer, origin }))?;
             verified().insert(digest, Arc::downgrade(&node));
-            Some(node)
+            Some(Self(node))
         };
-        known.or_else(checked).map(Self)
+        known.or_else(checked)
     }
 
     /// Makes `key` the key of an invite. `maker` is this lineage's own peer.
@@ -135,6 +141,15 @@ impl Lineage {
 
     pub fn peer(&self) -> PeerId {
         self.0.peer
+    }
+
+    /// Names the whole tree that it is in.
+    pub fn root(&self) -> Hash {
+        self.founder().0.digest
+    }
+
+    pub fn founder(&self) -> &Self {
+        self.ancestry().last().unwrap_or(self)
     }
 
     pub fn inviter(&self) -> Option<&Self> {
@@ -179,7 +194,7 @@ impl Lineage {
     pub fn chain(&self) -> Chain {
         let mut links: Vec<_> = self.ancestry().filter_map(Self::link).collect();
         links.reverse();
-        Chain { founder: self.ancestry().last().unwrap_or(self).peer(), links }
+        Chain { founder: self.founder().peer(), links }
     }
 }
 
@@ -255,6 +270,27 @@ mod tests {
         let usurped = Chain { founder: identity(1).id(), ..shortened.clone() };
         assert!([grafted, shortened, usurped].iter().all(|chain| chain.verify(&world).is_none()));
         assert!(long.verify(&world).is_some() && long.verify(&self::world(3)).is_none());
+    }
+
+    #[test]
+    fn a_chain_holds_in_each_successor_that_keeps_the_members_and_in_no_other() {
+        let (first, member) = (world(7), line_of(&world(7), &[0, 1, 2]).unwrap());
+        let second = first.succeeded_by([8; 32]).with_members_of(member.inviter().unwrap());
+        let third = second.succeeded_by([9; 32]).with_members_of(&member);
+        for world in [second, third] {
+            assert_eq!(member.chain().verify(&world).and_then(|it| it.branch()), member.branch());
+            assert_eq!(crate::decode(&encode(&world)), Ok(world));
+        }
+        assert_eq!(member.chain().verify(&second.succeeded_by([10; 32]).founded_by(identity(0).id())), None);
+    }
+
+    #[test]
+    fn a_true_root_under_another_founder_vouches_for_nothing_in_the_true_world() {
+        let (world, member) = (world(11), line_of(&world(11), &[0, 1]).unwrap());
+        let made_up = world.succeeded_by([12; 32]).with_members_of(&member).founded_by(identity(5).id());
+        let intruder = line_of(&made_up, &[5, 6]).unwrap();
+        assert_eq!(Chain { founder: identity(0).id(), ..intruder.chain() }.verify(&world), None);
+        assert!(member.chain().verify(&world).is_some());
     }
 
     #[test]

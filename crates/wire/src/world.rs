@@ -7,10 +7,14 @@ use data_encoding::BASE32_DNSSEC;
 use serde::{Deserialize, Serialize};
 
 use crate::versions::INVITE_VERSIONS;
-use crate::{Admission, CellId, Code, Contact, Hash, NamedPeer, PeerId, Permit, RulesId, WIRE_VERSION, decode, encode};
+use crate::{
+    Admission, Ancestor, CellId, Code, Contact, Hash, Lineage, NamedPeer, PeerId, Permit, RulesId, WIRE_VERSION,
+    decode, encode,
+};
 
 /// Fixed when a world is founded.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "crate::ancestor::World", into = "crate::ancestor::World")]
 pub struct World {
     /// Lets whoever has seen an invite find the world's peers and call them. It admits nobody: a
     /// [`Lineage`](crate::Lineage) does.
@@ -33,6 +37,8 @@ pub struct World {
     pub thaws: bool,
     /// The hash of its [`ProviderTable`](crate::ProviderTable), if it has one.
     pub providers: Option<Hash>,
+    /// The world from whose copies it was made.
+    pub ancestor: Option<Ancestor>,
 }
 
 impl World {
@@ -51,6 +57,7 @@ impl World {
             sandbox: false,
             thaws: false,
             providers: None,
+            ancestor: None,
         }
     }
 
@@ -66,7 +73,14 @@ impl World {
 
     /// Another world with the same map. Their peers cannot talk, since they know different secrets.
     pub fn succeeded_by(self, secret: [u8; 32]) -> Self {
-        Self { secret, generation: self.generation.saturating_add(1), providers: None, ..self }
+        let ancestor = Some(Ancestor { id: self.id(), root: None });
+        Self { secret, generation: self.generation.saturating_add(1), providers: None, ancestor, ..self }
+    }
+
+    /// The same successor, in which every lineage of its ancestor holds. `member` is any one of them.
+    pub fn with_members_of(self, member: &Lineage) -> Self {
+        let ancestor = self.ancestor.map(|it| Ancestor { root: Some(member.root()), ..it });
+        Self { ancestor, ..self }.founded_by(member.founder().peer())
     }
 
     /// A public name, from which the secret cannot be learned.
