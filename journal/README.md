@@ -159,7 +159,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 84: [The launcher never showed what a refounding lost](bug-84-launcher-hid-losses.md)
 - 85: [Another user could win the launcher's ticket](bug-85-launchers-ticket.md)
 - 86: [A founder who ran `join` stopped counting as one](bug-86-founder-who-joins.md)
-- 87: [A page that is loaded from whoever holds the port can read the token (open)](bug-87-page-from-whoever-holds-the-port.md)
+- 87: [A page that is loaded from whoever holds the port can read the token](bug-87-page-from-whoever-holds-the-port.md)
 - 88: [A narrow path never connected through a forwarder](bug-88-narrow-path.md)
 - 89: [A lone peer kept the address that it started with](bug-89-started-before-its-network.md)
 - 90: [At `--max-disk`, everybody waited behind a writing that most hosts ignored](bug-90-bystander-at-full-hosts.md)

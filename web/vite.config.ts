@@ -1,9 +1,23 @@
-import { defineConfig } from "vitest/config";
+import { defineConfig, type Plugin } from "vitest/config";
 
 /** `npm run dev` serves the page with live reload, and passes `/api` on to the peer at this address. */
 const peer = process.env.DRIFTMOOR_HTTP;
 
+/** Pixi would fetch parts of itself only once there is a scene, and by then another user may have held the port. */
+const preloadAll: Plugin = {
+  name: "preload-all",
+  transformIndexHtml: (html, { path, bundle = {} }) =>
+    Object.values(path === "/index.html" ? bundle : {})
+      .filter((file) => file.type === "chunk" && !file.isEntry && !html.includes(file.fileName))
+      .map(({ fileName }) => ({
+        tag: "link",
+        injectTo: "head",
+        attrs: { rel: "modulepreload", href: `/${fileName}` },
+      })),
+};
+
 export default defineConfig({
+  plugins: [preloadAll],
   build: {
     outDir: "dist/page",
     // The page's content security policy allows no inline fonts.

@@ -31,7 +31,8 @@ class Launcher:
     async def call(self, method, path, body=None, **headers):
         """The status and the body."""
         headers = {"authorization": f"Bearer {self.token}", "content-type": "application/json", **headers}
-        request = urllib.request.Request(f"{self.url}/api/{path}", json.dumps(body).encode() if method != "GET" else None, headers, method=method)
+        url = re.sub(r"\w+\.localhost", "127.0.0.1", self.url)  # Only browsers are sure to resolve such a name.
+        request = urllib.request.Request(f"{url}/api/{path}", json.dumps(body).encode() if method != "GET" else None, headers, method=method)
 
         def send():
             try:

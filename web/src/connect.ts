@@ -1,18 +1,9 @@
 /** Both pages find their peer at their own origin, and their secrets in the address that the peer printed. */
 
-import { Client, openProven, Sight } from "@driftmoor/client";
+import { Client, Sight } from "@driftmoor/client";
+import { attend, openSocket, token } from "./tab";
 
-// Taken out of the address bar, where a screenshot would show them, and kept for reloads and for the other page.
-const given = new URLSearchParams(location.hash.slice(1));
-if (given.has("token")) {
-  for (const name of ["token", "launcher"]) localStorage.setItem(name, given.get(name) ?? "");
-  history.replaceState(null, "", location.pathname);
-}
-addEventListener("hashchange", () => location.reload());
-
-export const token = localStorage.getItem("token");
-/** The address of a local world's launcher. A peer that is run by hand has none. */
-export const launcher = localStorage.getItem("launcher") || null;
+export { launcher, token } from "./tab";
 
 /** When a loss is accepted, a cell's epoch leaps into a later era. */
 const EPOCHS_AN_ERA = 1_000_000;
@@ -26,7 +17,12 @@ export function connect(): Client {
   let isNewEra = false;
   const seen = () => (isNewEra || sight.waiting === "set_back" ? [] : sight.positions());
   addEventListener("pagehide", () => sessionStorage.setItem(`seen ${token}`, JSON.stringify(seen())));
-  const client = new Client({ sight, isListening, open: () => openProven(`ws://${location.host}/api?token=${token}`) });
+  const client = new Client({ sight, isListening, open: openSocket });
+  let greeted = client.hello;
+  client.on("change", () => {
+    if (client.hello !== greeted) attend();
+    greeted = client.hello;
+  });
 
   // The ground and the neighbours that the page remembers may be of the history that was given up.
   const eras = new Map<number, number>();

@@ -1,9 +1,17 @@
 /** Headless Chromium, and a page in it that fails its test if it throws, breaks its policy or calls out. */
 
+import { networkInterfaces } from "node:os";
 import { type Browser, chromium, type Page } from "playwright-core";
 
 /** Like the others in these tests, a limit on hanging and not on speed. */
 const PATIENCE_MS = 90_000;
+
+/** Where a browser may call for a name under `.localhost`, of the addresses that this machine has. */
+export const LOCALHOST = ["127.0.0.1", "::1"].filter((ip) =>
+  Object.values(networkInterfaces())
+    .flat()
+    .some((it) => it?.address === ip),
+);
 
 /** Without a GPU, WebGL is several times dearer than the plain canvas that the page falls back on. */
 export function launch({ webgl = false } = {}): Promise<Browser> {
@@ -29,7 +37,7 @@ export async function newPage(
   context.on("console", (message) => /Content Security Policy/.test(message.text()) && faults.push(message.text()));
   context.on(
     "request",
-    (request) => /^(data:|http:\/\/127\.0\.0\.1:)/.test(request.url()) || faults.push(request.url()),
+    (request) => /^(data:|http:\/\/(127\.0\.0\.1|\w+\.localhost):)/.test(request.url()) || faults.push(request.url()),
   );
   return context.newPage();
 }

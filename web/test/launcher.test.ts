@@ -19,7 +19,7 @@ import { join } from "node:path";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, beforeEach, expect, test } from "vitest";
 import { inFolder, isSaved } from "@driftmoor/client/node";
-import { button, launch, newPage } from "./browser";
+import { button, launch, LOCALHOST, newPage } from "./browser";
 import { built } from "./repo";
 
 let browser: Browser, root: string;
@@ -351,13 +351,16 @@ test.runIf(process.platform === "linux" && process.getuid?.() === 0)(
   "another user who has read the ticket gets nothing for it, and does not use it up",
   async () => {
     const [, address] = await new Machine(1).doubleClick();
-    const { host, hash } = new URL(address);
+    const { host, port, hash } = new URL(address);
     const ticket = JSON.stringify(hash.replace("#ticket=", ""));
     const headers = `Host: ${host}\r\nContent-Type: application/json\r\nContent-Length: ${ticket.length}`;
-    const script = 'exec 3<>"/dev/tcp/${0/://}"; printf %s "$1" >&3; cat <&3';
-    const words = ["--norc", "-c", script, host, `POST /api/token HTTP/1.0\r\n${headers}\r\n\r\n${ticket}`];
-    const redeem = (uid: number) => execFileSync("bash", words, { uid, cwd: "/", encoding: "utf8" }).split(" ")[1];
-    expect([redeem(65533), redeem(0)]).toEqual(["401", "200"]);
+    const script = 'exec 3<>"/dev/tcp/$0"; printf %s "$1" >&3; cat <&3';
+    const request = `POST /api/token HTTP/1.0\r\n${headers}\r\n\r\n${ticket}`;
+    const words = (ip: string) => ["--norc", "-c", script, `${ip}/${port}`, request];
+    const redeem = (uid: number, ip: string) =>
+      execFileSync("bash", words(ip), { uid, cwd: "/", encoding: "utf8" }).split(" ")[1];
+    for (const ip of LOCALHOST) expect(redeem(65533, ip)).toBe("401");
+    expect(redeem(0, LOCALHOST.at(-1)!)).toBe("200");
   },
 );
 
@@ -396,7 +399,9 @@ test("a page of another origin can neither drive it nor frame it, even with its 
   // The same without a browser's own checks, and by a name that has been pointed at loopback.
   const status = (path: string, headers: Record<string, string>) =>
     new Promise((resolve) =>
-      request(origin + path, { method: "POST", headers }, (it) => resolve(it.resume().statusCode)).end(),
+      request(`http://127.0.0.1:${new URL(origin).port}${path}`, { method: "POST", headers }, (it) =>
+        resolve(it.resume().statusCode),
+      ).end(),
     );
   const authorization = `Bearer ${token}`;
   for (const path of [

@@ -26,6 +26,12 @@ afterAll(async () => {
 
 const cellOf = async (page: Page) => Number(await page.locator(".place").getAttribute("data-cell"));
 
+/** A page of the same peer, which has another origin if the peer has been restarted. */
+async function current(page: Page, pathname: string): Promise<string> {
+  const link = await page.locator(".top-right a").evaluate((it: HTMLAnchorElement) => it.href);
+  return Object.assign(new URL(link), { pathname }).href;
+}
+
 /** Both pages come to show this, and the cell's own ledger agrees with them. */
 async function expectSatchels(...wanted: Record<string, number>[]): Promise<void> {
   await expect.poll(() => Promise.all([satchel(ada), satchel(bob)])).toEqual(wanted);
@@ -98,7 +104,7 @@ describe("two players", () => {
 
   test.for(["Kill the majority", "Split the network"])("see the stale mark come and go: %s", async (harm) => {
     const atlas = await ada.context().newPage();
-    await atlas.goto(new URL("/atlas", ada.url()).href);
+    await atlas.goto(await current(ada, "/atlas"));
     await atlas.getByRole("region", { name: "This cell" }).getByText("current").waitFor();
     expect(await staleMark(ada).count()).toBe(0);
     await button(atlas, harm).click();
@@ -148,7 +154,7 @@ describe("two players", () => {
     await bob.getByRole("spinbutton").fill(`${await cellOf(ada)}`);
     await button(bob, "Set sail").click();
     await ada.locator(".place", { hasText: " 2 here" }).waitFor();
-    await ada.reload();
+    await ada.goto(await current(ada, "/"));
     await ada.locator(".tag", { hasText: "Alder" }).waitFor({ state: "attached" });
     await expectSatchels({ floatstone: 3 }, {});
   });
@@ -176,7 +182,7 @@ test("the page draws with WebGL under the peer's content security policy", async
 });
 
 test("a player's own peer offers no way to harm the world", async () => {
-  await bob.goto(new URL("/atlas", bob.url()).href);
+  await bob.goto(await current(bob, "/atlas"));
   await bob.getByRole("region", { name: "This cell" }).waitFor();
   expect(await bob.getByRole("button").count()).toBe(0);
 });

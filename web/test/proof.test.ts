@@ -6,11 +6,9 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { expect, onTestFinished, test } from "vitest";
+import { expect, test } from "vitest";
 import { WebSocketServer } from "ws";
 import { API_VERSION, inFolder } from "@driftmoor/client/node";
-import { launch, newPage } from "./browser";
-import { Puppet } from "./puppet";
 
 test.each([
   { type: "hello", api: API_VERSION, player: "1", world: {} },
@@ -56,17 +54,4 @@ test("proofs that are passed along from a peer that has moved to another port ge
     server.close();
     rmSync(folder, { recursive: true });
   }
-});
-
-// It asserts the fault, so it goes red once that is mended.
-test("known issue 87: a page that is loaded from whoever holds the port can read the token", async () => {
-  const [browser, puppet] = [await launch(), await Puppet.start()];
-  onTestFinished(async () => void (await Promise.all([browser.close(), puppet.stop()])));
-  const page = await newPage(browser, []);
-  await page.goto(puppet.page);
-  await page.locator(".place").waitFor();
-  const body = "<script>document.title = localStorage.token</script>";
-  await page.route("**", (route) => route.fulfill({ contentType: "text/html", body }));
-  await page.reload();
-  expect(await page.title()).toBe("any");
 });

@@ -18,7 +18,7 @@ import {
   type WorldInfo,
 } from "@driftmoor/client";
 import { preview } from "vite";
-import { WebSocketServer } from "ws";
+import { type WebSocket, WebSocketServer } from "ws";
 import { built, ROOT } from "./repo";
 
 export const ME = "1".repeat(64);
@@ -36,6 +36,7 @@ export class Puppet {
   readonly requests: Request[] = [];
   readonly alarms: Alarm[] = [];
   readonly waiting: Status["waiting"] = [];
+  private readonly preferences = {};
   private readonly sight = new Sight();
   private readonly sockets: WebSocketServer;
   private readonly proven = new WeakSet<object>();
@@ -66,10 +67,11 @@ export class Puppet {
       mural: "",
       last_action: 0,
     };
-    this.sockets = new WebSocketServer({ server }).on("connection", async (socket) => {
+    this.sockets = new WebSocketServer({ server }).on("connection", async (socket, { url }) => {
       const proof = createHmac("sha256", "any").update(`peer ${socket.protocol} 0`).digest("hex");
       socket.send(JSON.stringify({ challenge: "0", proof }));
       await new Promise((resolve) => socket.once("message", resolve));
+      if (url === "/api/tab") return this.attend(socket);
       this.proven.add(socket);
       socket.send(
         JSON.stringify({ type: "hello", api: API_VERSION, player: ME, world: { ...WORLD, sandbox } } satisfies Reply),
@@ -98,6 +100,12 @@ export class Puppet {
       });
     });
     this.arrive(ME, "Ada");
+  }
+
+  private attend(tab: WebSocket): void {
+    const tell = () => tab.send(JSON.stringify({ page: this.page, token: "any", preferences: this.preferences }));
+    tab.on("message", (json) => (Object.assign(this.preferences, JSON.parse(String(json))), tell()));
+    tell();
   }
 
   static async start({ sandbox = true } = {}): Promise<Puppet> {

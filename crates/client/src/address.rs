@@ -2,11 +2,14 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::str::FromStr;
+use std::time::Duration;
 
 use crate::Error;
 
 /// The private file in a data folder in which the peer leaves its [`Address`].
 pub const URL_FILE: &str = "api.url";
+/// A paused peer accepts the connection and says nothing.
+const PAGE_WITHIN: Duration = Duration::from_secs(15);
 
 /// Where a peer's client API is, and the token that opens it: `ws://ADDR/api?token=TOKEN`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,9 +25,9 @@ impl Address {
         url.ok().and_then(|url| url.parse().ok()).ok_or_else(|| Error::NoPeer(folder.to_owned()))
     }
 
-    /// The game's page. A browser sends no server what follows the `#`.
-    pub fn page(&self) -> String {
-        format!("http://{}/#token={}", self.http, self.token)
+    /// Asks the peer for the address of the game's page, which is new at each start.
+    pub async fn page(&self) -> Result<String, Error> {
+        tokio::time::timeout(PAGE_WITHIN, crate::connection::page(self)).await.unwrap_or(Err(Error::TimedOut))
     }
 }
 

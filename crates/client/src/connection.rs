@@ -40,19 +40,7 @@ impl<D: Dialect> Connection<D> {
 
     /// `port` is where the peer said that it listens, when it was first met at this address.
     pub(crate) async fn reopen(address: &Address, port: &mut Option<u16>) -> Result<Self, Error> {
-        let stream = TcpStream::connect(address.http).await.map_err(Error::NotRunning)?;
-        stream.set_nodelay(true).map_err(lost)?;
-        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER);
-        let (url, challenge) = (format!("ws://{}/api", address.http), format!("{CHALLENGE}{}", proof::draw()));
-        let request = ClientRequestBuilder::new(url.parse().map_err(lost)?).with_sub_protocol(&challenge);
-        let mut socket = match client_async_with_config(request, stream, Some(config)).await {
-            Ok((socket, _)) => socket,
-            Err(tungstenite::Error::Http(response)) if response.status() == StatusCode::UNAUTHORIZED => {
-                return Err(Error::BadToken);
-            }
-            Err(error) => return Err(lost(error)),
-        };
-        exchange_proofs(&mut socket, &address.token, &challenge, port).await?;
+        let socket = dial(address, "/api", port).await?;
         let (sink, stream) = socket.split();
         let mut replies = Replies::<D>(stream, PhantomData);
         match replies.recv().await? {
@@ -84,9 +72,36 @@ impl<D: Dialect> Replies<D> {
     }
 }
 
+pub(crate) async fn page(address: &Address) -> Result<String, Error> {
+    let news = next_json(&mut dial(address, "/api/tab", &mut None).await?).await?;
+    news["page"].as_str().map(Into::into).ok_or_else(|| lost("it named no page"))
+}
+
+async fn dial(address: &Address, path: &str, port: &mut Option<u16>) -> Result<Socket, Error> {
+        let stream = TcpStream::connect(address.http).await.map_err(Error::NotRunning)?;
+        stream.set_nodelay(true).map_err(lost)?;
+        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER);
+        let (url, challenge) = (format!("ws://{}{path}", address.http), format!("{CHALLENGE}{}", proof::draw()));
+        let request = ClientRequestBuilder::new(url.parse().map_err(lost)?).with_sub_protocol(&challenge);
+        let mut socket = match client_async_with_config(request, stream, Some(config)).await {
+            Ok((socket, _)) => socket,
+            Err(tungstenite::Error::Http(response)) if response.status() == StatusCode::UNAUTHORIZED => {
+                return Err(Error::BadToken);
+            }
+            Err(error) => return Err(lost(error)),
+        };
+        exchange_proofs(&mut socket, &address.token, &challenge, port).await?;
+Ok(socket)
+}
+
+/// Null if it is no JSON.
+async fn next_json(socket: &mut Socket) -> Result<serde_json::Value, Error> {
+    let message = socket.next().await.ok_or_else(|| lost("the peer closed it"))?.map_err(lost)?;
+    Ok(serde_json::from_slice(&message.into_data()).unwrap_or_default())
+}
+
 async fn exchange_proofs(socket: &mut Socket, token: &str, client: &str, port: &mut Option<u16>) -> Result<(), Error> {
-    let first = socket.next().await.ok_or_else(|| lost("the peer closed it"))?.map_err(lost)?;
-    let first: serde_json::Value = serde_json::from_slice(&first.into_data()).map_err(|_| Error::BadToken)?;
+    let first = next_json(socket).await?;
     let (peer, proof) = first["challenge"].as_str().zip(first["proof"].as_str()).ok_or(Error::BadToken)?;
     let challenges = Challenges { client, peer };
     let said = challenges.peers_port().filter(|_| challenges.is_proven(token, Side::Peer, proof));

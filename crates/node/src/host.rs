@@ -20,6 +20,8 @@ use crate::backup::refound::Refounding;
 use crate::clock::Clock;
 use crate::event_loop::{self, EventLoop};
 use crate::founder::WayIn;
+use crate::http::site::Site;
+use crate::http::tabs::Tabs;
 use crate::mail::{self, Mail};
 use crate::new_invite::{self, NewInvite};
 use crate::options::{Advertised, Options, Switch};
@@ -71,7 +73,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     profile.rules = rules;
 
     let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
-    let (listener, http) = sockets::bind_http(options.http.unwrap_or(profile.http))?;
+    let Site { listener, addr: http, authority } = Site::bind(options.http.unwrap_or(profile.http))?;
     (profile.advertise, profile.discovery.host_name) = match options.advertise {
         Some(Advertised::Addr(addr)) => (Some(addr), None),
         Some(Advertised::Name(name)) => (None, Some(name)),
@@ -97,9 +99,10 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     if is_founding {
         profile.world = profile.world.founded_by(identity.id());
     }
-    // The same after a restart, so that an open page can reconnect. It opens no other world in which the key plays.
+    // The same after a restart, so that programs and open pages can reconnect. It opens no other world in which the key plays.
     let secret = [identity.secret(), profile.world.id().0];
     let token = format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", secret.as_flattened())));
+    let tabs = Tabs::new(folder.clone(), authority, token.clone());
     let address = Address { http, token };
 
     let (mail, mailbox) = mail::mailbox();
@@ -172,7 +175,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     });
 
     let out_of_time = tokio::spawn(event_loop::leave_on_request(mail.clone(), options.leave_with_input)?);
-    greet(app.name, dir, &identity, &profile.world, addr, &address);
+    greet(app.name, dir, &identity, &profile.world, addr, &tabs.page());
     let (world, copies) = (profile.world, disk.copies());
     Keeping { game: app.game, world, dir: folder.path().to_owned(), address: address.clone(), copies }.start()?;
     if advertised.is_none() {
@@ -185,7 +188,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     tokio::spawn(async move {
         // Whoever gets an answer may take it that the folder holds a world.
         let _ = has_world.wait_for(|has_world| *has_world).await;
-        http::serve(app, listener, address, mail).await
+        http::serve(app, listener, tabs, mail).await
     });
     let event_loop = EventLoop { peer, clock, udp, disk, clients: Map::default(), log, new_invite };
     let ended = tokio::select! {
@@ -324,15 +327,14 @@ fn once_there_is_room<T>(mut attempt: impl FnMut() -> Result<T, store::Error>) -
     }
 }
 
-fn greet(program: &str, dir: &Path, identity: &Identity, world: &World, addr: SocketAddr, address: &Address) {
+fn greet(program: &str, dir: &Path, identity: &Identity, world: &World, addr: SocketAddr, page: &str) {
     let _ = writeln!(
         std::io::stdout(),
         "Peer {:.8} is hosting world {:.8} at {addr}. Ctrl-C hands over and leaves.\n\n  \
-         Play:             {}\n  \
+         Play:             {page}\n  \
          Invite a friend:  {program} invite --dir {}\n",
         identity.id(),
         world.id(),
-        address.page(),
         dir.display(),
     );
 }

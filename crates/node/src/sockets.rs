@@ -1,7 +1,7 @@
 //! Binding the two sockets, and naming the address at which others can reach us.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Result, anyhow};
@@ -91,14 +91,8 @@ pub fn source(listen: SocketAddr, towards: SocketAddr) -> Option<SocketAddr> {
     Some((ip.to_canonical(), listen.port()).into())
 }
 
-pub fn bind_http(addr: SocketAddr) -> Result<(tokio::net::TcpListener, SocketAddr)> {
-    let (listener, addr) = bind(addr, "--http", TcpListener::bind)?;
-    listener.set_nonblocking(true)?;
-    Ok((listener.try_into()?, addr))
-}
-
 /// Port 0 asks for any free one.
-fn bind<S>(wanted: SocketAddr, flag: &str, open: fn(SocketAddr) -> io::Result<S>) -> Result<(S, SocketAddr)> {
+pub fn bind<S>(wanted: SocketAddr, flag: &str, open: fn(SocketAddr) -> io::Result<S>) -> Result<(S, SocketAddr)> {
     let mut tries = 0..100;
     loop {
         let any = CHOSEN_PORTS.start + u16::from_le_bytes(crate::random()) % CHOSEN_PORTS.len() as u16;

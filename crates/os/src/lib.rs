@@ -206,6 +206,12 @@ pub fn is_another_users(far_end: SocketAddr, own_end: SocketAddr) -> bool {
     system::is_another_users(far_end, own_end)
 }
 
+/// Whether a browser can be sent to a name under `.localhost`. Most resolve those by themselves, but Safari asks the system.
+pub fn browsers_resolve_localhost_names() -> bool {
+    let resolved = || std::net::ToSocketAddrs::to_socket_addrs("any.localhost:80");
+    !cfg!(target_os = "macos") || resolved().is_ok_and(|mut all| all.all(|addr| addr.ip().is_loopback()))
+}
+
 /// Opens a page in the program that `BROWSER` names, or else in the user's default browser.
 pub fn open_in_browser(url: &str) -> io::Result<()> {
     match std::env::var_os("BROWSER").filter(|browser| !browser.is_empty()) {

@@ -26,8 +26,8 @@ export function openProven(
     const { challenge, proof } = JSON.parse(json);
     if (proof !== (await prove(token, `peer ${ours} ${challenge}`))) throw new Error("this is not the peer");
     const [port] = challenge.split("-");
-    if (port !== (ports.get(address) ?? port)) throw new Error("the peer has moved");
-    ports.set(address, port);
+    if (port !== (ports.get(url) ?? port)) throw new Error("the peer has moved");
+    ports.set(url, port);
     raw.send(JSON.stringify({ proof: await prove(token, `client ${ours} ${challenge}`) }));
     raw.onmessage = (event) => socket.onmessage?.call(raw as WebSocket, event);
   };

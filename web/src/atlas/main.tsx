@@ -2,6 +2,7 @@
 
 import { render } from "preact";
 import { connect, launcher, token } from "../connect";
+import { linkTo } from "../tab";
 import "../style/atlas.css";
 import { alarmTitle, alarmWords, gravest } from "../ui/alarms";
 import { Splash } from "../ui/notices";
@@ -29,7 +30,7 @@ function Atlas({ watch }: { watch: Watch }) {
             {alarmTitle(alarm)} in cell {alarm.cell}
           </b>
         )}
-        <a href="/">Play</a>
+        <a href={linkTo("/")}>Play</a>
       </header>
       {survey && <Orders watch={watch} survey={survey} />}
       <div class="row upper">

@@ -1,6 +1,7 @@
-/** The player's friends and their letters. The mailbox is in the world; only what has been read is kept in the browser. */
+/** The player's friends and their letters. The mailbox is in the world; only what has been read is kept on this machine. */
 
 import { type CellId, explain, type Letter, type PeerId, type PenFriend, stalenesses } from "@driftmoor/client";
+import { preferences } from "../tab";
 import { type Attempt, PATIENCE_MS } from "./attempts";
 import type { Game } from "./game";
 import { sentence } from "./names";
@@ -50,13 +51,13 @@ export class Mail {
   /** A new friend counts as one letter, though they have only sent a card. */
   unread({ player, received }: PenFriend): number {
     // By their own dates and not by the latest, since a friend's clock may have been set back.
-    const read = localStorage.getItem(`read ${this.game.player} ${player}`)?.split(",");
+    const read = preferences.get(`read ${this.game.player} ${player}`)?.split(",");
     const letters = received.filter(({ sent, text }) => text && !read?.includes(`${sent}`)).length;
     return letters || Number(!read && received.length > 0);
   }
 
   markRead({ player, received }: PenFriend): void {
-    localStorage.setItem(`read ${this.game.player} ${player}`, received.map(({ sent }) => sent).join());
+    preferences.set(`read ${this.game.player} ${player}`, received.map(({ sent }) => sent).join());
   }
 
   /** With no text it is a calling card, which makes the two friends. */

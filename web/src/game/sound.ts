@@ -1,6 +1,7 @@
 /** Every sound, made on the spot from a few sine waves. All notes are of one pentatonic scale, so no two clash. */
 
 import { type Event, type Flat, flat, subject } from "@driftmoor/client";
+import { preferences } from "../tab";
 import type { Game } from "./game";
 
 /** Semitones above middle C, played one after another. */
@@ -39,9 +40,12 @@ const [NOTE_GAP_S, RING_S] = [0.075, 0.6];
 const [OWN, OTHERS, OTHERS_EVERY_MS] = [0.12, 0.025, 700];
 
 class Sound {
-  on = localStorage.getItem("sound") !== "off";
   private context: AudioContext | null = null;
   private othersHeard = 0;
+
+  get on(): boolean {
+    return preferences.get("sound") !== "off";
+  }
 
   listen(game: Game): void {
     // A browser allows sound only once the player has done something.
@@ -57,8 +61,7 @@ class Sound {
   }
 
   toggle(game: Game): void {
-    this.on = !this.on;
-    localStorage.setItem("sound", this.on ? "on" : "off");
+    preferences.set("sound", this.on ? "off" : "on");
     game.changed();
   }
 

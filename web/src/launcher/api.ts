@@ -16,7 +16,6 @@ export interface World {
   trouble: string | null;
   about: { world: string; is_founder: boolean; port: number } | null;
   hosting: {
-    page: string;
     cells: number;
     peers: number;
     verdict: string | null;

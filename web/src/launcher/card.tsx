@@ -1,7 +1,7 @@
 /** One of the player's worlds, and all that can be done with it. */
 
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import * as api from "./api";
 import { WorldSettings } from "./forms";
 import { Copyable, Dialog, Failure, sentence, titleOf, useWork } from "./parts";
@@ -11,12 +11,16 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
   const { number, hosting, about } = world;
   const { busy, error, attempt } = useWork();
   const [shown, show] = useState<{ title: string; body: ComponentChildren } | "settings" | null>(null);
+  const game = useRef<Window | null>(null);
   const close = () => (show(null), void refresh());
   const act = (work: () => Promise<unknown>) => () => attempt(() => work().finally(refresh));
 
   async function play() {
     // A browser opens a tab only during the click, and the peer may have yet to start.
-    const tab = window.open("", `world ${number}`);
+    // The tab has no name, by which another page could reach into it.
+    if (game.current?.closed !== false) game.current = window.open();
+    const tab = game.current;
+    tab?.focus();
     const page = await api.play(number).catch((failure) => (tab?.close(), Promise.reject(failure)));
     (tab ?? window).location.href = page;
   }

@@ -1,5 +1,6 @@
 import { limits } from "@driftmoor/client";
 import { useEffect, useRef, useState } from "preact/hooks";
+import { linkTo } from "../tab";
 import { fit, type Props, Window } from "./parts";
 import { portrait } from "./pictures";
 
@@ -63,7 +64,7 @@ export function Help({ game }: Props) {
           What you do shows at once as <b>pending</b>. It is <b>saved</b> when most of the peers that host this island
           have it on disk, or else <b>undone</b>, with the reason. An island that may be behind turns grey and is marked{" "}
           <b>stale</b>. The{" "}
-          <a href="/atlas" target="atlas">
+          <a href={linkTo("/atlas")} target="_blank">
             atlas
           </a>{" "}
           shows the machinery.

@@ -6,6 +6,7 @@ import { TOOLS } from "../game/keys";
 import { biomeInfo, hourName, span } from "../game/names";
 import { nameOf } from "../game/people";
 import { sound } from "../game/sound";
+import { linkTo } from "../tab";
 import { Building } from "./building";
 import { Chat } from "./chat";
 import { Friends } from "./friends";
@@ -60,7 +61,7 @@ export function Hud({ game }: Props) {
       <Ways game={game} />
       <Banner game={game} />
       <nav class="top-right">
-        <a class="glass wide" href="/atlas" target="atlas">
+        <a class="glass wide" href={linkTo("/atlas")} target="_blank">
           Atlas
         </a>
         <button

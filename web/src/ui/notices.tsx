@@ -10,6 +10,7 @@ import type { Props } from "./parts";
 import { awaited, useStatus } from "./status";
 
 const NO_PEER = "Your own peer is not answering. This page carries on by itself once the peer is running again.";
+const WAY_IN = "Each start has a new address: press Play in the launcher, or open the one that your peer printed.";
 
 function waitingFor(why: Wait): string {
   if (why === "joining") return "Looking for your avatar among the islands…";
@@ -26,12 +27,12 @@ function waitingFor(why: Wait): string {
 export function Splash({ client }: { client: Client | null }) {
   const friends = awaited(useStatus(client));
   const words = !client
-    ? "Open the address that your peer printed when it started. It ends in #token=…"
+    ? WAY_IN
     : client.trouble
       ? sentence(client.trouble)
       : client.connected
         ? (friends ?? waitingFor(client.sight.waiting ?? "joining"))
-        : "Calling your peer… If this lasts, start it, and open the address that it prints.";
+        : `Calling your peer… If this lasts, it has stopped or restarted. ${WAY_IN}`;
   return (
     <main class="splash">
       <h1>Driftmoor</h1>

@@ -110,7 +110,7 @@ impl Launcher {
         while self.clients.len() < self.wanted {
             self.welcome().await?;
         }
-        Ok(format!("{}&launcher={}", Address::in_folder(&self.visitors_folder())?.page(), self.desk))
+        Ok(format!("{}&launcher={}", Address::in_folder(&self.visitors_folder())?.page().await?, self.desk))
     }
 
     pub fn visitors_folder(&self) -> PathBuf {

@@ -92,6 +92,8 @@ enum Command<P: Play> {
     },
     /// Come back to the folder's world, on the same addresses unless others are given
     Run(Options),
+    /// Print the address of the game's page, which is new at each start
+    Page,
     #[command(flatten)]
     Invitations(invitations::Command),
     /// Show how this peer is doing, and what it hosts
@@ -172,6 +174,7 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
         }
         Command::Join { invite, options } => host(app, &dir, Start::Join(Box::new(invite.parse()?)), options).await?,
         Command::Run(options) => host(app, &dir, Start::Run, options).await?,
+        Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
         Command::Invitations(command) => print(&command.run(&dir).await?),
         Command::Status { json } => {
             let status = Client::in_folder(dir).await?.status().await?;

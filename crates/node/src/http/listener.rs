@@ -26,8 +26,7 @@ const GRACE: Duration = Duration::from_millis(250);
 const CLOSES_WITHIN: Duration = Duration::from_millis(50);
 
 pub struct Listener {
-    socket: TcpListener,
-    addr: SocketAddr,
+    sockets: Vec<TcpListener>,
     places: Arc<Semaphore>,
     /// The oldest first.
     untrusted: VecDeque<(Instant, Caller, oneshot::Sender<()>)>,
@@ -50,8 +49,10 @@ pub struct Stream {
 }
 
 impl Listener {
-    pub fn new(socket: TcpListener, addr: SocketAddr) -> Self {
-        Self { socket, addr, places: Arc::new(Semaphore::new(MAX_UNTRUSTED)), untrusted: VecDeque::new() }
+    pub fn new(sockets: Vec<std::net::TcpListener>) -> io::Result<Self> {
+        let adopt = |socket: std::net::TcpListener| socket.set_nonblocking(true).and_then(|()| socket.try_into());
+        let sockets = sockets.into_iter().map(adopt).collect::<io::Result<_>>()?;
+        Ok(Self { sockets, places: Arc::new(Semaphore::new(MAX_UNTRUSTED)), untrusted: VecDeque::new() })
     }
 
     async fn make_room(&mut self) -> OwnedSemaphorePermit {
@@ -79,16 +80,20 @@ impl axum::serve::Listener for Listener {
     type Addr = SocketAddr;
 
     async fn accept(&mut self) -> (Stream, SocketAddr) {
-        let (socket, addr) = axum::serve::Listener::accept(&mut self.socket).await;
+        // In turn, so that a flood at one address keeps nobody out at the other.
+        self.sockets.rotate_left(1);
+        let calls = self.sockets.iter_mut().map(|socket| Box::pin(axum::serve::Listener::accept(socket)));
+        let ((socket, addr), ..) = futures_util::future::select_all(calls).await;
+        let called = socket.local_addr().expect("an accepted socket is bound");
         let _ = socket.set_nodelay(true);
         let (place, (close, closing)) = (self.make_room().await, oneshot::channel());
-        let caller = Caller { from: addr, called: self.addr, place: Arc::new(Mutex::new(Some(place))) };
+        let caller = Caller { from: addr, called, place: Arc::new(Mutex::new(Some(place))) };
         self.untrusted.push_back((Instant::now(), caller.clone(), close));
         (Stream { socket, caller, closing: Some(closing), is_closed: false }, addr)
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
-        Ok(self.addr)
+        self.sockets[0].local_addr()
     }
 }
 

@@ -5,32 +5,39 @@ pub mod guard;
 mod health;
 pub mod listener;
 pub mod page;
+pub mod site;
 mod socket;
+pub mod tabs;
 
 use std::sync::Arc;
 
 use axum::http::Uri;
 use axum::routing::get;
 use axum::{Extension, Router, middleware};
-use client::Address;
 use clients::Clients;
 use listener::{Caller, Listener};
-use tokio::net::TcpListener;
+use tabs::Tabs;
 use tokio::sync::mpsc;
 
 use crate::App;
 use crate::mail::Mail;
 
-pub async fn serve(app: App, listener: TcpListener, Address { http, token }: Address, mail: mpsc::Sender<Mail>) {
+pub async fn serve(app: App, listener: Listener, tabs: Tabs, mail: mpsc::Sender<Mail>) {
+    let sockets = |token: &str| {
+        let routes = Router::new().route("/", get(socket::client)).route("/tab", get(socket::tab));
+        routes.layer(Extension(Arc::<str>::from(token)))
+    };
     let router = Router::new()
-        .route("/api", get(socket::upgrade).layer(Extension(Arc::<str>::from(token))))
+        .nest("/api", sockets(tabs.lasting_token()))
+        .nest("/api/run", sockets(tabs.run_token()))
+        .layer(Extension(Arc::new(tabs)))
         .route("/healthz", get(health::healthz))
         .route("/metrics", get(health::metrics))
         .fallback(async move |uri: Uri| page::respond(app, uri.path()))
         .layer(middleware::from_fn(guard::same_origin))
         .with_state(Arc::new(Clients::new(app, mail)));
     let service = router.into_make_service_with_connect_info::<Caller>();
-    if let Err(error) = axum::serve(Listener::new(listener, http), service).await {
+    if let Err(error) = axum::serve(listener, service).await {
         tracing::error!(%error, "the client API has stopped; restart this peer to play again");
     }
 }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use axum::Extension;
-use axum::extract::ws::rejection::WebSocketUpgradeRejection;
+use axum::{Extension, RequestPartsExt};
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
-use axum::extract::{ConnectInfo, State};
-use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::extract::{ConnectInfo, FromRequestParts, State};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
@@ -16,6 +16,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use super::clients::{Clients, Visit};
 use super::guard;
 use super::listener::Caller;
+use super::tabs::Tabs;
 use crate::Json;
 use crate::mail::Queued;
 
@@ -24,35 +25,64 @@ const MAX_REQUEST: usize = 256 << 10;
 /// The library clears this much before every read, and most requests are under a hundred bytes.
 const READ_BUFFER: usize = 4 << 10;
 
-pub async fn upgrade(
-    State(clients): State<Arc<Clients>>,
-    Extension(token): Extension<Arc<str>>,
-    ConnectInfo(caller): ConnectInfo<Caller>,
-    (uri, headers): (Uri, HeaderMap),
-    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
-) -> Response {
-    let challenge = guard::challenge(&headers);
-    if challenge.is_none() && !guard::has_token(&uri, &token) {
-        return (StatusCode::UNAUTHORIZED, "Use the address in api.url, in the peer's data folder.\n").into_response();
+/// A request for a WebSocket, by a caller that has shown the token or offers to prove it.
+pub struct Call {
+    upgrade: WebSocketUpgrade,
+    caller: Caller,
+    token: Arc<str>,
+    challenge: Option<String>,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Call {
+    type Rejection = Response;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Response> {
+        let (Extension::<Arc<str>>(token), ConnectInfo::<Caller>(caller)) = parts.extract().await?;
+        let challenge = guard::challenge(&parts.headers);
+        match challenge {
+            Some(_) => {}
+            None if guard::has_token(&parts.uri, &token) => caller.trust(),
+            None => {
+                let advice = "Use the address in api.url, in the peer's data folder.\n";
+                return Err((StatusCode::UNAUTHORIZED, advice).into_response());
+            }
+        }
+        let upgrade = parts.extract::<WebSocketUpgrade>().await.map_err(IntoResponse::into_response)?;
+        let upgrade = upgrade.max_message_size(MAX_REQUEST).max_frame_size(MAX_REQUEST).read_buffer_size(READ_BUFFER);
+        Ok(Self { upgrade: upgrade.protocols(challenge.clone()), caller, token, challenge })
     }
-    let upgrade = match upgrade {
-        Ok(upgrade) => upgrade.max_message_size(MAX_REQUEST).max_frame_size(MAX_REQUEST).read_buffer_size(READ_BUFFER),
-        Err(rejection) => return rejection.into_response(),
-    };
-    let Some(challenge) = challenge else {
-        caller.trust();
-        let Some(admitted) = clients.admit().await else { return StatusCode::SERVICE_UNAVAILABLE.into_response() };
-        return upgrade.on_upgrade(move |socket| talk(socket, admitted, clients.app.json));
-    };
-    upgrade.protocols([challenge.clone()]).on_upgrade(async move |mut socket| {
-        if guard::exchange_proofs(&mut socket, &token, &challenge, caller.called.port()).await.is_none() {
-            return;
-        }
-        caller.trust();
-        if let Some(admitted) = clients.admit().await {
-            talk(socket, admitted, clients.app.json).await
-        }
-    })
+}
+
+impl Call {
+    fn answer<F: Future + Send>(self, talk: impl FnOnce(WebSocket) -> F + Send + 'static) -> Response {
+        let Self { upgrade, caller, token, challenge } = self;
+        upgrade.on_upgrade(async move |mut socket| {
+            if let Some(challenge) = challenge
+                && guard::exchange_proofs(&mut socket, &token, &challenge, caller.called.port()).await.is_none()
+            {
+                return;
+            }
+            caller.trust();
+            talk(socket).await;
+        })
+    }
+}
+
+pub async fn client(State(clients): State<Arc<Clients>>, call: Call) -> Response {
+    let json = clients.app.json;
+    if call.challenge.is_some() {
+        return call.answer(async move |socket| {
+            if let Some(admitted) = clients.admit().await {
+                talk(socket, admitted, json).await
+            }
+        });
+    }
+    let Some(admitted) = clients.admit().await else { return StatusCode::SERVICE_UNAVAILABLE.into_response() };
+    call.answer(move |socket| talk(socket, admitted, json))
+}
+
+pub async fn tab(Extension(tabs): Extension<Arc<Tabs>>, call: Call) -> Response {
+    call.answer(async move |socket| tabs.talk(socket).await)
 }
 
 async fn talk(socket: WebSocket, (visit, replies): (Visit, UnboundedReceiver<Queued>), json: Json) {

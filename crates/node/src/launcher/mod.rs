@@ -29,8 +29,9 @@ use self::access::Access;
 use self::folders::Folders;
 use self::peers::Peers;
 use crate::cli::print;
-use crate::http::listener::{Caller, Listener};
-use crate::{App, sockets};
+use crate::http::listener::Caller;
+use crate::http::site::Site;
+use crate::App;
 
 /// The page that a game must have in order to have a launcher.
 pub const PAGE: &str = "/launcher.html";
@@ -69,8 +70,8 @@ pub async fn run(app: App, dir: &Path, options: Options) -> Result<()> {
     };
     let mut stop_requests = os::StopRequests::listen()?;
     os::prepare_to_host()?;
-    let (listener, addr) = sockets::bind_http((Ipv4Addr::LOCALHOST, 0).into())?;
-    own.save(ADDRESS_FILE, addr.to_string().as_bytes())?;
+    let Site { listener, authority, .. } = Site::bind((Ipv4Addr::LOCALHOST, 0).into())?;
+    own.save(ADDRESS_FILE, authority.as_bytes())?;
     let launcher = Arc::new(Launcher {
         app,
         listen: options.listen,
@@ -80,12 +81,12 @@ pub async fn run(app: App, dir: &Path, options: Options) -> Result<()> {
         turn: Mutex::default(),
         quit: Notify::new(),
     });
-    show(own.path(), &addr.to_string())?;
+    show(own.path(), &authority)?;
     print("Leave this running while you play. Quit on the page, or close this window, to hand over and leave.");
 
     let (close, closed) = oneshot::channel::<()>();
     let service = api::router(launcher.clone()).into_make_service_with_connect_info::<Caller>();
-    let server = axum::serve(Listener::new(listener, addr), service).with_graceful_shutdown(async { _ = closed.await });
+    let server = axum::serve(listener, service).with_graceful_shutdown(async { _ = closed.await });
     let server = tokio::spawn(server.into_future());
     tokio::select! { () = launcher.quit.notified() => {}, _ = stop_requests.next() => {} }
     drop(close);

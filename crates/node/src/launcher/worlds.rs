@@ -44,7 +44,6 @@ struct About {
 
 #[derive(Serialize)]
 struct Hosting {
-    page: String,
     cells: usize,
     peers: u32,
     /// Whether friends can reach a founder.
@@ -106,7 +105,6 @@ impl Launcher {
         let is_turned_away = matches!(status.admission, Admission::Rejected { .. } | Admission::Expelled { .. });
         let applying = matches!(status.admission, Admission::Applying { .. }).then(|| status.admission.to_string());
         Ok(Hosting {
-            page: Address::in_folder(&dir)?.page(),
             cells: status.hosted.len(),
             peers: status.partners.saturating_sub(status.partners_down),
             verdict: output.split("\n\n").find(|words| words.contains(VERDICT)).map(|it| it.replace('\n', " ")),
@@ -177,7 +175,7 @@ impl Launcher {
         if self.peers.life(number) != Life::Running && becomes_free(&dir).await {
             self.peers.start(number, &dir, self.peers.command().arg("run")).await?;
         }
-        Ok(Address::in_folder(&dir)?.page())
+        Ok(Address::in_folder(&dir)?.page().await?)
     }
 
     /// A peer reads its settings when it starts, so one that is running says goodbye and comes back.

@@ -38,7 +38,7 @@ impl Launcher {
         let head = format!("POST /api/{path} HTTP/1.0\r\nHost: {addr}\r\nAuthorization: Bearer {token}");
         let request =
             format!("{head}\r\nContent-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}", body.len());
-        let mut stream = TcpStream::connect(addr).await.unwrap();
+        let mut stream = TcpStream::connect(addr.split_once('.').unwrap().1).await.unwrap();
         stream.write_all(request.as_bytes()).await.unwrap();
         within(path, stream.read_to_end(&mut answer)).await.unwrap();
         assert!(answer.starts_with(b"HTTP/1.0 200"), "{}", String::from_utf8_lossy(&answer));

@@ -57,7 +57,10 @@ pub fn is_another_users(far_end: SocketAddr, own_end: SocketAddr) -> bool {
     // An IPv6 socket's mapped address ends in the same way.
     let written = |addr| match addr {
         SocketAddr::V4(addr) => format!("{:08X}:{:04X}", u32::from_ne_bytes(addr.ip().octets()), addr.port()),
-        SocketAddr::V6(addr) => format!(":{:04X}", addr.port()),
+        SocketAddr::V6(addr) => {
+            let word = |bytes: &[u8; 4]| format!("{:08X}", u32::from_ne_bytes(*bytes));
+            format!("{}:{:04X}", String::from_iter(addr.ip().octets().as_chunks().0.iter().map(word)), addr.port())
+        }
     };
     let (far_end, own_end, me) = (written(far_end), written(own_end), rustix::process::geteuid().as_raw());
     let owner_in = |table| {

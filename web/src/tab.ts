@@ -1,0 +1,68 @@
+/**
+ * This tab's standing with its peer, whose end is `crates/node/src/http/tabs.rs`.
+ *
+ * Whoever takes the port of a stopped peer can read all that the browser stores here. So the stored token is good for
+ * one run. The lasting one, with which the tab outlives a restart, stays in this module's memory.
+ */
+
+import { openProven, type Socket } from "@driftmoor/client";
+
+// Taken out of the address bar, where a screenshot would show them, and kept for reloads and for the other page.
+const given = new URLSearchParams(location.hash.slice(1));
+if (given.has("token")) {
+  for (const name of ["token", "launcher"]) localStorage.setItem(name, given.get(name) ?? "");
+  history.replaceState(null, "", location.pathname);
+}
+addEventListener("hashchange", () => location.reload());
+
+export const token = localStorage.getItem("token");
+/** The address of a local world's launcher. A peer that is run by hand has none. */
+export const launcher = localStorage.getItem("launcher") || null;
+
+interface News {
+  page: string;
+  token: string;
+  preferences: Record<string, string>;
+}
+
+let news: News | undefined;
+let line: Socket | undefined;
+/** Choices that the peer has yet to echo. */
+const unsaved = new Map<string, string>();
+
+const isForOneRun = token?.startsWith("run-");
+
+/** The peer proves itself first, so the path tells it by which token. */
+export function openSocket(path = ""): Socket {
+  const api = isForOneRun && !news ? "api/run" : "api";
+  return openProven(`ws://${location.host}/${api}${path}?token=${news?.token ?? token}`);
+}
+
+/** To be called whenever the peer has been reached anew. */
+export function attend(): void {
+  line?.close();
+  const socket = openSocket("/tab");
+  socket.onmessage = ({ data }) => {
+    news = JSON.parse(data);
+    unsaved.forEach((value, name) => news!.preferences[name] === value && unsaved.delete(name));
+    if (line !== socket) socket.send(JSON.stringify(Object.fromEntries(unsaved)));
+    line = socket;
+  };
+}
+
+/** A link to one of the peer's pages. After a restart, those are at another origin than this tab. */
+export function linkTo(path: string): string {
+  const page = new URL(news?.page ?? location.href);
+  if (!news || !isForOneRun || page.hash === `#token=${token}`) return path;
+  return `${page.origin}${path}${page.hash}${launcher ? `&launcher=${launcher}` : ""}`;
+}
+
+/** The player's small choices. The peer keeps them, since the browser's storage ends with each run. */
+export const preferences = {
+  get: (name: string): string | undefined => unsaved.get(name) ?? news?.preferences[name],
+  set(name: string, value: string): void {
+    if (preferences.get(name) === value) return;
+    unsaved.set(name, value);
+    line?.send(JSON.stringify({ [name]: value }));
+  },
+};
