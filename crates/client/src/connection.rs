@@ -78,20 +78,20 @@ pub(crate) async fn page(address: &Address) -> Result<String, Error> {
 }
 
 async fn dial(address: &Address, path: &str, port: &mut Option<u16>) -> Result<Socket, Error> {
-        let stream = TcpStream::connect(address.http).await.map_err(Error::NotRunning)?;
-        stream.set_nodelay(true).map_err(lost)?;
-        let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER);
-        let (url, challenge) = (format!("ws://{}{path}", address.http), format!("{CHALLENGE}{}", proof::draw()));
-        let request = ClientRequestBuilder::new(url.parse().map_err(lost)?).with_sub_protocol(&challenge);
-        let mut socket = match client_async_with_config(request, stream, Some(config)).await {
-            Ok((socket, _)) => socket,
-            Err(tungstenite::Error::Http(response)) if response.status() == StatusCode::UNAUTHORIZED => {
-                return Err(Error::BadToken);
-            }
-            Err(error) => return Err(lost(error)),
-        };
-        exchange_proofs(&mut socket, &address.token, &challenge, port).await?;
-Ok(socket)
+    let stream = TcpStream::connect(address.http).await.map_err(Error::NotRunning)?;
+    stream.set_nodelay(true).map_err(lost)?;
+    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER);
+    let (url, challenge) = (format!("ws://{}{path}", address.http), format!("{CHALLENGE}{}", proof::draw()));
+    let request = ClientRequestBuilder::new(url.parse().map_err(lost)?).with_sub_protocol(&challenge);
+    let mut socket = match client_async_with_config(request, stream, Some(config)).await {
+        Ok((socket, _)) => socket,
+        Err(tungstenite::Error::Http(response)) if response.status() == StatusCode::UNAUTHORIZED => {
+            return Err(Error::BadToken);
+        }
+        Err(error) => return Err(lost(error)),
+    };
+    exchange_proofs(&mut socket, &address.token, &challenge, port).await?;
+    Ok(socket)
 }
 
 /// Null if it is no JSON.

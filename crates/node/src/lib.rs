@@ -27,7 +27,9 @@ mod new_invite;
 mod options;
 mod port_mapping;
 mod providers;
+mod quantities;
 mod sockets;
+mod text_file;
 mod waiting;
 
 pub use app::{App, File, Json};

@@ -1,24 +1,22 @@
 //! How a peer is told to host: by a flag, or else by `config.toml` in its folder, or else as it did last time.
 
+use std::fmt::Display;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow};
+use clap::ValueEnum;
 use serde::{Deserialize, Deserializer};
 use store::Dht;
 use wire::{BadHostName, HostName};
 
 use crate::logging::LogFormat;
 use crate::port_mapping::MapPort;
+use crate::quantities::{Size, Upload};
 
 pub const CONFIG_FILE: &str = "config.toml";
-/// Repair alone takes about 200 kbit/s on an ordinary evening, and a peer gives it only half of its uplink.
-const LEAST_UPLOAD_KBIT: f64 = 400.0;
-/// The log alone may take 5 MB, and a peer should have room for a few cells.
-const LEAST_DISK_MB: f64 = 16.0;
 
 /// Addresses, the ways to be found and the name are remembered, and need be given only to change them.
 #[derive(Default, clap::Args, Deserialize)]
@@ -30,15 +28,19 @@ pub struct Options {
     pub listen: Option<SocketAddr>,
     /// The address or host name that other peers are told, with a port that your router forwards, such as home.example.org:7470 [default: where they see this peer]
     #[arg(long, value_name = "ADDR")]
+    #[serde(deserialize_with = "parsed")]
     pub advertise: Option<Advertised>,
     /// Whether to find the world through an encrypted record in BitTorrent's DHT: on, off, or nodes of another DHT, as in a:6881,b:6881 [default: as last time, or on]
     #[arg(long, value_name = "WHICH", env = "DRIFTMOOR_DHT")]
+    #[serde(deserialize_with = "parsed")]
     pub dht: Option<WhichDht>,
     /// Whether to find the world by encrypted broadcasts on the local network [default: as last time, or on]
-    #[arg(long, value_name = "WHETHER")]
+    #[arg(long, value_name = "WHETHER", ignore_case = true)]
+    #[serde(deserialize_with = "chosen")]
     pub lan: Option<Switch>,
     /// When to ask your router to forward the port, by NAT-PMP or UPnP [default: if-hidden]
-    #[arg(long, value_name = "WHEN")]
+    #[arg(long, value_name = "WHEN", ignore_case = true)]
+    #[serde(deserialize_with = "chosen")]
     pub map_port: Option<MapPort>,
     /// Where to serve the game and the client API. Loopback only [default: as last time, or 127.0.0.1:0]
     #[arg(long, value_name = "ADDR", value_parser = loopback)]
@@ -57,11 +59,13 @@ pub struct Options {
     // itself, and a limit makes it host less. Set it on a metered line. See journal/limits.md.
     /// The most to send, headers included, such as 2mbit or 800kbit (a second) [default: what the line allows]
     #[arg(long, value_name = "RATE")]
+    #[serde(deserialize_with = "parsed")]
     pub max_upload: Option<Upload>,
     // Gains a bound on the folder: under 16MB it took at most 12.7. Off, since a peer at its limit gives up seats and
     // refuses long actions. Set it on a small disk. See journal/limits.md.
     /// The most that the data folder may take, such as 500MB or 2GB [default: what the world needs]
     #[arg(long, value_name = "SIZE")]
+    #[serde(deserialize_with = "parsed")]
     pub max_disk: Option<Size>,
     /// A directory that a reboot empties, for the proof that the data folder is no old backup [default: the system's memory]
     #[arg(long, value_name = "DIR", env = "DRIFTMOOR_MARKS")]
@@ -77,14 +81,15 @@ pub struct Options {
     #[serde(skip)]
     pub leave_with_input: bool,
     /// The form of the log on standard error [default: text]
-    #[arg(long, value_name = "FORMAT")]
+    #[arg(long, value_name = "FORMAT", ignore_case = true)]
+    #[serde(deserialize_with = "chosen")]
     pub log_format: Option<LogFormat>,
 }
 
 impl Options {
     pub fn in_folder(dir: &Path) -> Result<Self> {
         let path = dir.join(CONFIG_FILE);
-        let text = match std::fs::read_to_string(&path) {
+        let text = match crate::text_file::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Self::default()),
             read => read.with_context(|| format!("cannot read {}", path.display()))?,
         };
@@ -120,8 +125,7 @@ impl Options {
     }
 }
 
-#[derive(Clone, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone)]
 pub enum Advertised {
     Addr(SocketAddr),
     Name(HostName),
@@ -135,23 +139,13 @@ impl FromStr for Advertised {
     }
 }
 
-impl TryFrom<String> for Advertised {
-    type Error = BadHostName;
-
-    fn try_from(text: String) -> Result<Self, BadHostName> {
-        text.parse()
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum, Deserialize)]
-#[serde(rename_all = "lowercase")]
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Switch {
     On,
     Off,
 }
 
-#[derive(Clone, Deserialize)]
-#[serde(try_from = "String")]
+#[derive(Clone)]
 pub struct WhichDht(pub Dht);
 
 impl FromStr for WhichDht {
@@ -159,77 +153,12 @@ impl FromStr for WhichDht {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let nodes = || text.split(',').map(str::parse).collect::<Result<_, _>>();
-        Ok(Self(match text {
+        Ok(Self(match text.to_lowercase().as_str() {
             "on" => Dht::Public,
             "off" => Dht::Off,
             _ => Dht::Through(nodes().map_err(|_| "say on or off, or list nodes, as in dht.example.org:6881")?),
         }))
     }
-}
-
-impl TryFrom<String> for WhichDht {
-    type Error = &'static str;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        text.parse()
-    }
-}
-
-/// A rate, spelled as `tc` spells it.
-#[derive(Clone, Copy, Deserialize)]
-#[serde(try_from = "String")]
-pub struct Upload(NonZeroU32);
-
-impl Upload {
-    pub fn kbit(self) -> NonZeroU32 {
-        self.0
-    }
-}
-
-impl FromStr for Upload {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let kbit = quantity(text, [("kbit", 1.0), ("mbit", 1e3)]).ok_or("a rate looks like 2mbit or 800kbit")?;
-        let enough = NonZeroU32::new(kbit as u32).filter(|_| kbit >= LEAST_UPLOAD_KBIT);
-        enough.map(Self).ok_or(format!("a peer needs at least {LEAST_UPLOAD_KBIT}kbit to do its share"))
-    }
-}
-
-impl TryFrom<String> for Upload {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
-
-/// A number of bytes, in the units that disks are sold in.
-#[derive(Clone, Copy, Deserialize)]
-#[serde(try_from = "String")]
-pub struct Size(pub u64);
-
-impl FromStr for Size {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let mb = quantity(text, [("mb", 1.0), ("gb", 1e3)]).ok_or("a size looks like 500MB or 2GB")?;
-        let enough = (mb >= LEAST_DISK_MB).then_some(Self((mb * 1e6) as u64));
-        enough.ok_or(format!("a peer needs at least {LEAST_DISK_MB}MB to do its share"))
-    }
-}
-
-impl TryFrom<String> for Size {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        text.parse()
-    }
-}
-
-fn quantity(text: &str, units: [(&str, f64); 2]) -> Option<f64> {
-    let in_unit = |(unit, worth)| Some(text.to_lowercase().strip_suffix(unit)?.trim().parse::<f64>().ok()? * worth);
-    units.into_iter().find_map(in_unit)
 }
 
 fn loopback(text: &str) -> Result<SocketAddr, &'static str> {
@@ -242,4 +171,14 @@ fn loopback(text: &str) -> Result<SocketAddr, &'static str> {
 
 fn configured_loopback<'de, D: Deserializer<'de>>(value: D) -> Result<Option<SocketAddr>, D::Error> {
     loopback(&String::deserialize(value)?).map(Some).map_err(serde::de::Error::custom)
+}
+
+fn parsed<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(value: D) -> Result<Option<T>, D::Error> {
+    String::deserialize(value)?.trim().parse().map(Some).map_err(serde::de::Error::custom)
+}
+
+fn chosen<'de, D: Deserializer<'de>, T: ValueEnum>(value: D) -> Result<Option<T>, D::Error> {
+    let choices = T::value_variants().iter().filter_map(|it| Some(it.to_possible_value()?.get_name().to_owned()));
+    let refusal = |_| serde::de::Error::custom(format!("say one of {}", crate::cli::text::list(choices)));
+    T::from_str(String::deserialize(value)?.trim(), true).map(Some).map_err(refusal)
 }

@@ -14,7 +14,6 @@ use anyhow::{Context, Result, bail};
 use crab_nat::{InternetProtocol, PortMappingOptions, natpmp};
 use igd_next::{PortMappingProtocol, SearchOptions};
 use peer::Input;
-use serde::Deserialize;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use wire::is_local;
@@ -27,8 +26,7 @@ const LEASE: Duration = Duration::from_secs(20 * 60);
 const PATIENCE: Duration = Duration::from_secs(2);
 const GLANCE: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum, Deserialize)]
-#[serde(rename_all = "kebab-case")]
+#[derive(Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum MapPort {
     /// Once peers on the internet have found that they cannot call this one, or at once for a founder behind a router
     #[default]

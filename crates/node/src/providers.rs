@@ -11,7 +11,7 @@ use wire::{Block, ProviderTable};
 const WIDEST: u32 = 16 - 1;
 
 pub fn read(path: &Path) -> Result<ProviderTable> {
-    let table = std::fs::read_to_string(path).map_err(Into::into).and_then(|text| parse(&text));
+    let table = crate::text_file::read(path).map_err(Into::into).and_then(|text| parse(&text));
     table.with_context(|| format!("cannot use {} as a table of providers", path.display()))
 }
 

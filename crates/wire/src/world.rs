@@ -135,10 +135,18 @@ impl Invite {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadInvite {
-    #[error("this is not an invite: one starts with \"{PREFIX}\". Ask a player to run `driftmoor invite`")]
+    #[error("this is not an invite: one starts with \"{PREFIX}\". Ask a player of that world for one")]
     NotAnInvite,
-    #[error("this invite is damaged or cut short. Copy the whole of it again")]
+    #[error("this invite is damaged or cut short. Copy the whole of it again, with its capitals as they were")]
     Damaged,
+    #[error("this holds more than one invite. Paste only the one that you mean")]
+    Several,
+    #[error(
+        "this is a secret key, and not an invite. Keep it to yourself, and ask a player of that world for an invite"
+    )]
+    SecretKey,
+    #[error("this is over {} KiB, and no invite is so long. Paste only the invite", crate::MAX_PASTED >> 10)]
+    TooLong,
     #[error("this invite is for protocol version {0}, and this program speaks {WIRE_VERSION}. Use the same release")]
     OtherVersion(u16),
 }
@@ -160,7 +168,24 @@ impl FromStr for Invite {
     type Err = BadInvite;
 
     fn from_str(text: &str) -> Result<Self, BadInvite> {
-        let text = text.trim().strip_prefix(PREFIX).ok_or(BadInvite::NotAnInvite)?;
+        if text.len() > crate::MAX_PASTED {
+            return Err(BadInvite::TooLong);
+        }
+        let read = |digits: &str| match digits.starts_with("SECRETKEY") {
+            true => Some(Err(BadInvite::SecretKey)),
+            false => Some(Self::from_digits(digits)).filter(|read| *read != Err(BadInvite::Damaged)),
+        };
+        let found = crate::find_pasted(text, PREFIX, read);
+        let none = if found.is_empty() { BadInvite::NotAnInvite } else { BadInvite::Damaged };
+        let mut whole = found.into_iter().flatten();
+        let first = whole.next().ok_or(none)??;
+        whole.try_fold(first, |first, other| if other? == first { Ok(first) } else { Err(BadInvite::Several) })
+    }
+}
+
+impl Invite {
+    /// What follows the prefix, and nothing else.
+    fn from_digits(text: &str) -> Result<Self, BadInvite> {
         if text.len() > MAX_LEN {
             return Err(BadInvite::Damaged);
         }

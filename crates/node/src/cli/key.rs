@@ -7,14 +7,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use data_encoding::BASE32_NOPAD;
 use store::Folder;
-use wire::{Hash, Identity};
+use wire::{Hash, Identity, MAX_PASTED, find_pasted};
 
 /// It shouts, so that nobody takes it for an invite and sends it to a friend.
 const PREFIX: &str = "DRIFTMOOR-SECRET-KEY-";
 /// Any 32 bytes are a key, so without this a slip of the hand would make a new player.
 const CHECKSUM: usize = 3;
-/// Enough for a key and the white space around it.
-const LONGEST: u64 = 1 << 10;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -57,8 +55,9 @@ impl Command {
                     None => Box::new(stdin()),
                 };
                 let mut text = Vec::new();
-                source.take(LONGEST).read_to_end(&mut text).context("cannot read the key")?;
-                import(dir, &parse(&String::from_utf8_lossy(&text))?)
+                source.take(MAX_PASTED as u64 + 1).read_to_end(&mut text).context("cannot read the key")?;
+                ensure!(text.len() <= MAX_PASTED, "this is not a key: it is over {} KiB", MAX_PASTED >> 10);
+                import(dir, &parse(&crate::text_file::decode(&text))?)
             }
         }
     }
@@ -90,11 +89,16 @@ pub fn spell(identity: &Identity) -> String {
 }
 
 pub fn parse(text: &str) -> Result<Identity> {
-    let text = text.trim();
-    let digits = text.strip_prefix(PREFIX).context("this is not a key. Get one with `driftmoor key export`")?;
-    let secret = BASE32_NOPAD.decode(digits.as_bytes()).ok().and_then(|bytes| bytes.first_chunk().copied());
-    let identity = secret.map(Identity::from_secret).filter(|identity| spell(identity) == text);
-    identity.context("this key is damaged or cut short. Copy the whole of it again")
+    let found = find_pasted(text, PREFIX, |digits| {
+        let bytes = BASE32_NOPAD.decode(digits.to_ascii_uppercase().as_bytes()).ok()?;
+        let (secret, checksum) = bytes.split_first_chunk::<32>()?;
+        (*checksum == Hash::of(secret).0[..CHECKSUM]).then_some(*secret)
+    });
+    ensure!(!found.is_empty(), "this is not a key: one starts with \"{PREFIX}\". Export it where you last played");
+    let mut whole = found.into_iter().flatten();
+    let secret = whole.next().context("this key is damaged or cut short. Copy the whole of it again")?;
+    ensure!(whole.all(|other| other == secret), "this holds more than one key. Give only the one that you mean");
+    Ok(Identity::from_secret(secret))
 }
 
 #[cfg(test)]

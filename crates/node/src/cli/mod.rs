@@ -85,8 +85,8 @@ enum Command<P: Play> {
     /// Join a world, and host it in the foreground
     Join {
         /// What `driftmoor invite` printed for a player of that world
-        #[arg(env = "DRIFTMOOR_INVITE", hide_env_values = true)]
-        invite: String,
+        #[arg(env = "DRIFTMOOR_INVITE", hide_env_values = true, required = true)]
+        invite: Vec<String>,
         #[command(flatten)]
         options: Options,
     },
@@ -172,7 +172,9 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
             };
             host(app, &dir, start, options).await?
         }
-        Command::Join { invite, options } => host(app, &dir, Start::Join(Box::new(invite.parse()?)), options).await?,
+        Command::Join { invite, options } => {
+            host(app, &dir, Start::Join(Box::new(invite.join(" ").parse()?)), options).await?
+        }
         Command::Run(options) => host(app, &dir, Start::Run, options).await?,
         Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
         Command::Invitations(command) => print(&command.run(&dir).await?),

@@ -38,7 +38,9 @@ fn open(addr: SocketAddr) -> io::Result<Vec<TcpListener>> {
     let mut sockets = vec![TcpListener::bind(addr)?];
     for other in LOCALHOST.into_iter().filter(|other| LOCALHOST.contains(&addr.ip()) && *other != addr.ip()) {
         match TcpListener::bind((other, addr.port())) {
-            Err(error) if matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::PermissionDenied) => return Err(error),
+            Err(error) if matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::PermissionDenied) => {
+                return Err(error);
+            }
             // On a machine that lacks the address, nobody else can listen there either.
             bound => sockets.extend(bound),
         }

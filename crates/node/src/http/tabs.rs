@@ -77,7 +77,9 @@ impl Tabs {
 async fn keep_saved(folder: Arc<Folder>, mut changes: watch::Receiver<Preferences>) {
     while changes.changed().await.is_ok() {
         let (folder, json) = (folder.clone(), json!(*changes.borrow()).to_string());
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || folder.save(PREFERENCES_FILE, json.as_bytes())).await {
+        if let Ok(Err(error)) =
+            tokio::task::spawn_blocking(move || folder.save(PREFERENCES_FILE, json.as_bytes())).await
+        {
             tracing::warn!(%error, "the page's preferences are not saved, so they last only until this peer stops");
         }
     }

@@ -126,7 +126,7 @@ impl Settings {
 
 fn read_config(dir: &Path) -> Result<Table> {
     let path = dir.join(CONFIG_FILE);
-    match fs::read_to_string(&path) {
+    match crate::text_file::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Table::new()),
         read => read?.parse().with_context(|| format!("correct {}", path.display())),
     }

@@ -28,10 +28,10 @@ use tokio::time::timeout;
 use self::access::Access;
 use self::folders::Folders;
 use self::peers::Peers;
+use crate::App;
 use crate::cli::print;
 use crate::http::listener::Caller;
 use crate::http::site::Site;
-use crate::App;
 
 /// The page that a game must have in order to have a launcher.
 pub const PAGE: &str = "/launcher.html";

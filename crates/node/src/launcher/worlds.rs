@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use client::Address;
 use protocol::{Admission, Restored, Role, Status};
 use serde::{Deserialize, Serialize};
@@ -126,12 +126,11 @@ impl Launcher {
         match &new.origin {
             Origin::Found => _ = command.arg("new"),
             Origin::Invite(pasted) => {
-                // It may come with the command in front of it.
-                let invite = pasted.split_whitespace().last().context("paste the invite that your friend sent")?;
+                let invite: Invite = pasted.parse()?;
                 // Other users of the machine can read a command's arguments, but not its environment.
-                command.arg("join").env("DRIFTMOOR_INVITE", invite);
+                command.arg("join").env("DRIFTMOOR_INVITE", invite.to_string());
                 let player = identity.as_ref().map(Identity::id);
-                if let Some(number) = self.folders.find(invite.parse::<Invite>()?.world, game, player) {
+                if let Some(number) = self.folders.find(invite.world, game, player) {
                     self.peers.stop(number).await;
                     return self.peers.start(number, &self.folders.path(number), &mut command).await.map(|()| number);
                 }

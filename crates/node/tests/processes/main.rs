@@ -12,6 +12,7 @@ mod divergence;
 mod forwarding;
 mod invitations;
 mod limits;
+mod pasting;
 mod players;
 mod releases;
 mod restores;
