@@ -81,8 +81,10 @@ test.for(LOCALHOST)("a peer does not start while another program would get its b
 test("an open tab outlives a restart, fetches no code meanwhile, and leads to the next run with its choices", async () => {
   const [peer, faults, lateScripts] = [new LonePeer(), [] as string[], [] as string[]];
   const page = await newPage(browser, faults);
+  // A worker cannot reach the memory of its tab.
+  const isCode = (url: string) => url.endsWith(".js") && !url.includes(".worker-");
   page.once("domcontentloaded", () =>
-    page.on("request", (request) => request.url().endsWith(".js") && lateScripts.push(request.url())),
+    page.on("request", (request) => isCode(request.url()) && lateScripts.push(request.url())),
   );
   const first = await peer.start();
   await play(page, first);
