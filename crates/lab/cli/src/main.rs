@@ -50,7 +50,7 @@ enum Command {
     Live(live::Live),
     /// Try small worlds and faults drawn at random, and demand the promises and recovery of each
     Swarm(swarm::Swarm),
-    /// Simulate every scenario at a small size. Fail on a violation, or on a line that held in the last kept result
+    /// Simulate every scenario at a small size. Fail on a violation, or on a line that has got worse since the last kept result
     Gate(gate::Gate),
     /// Estimate how many of 200,000 cells freeze in a year, and how many are lost, from reports of the evening, the storm and the night
     Durability(durability::Durability),

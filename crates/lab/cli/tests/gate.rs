@@ -43,3 +43,31 @@ fn a_run_may_add_a_line_but_neither_loosen_one_nor_drop_one_that_held() {
     assert_eq!(with("", &["a"]), 1);
     assert_eq!([with("", &["c"]), gate(dir.path(), "b.peers.online = 10", &[]).0], [2, 2]);
 }
+
+#[test]
+fn a_known_miss_fails_the_gate_by_getting_worse_even_in_small_steps() {
+    let dir = tempfile::tempdir().unwrap();
+    let at = |ms: u32, more: &str| {
+        gate(dir.path(), &format!("{QUICK}a.network.last_mile_ms = [{ms}, {ms}]\n{more}"), &["a", "--keep"])
+    };
+    for (code, table) in [at(60, ""), at(64, "")] {
+        assert!(code == 0 && table.contains("known miss"), "{table}");
+    }
+    let (code, table) = at(70, "");
+    assert!(
+        code == 1 && table.contains("FAILED a: `seen_ms.p50` is a known miss, and has got worse by over 10%"),
+        "{table}"
+    );
+    assert_eq!(at(70, "a.leeway.'seen_ms.p50' = 0.3").0, 0);
+}
+
+#[test]
+fn a_scenario_is_passed_over_only_while_the_lab_refuses_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (code, message) = gate(dir.path(), "a.unplayable = true", &[]);
+    assert!(code == 2 && message.contains("take `unplayable` out"), "{message}");
+    fs::write(dir.path().join("scenarios/c.toml"), "[[event]]\nkind = 'order'").unwrap();
+    let (code, table) = gate(dir.path(), "c.unplayable = true", &[]);
+    assert!(code == 0 && table.contains("c: not run, since the lab cannot play the event `order` yet"), "{table}");
+    assert_eq!(gate(dir.path(), "[c]", &[]).0, 2);
+}

@@ -1,5 +1,6 @@
 //! `driftmoor-lab live`, from end to end. It needs the `driftmoor` binary, which `cargo test --workspace` builds.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -23,11 +24,29 @@ event = [
 ]
 "#;
 
-fn live(dir: &Path) -> Command {
-    fs::write(dir.join("faults.toml"), FAULTS).unwrap();
+/// Everybody but the founder and peer 1 comes by one invite, and one more by a void one.
+const LAUNCH: &str = r#"
+warmup = "8s"
+duration = "15s"
+settle = "25s"
+world = { start = "founded", cells_per_peer = 500 }
+peers = { online = 6, invites = "shared", turned_away = 1 }
+players.mix = { say = 0.8, cross = 0.2 }
+churn.median_session = "never"
+event = [{ at = "0s", kind = "login", share = 1, over = "3s" }]
+"#;
+
+fn live(dir: &Path, scenario: &str) -> Command {
+    fs::write(dir.join("scenario.toml"), scenario).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_driftmoor-lab"));
-    command.current_dir(dir).args(["live", "faults.toml", "--out", "out", "--data-dir", "data"]);
+    command.current_dir(dir).args(["live", "scenario.toml", "--out", "out", "--data-dir", "data"]);
     command
+}
+
+fn play(dir: &Path, scenario: &str) -> judge::Report {
+    let run = live(dir, scenario).output().unwrap();
+    assert!(run.status.success(), "{}{}", String::from_utf8_lossy(&run.stdout), String::from_utf8_lossy(&run.stderr));
+    judge::check(&dir.join("out")).unwrap()
 }
 
 fn files_left(dir: &Path) -> usize {
@@ -46,9 +65,7 @@ fn peers_running(dir: &Path) -> usize {
 #[test]
 fn real_peers_play_through_faults_and_every_cell_is_read_back() {
     let dir = tempfile::tempdir().unwrap();
-    let run = live(dir.path()).output().unwrap();
-    assert!(run.status.success(), "{}{}", String::from_utf8_lossy(&run.stdout), String::from_utf8_lossy(&run.stderr));
-    let report = judge::check(&dir.path().join("out")).unwrap();
+    let report = play(dir.path(), FAULTS);
     let figure = |name| report.figure(name).unwrap();
     assert_eq!(figure("audit.cells"), 14.0);
     assert!(figure("audit.pages_read") >= 28.0);
@@ -56,6 +73,20 @@ fn real_peers_play_through_faults_and_every_cell_is_read_back() {
         assert!(figure(name) > 0.0, "{name}");
     }
     assert_eq!((files_left(dir.path()), peers_running(dir.path())), (0, 0));
+}
+
+#[test]
+fn a_founded_world_admits_all_who_share_one_invite_and_the_cells_that_were_born_are_audited() {
+    let dir = tempfile::tempdir().unwrap();
+    let report = play(dir.path(), LAUNCH);
+    let figure = |name| report.figure(name).unwrap();
+    assert_eq!([figure("join_ms.count"), figure("visits.played"), figure("frozen.cells_at_end")], [6.0, 1.0, 0.0]);
+    // The root, the first island, and a home for each of the twelve. Most of the 3,000 were never born.
+    assert!((14.0..200.0).contains(&figure("audit.cells")), "{}", report.summary());
+    let log = fs::read_to_string(dir.path().join("out/peers-0.log")).unwrap();
+    let refused = log.lines().filter(|line| line.contains("ERROR") && line.contains("invite"));
+    let refused = BTreeSet::from_iter(refused.filter_map(|line| line.split_whitespace().nth(1)));
+    assert_eq!(refused, ["p6"].into(), "{log}");
 }
 
 #[test]
@@ -67,7 +98,7 @@ fn a_lab_that_is_killed_leaves_no_peer_and_no_folder_behind() {
             holds()
         })
     };
-    let mut lab = live(dir.path()).stdout(Stdio::null()).spawn().unwrap();
+    let mut lab = live(dir.path(), FAULTS).stdout(Stdio::null()).spawn().unwrap();
     let started = eventually(&|| peers_running(dir.path()) >= 10);
     lab.kill().unwrap();
     lab.wait().unwrap();

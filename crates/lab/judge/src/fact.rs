@@ -1,5 +1,6 @@
 //! What the lab observes. Every verdict and figure follows from these facts, and from nothing else.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -108,6 +109,11 @@ pub enum Happening {
         who: Vec<PeerId>,
         kind: CutKind,
     },
+    /// Follows that cut: these of its `who` have their whole continent with them.
+    ContinentCut {
+        id: u64,
+        who: Vec<PeerId>,
+    },
     Healed {
         id: u64,
     },
@@ -165,6 +171,7 @@ pub struct Tape {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum ClientFact {
     Life(Life),
+    AtHomeIn(Range<u32>),
     Acted { id: ActionId, due: At, action: Box<Action>, timed: bool },
     Unsent { crossing: bool },
     Subscribed,

@@ -272,6 +272,11 @@ impl Judge {
             Happening::Cut { id, who, .. } => {
                 who.into_iter().for_each(|key| self.players.entry(key).excuses.begin(at, Excuse::Cut(id)));
             }
+            Happening::ContinentCut { id, who } => {
+                for key in who {
+                    self.players.get_mut(key.into()).into_iter().for_each(|it| it.excuses.cut_with_continent(id));
+                }
+            }
             Happening::Healed { id } => {
                 self.players.iter_mut().for_each(|player| player.excuses.end(at, Excuse::Cut(id)))
             }

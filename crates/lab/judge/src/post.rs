@@ -7,6 +7,7 @@ use rules::{Event, Slot};
 use wire::{ActionId, CellId, ChunkRef, Version};
 
 use crate::at::{At, Who};
+use crate::player::Scope;
 use crate::tally::fingerprint;
 
 /// What one client learned about one cell, or what the lab did.
@@ -42,8 +43,9 @@ pub(crate) struct Saved {
     pub id: ActionId,
     pub version: Version,
     pub sent: At,
-    /// When it fell due, if its sightings are to be timed.
-    pub due: Option<At>,
+    pub due: At,
+    /// The figures for which its sightings are to be timed.
+    pub scope: Scope,
 }
 
 /// An event about a player, found by replaying a cell's history.

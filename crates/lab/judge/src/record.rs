@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Raised whenever a fact changes its encoding.
-const HEADER: &[u8] = b"driftmoor facts 1\n";
+const HEADER: &[u8] = b"driftmoor facts 2\n";
 /// The quickest level of zstd that still finds the copies, for what is written while a run goes on.
 pub(crate) const QUICK: i32 = 1;
 /// For what is written once, and collected from hundreds of machines.

@@ -1,6 +1,7 @@
 //! The part of the judge that sits beside each peer. It judges nothing: it only writes down, cheaply.
 
 use std::mem::take;
+use std::ops::Range;
 
 use api::{Position, Reply, Request, Scene};
 use peer::Note;
@@ -14,16 +15,23 @@ use crate::fact::{ClientFact, HostFact, Life, Replica, Tape, Usage};
 pub struct Recorder {
     tape: Tape,
     has_player: bool,
+    /// Until it has been recorded, at the first start.
+    band: Option<Range<u32>>,
 }
 
 impl Recorder {
     pub fn new(peer: PeerId) -> Self {
-        Self { tape: Tape { peer, client: Vec::new(), host: Vec::new() }, has_player: true }
+        Self { tape: Tape { peer, client: Vec::new(), host: Vec::new() }, has_player: true, band: None }
     }
 
     /// For a peer at which nobody plays, so that no player is waited for when it starts.
     pub fn without_player(peer: PeerId) -> Self {
         Self { has_player: false, ..Self::new(peer) }
+    }
+
+    /// The cells with these numbers are the band of the player's own continent. Otherwise all are.
+    pub fn at_home_in(self, band: Range<u32>) -> Self {
+        Self { band: Some(band), ..self }
     }
 
     /// The facts since the last call, if there are any.
@@ -65,6 +73,9 @@ impl Recorder {
 
     pub fn life(&mut self, now: Time, life: Life) {
         if self.has_player {
+            if let Some(band) = self.band.take() {
+                self.client(now, ClientFact::AtHomeIn(band));
+            }
             self.client(now, ClientFact::Life(life));
         }
         self.host(now, HostFact::Life(life));

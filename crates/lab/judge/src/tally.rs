@@ -28,6 +28,8 @@ pub(crate) enum Measure {
     Seen(Setting),
     SeenByAll,
     SeenByBystander,
+    SeenByAnother,
+    SeenAtHome,
     Ack,
     Cross,
     Join,
@@ -46,6 +48,12 @@ pub(crate) enum Measure {
     Disk,
     Log,
     Contacts,
+}
+
+impl Measure {
+    pub fn is_of_sightings(self) -> bool {
+        matches!(self, Self::Seen(_) | Self::SeenByAll | Self::SeenByBystander | Self::SeenByAnother | Self::SeenAtHome)
+    }
 }
 
 /// Where and when an action fell due. Every kind of `seen_ms` is a sum over some of these.
@@ -124,6 +132,8 @@ impl Company {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Count {
     Saved,
+    /// As `Saved`, but in the step in which the answer came.
+    Acknowledged,
     AgainstRules,
     Refused,
     Unanswered,
@@ -207,11 +217,10 @@ impl Tally {
         self.measures.entry((span, measure)).or_default()
     }
 
-    /// Where the sightings go of an action that fell due at `due`.
-    pub fn seen(&mut self, due: At, cell: Option<CellId>, watchers: usize) -> Option<&mut Histogram> {
+    /// The part of `seen_ms` for an action that fell due at `due`.
+    pub fn seen(&self, due: At, cell: Option<CellId>, watchers: usize) -> Measure {
         let crowd = cell.and_then(|cell| self.crowds.phase(cell, due));
-        let setting = Setting { crowd, last_minute: due + FINAL >= self.timed.end, company: Company::of(watchers) };
-        Some(self.histogram(Span::Step(self.step(due)?), Measure::Seen(setting)))
+        Measure::Seen(Setting { crowd, last_minute: due + FINAL >= self.timed.end, company: Company::of(watchers) })
     }
 
     pub fn measure(&mut self, began: At, measure: Measure, value: f64) {
@@ -221,6 +230,14 @@ impl Tally {
     pub fn measure_weighted(&mut self, began: At, measure: Measure, value: f64, weight: u64) {
         if let Some(step) = self.step(began).filter(|_| weight > 0) {
             self.histogram(Span::Step(step), measure).add_weighted(value, weight);
+        }
+    }
+
+    /// The watchers of one action, who saw it at these `times`, share its weight.
+    pub fn measure_sightings(&mut self, due: At, measure: Measure, times: impl Iterator<Item = At> + Clone) {
+        if let Some((step, weight)) = self.step(due).zip(WHOLE.checked_div(times.clone().count() as u64)) {
+            let histogram = self.histogram(Span::Step(step), measure);
+            times.for_each(|at| histogram.add_weighted(at.ms_since(due), weight));
         }
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use api::{Reply, Request};
 use client::Address;
-use judge::Happening;
-use stage::{StartingCell, StartingWorld, dice};
+use judge::{Happening, Judge};
+use stage::{Scenario, StartingWorld, dice};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use wire::{CellId, Hash, Invite, Time};
@@ -47,12 +47,23 @@ pub struct Inquiry {
     pub seeded: Option<Vec<Hash>>,
 }
 
-/// This machine's share of the cells. Those that are read in full come first, since they take longest.
-pub fn inquiries(world: &StartingWorld, seed: u64, plan: &Plan) -> Vec<Inquiry> {
-    let mut cells: Vec<_> = (0..).map(CellId).zip(world.cells()).filter(|(cell, _)| plan.audits(*cell)).collect();
-    cells.sort_by_key(|(cell, _)| dice::hash(seed, "read back", &[cell.0.into()]));
-    let hashes = |start: &StartingCell| start.chunks.iter().map(|(chunk, _)| chunk.hash).collect();
-    let inquiry = |(rank, (cell, start))| Inquiry { cell, seeded: (rank < CELLS_READ).then(|| hashes(start)) };
+/// This machine's share of the cells.
+pub fn of_seeded(world: &StartingWorld, seed: u64, plan: &Plan) -> Vec<Inquiry> {
+    let cells = (0..world.cells().len() as u32).map(CellId).filter(|cell| plan.audits(*cell));
+    let hashes = |cell: CellId| world.cells()[cell.0 as usize].chunks.iter().map(|(chunk, _)| chunk.hash).collect();
+    inquiries(cells.collect(), seed, hashes)
+}
+
+/// The cells that have ever been on this machine's disks. No machine knows of all that were born, so several may audit one.
+pub fn of_founded(judge: &Judge, scenario: &Scenario) -> Vec<Inquiry> {
+    let born = (0..scenario.cells()).map(CellId).filter(|cell| !judge.voters(*cell).is_empty());
+    inquiries(born.collect(), scenario.seed, |_| Vec::new())
+}
+
+/// Those that are read in full come first, since they take longest.
+fn inquiries(mut cells: Vec<CellId>, seed: u64, seeded: impl Fn(CellId) -> Vec<Hash>) -> Vec<Inquiry> {
+    cells.sort_by_key(|cell| dice::hash(seed, "read back", &[cell.0.into()]));
+    let inquiry = |(rank, cell)| Inquiry { cell, seeded: (rank < CELLS_READ).then(|| seeded(cell)) };
     cells.into_iter().enumerate().map(inquiry).collect()
 }
 

@@ -12,8 +12,8 @@ use stage::judging::{self, JudgedGroups};
 use stage::scenario::DiskFate;
 use stage::scenario::Start;
 use stage::{Arrival, Conditions, Cuts, Director, FOUNDER, Order, PeerNo, dice};
-use store::Seed;
-use wire::{Contact, Invite, Map, PeerId, Time};
+use store::{Marks, Seed};
+use wire::{CellId, Contact, Invite, Map, PeerId, Time};
 
 use crate::machine::{Computer, Places, Scratch, Syncs};
 use crate::machines::GroupsHere;
@@ -46,14 +46,14 @@ pub struct Conductor<'a> {
 }
 
 impl<'a> Conductor<'a> {
-    /// `first` are the peers that the run begins with, on all machines.
-    pub fn new(venue: &'a Arc<Venue>, scratch: &'a Scratch, judge: Judge, first: &[Contact]) -> Self {
+    pub fn new(venue: &'a Arc<Venue>, scratch: &'a Scratch, judge: Judge) -> Self {
+        let population = &venue.population;
         Self {
             venue,
             scratch,
-            director: Director::new(&venue.population),
+            director: Director::new(population),
             judge,
-            numbers: first.iter().map(|contact| contact.id).zip(venue.population.first()).collect(),
+            numbers: population.first().map(|peer| (population.identity(peer).id(), peer)).collect(),
             fed_at: Time(0),
             cuts: Cuts::default(),
             forgetful: BTreeSet::new(),
@@ -167,11 +167,15 @@ impl<'a> Conductor<'a> {
         if !self.venue.network.plan().is_here(peer) {
             return Ok(());
         }
-        let needs_invite = arrival == Arrival::New || self.forgetful.remove(&peer);
-        let invite = needs_invite.then(|| self.invite(peer, inviter));
+        let invite = match arrival {
+            Arrival::New => Some(population.first_invite(peer, self.invite(peer, inviter))),
+            _ => self.forgetful.remove(&peer).then(|| self.invite(peer, inviter)),
+        };
         let seat = match self.venue.seat(peer) {
             Some(seat) => seat,
-            None => self.furnish(peer, invite.clone()).with_context(|| format!("cannot make a folder for {peer}"))?,
+            None => self
+                .furnish(peer, arrival, invite.clone())
+                .with_context(|| format!("cannot make a folder for {peer}"))?,
         };
         if arrival != Arrival::Restarted && population.scenario().needs_old_disks() {
             seat.places.back_up().with_context(|| format!("cannot keep a copy of {peer}'s folder"))?;
@@ -179,11 +183,16 @@ impl<'a> Conductor<'a> {
         seat.start(self.venue, invite.as_ref())
     }
 
-    /// A newcomer's folder has only a key, which the lab must know, and its addresses.
-    fn furnish(&self, peer: PeerNo, invite: Option<Invite>) -> Result<Arc<Seat>> {
+    /// A newcomer's folder has only a key, which the lab must know, and its addresses. A founder's has the root too.
+    fn furnish(&self, peer: PeerNo, arrival: Arrival, invite: Option<Invite>) -> Result<Arc<Seat>> {
         let (population, places) = (&self.venue.population, Places::of(self.scratch, peer));
         let profile = seed::profile(population, self.venue.network.plan(), peer, invite);
-        let seed = Seed { identity: &population.identity(peer), profile: &profile, records: Vec::new(), mark: None };
+        let (identity, marks) = (population.identity(peer), Marks::Dir(places.marks.clone()));
+        let mut seed = Seed { identity: &identity, profile: &profile, records: Vec::new(), mark: None };
+        if arrival == Arrival::Founder {
+            let (records, mark) = seed::founding(population, self.venue.network.plan())?;
+            (seed.records, seed.mark) = (records, Some((&marks, mark)));
+        }
         seed.write(&places.folder)?;
         let seat = Seat::new(self.venue, peer, Computer::new(places, &Conditions::sound(&population.traits(peer)))?);
         self.venue.seats.write().insert(peer, seat.clone());
@@ -204,11 +213,12 @@ impl<'a> Conductor<'a> {
             self.written_invites += 1;
             let (id, addr) = (population.identity(chosen).id(), self.venue.network.plan().advertised(chosen).into());
             // Only a seeded peer's lineage is known without asking it.
-            let is_seeded =
-                population.scenario().world.start == Start::Seeded && chosen.0 < population.scenario().peers.online;
+            let has_all_cells = population.scenario().world.start == Start::Seeded;
+            let is_seeded = has_all_cells && chosen.0 < population.scenario().peers.online;
             let (maker, serial) = (if is_seeded { chosen } else { FOUNDER }, dice::mix(luck, self.written_invites));
             let contacts = vec![Contact::new(id, addr)];
-            population.written_invite((maker, &population.lineage(maker)), serial, population.haunt(chosen), contacts)
+            let cell = if has_all_cells { population.haunt(chosen) } else { CellId(0) };
+            population.written_invite((maker, &population.lineage(maker)), serial, cell, contacts)
         })
     }
 

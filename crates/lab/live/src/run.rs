@@ -48,11 +48,6 @@ impl Threads {
 /// Peers die with the thread that calls this.
 pub fn run(population: &Population, mut judge: Judge, options: &Options, progress: impl FnMut(Time)) -> Result<Ending> {
     let (scenario, began) = (population.scenario(), Instant::now());
-    ensure!(scenario.world.start == Start::Seeded, "a live run cannot found its world; run this scenario with `sim`");
-    ensure!(
-        scenario.peers.turned_away == 0 && scenario.peers.invites != stage::scenario::Invites::Shared,
-        "a live run has no shared or void invites; run this scenario with `sim`"
-    );
     ensure!(
         (options.machine as usize) < options.hosts.len(),
         "--machine counts from 0, so it must be below the number of --hosts"
@@ -76,10 +71,18 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     };
     let threads = Threads::of(population, &plan, cores);
     let ports = Ports::claim(Plan { shards: threads.shards, ..plan })?;
-    let world = seed::plan_world(population, &ports.plan, &scratch.disk)?;
-    seed::write_world(&world, population, &ports.plan, &scratch)?;
-    judging::seeded(&world).for_each(|seeded| judge.observe(Time(0), seeded));
-    let inquiries = ask::inquiries(&world, scenario.seed, &ports.plan);
+    let inquiries = match scenario.world.start {
+        Start::Seeded => {
+            let world = seed::plan_world(population, &ports.plan, &scratch.disk)?;
+            seed::write_world(&world, population, &ports.plan, &scratch)?;
+            judging::seeded(&world).for_each(|seeded| judge.observe(Time(0), seeded));
+            Some(ask::of_seeded(&world, scenario.seed, &ports.plan))
+        }
+        Start::Founded => {
+            seed::check_room(population, &ports.plan, &scratch.disk, 0)?;
+            None
+        }
+    };
 
     load::make_headroom();
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -89,8 +92,7 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
         .enable_all()
         .build()?;
     let venue = open_venue(population, ports, &scratch, &runtime, options)?;
-    let mut conductor = Conductor::new(&venue, &scratch, judge, world.contacts());
-    drop(world);
+    let mut conductor = Conductor::new(&venue, &scratch, judge);
     let machine = show::perform(&venue, &mut conductor, inquiries, progress);
     // Tasks hold the venue too, so the seats must be emptied by hand.
     let seats = std::mem::take(&mut *venue.seats.write());
@@ -99,7 +101,7 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     Ok(Ending { judge: conductor.judge, at: venue.clock.now(), machine, deaths: conductor.deaths })
 }
 
-/// Starts the first peers, holds them until all are ready, and lets them go as the clock starts.
+/// Starts a seeded world's peers, holds them until all are ready, and lets them go as the clock starts.
 fn open_venue(
     population: &Population,
     ports: Ports,
@@ -109,7 +111,7 @@ fn open_venue(
 ) -> Result<Arc<Venue>> {
     let (gate, latch) = std::io::pipe()?;
     let mut held = Vec::new();
-    for peer in population.first().filter(|peer| ports.plan.is_here(*peer)) {
+    for peer in population.seeded().filter(|peer| ports.plan.is_here(*peer)) {
         let places = Places::of(scratch, peer);
         if population.scenario().needs_old_disks() {
             places.back_up().with_context(|| format!("cannot keep a copy of {peer}'s folder"))?;

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
+use peer::{Boot, Effect, Key, Mark, Origin, Peer};
 use rayon::prelude::*;
-use stage::{Director, NoGroups, Order, Page, PeerNo, Population, StartingWorld};
-use store::{Chunks, Marks, Profile, Seed};
-use wire::{Blob, CellId, Invite, Time};
+use stage::{Director, FOUNDER, NoGroups, Order, Page, PeerNo, Population, StartingWorld};
+use store::{Chunks, Marks, Profile, Records, Seed};
+use wire::{Blob, Bytes, CellId, Invite, Time};
 
 use crate::machine::{Places, Scratch, load};
 use crate::net::Plan;
@@ -76,6 +78,31 @@ pub fn write_world(world: &StartingWorld, population: &Population, plan: &Plan, 
     rustix::fs::syncfs(File::open(&scratch.disk)?).context("cannot sync the starting world")
 }
 
+/// What `driftmoor new` writes first. That command draws a world at random, and all machines need the seed's.
+pub fn founding(population: &Population, plan: &Plan) -> Result<(Vec<(Key, Bytes)>, Mark)> {
+    let boot = Boot {
+        game: &rules::Driftmoor,
+        identity: population.identity(FOUNDER),
+        world: *population.world(),
+        addr: plan.advertised(FOUNDER).into(),
+        name: population.name(FOUNDER),
+        origin: Origin::Found,
+        date: UNIX_EPOCH.elapsed().unwrap_or_default(),
+        entropy: crate::entropy().into(),
+        records: Vec::new(),
+        chunks: Vec::new(),
+        guard: Default::default(),
+        planted: Default::default(),
+    };
+    let (mut founder, mut effects) = (Peer::boot(Time(0), boot)?, Vec::new());
+    founder.set_providers(&population.addresses().table());
+    founder.flush(Time(0), &mut effects);
+    let batch = effects.into_iter().find_map(|it| if let Effect::Write(batch) = it { Some(batch) } else { None });
+    let (batch, mut records) = (batch.context("the founder wrote nothing")?, Records::default());
+    records.extend(batch.edits);
+    Ok((records.0.into_iter().collect(), batch.mark))
+}
+
 pub fn profile(population: &Population, plan: &Plan, peer: PeerNo, invite: Option<Invite>) -> Profile {
     let (listen, advertise) = (plan.private(peer).into(), Some(plan.advertised(peer).into()));
     Profile {
@@ -104,7 +131,7 @@ struct Rehearsal {
 impl Rehearsal {
     fn of(population: &Population, plan: &Plan) -> Self {
         let may_return = population.scenario().has_returns();
-        let mut running: BTreeSet<_> = population.first().filter(|peer| plan.is_here(*peer)).collect();
+        let mut running: BTreeSet<_> = population.seeded().filter(|peer| plan.is_here(*peer)).collect();
         let mut idle = BTreeSet::new();
         let first = running.len() as u64;
         let mut most = Self { peers: population.scenario().peers.online, first, processes: first, idle_folders: 0 };

@@ -33,11 +33,12 @@ struct Show<'a, 'b> {
     over: &'a AtomicBool,
 }
 
-/// Plays the scenario to its end, and says how well the machine kept up while it was timed.
+/// Plays the scenario to its end, and says how well the machine kept up while it was timed. Without `inquiries`, it
+/// audits whichever cells have been born.
 pub fn perform(
     venue: &Arc<Venue>,
     conductor: &mut Conductor<'_>,
-    inquiries: Vec<Inquiry>,
+    inquiries: Option<Vec<Inquiry>>,
     mut progress: impl FnMut(Time),
 ) -> Result<Machine> {
     let over = &*end_on_signal(venue)?;
@@ -60,7 +61,7 @@ pub fn perform(
 }
 
 impl Show<'_, '_> {
-    fn perform(&mut self, inquiries: Vec<Inquiry>) -> Result<Machine> {
+    fn perform(&mut self, inquiries: Option<Vec<Inquiry>>) -> Result<Machine> {
         let scenario = self.venue.population.scenario();
         self.play_until(scenario.timed_from())?;
         let before = Processors::read();
@@ -68,7 +69,7 @@ impl Show<'_, '_> {
         self.play_until(scenario.settles_at())?;
         let (busy, mut lab) = (Some(Processors::read().busy_since(before)), self.take_measures());
         self.play_until(scenario.ends_at())?;
-        self.audit(inquiries)?;
+        self.audit(inquiries.unwrap_or_else(|| ask::of_founded(&self.conductor.judge, scenario)))?;
 
         let machines = self.venue.network.plan().machines();
         if machines > 1 {

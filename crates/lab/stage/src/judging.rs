@@ -38,7 +38,11 @@ pub fn setup(scenario: &Scenario, name: &str, mode: Mode, replay: String) -> Set
 }
 
 pub fn recorder(population: &Population, peer: PeerNo, id: PeerId) -> Recorder {
-    if population.is_always_on(peer) { Recorder::without_player(id) } else { Recorder::new(id) }
+    if population.is_always_on(peer) {
+        Recorder::without_player(id)
+    } else {
+        Recorder::new(id).at_home_in(population.continent(peer).band.clone())
+    }
 }
 
 pub fn seeded(world: &StartingWorld) -> impl Iterator<Item = Happening> {
@@ -67,7 +71,11 @@ pub fn happenings(order: &Order, now: Time, scenario: &Scenario, id: impl Fn(Pee
                 Shape::Partition(Direction::Both) => CutKind::Both,
                 _ => CutKind::OneWay,
             };
-            vec![Happening::Cut { id: cut.id.0, who: cut.who().map(id).collect(), kind }]
+            let together = cut.with_their_continent.iter().copied().map(&id).collect();
+            vec![
+                Happening::Cut { id: cut.id.0, who: cut.who().map(&id).collect(), kind },
+                Happening::ContinentCut { id: cut.id.0, who: together },
+            ]
         }
         Order::Condition { peer, conditions } => {
             vec![Happening::Line { peer: id(*peer), troubled: conditions.has_line_trouble() }]

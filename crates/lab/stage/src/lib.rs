@@ -8,19 +8,23 @@
 //! by the seed and by what it is for (see [`dice`]), so machines that never talk still agree on the whole play.
 
 mod addresses;
+mod continents;
 pub mod dice;
 mod director;
 pub mod judging;
 mod net;
 mod player;
+mod popularity;
 mod population;
 pub mod scenario;
 mod start;
 
 pub use addresses::Addresses;
+pub use continents::{Continent, Continents};
 pub use director::{Arrival, Crowd, Director, GRACE, Group, Groups, NoGroups, Order};
 pub use net::{Conditions, Copies, Cut, CutId, Cuts, Endpoint, HomeLink, Path, Router, Shape, UDP_OVERHEAD};
 pub use player::{Move, Player, Sight};
-pub use population::{FOUNDER, PeerNo, Place, Popularity, Population, Traits};
+pub use popularity::Popularity;
+pub use population::{FOUNDER, PeerNo, Place, Population, Traits};
 pub use scenario::{BadScenario, Overrides, Scenario};
 pub use start::{Page, StartingCell, StartingDisk, StartingWorld};

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Contact, Identity, Invite, Lineage, Permit, Rng, Secrets, Terms, World};
+use wire::{CellId, Code, Contact, Identity, Invite, Lineage, Permit, Rng, Secrets, Terms, World};
 
-use crate::scenario::{Invites, Nat, Shares};
-use crate::{Addresses, Scenario, dice};
+use crate::scenario::{Invites, Nat, Shares, Start};
+use crate::{Addresses, Continent, Continents, Popularity, Scenario, dice};
 
 /// The lab's name for a peer. Those online at the start come first, then newcomers in order of arrival.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,6 +58,7 @@ pub struct Population {
     scenario: Arc<Scenario>,
     world: World,
     addresses: Addresses,
+    continents: Arc<Continents>,
     popularity: Arc<Popularity>,
 }
 
@@ -73,8 +74,9 @@ impl Population {
             ..World::new(secret(&mut rng), rng.u64(..) >> 11, scenario.cells())
         };
         let world = world.founded_by(identity(scenario.seed, FOUNDER).id());
-        let popularity = Arc::new(Popularity::new(world.cells, scenario.players.zipf, &mut rng));
-        Self { scenario: Arc::new(scenario.clone()), world, addresses, popularity }
+        let continents = Arc::new(Continents::new(scenario));
+        let popularity = Arc::new(Popularity::new(scenario, continents.all(), &mut rng));
+        Self { scenario: Arc::new(scenario.clone()), world, addresses, continents, popularity }
     }
 
     pub fn scenario(&self) -> &Scenario {
@@ -89,6 +91,18 @@ impl Population {
         &self.addresses
     }
 
+    pub fn continents(&self) -> &Continents {
+        &self.continents
+    }
+
+    pub fn continent(&self, peer: PeerNo) -> &Continent {
+        &self.continents.all()[self.continent_index(peer)]
+    }
+
+    pub(crate) fn continent_index(&self, peer: PeerNo) -> usize {
+        self.continents.of_region(self.addresses.draw_region(peer).0)
+    }
+
     pub fn popularity(&self) -> &Popularity {
         &self.popularity
     }
@@ -96,6 +110,12 @@ impl Population {
     /// The peers that make up the steady population at the start.
     pub fn first(&self) -> impl Iterator<Item = PeerNo> + use<> {
         (0..self.scenario.peers.online).map(PeerNo)
+    }
+
+    /// Those of them that are running, with the world on their disks, when the run begins.
+    pub fn seeded(&self) -> impl Iterator<Item = PeerNo> + use<> {
+        let is_seeded = self.scenario.world.start == Start::Seeded;
+        self.first().filter(move |_| is_seeded)
     }
 
     pub fn is_always_on(&self, peer: PeerNo) -> bool {
@@ -111,6 +131,16 @@ impl Population {
     pub fn shared_invite(&self, peer: PeerNo) -> Option<Invite> {
         let shares = self.scenario.peers.invites == Invites::Shared && peer.0 > 1;
         shares.then(|| self.written_invite((FOUNDER, &self.lineage(FOUNDER)), 0, CellId(0), Vec::new()))
+    }
+
+    /// What a newcomer joins by, given its inviter's `own` invite: that one, unless it is to share one or be turned away.
+    pub fn first_invite(&self, newcomer: PeerNo, own: Invite) -> Invite {
+        match self.shared_invite(newcomer) {
+            // No cell has heard of its code.
+            _ if self.is_turned_away(newcomer) => Invite { code: Code([0; 12]), permit: None, ..own },
+            Some(shared) => Invite { cell: own.cell, contacts: own.contacts, ..shared },
+            None => own,
+        }
     }
 
     /// A generator for one purpose of one peer's.
@@ -179,7 +209,8 @@ impl Population {
 
     /// The cell that this peer's player strays from and drifts back to.
     pub fn haunt(&self, peer: PeerNo) -> CellId {
-        self.popularity.draw(&mut self.rng("haunt", peer))
+        let stays_home = dice::chance(&mut self.rng("affinity", peer), self.scenario.players.affinity);
+        self.popularity.draw(stays_home.then(|| self.continent_index(peer)), &mut self.rng("haunt", peer))
     }
 
     pub fn traits(&self, peer: PeerNo) -> Traits {
@@ -215,47 +246,9 @@ fn one_of<T: Copy>(rng: &mut Rng, pairs: &Shares<T>) -> T {
     pairs[dice::weighted(rng, pairs.iter().map(|pair| pair.0))].1
 }
 
-/// The cells in order of popularity, which falls as a power of the rank (Zipf's law).
-pub struct Popularity {
-    ranked: Vec<CellId>,
-    /// The weights of all ranks up to each.
-    running_total: Vec<f64>,
-}
-
-impl Popularity {
-    fn new(cells: u32, zipf: f64, rng: &mut Rng) -> Self {
-        let mut ranked: Vec<_> = (0..cells).map(CellId).collect();
-        rng.shuffle(&mut ranked);
-        let running_total = (1..=cells).scan(0.0, |total, rank| {
-            *total += f64::from(rank).powf(-zipf);
-            Some(*total)
-        });
-        Self { ranked, running_total: running_total.collect() }
-    }
-
-    /// The most popular first.
-    pub fn ranked(&self) -> &[CellId] {
-        &self.ranked
-    }
-
-    fn draw(&self, rng: &mut Rng) -> CellId {
-        let point = rng.f64() * self.running_total[self.ranked.len() - 1];
-        self.ranked[self.running_total.partition_point(|total| *total < point)]
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn the_busiest_cells_of_the_default_world_hold_about_315_195_and_145_players() {
-        let population = Population::new(&Scenario::default());
-        for (cell, expected) in population.popularity().ranked().iter().zip([315, 195, 145]) {
-            let players = (0..2_000_000).filter(|peer| population.haunt(PeerNo(*peer)) == *cell).count() / 50;
-            assert!(players.abs_diff(expected) < expected / 20, "{players} players, not {expected}");
-        }
-    }
 
     #[test]
     fn traits_come_in_their_shares_and_peers_lie_evenly_in_their_disc() {

@@ -1,8 +1,9 @@
 //! `driftmoor-lab gate`: every scenario at a small size, against its `[expect]` lines and the last kept result.
 //!
 //! The simulator repeats exactly, so a line that changes its verdict was changed by the code. A line that has never
-//! held is shown and does not fail the gate: it is work still to do.
+//! held is a known miss: it is work still to do, and fails the gate only by getting worse.
 
+mod miss;
 mod outcome;
 mod runs;
 
@@ -39,20 +40,22 @@ pub struct Gate {
 impl Gate {
     /// Says whether every run passed.
     pub fn run(self) -> Result<bool> {
-        let (mut runs, mut kept) = (runs::read(".".as_ref())?, Kept::read(KEPT.as_ref())?);
-        let names = Vec::from_iter(runs.iter().map(|run| run.name.clone()));
+        let (list, mut kept) = (runs::read(".".as_ref())?, Kept::read(KEPT.as_ref())?);
+        let names = list.names();
         for name in self.only.iter().chain(kept.names()) {
             ensure!(names.contains(name), "{RUNS} has no run `{name}`, only {}", names.join(", "));
         }
-        runs.retain(|run| self.only.is_empty() || self.only.contains(&run.name));
+        let is_wanted = |name: &String| self.only.is_empty() || self.only.contains(name);
+        let runs = Vec::from_iter(list.runs.into_iter().filter(|run| is_wanted(&run.name)));
         let mut table = Table::default();
         for (run, outcome) in runs.iter().zip(self.play_all(&runs)) {
             if table.add(run, &outcome, kept.of(&run.name))
                 && let Ok(outcome) = outcome
             {
-                kept.replace(&run.name, outcome);
+                kept.replace(run, outcome);
             }
         }
+        list.unplayable.iter().filter(|(name, _)| is_wanted(name)).for_each(|(name, why)| table.pass_over(name, why));
         print!("{table}");
         if self.keep {
             kept.write(KEPT.as_ref())?;

@@ -9,9 +9,11 @@ use judge::brief;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::miss::worse_by;
 use super::runs::Run;
 
-const HEADING: &str = "# Written by `cargo xtask gate --keep`. A line under `held` must go on holding.\n\n";
+const HEADING: &str = "# Written by `cargo xtask gate --keep`. A line under `held` must go on holding, and one under\n\
+                       # `missed`, which has its best figure so far, must get no worse.\n\n";
 
 /// By their paths in the report. One that was not measured is `nan`.
 type Figures = BTreeMap<String, f64>;
@@ -64,6 +66,12 @@ impl Outcome {
         self.held.iter().chain(&self.missed).chain(&self.shown)
     }
 
+    /// By what share a line that is missed, both now and in the `kept` result, has got worse.
+    fn setback(&self, run: &Run, figure: &str, kept: &Self) -> f64 {
+        let both = kept.missed.get(figure).zip(self.missed.get(figure));
+        both.map_or(0.0, |(kept, now)| worse_by(run.scenario.expect[figure], *kept, *now))
+    }
+
     fn written(&self, figure: &str) -> String {
         let value = self.figures().find(|(name, _)| *name == figure).map(|(_, value)| *value);
         value.map(|value| brief(Some(value).filter(|value| !value.is_nan()))).unwrap_or_default()
@@ -97,8 +105,13 @@ impl Kept {
         self.0.get(name)
     }
 
-    pub fn replace(&mut self, name: &str, outcome: Outcome) {
-        self.0.insert(name.into(), outcome);
+    /// A known miss keeps its best figure, or it could get worse by its leeway each time.
+    pub fn replace(&mut self, run: &Run, mut outcome: Outcome) {
+        if let Some(kept) = self.of(&run.name) {
+            let worse = kept.missed.iter().filter(|(figure, _)| outcome.setback(run, figure, kept) > 0.0);
+            outcome.missed.extend(Vec::from_iter(worse.map(|(figure, best)| (figure.clone(), *best))));
+        }
+        self.0.insert(run.name.clone(), outcome);
     }
 }
 
@@ -129,6 +142,10 @@ impl Table {
         self.failures.len() == before
     }
 
+    pub fn pass_over(&mut self, name: &str, why: &str) {
+        self.rows.push(format!("{name}: not run, since {why}"));
+    }
+
     pub fn passed(&self) -> bool {
         self.failures.is_empty()
     }
@@ -136,15 +153,21 @@ impl Table {
     fn compare(&mut self, run: &Run, now: &Outcome, kept: &Outcome) {
         self.held += now.held.len();
         self.missed += now.missed.len();
-        for figure in BTreeSet::from_iter(now.figures().map(|(name, _)| name).chain(kept.held.keys())) {
+        let lines_kept = kept.held.keys().chain(kept.missed.keys());
+        for figure in BTreeSet::from_iter(now.figures().map(|(name, _)| name).chain(lines_kept)) {
+            let mut fail = |why: &str| {
+                self.failures.push(format!("{}: `{figure}` {why}", run.name));
+                "FAILED"
+            };
             let verdict = match (now.held.contains_key(figure), kept.held.contains_key(figure)) {
                 (true, _) if kept.missed.contains_key(figure) => "ok, newly",
                 (true, _) => "ok",
-                (false, true) => {
-                    self.failures.push(format!("{}: `{figure}` held in the kept result, and no longer does", run.name));
-                    "FAILED"
+                (false, true) => fail("held in the kept result, and no longer does"),
+                (false, false) if now.setback(run, figure, kept) > run.leeway(figure) => {
+                    fail(&format!("is a known miss, and has got worse by over {:.0}%", run.leeway(figure) * 100.0))
                 }
-                (false, false) if now.missed.contains_key(figure) => "missed",
+                (false, false) if now.missed.contains_key(figure) => "known miss",
+                (false, false) if kept.missed.contains_key(figure) => fail("is a known miss, and has lost its limit"),
                 (false, false) => "",
             };
             let bounds = run.scenario.expect.get(figure).into_iter().flat_map(|it| [(">=", it.min), ("<=", it.max)]);
@@ -175,13 +198,12 @@ fn row(figure: &str, limit: &str, kept: &str, now: &str, verdict: &str) -> Strin
 #[cfg(test)]
 mod tests {
     use serde_json::json;
-    use stage::Scenario;
 
     use super::*;
 
     #[test]
     fn a_violation_foul_play_or_a_crash_fails_a_run_of_which_nothing_is_kept() {
-        let run = Run { name: "calm".into(), scenario: Scenario::default(), threads: 1, show: Vec::new() };
+        let run = Run::default();
         let passes = |report| Table::default().add(&run, &Ok(Outcome::of(&run, &report)), None);
         assert!(passes(json!({ "violations": { "total": 0 } })));
         assert!(!passes(json!({ "violations": { "total": 1 } })));

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use api::Position;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Map, Version};
 
 use crate::at::{At, Who};
-use crate::histogram::WHOLE;
-use crate::player::{BYSTANDER_SPAN, Excuses, Players, STALL};
+use crate::player::{BYSTANDER_SPAN, Excuses, Players, STALL, Scope};
 use crate::post::Saved;
 use crate::tally::{Laggard, Measure, Slow, Tally};
 
@@ -38,7 +38,14 @@ struct Visit {
 enum Fate {
     NotWatching,
     Awaited,
-    Seen(At),
+    Seen(Sighting),
+}
+
+struct Sighting {
+    by: Who,
+    at: At,
+    scope: Scope,
+    is_bystander: bool,
 }
 
 impl Visit {
@@ -46,7 +53,8 @@ impl Visit {
         self.progress.back().map_or(self.entered, |(version, _)| *version)
     }
 
-    fn fate(&mut self, version: Version, due: At, now: At, excuses: &Excuses) -> Fate {
+    fn fate(&mut self, Position { cell, version }: Position, action: &Action, now: At, excuses: &Excuses) -> Fate {
+        let due = action.due;
         let is_there = self.entered < version && self.last.is_none_or(|last| version <= last);
         if !is_there || !(self.since..self.until).contains(&due) {
             return Fate::NotWatching;
@@ -57,12 +65,14 @@ impl Visit {
         while self.progress.get(self.cursor).is_some_and(|(reached, _)| *reached < version) {
             self.cursor += 1;
         }
-        match self.progress.get(self.cursor).map(|(_, at)| *at) {
-            seen if excuses.cover(due, seen.unwrap_or(now.min(self.until))) => Fate::NotWatching,
-            Some(at) => Fate::Seen(at),
-            None if self.until == At::NEVER && now != At::NEVER => Fate::Awaited,
-            None => Fate::Seen(At::NEVER),
-        }
+        let seen = self.progress.get(self.cursor).map(|(_, at)| *at);
+        let scope = excuses.scope(due, seen.unwrap_or(now.min(self.until)), Some(cell)).and(action.scope);
+        let at = match seen {
+            _ if scope == Scope::NONE => return Fate::NotWatching,
+            None if self.until == At::NEVER && now != At::NEVER => return Fate::Awaited,
+            seen => seen.unwrap_or(At::NEVER),
+        };
+        Fate::Seen(Sighting { by: self.who, at, scope, is_bystander: excuses.is_bystander(due) })
     }
 }
 
@@ -71,6 +81,31 @@ struct Action {
     who: Who,
     due: At,
     acknowledged: At,
+    scope: Scope,
+}
+
+impl Action {
+    fn measure(self, cell: CellId, seen: &mut Vec<Sighting>, players: &Players, tally: &mut Tally) {
+        let Self { who, due, acknowledged, scope } = self;
+        // An action that overtook its player's first view has no watcher, yet must weigh as much as any other.
+        let unwatched = Scope {
+            overall: !seen.iter().any(|it| it.scope.overall),
+            at_home: !seen.iter().any(|it| it.scope.at_home),
+        };
+        seen.push(Sighting { by: who, at: acknowledged, scope: scope.and(unwatched), is_bystander: true });
+        let time = |sighting: &Sighting| sighting.at;
+        tally.measure_sightings(due, Measure::SeenAtHome, seen.iter().filter(|it| it.scope.at_home).map(time));
+        let overall = || seen.iter().filter(|it| it.scope.overall);
+        let Some(last) = overall().map(time).max() else { return };
+        tally.measure_sightings(due, tally.seen(due, Some(cell), overall().count()), overall().map(time));
+        tally.measure_sightings(due, Measure::SeenByAnother, overall().filter(|it| it.by != who).map(time));
+        if players.get(who).is_none_or(|actor| actor.excuses.is_bystander(due)) {
+            tally.measure_sightings(due, Measure::SeenByBystander, overall().filter(|it| it.is_bystander).map(time));
+        }
+        let ms = last.ms_since(due);
+        tally.measure(due, Measure::SeenByAll, ms);
+        tally.slow(Slow::Actions, Laggard { ms, began: due, cell: Some(cell), peer: who });
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -137,8 +172,8 @@ impl Sightings {
     }
 
     pub fn time(&mut self, at: At, who: Who, saved: &Saved) {
-        if let Some(due) = saved.due {
-            self.untimed.insert(saved.version, Action { who, due, acknowledged: at });
+        if saved.scope != Scope::NONE {
+            self.untimed.insert(saved.version, Action { who, due: saved.due, acknowledged: at, scope: saved.scope });
         }
     }
 
@@ -173,42 +208,21 @@ impl Sightings {
     }
 
     fn time_actions(&mut self, cell: CellId, now: At, players: &Players, excuses: &[&Excuses], tally: &mut Tally) {
-        let (mut times, mut bystanders) = (Vec::with_capacity(self.visits.len()), Vec::new());
+        let mut seen = Vec::with_capacity(self.visits.len());
         while let Some(first) = self.untimed.first_entry() {
-            let (version, &Action { who, due, acknowledged }) = (*first.key(), first.get());
-            if now <= due + BYSTANDER_SPAN {
+            let (version, action) = (*first.key(), first.get());
+            if now <= action.due + BYSTANDER_SPAN {
                 return;
             }
-            times.clear();
-            bystanders.clear();
+            seen.clear();
             for (visit, excuses) in self.visits.iter_mut().zip(excuses) {
-                match visit.fate(version, due, now, excuses) {
+                match visit.fate(Position { cell, version }, action, now, excuses) {
                     Fate::NotWatching => {}
                     Fate::Awaited => return,
-                    Fate::Seen(at) => {
-                        times.push(at);
-                        bystanders.extend(excuses.is_bystander(due).then_some(at));
-                    }
+                    Fate::Seen(sighting) => seen.push(sighting),
                 }
             }
-            first.remove();
-            // An action that overtook its player's first view has no watcher, yet must weigh as much as any other.
-            if times.is_empty() {
-                times.push(acknowledged);
-                bystanders.push(acknowledged);
-            }
-            if players.get(who).is_none_or(|actor| actor.excuses.is_bystander(due)) {
-                for at in &bystanders {
-                    let weight = WHOLE / bystanders.len() as u64;
-                    tally.measure_weighted(due, Measure::SeenByBystander, at.ms_since(due), weight);
-                }
-            }
-            if let Some(seen) = tally.seen(due, Some(cell), times.len()) {
-                times.iter().for_each(|at| seen.add_weighted(at.ms_since(due), WHOLE / times.len() as u64));
-            }
-            let ms = times.iter().max().map_or(0.0, |last| last.ms_since(due));
-            tally.measure(due, Measure::SeenByAll, ms);
-            tally.slow(Slow::Actions, Laggard { ms, began: due, cell: Some(cell), peer: who });
+            first.remove().measure(cell, &mut seen, players, tally);
         }
     }
 

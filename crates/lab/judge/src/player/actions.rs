@@ -10,14 +10,23 @@ use crate::at::{At, Who};
 use crate::tally::Tally;
 use crate::violation::{Kind, Violation};
 
+/// How things stood when an action fell due.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Occasion {
+    pub due: At,
+    pub crossing: bool,
+    /// Where the player was.
+    pub cell: Option<CellId>,
+    /// Whether its view showed anybody else there.
+    pub watched: bool,
+}
+
 /// An action, and all that is known of what became of it.
 #[derive(Debug)]
 pub(super) struct Deed {
     pub action: Box<Action>,
-    pub due: At,
+    pub occasion: Occasion,
     pub sent: At,
-    /// Where the player was.
-    pub cell: Option<CellId>,
     /// Whether the figures still wait for its answer.
     pub timing: bool,
     /// Copies that were sent and not answered.
@@ -58,12 +67,12 @@ impl Actions {
         self.open.values()
     }
 
-    pub fn send(&mut self, at: At, id: ActionId, due: At, action: Box<Action>, cell: Option<CellId>, timing: bool) {
+    pub fn send(&mut self, at: At, id: ActionId, occasion: Occasion, action: Box<Action>, timing: bool) {
         if self.is_retired(id) {
             return;
         }
         let (saved, denied, event) = (None, None, None);
-        let fresh = Deed { action, due, sent: at, cell, timing, in_flight: 0, saved, denied, event, replayed: false };
+        let fresh = Deed { action, occasion, sent: at, timing, in_flight: 0, saved, denied, event, replayed: false };
         let deed = self.open.entry(id).or_insert(fresh);
         deed.in_flight += 1;
         deed.denied = None;
@@ -87,8 +96,8 @@ impl Actions {
                 deed.saved.get_or_insert((at, position));
             }
             Outcome::AgainstRules { why } if matches!(*deed.action, Action::Walk { .. }) && why != Breach::NotHere => {
-                let violation =
-                    Violation::new(Kind::WrongOutcome, deed.cell.unwrap_or_default(), "no rule forbids a walk");
+                let cell = deed.occasion.cell.unwrap_or_default();
+                let violation = Violation::new(Kind::WrongOutcome, cell, "no rule forbids a walk");
                 tally.violated(violation.given(at, format!("{who} was told of action {id}, a walk: {why:?}")));
             }
             // While another copy is in flight, that one may yet take effect.

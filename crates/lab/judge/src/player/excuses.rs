@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use wire::CellId;
 
 use crate::at::At;
 
@@ -23,16 +24,37 @@ pub(crate) enum Excuse {
     Cut(u64),
 }
 
+/// Which figures an action or a sighting counts in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Scope {
+    /// All but `at_home_seen_ms`.
+    pub overall: bool,
+    pub at_home: bool,
+}
+
+impl Scope {
+    pub const NONE: Self = Self { overall: false, at_home: false };
+
+    pub fn and(self, other: Self) -> Self {
+        Self { overall: self.overall && other.overall, at_home: self.at_home && other.at_home }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Excuses {
     spans: Vec<(Excuse, Range<At>)>,
     /// When its own line was under an `upload` or a `stall`, in order. Only `bystander_seen_ms` excuses these.
     line_trouble: Vec<Range<At>>,
+    /// The numbers of the cells in its own continent's band. `at_home_seen_ms` leaves out all others.
+    band: Range<u32>,
+    /// The cuts in which its whole continent was with it. `at_home_seen_ms` does not excuse these.
+    continent_cuts: Vec<u64>,
 }
 
 impl Default for Excuses {
     fn default() -> Self {
-        Self { spans: vec![(Excuse::Away, At(0)..At::NEVER)], line_trouble: Vec::new() }
+        let spans = vec![(Excuse::Away, At(0)..At::NEVER)];
+        Self { spans, line_trouble: Vec::new(), band: 0..u32::MAX, continent_cuts: Vec::new() }
     }
 }
 
@@ -45,6 +67,14 @@ impl Excuses {
         for (_, span) in self.spans.iter_mut().filter(|(cause, span)| *cause == excuse && span.end > at) {
             span.end = at;
         }
+    }
+
+    pub fn set_band(&mut self, band: Range<u32>) {
+        self.band = band;
+    }
+
+    pub fn cut_with_continent(&mut self, id: u64) {
+        self.continent_cuts.push(id);
     }
 
     pub fn set_line_trouble(&mut self, at: At, troubled: bool) {
@@ -70,9 +100,24 @@ impl Excuses {
         self.touch(due..ended.min(due + STALL))
     }
 
+    /// Which figures such a wait in this cell counts in.
+    pub fn scope(&self, due: At, ended: At, cell: Option<CellId>) -> Scope {
+        let mut scope = Scope { overall: true, at_home: cell.is_some_and(|cell| self.band.contains(&cell.0)) };
+        for excuse in self.during(due..ended.min(due + STALL)) {
+            scope.overall = false;
+            scope.at_home &= matches!(excuse, Excuse::Cut(id) if self.continent_cuts.contains(&id));
+        }
+        scope
+    }
+
     /// Whether any excuse held at some moment from the start of `span` to its end.
     pub fn touch(&self, span: Range<At>) -> bool {
-        self.spans.iter().any(|(_, excused)| excused.start <= span.end && excused.end > span.start)
+        self.during(span).next().is_some()
+    }
+
+    fn during(&self, span: Range<At>) -> impl Iterator<Item = Excuse> {
+        let overlaps = move |excused: &Range<At>| excused.start <= span.end && excused.end > span.start;
+        self.spans.iter().filter(move |(_, excused)| overlaps(excused)).map(|(excuse, _)| *excuse)
     }
 
     /// Whether a join that began at `started` was cut short or held up by something other than joining.

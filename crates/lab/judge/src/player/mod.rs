@@ -13,11 +13,11 @@ mod waits;
 
 use std::ops::Range;
 
-use actions::{Actions, Sighted, Witness};
+use actions::{Actions, Occasion, Sighted, Witness};
 use api::{Outcome, Position};
 use avatar::Avatar;
 pub(crate) use avatar::{Change, Luggage, Trace};
-pub(crate) use excuses::{BYSTANDER_SPAN, Excuse, Excuses, STALL};
+pub(crate) use excuses::{BYSTANDER_SPAN, Excuse, Excuses, STALL, Scope};
 use rules::ItemId;
 use stream::Stream;
 use visits::Arrival;
@@ -63,15 +63,16 @@ impl Player {
         let who = self.who;
         match fact {
             ClientFact::Life(life) => self.live(at, life, desk),
+            ClientFact::AtHomeIn(band) => self.excuses.set_band(band),
             ClientFact::Acted { id, due, action, timed } => {
                 desk.tally.digest((at, who, id));
                 if action.is_crossing() {
                     self.stream.expect_crossing(at);
                 }
-                self.actions.send(at, id, due, action, self.stream.cell(), timed);
+                self.actions.send(at, id, self.stream.occasion(due, action.is_crossing()), action, timed);
                 self.avatar.forget_changes_before(self.actions.last_sent);
             }
-            ClientFact::Unsent { crossing } => self.time_unanswered(at, crossing, self.stream.cell(), at, desk.tally),
+            ClientFact::Unsent { crossing } => self.time_unanswered(self.stream.occasion(at, crossing), at, desk.tally),
             ClientFact::Answered { id, outcome } => self.answered(at, id, outcome, desk),
             ClientFact::Subscribed => self.stream.subscribe(at),
             ClientFact::Looked { tag } => self.stream.look(at, tag),
@@ -115,8 +116,8 @@ impl Player {
         desk.tally.digest((at, who, id, std::mem::discriminant(&outcome)));
         let Some(deed) = self.actions.answer(at, who, id, outcome, desk.tally) else { return };
         let timing = outcome != Outcome::Unknown && std::mem::take(&mut deed.timing);
-        let (due, sent, cell, crossing) = (deed.due, deed.sent, deed.cell, deed.action.is_crossing());
-        let counts = timing && self.time_answer(due, at, crossing, cell, outcome, desk.tally);
+        let (occasion @ Occasion { due, crossing, .. }, sent) = (deed.occasion, deed.sent);
+        let scope = if timing { self.time_answer(occasion, at, outcome, desk.tally) } else { Scope::NONE };
         let Outcome::Saved { cell, version } = outcome else { return };
         let event = Position { cell, version };
         let ack = Ack { who, id, event, sent, at };
@@ -126,8 +127,8 @@ impl Player {
         if crossing {
             self.depart(at, event, desk);
         }
-        let due = Some(due).filter(|due| counts && !crossing && desk.tally.timed.contains(due));
-        desk.post.tell(cell, who, at, CellNews::Saved(Box::new(Saved { id, version, sent, due })));
+        let scope = if !crossing && desk.tally.timed.contains(&due) { scope } else { Scope::NONE };
+        desk.post.tell(cell, who, at, CellNews::Saved(Box::new(Saved { id, version, sent, due, scope })));
     }
 
     /// Takes in an event about this player that its cell's history has reached.

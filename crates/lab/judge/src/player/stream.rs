@@ -6,7 +6,7 @@ use api::{Committed, Position, Scene, Tag};
 use rules::{Event, Slot};
 use wire::{CellId, Map, Tick, Version};
 
-use super::actions::{Sighted, Witness};
+use super::actions::{Occasion, Sighted, Witness};
 use super::avatar::ids;
 use super::{Desk, Player};
 use crate::at::At;
@@ -22,6 +22,8 @@ struct Picture {
     slot: Option<Slot>,
     /// Whether the view showed the player's satchel, so that events can be followed exactly.
     has_satchel: bool,
+    /// How many avatars it shows.
+    present: u32,
 }
 
 /// What a client was shown, and when.
@@ -55,6 +57,11 @@ pub(super) struct Stream {
 impl Stream {
     pub fn cell(&self) -> Option<CellId> {
         self.picture.map(|picture| picture.position.cell)
+    }
+
+    pub fn occasion(&self, due: At, crossing: bool) -> Occasion {
+        let watched = self.picture.is_some_and(|picture| picture.present > u32::from(picture.slot.is_some()));
+        Occasion { due, crossing, cell: self.cell(), watched }
     }
 
     pub fn subscribe(&mut self, at: At) {
@@ -98,7 +105,7 @@ impl Player {
         let crossed =
             self.stream.crossed.take_if(|_| self.stream.picture.is_some_and(|p| p.position.cell != scene.cell));
         let asked = crossed.unwrap_or_default().max(self.stream.subscribed);
-        self.stream.picture = Some(Picture { position, slot, has_satchel });
+        self.stream.picture = Some(Picture { position, slot, has_satchel, present: scene.view.present });
         self.stream.newest.insert(scene.cell, (scene.version, at));
         let stale = scene.stale.is_some();
         desk.post.tell(scene.cell, self.who, at, CellNews::Scene { scene, asked, subscribed: true });
@@ -134,7 +141,7 @@ impl Player {
             let position = Position { cell, version: committed.version };
             if !self.check_next(at, position, "events went on", desk) {
                 // What is known of slot and satchel no longer holds.
-                self.stream.picture = Some(Picture { position, slot: None, has_satchel: false });
+                self.stream.picture = Some(Picture { position, slot: None, has_satchel: false, present: 0 });
             }
             self.follow(at, position, committed, desk);
         }
@@ -148,6 +155,11 @@ impl Player {
         let Some(picture) = &mut self.stream.picture else { return };
         let (who, event) = (self.who, &committed.event);
         picture.position = position;
+        match event {
+            Event::Arrived { .. } | Event::Returned { .. } => picture.present += 1,
+            Event::Left { .. } | Event::Departed { .. } => picture.present = picture.present.saturating_sub(1),
+            _ => {}
+        }
         let me = match (event, picture.slot) {
             (Event::Arrived { player, .. } | Event::Returned { player, .. }, None) if *player == self.key => {
                 picture.slot = event.subject();

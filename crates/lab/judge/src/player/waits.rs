@@ -6,7 +6,8 @@ use std::time::Duration;
 use api::Outcome;
 use wire::{CellId, Set, Tick};
 
-use super::{BYSTANDER_SPAN, Excuse, Player, STALL};
+use super::actions::Occasion;
+use super::{BYSTANDER_SPAN, Excuse, Player, STALL, Scope};
 use crate::at::At;
 use crate::tally::{Count, Laggard, Measure, STEP, Slow, Span, Tally};
 
@@ -37,23 +38,22 @@ struct Ticks {
 }
 
 impl Player {
-    /// Counts an action at its first real answer. Says whether it counts, or is excused.
-    pub(super) fn time_answer(
-        &mut self,
-        due: At,
-        at: At,
-        crossing: bool,
-        cell: Option<CellId>,
-        outcome: Outcome,
-        tally: &mut Tally,
-    ) -> bool {
-        if self.excuses.cover(due, at) {
+    /// Counts an action at its first real answer. Says which figures it counts in.
+    pub(super) fn time_answer(&mut self, occasion: Occasion, at: At, outcome: Outcome, tally: &mut Tally) -> Scope {
+        let Occasion { due, crossing, cell, .. } = occasion;
+        let scope =
+            self.excuses.scope(due, at, if let Outcome::Saved { cell, .. } = outcome { Some(cell) } else { cell });
+        if matches!(outcome, Outcome::Refused { .. }) {
+            time_failure_at_home(occasion, scope, tally);
+        }
+        if !scope.overall {
             tally.count(due, Count::Excused, 1);
-            return false;
+            return scope;
         }
         match outcome {
             Outcome::Saved { cell, .. } => {
                 tally.count(due, Count::Saved, 1);
+                tally.count(at, Count::Acknowledged, 1);
                 tally.measure(due, Measure::Ack, at.ms_since(due));
                 if crossing {
                     self.waits.crossings.push((due, cell));
@@ -66,40 +66,38 @@ impl Player {
             }
             Outcome::Refused { why } => {
                 tally.reason("refusals", &why, 1);
-                self.time_failure(due, Count::Refused, crossing, cell, tally);
-                return true;
+                self.time_failure(occasion, Count::Refused, tally);
+                return scope;
             }
-            Outcome::Unknown => return false,
+            Outcome::Unknown => return Scope::NONE,
         }
         tally.count(due, Count::Prompt, u64::from(at <= due + PROMPT));
         self.count_player(due, at > due + STALL, tally);
-        true
+        scope
     }
 
-    pub(super) fn time_unanswered(
-        &mut self,
-        due: At,
-        crossing: bool,
-        cell: Option<CellId>,
-        now: At,
-        tally: &mut Tally,
-    ) {
-        if self.excuses.cover(due, now) {
-            tally.count(due, Count::Excused, 1);
+    pub(super) fn time_unanswered(&mut self, occasion: Occasion, now: At, tally: &mut Tally) {
+        let scope = self.excuses.scope(occasion.due, now, occasion.cell);
+        time_failure_at_home(occasion, scope, tally);
+        if scope.overall {
+            self.time_failure(occasion, Count::Unanswered, tally);
         } else {
-            self.time_failure(due, Count::Unanswered, crossing, cell, tally);
+            tally.count(occasion.due, Count::Excused, 1);
         }
     }
 
-    fn time_failure(&mut self, due: At, how: Count, crossing: bool, cell: Option<CellId>, tally: &mut Tally) {
+    fn time_failure(&mut self, Occasion { due, crossing, cell, watched }: Occasion, how: Count, tally: &mut Tally) {
         let ms = f64::INFINITY;
         tally.count(due, how, 1);
         tally.measure(due, Measure::Ack, ms);
         tally.measure(due, if crossing { Measure::Cross } else { Measure::SeenByAll }, ms);
         let list = if crossing { Slow::Crossings } else { Slow::Actions };
         tally.slow(list, Laggard { ms, began: due, cell, peer: self.who });
-        if !crossing && let Some(seen) = tally.seen(due, cell, 0) {
-            seen.add(ms);
+        if !crossing {
+            tally.measure(due, tally.seen(due, cell, 0), ms);
+            if watched {
+                tally.measure(due, Measure::SeenByAnother, ms);
+            }
             self.waits.failures.push(due);
         }
         self.count_player(due, true, tally);
@@ -195,9 +193,8 @@ impl Player {
     /// The run has ended at `now`. Whatever is still awaited is infinitely slow.
     pub(super) fn time_the_rest(&mut self, now: At, tally: &mut Tally) {
         let unanswered = self.actions.iter().filter(|deed| deed.timing);
-        let unanswered: Vec<_> = unanswered.map(|deed| (deed.due, deed.action.is_crossing(), deed.cell)).collect();
-        for (due, crossing, cell) in unanswered {
-            self.time_unanswered(due, crossing, cell, At::NEVER, tally);
+        for occasion in Vec::from_iter(unanswered.map(|deed| deed.occasion)) {
+            self.time_unanswered(occasion, At::NEVER, tally);
         }
         for (due, source) in std::mem::take(&mut self.waits.crossings) {
             self.time_crossing(due, At::NEVER, source, tally);
@@ -205,5 +202,11 @@ impl Player {
         self.time_bystander_failures(At::NEVER, tally);
         self.time_join(At::NEVER, tally);
         self.time_stay(now, tally);
+    }
+}
+
+fn time_failure_at_home(occasion: Occasion, scope: Scope, tally: &mut Tally) {
+    if scope.at_home && !occasion.crossing {
+        tally.measure(occasion.due, Measure::SeenAtHome, f64::INFINITY);
     }
 }

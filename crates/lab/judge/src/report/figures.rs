@@ -27,6 +27,16 @@ impl<'a> Sheet<'a> {
         self.tally.counts.get(&(self.span, count)).copied().unwrap_or(0)
     }
 
+    /// In a second. The last step may be short.
+    fn rate(&self, count: Count) -> Value {
+        let whole = self.tally.timed.end.seconds() - self.tally.timed.start.seconds();
+        let seconds = match self.span {
+            Span::Step(step) => STEP.as_secs_f64().min(whole - (STEP * step).as_secs_f64()),
+            Span::Whole => whole,
+        };
+        number((seconds > 0.0).then(|| self.count(count) as f64 / seconds))
+    }
+
     fn sum(&self, wanted: impl Fn(Measure) -> bool) -> Histogram {
         self.measures.iter().filter(|(measure, _)| wanted(*measure)).map(|(_, histogram)| *histogram).collect()
     }
@@ -50,6 +60,8 @@ impl<'a> Sheet<'a> {
             "seen_ms": self.seen(|_| true),
             "seen_by_all_ms": self.of_measure(Measure::SeenByAll),
             "bystander_seen_ms": self.of_measure(Measure::SeenByBystander),
+            "by_another_ms": self.of_measure(Measure::SeenByAnother),
+            "at_home_seen_ms": self.of_measure(Measure::SeenAtHome),
             "crowd_seen_ms": self.seen(|it| it.crowd.is_some()),
             "others_seen_ms": self.seen(|it| it.crowd.is_none()),
             "final_seen_ms": self.seen(|it| it.last_minute),
@@ -61,6 +73,7 @@ impl<'a> Sheet<'a> {
             "repair_s": self.of_measure(Measure::Repair),
             "fragile_s": self.of_measure(Measure::Fragile),
             "saved_within_1s": ratio(self.count(Count::Prompt), judged),
+            "saved_per_s": self.rate(Count::Acknowledged),
             "stalled_players": ratio(self.count(Count::StalledPlayers), self.count(Count::Players)),
             "actions": {
                 "sent": judged + excused,

@@ -6,10 +6,12 @@ use super::{Line, Report, Verdict};
 
 /// More proofs than this scroll the first away, and the first is the one that matters.
 const PROOFS: usize = 5;
-const DISTRIBUTIONS: [&str; 24] = [
+const DISTRIBUTIONS: [&str; 26] = [
     "seen_ms",
     "seen_by_all_ms",
     "bystander_seen_ms",
+    "by_another_ms",
+    "at_home_seen_ms",
     "crowd_seen_ms",
     "others_seen_ms",
     "final_seen_ms",
@@ -62,10 +64,9 @@ impl Report {
         writeln!(out, "{} ({mode}): {} peers, seed {}, digest {digest}\n", setup.scenario, setup.peers, setup.seed)?;
         writeln!(out, "{:<18}{:>11}{:>9}{:>9}{:>9}{:>9}{:>9}", "", "count", "mean", "p50", "p99", "p999", "max")?;
         let has_crowd = self.figure("crowd_seen_ms.count") > Some(0.0);
-        let has_line_trouble = self.json["bystander_seen_ms"] != self.json["seen_ms"];
         let says_more = |name: &&str| match *name {
             "others_seen_ms" | "recovered_seen_ms" => has_crowd,
-            "bystander_seen_ms" => has_line_trouble,
+            "bystander_seen_ms" | "at_home_seen_ms" => self.json[name] != self.json["seen_ms"],
             _ => true,
         };
         for name in DISTRIBUTIONS.into_iter().filter(says_more) {
@@ -87,7 +88,7 @@ impl Report {
         writeln!(
             out,
             "{}",
-            list("", &["saved_within_1s", "stalled_players", "ticks_per_s.p01", "copied_per_lost_byte"])
+            list("", &["saved_per_s", "saved_within_1s", "stalled_players", "ticks_per_s.p01", "copied_per_lost_byte"])
         )?;
         if self.figure("lab.cells_sought").is_some() {
             writeln!(out, "{}", list("lab.", &["cells_sought", "cells_not_found"]))?;

@@ -16,11 +16,11 @@ use crate::cell::{Sightings, print_of};
 use crate::census::{Holdings, QUIET};
 use crate::fact::{CutKind, Happening, HostFact, Voters};
 use crate::hosts::{Ack, Hosts};
-use crate::player::{Excuses, Players};
+use crate::player::{Excuses, Players, Scope};
 use crate::post::{CellNews, ToCell};
 use crate::report::Findings;
 use crate::setup::Share;
-use crate::tally::{Count, Gauge, Measure, STEP, Tally, fingerprint};
+use crate::tally::{Count, Gauge, STEP, Tally, fingerprint};
 use crate::violation::{Kind, Violation};
 
 /// A sample is as large as all that this many peers would give, however many there are.
@@ -136,7 +136,7 @@ impl Sample {
                     let event = Position { cell, version: saved.version };
                     self.acks.push(Ack { who, id: saved.id, event, sent: saved.sent, at });
                 }
-                saved.due = None;
+                saved.scope = Scope::NONE;
             }
             _ => {}
         }
@@ -181,8 +181,7 @@ pub(super) fn judge(mut samples: Vec<Sample>, audits: &[Holdings], findings: &mu
     cells.iter_mut().for_each(|(id, cell)| cell.sightings.settle(*id, At::NEVER, &players, &mut tally));
 
     // Every action that failed is in its machine's tally, so those that were picked must stand for all the rest.
-    let is_sighting = |measure| matches!(measure, Measure::Seen(_) | Measure::SeenByAll | Measure::SeenByBystander);
-    let sightings = tally.measures.iter_mut().filter(|((_, measure), _)| is_sighting(*measure));
+    let sightings = tally.measures.iter_mut().filter(|((_, measure), _)| measure.is_of_sightings());
     sightings.for_each(|(_, histogram)| histogram.scale(one_in));
     // The machines have these exactly.
     tally.counts.retain(|(_, count), _| *count != Count::LostBytes);

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use api::{Outcome, Refusal, Request};
-use driftmoor_judge::{CutKind, Expect, Happening, Household, Life, Report, Stock, Usage, Verdict, is_figure};
+use driftmoor_judge::{
+    CutKind, Expect, Happening, Household, Life, Recorder, Report, Setup, Stock, Usage, Verdict, is_figure,
+};
 use rules::Breach;
 use wire::{ActionId, Time};
 
@@ -87,6 +89,88 @@ fn watchers_had_arrived_before_the_action_was_sent_and_had_not_departed_before_i
     lab.show(ADA, HERE, &events);
     lab.acknowledge(ADA, id, HERE);
     expect(&lab.finish(), &[("seen_ms_by_watchers.1.count", 1.0), ("seen_ms.max", 80.0), ("cross_ms.max", 50.0)]);
+}
+
+#[test]
+fn another_sees_only_what_somebody_else_watches_and_waits_for_ever_for_what_failed() {
+    let mut lab = pair();
+    lab.join(CY, THERE);
+    lab.act(CY, &WALK);
+    lab.send(CY, &WALK);
+    walk_behind_bobs_back(&mut lab);
+    lab.wait(500);
+    lab.view(BOB, HERE);
+    expect(&lab.finish(), &[("by_another_ms.count", 1.0), ("by_another_ms.mean", 530.0), ("seen_ms.count", 3.0)]);
+
+    let unanswered = |before: fn(&mut Lab)| {
+        let mut lab = pair();
+        before(&mut lab);
+        lab.send(ADA, &WALK);
+        lab.finish().figure("by_another_ms.max")
+    };
+    assert_eq!([unanswered(|_| {}), unanswered(|lab| lab.cross(BOB, THERE))], [Some(INF), None]);
+}
+
+/// All three are `HERE`, which is home to Ada and Bob, but not to Cy.
+fn two_at_home_and_one_abroad() -> Lab {
+    let mut lab = Lab::new();
+    for (peer, band) in [(ADA, 0..1), (BOB, 0..1), (CY, 1..CELLS)] {
+        *lab.recorder(peer) = Recorder::new(key(peer)).at_home_in(band);
+        lab.join(peer, HERE);
+    }
+    lab
+}
+
+#[test]
+fn at_home_neither_the_actor_nor_the_watcher_is_abroad() {
+    let mut lab = two_at_home_and_one_abroad();
+    lab.act(CY, &WALK);
+    lab.send(CY, &WALK);
+    lab.watching.remove(&CY);
+    lab.act(ADA, &WALK);
+    expect(&lab.finish(), &[("at_home_seen_ms.count", 1.0), ("at_home_seen_ms.max", 20.0), ("seen_ms.count", 3.0)]);
+}
+
+#[test]
+fn a_cut_excuses_nobody_at_home_who_has_their_whole_continent_with_them() {
+    let at_home = |is_whole: bool, play: fn(&mut Lab)| {
+        let mut lab = two_at_home_and_one_abroad();
+        let who = vec![key(ADA), key(BOB)];
+        lab.observe(Happening::Cut { id: 1, who: HOSTS.map(key).chain(who.clone()).collect(), kind: CutKind::OneWay });
+        lab.observe(Happening::ContinentCut { id: 1, who: if is_whole { who } else { Vec::new() } });
+        play(&mut lab);
+        let report = lab.finish();
+        expect(&report, &[("seen_ms.count", 0.0), ("by_another_ms.count", 0.0), ("actions.excused", 1.0)]);
+        report.figure("at_home_seen_ms.max")
+    };
+    let refuse = |lab: &mut Lab| {
+        let id = lab.send(ADA, &WALK);
+        lab.answer(ADA, id, Outcome::Refused { why: Refusal::Overloaded });
+    };
+    let plays = [
+        |lab: &mut Lab| _ = lab.act(ADA, &WALK),
+        |lab: &mut Lab| _ = lab.send(ADA, &WALK),
+        refuse,
+        walk_behind_bobs_back,
+    ];
+    assert_eq!(plays.map(|play| at_home(true, play)), [20.0, INF, INF, INF].map(Some));
+    assert_eq!(plays.map(|play| at_home(false, play)), [None; 4]);
+}
+
+#[test]
+fn an_action_counts_as_saved_in_the_step_of_its_answer_and_the_last_step_may_be_short() {
+    let mut lab = Lab::with(Setup { timed: Duration::ZERO..Duration::from_secs(15), ..Lab::setup() }, None);
+    lab.join(ADA, HERE);
+    lab.act(ADA, &WALK);
+    let late = lab.send(ADA, &WALK);
+    lab.wait(10_000);
+    let events = lab.commit(ADA, HERE, late, &WALK);
+    lab.broadcast(HERE, &events);
+    lab.acknowledge(ADA, late, HERE);
+    lab.act(ADA, &WALK);
+    let report = lab.finish();
+    let steps = [0, 1].map(|step| report.json()["timeline"][step]["saved_per_s"].as_f64());
+    assert_eq!((report.figure("saved_per_s"), steps), (Some(0.2), [Some(0.1), Some(0.4)]));
 }
 
 #[test]

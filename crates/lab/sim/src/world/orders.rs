@@ -3,7 +3,7 @@
 use peer::Origin;
 use stage::scenario::DiskFate;
 use stage::{Arrival, Order, PeerNo, judging};
-use wire::{CellId, Code, Invite};
+use wire::CellId;
 
 use super::Sim;
 use crate::disk::Disk;
@@ -56,7 +56,10 @@ impl Sim {
         let knows_nobody = host.disk.contents.records.is_empty();
         let origin = match arrival {
             Arrival::Founder => Origin::Found,
-            Arrival::New if inviter != peer => Origin::Invited(self.first_invite(peer, inviter)),
+            Arrival::New if inviter != peer => {
+                let own = self.invite_from(inviter);
+                Origin::Invited(self.population.first_invite(peer, own))
+            }
             _ if knows_nobody && inviter != peer => Origin::Invited(self.invite_from(inviter)),
             _ => host.invite.clone().map_or(Origin::Return, Origin::Invited),
         };
@@ -68,17 +71,6 @@ impl Sim {
             host.boot(context, &self.population, origin, self.options.planted);
         });
         self.rendezvous.iter_mut().for_each(|rendezvous| rendezvous.on_start(self.engine.now(), peer));
-    }
-
-    /// The inviter's own, unless the scenario has the newcomer share one, or be turned away.
-    fn first_invite(&mut self, newcomer: PeerNo, inviter: PeerNo) -> Invite {
-        let own = self.invite_from(inviter);
-        match self.population.shared_invite(newcomer) {
-            // No cell has heard of its code.
-            _ if self.population.is_turned_away(newcomer) => Invite { code: Code([0; 12]), permit: None, ..own },
-            Some(shared) => Invite { cell: own.cell, contacts: own.contacts, ..shared },
-            None => own,
-        }
     }
 
     fn vanish(&mut self, peer: PeerNo) {

@@ -52,7 +52,9 @@ impl Director {
             Kind::Crash { disk, .. } => who.into_iter().for_each(|peer| self.crash(peer, disk, end)),
             Kind::Pause { .. } => who.into_iter().for_each(|peer| self.pause(peer, end)),
             Kind::Partition { direction, links, .. } => {
-                self.cut(Cut::new(CutId(occasion.0), Shape::Partition(direction), links, &who), end);
+                let mut cut = Cut::new(CutId(occasion.0), Shape::Partition(direction), links, &who);
+                cut.with_their_continent = self.whole_continents(&who).into();
+                self.cut(cut, end);
             }
             Kind::Flaky { links, .. } => self.cut(Cut::new(CutId(occasion.0), Shape::Flaky, links, &who), end),
             Kind::Degrade { to, .. } => self.afflict(&who, Affliction::Degraded(to), occasion, end),

@@ -146,3 +146,18 @@ fn a_crowd_keeps_its_size_while_its_players_come_and_go() {
     };
     assert_eq!([10, 300, 310].map(size_at), [30, 30, 0]);
 }
+
+#[test]
+fn a_continent_is_all_its_regions_and_a_cut_knows_who_has_theirs_with_them() {
+    let regions =
+        "network.regions = [{ name = 'a', continent = 'north' }, { name = 'b', continent = 'north' }, { name = 'c' }]";
+    let cut = |who: &str| {
+        let orders = play(&format!("{STILL}{regions}\n[[event]]\nkind = 'partition'\nwho = {{ {who} }}"));
+        let cut = orders.into_iter().find_map(|(_, order)| if let Order::Cut(cut) = order { Some(cut) } else { None });
+        cut.map(|cut| (cut.who().count(), cut.with_their_continent.len())).unwrap()
+    };
+    let [(a, _), (b, _), (c, _)] = ["a", "b", "c"].map(|name| cut(&format!("of = 'region:{name}'")));
+    assert_eq!([cut("of = 'continent:north'"), cut("of = 'continent:c'")], [(a + b, a + b), (c, c)]);
+    assert_eq!([cut("of = 'region:a'"), cut("of = 'region:c'")], [(a, 0), (c, c)]);
+    assert_eq!(cut("of = 'continent:north', count = 9"), (9, 0));
+}

@@ -1,5 +1,7 @@
 //! Resolves an event's `who` at the moment when it happens.
 
+use wire::Set;
+
 use super::{Director, Group, Groups, Occasion};
 use crate::scenario::{Amount, CellChoice, Pool, Who};
 use crate::{PeerNo, dice};
@@ -7,13 +9,15 @@ use crate::{PeerNo, dice};
 impl Director {
     /// The chosen peers, in an order that has nothing to do with their numbers.
     pub(super) fn choose(&self, who: &Who, occasion: Occasion, groups: &dyn Groups) -> Vec<PeerNo> {
-        let running = || self.roster.members().iter().copied().filter(|peer| self.roster[*peer].has_process());
         let groups = self.groups_of(who, groups);
         let mut pool: Vec<PeerNo> = match &who.of {
-            Pool::Peers | Pool::Oldest => running().collect(),
+            Pool::Peers | Pool::Oldest => self.running().collect(),
             Pool::Region(name) => {
                 let regions = &self.population.scenario().network.regions;
-                running().filter(|peer| regions[self.population.traits(*peer).region].name == *name).collect()
+                self.running().filter(|peer| regions[self.population.traits(*peer).region].name == *name).collect()
+            }
+            Pool::Continent(name) => {
+                self.running().filter(|peer| self.population.continent(*peer).name == *name).collect()
             }
             Pool::Coordinators => groups.iter().filter_map(|group| group.coordinator).collect(),
             Pool::Hosts => groups.iter().flat_map(|group| group.voters.clone()).collect(),
@@ -37,9 +41,20 @@ impl Director {
         pool
     }
 
+    /// Those of the `chosen` of whose continent nobody else is running.
+    pub(super) fn whole_continents(&self, chosen: &[PeerNo]) -> Vec<PeerNo> {
+        let (continent, set) = (|peer| self.population.continent_index(peer), Set::from_iter(chosen));
+        let divided: Set<_> = self.running().filter(|peer| !set.contains(peer)).map(continent).collect();
+        chosen.iter().copied().filter(|peer| !divided.contains(&continent(*peer))).collect()
+    }
+
+    fn running(&self) -> impl Iterator<Item = PeerNo> {
+        self.roster.members().iter().copied().filter(|peer| self.roster[*peer].has_process())
+    }
+
     fn groups_of(&self, who: &Who, groups: &dyn Groups) -> Vec<Group> {
         let cells = match (&who.of, who.cell) {
-            (Pool::Peers | Pool::Oldest | Pool::Region(_), _) => Vec::new(),
+            (Pool::Peers | Pool::Oldest | Pool::Region(_) | Pool::Continent(_), _) => Vec::new(),
             (_, None) => groups.occupied(),
             (_, Some(CellChoice::Popular(rank))) => vec![self.population.popularity().ranked()[rank as usize - 1]],
             (_, Some(CellChoice::Crowd)) => self.latest_crowd.into_iter().collect(),

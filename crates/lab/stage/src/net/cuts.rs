@@ -23,6 +23,8 @@ pub struct Cut {
     pub shape: Shape,
     /// The share of the pairs that are cut.
     pub links: f64,
+    /// Those of the chosen whose whole continent is chosen.
+    pub with_their_continent: Arc<[PeerNo]>,
     /// By peer number.
     chosen: Arc<[bool]>,
 }
@@ -31,7 +33,7 @@ impl Cut {
     pub fn new(id: CutId, shape: Shape, links: f64, who: &[PeerNo]) -> Self {
         let mut chosen = vec![false; who.iter().max().map_or(0, |last| last.index() + 1)];
         who.iter().for_each(|peer| chosen[peer.index()] = true);
-        Self { id, shape, links, chosen: chosen.into() }
+        Self { id, shape, links, with_their_continent: Arc::default(), chosen: chosen.into() }
     }
 
     pub fn who(&self) -> impl Iterator<Item = PeerNo> {

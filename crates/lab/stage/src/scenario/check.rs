@@ -77,6 +77,7 @@ impl Scenario {
             within("week.visit", [week.visit.0], 0.0..=week.visit.1)?;
         }
         within("players.actions_per_s", [players.actions_per_s], RATE)?;
+        within("players.affinity", [players.affinity], SHARE)?;
         within("players.zipf", [players.zipf], 0.0..=100.0)?;
         shares("players.mix", players.mix.shares().into_iter())
     }
@@ -89,10 +90,15 @@ impl Scenario {
             if let Amount::Share(share) = who.amount {
                 within("who.share", [share], SHARE)?;
             }
-            if let Pool::Region(name) = &who.of
-                && !self.network.regions.iter().any(|region| region.name == *name)
-            {
-                return Err(format!("`who.of` names the region \"{name}\", which `network.regions` lacks"));
+            let lacks =
+                |what, name| Err(format!("`who.of` names the {what} \"{name}\", which `network.regions` lacks"));
+            let regions = || self.network.regions.iter();
+            match &who.of {
+                Pool::Region(name) if !regions().any(|it| it.name == *name) => return lacks("region", name),
+                Pool::Continent(name) if !regions().any(|it| it.continent() == name) => {
+                    return lacks("continent", name);
+                }
+                _ => {}
             }
             match who.cell {
                 Some(CellChoice::Popular(rank)) => within("who.cell", [rank.into()], 1.0..=self.cells().into())?,

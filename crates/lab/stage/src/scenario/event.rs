@@ -84,6 +84,7 @@ pub enum Pool {
     Followers,
     Oldest,
     Region(String),
+    Continent(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -127,6 +127,9 @@ pub struct Network {
 #[serde(default, deny_unknown_fields)]
 pub struct Region {
     pub name: String,
+    /// Left out, the region is a continent by itself.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub continent: Option<String>,
     pub share: f64,
     pub x_ms: f64,
     pub y_ms: f64,
@@ -175,6 +178,9 @@ pub struct Week {
 pub struct Players {
     pub actions_per_s: f64,
     pub zipf: f64,
+    /// The share of players whose haunt is drawn from their own continent's band of the map.
+    #[serde(skip_serializing_if = "is_none")]
+    pub affinity: f64,
     pub mix: Mix,
     /// The share of the mix's deeds in whose place a player shapes the ground. With any, a cell's bulk is its ground.
     #[serde(skip_serializing_if = "is_none")]
@@ -273,6 +279,12 @@ impl Scenario {
     }
 }
 
+impl Region {
+    pub fn continent(&self) -> &str {
+        self.continent.as_ref().unwrap_or(&self.name)
+    }
+}
+
 impl Mix {
     /// In the order of the fields.
     pub fn shares(&self) -> [f64; 7] {
@@ -343,7 +355,7 @@ impl Default for Network {
 
 impl Default for Region {
     fn default() -> Self {
-        Self { name: "home".into(), share: 1.0, x_ms: 0.0, y_ms: 0.0, radius_ms: 20.0 }
+        Self { name: "home".into(), continent: None, share: 1.0, x_ms: 0.0, y_ms: 0.0, radius_ms: 20.0 }
     }
 }
 
@@ -382,6 +394,6 @@ impl Default for Week {
 impl Default for Players {
     fn default() -> Self {
         let mix = Mix { walk: 0.55, gather: 0.20, craft: 0.06, build: 0.04, trade: 0.05, say: 0.07, cross: 0.03 };
-        Self { actions_per_s: 1.0, zipf: 0.7, mix, reshape: 0.0 }
+        Self { actions_per_s: 1.0, zipf: 0.7, affinity: 0.0, mix, reshape: 0.0 }
     }
 }

@@ -93,6 +93,11 @@ impl EventTable {
                 offset: self.offset.take().unwrap_or_default(),
                 rate: self.rate.take().unwrap_or(1.0),
             },
+            reserved @ ("upgrade" | "order" | "lie") => {
+                let needed =
+                    if reserved == "lie" { "peers that run altered code" } else { "a next release to switch to" };
+                return Err(format!("the lab cannot play the event `{reserved}` yet: it needs {needed}"));
+            }
             other => {
                 return Err(format!(
                     "unknown kind `{other}`, expected logoff, login, crowd, scatter, crash, pause, partition, flaky, \
@@ -152,9 +157,16 @@ impl TryFrom<WhoTable> for Who {
             "hosts" => Pool::Hosts,
             "followers" => Pool::Followers,
             "oldest" => Pool::Oldest,
-            other => other.strip_prefix("region:").map(|name| Pool::Region(name.into())).ok_or(format!(
-                "unknown `of` \"{other}\", expected peers, coordinators, hosts, followers, oldest or region:NAME"
-            ))?,
+            other => match other.split_once(':') {
+                Some(("region", name)) => Pool::Region(name.into()),
+                Some(("continent", name)) => Pool::Continent(name.into()),
+                _ => {
+                    return Err(format!(
+                        "unknown `of` \"{other}\", expected peers, coordinators, hosts, followers, oldest, region:NAME \
+                         or continent:NAME"
+                    ));
+                }
+            },
         };
         let cell = match table.cell {
             None => None,
@@ -186,6 +198,7 @@ impl From<&Who> for WhoTable {
             Pool::Followers => "followers".into(),
             Pool::Oldest => "oldest".into(),
             Pool::Region(name) => format!("region:{name}"),
+            Pool::Continent(name) => format!("continent:{name}"),
         };
         let cell = who.cell.map(|cell| match cell {
             CellChoice::Popular(rank) => Number(rank),

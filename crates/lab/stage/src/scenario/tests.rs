@@ -9,9 +9,14 @@ fn every_example_parses_and_survives_being_written_out() {
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scenarios");
     let files = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let files: Vec<_> = files.filter(|path| path.is_file()).collect();
-    assert!(files.len() >= 17);
+    assert!(files.len() >= 25);
     for path in files {
-        let scenario = parse(&std::fs::read_to_string(path).unwrap()).unwrap();
+        let scenario = parse(&std::fs::read_to_string(&path).unwrap());
+        if path.ends_with("patch-day.toml") {
+            assert!(scenario.unwrap_err().0.contains("cannot play the event `upgrade` yet"));
+            continue;
+        }
+        let scenario = scenario.unwrap();
         assert_eq!(parse(&scenario.to_toml()), Ok(scenario));
     }
 }
@@ -29,6 +34,10 @@ fn a_bad_file_is_refused_by_the_name_of_its_key() {
         ("[[event]]\nkind = 'pause'\nwho = { count = 1, near = 2 }", "near"),
         ("[[event]]\nkind = 'pause'\nwho = { count = 'minority' }", "count"),
         ("[[event]]\nkind = 'pause'\nwho = { of = 'region:mars' }", "mars"),
+        ("[[event]]\nkind = 'pause'\nwho = { of = 'continent:atlantis' }", "atlantis"),
+        ("[[event]]\nkind = 'order'", "cannot play the event `order`"),
+        ("[[event]]\nkind = 'lie'\nwho = { count = 1 }", "cannot play the event `lie`"),
+        ("[players]\naffinity = 1.5", "players.affinity"),
         ("[expect]\n'seen_ms.p99' = { most = 1 }", "most"),
     ] {
         let BadScenario(why) = parse(text).unwrap_err();
