@@ -4,6 +4,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 
 ## Decisions and measurements
 
+- [A change of permissions is no copy](anchors.md)
 - [Backups: making one world of copies of different ages](backups.md)
 - [The baseline: `f0119a7`](baseline.md)
 - [Bugs](bugs.md)

@@ -99,10 +99,30 @@ pub fn fingerprint(file: &Path) -> io::Result<[u64; 3]> {
     system::fingerprint(file)
 }
 
-/// Whether a directory has been renamed, or given another owner or permissions, since an entry was last added to it or
-/// removed. Those set both its change time and its modification time, and a rename sets only the first.
-pub fn has_moved(dir: &Path) -> io::Result<bool> {
-    system::has_moved(dir)
+/// A file's number, and when it was made and last written. Unlike its [`fingerprint`], that outlasts a change of its
+/// permissions, owner or links. `None` if the file system does not know when it was made.
+pub fn origin(file: &Path) -> io::Result<Option<[u64; 3]>> {
+    let nanos = |time: std::time::SystemTime| Some(time.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos() as u64);
+    let (made, written) =
+        (system::made_at(file).and_then(nanos).filter(|&it| it > 0), nanos(file.metadata()?.modified()?));
+    let [number, ..] = fingerprint(file)?;
+    Ok(made.zip(written).map(|(made, written)| [number, made, written]))
+}
+
+/// Whether a file or directory has been renamed, linked, or given an owner or permissions, since it was last written.
+/// Writing sets both its change time and its modification time, and those set only the first.
+pub fn is_touched(path: &Path) -> io::Result<bool> {
+    system::is_touched(path)
+}
+
+/// Whether the last touch of a directory can have been a rename, which would have changed its parent too.
+pub fn may_have_moved(dir: &Path) -> io::Result<bool> {
+    Ok(system::changed_at(&dir.join(".."))? + std::time::Duration::from_millis(20) >= system::changed_at(dir)?)
+}
+
+/// A description of who may use a directory. It is empty on Windows, where a change of that reaches all files in it.
+pub fn access(dir: &Path) -> io::Result<String> {
+    system::access(dir)
 }
 
 /// This user's place for a program's data.

@@ -65,9 +65,9 @@ fn a_directory_that_was_renamed_and_renamed_back_shows_it() {
     File::create(dir.join("file")).unwrap();
     sleep(A_WHILE);
     os::sync_dir(&dir).unwrap();
-    assert!(!os::has_moved(&dir).unwrap());
+    assert!(!os::is_touched(&dir).unwrap());
     fs::rename(&dir, &aside).and_then(|()| fs::rename(&aside, &dir)).unwrap();
-    assert!(os::has_moved(&dir).unwrap());
+    assert!(os::is_touched(&dir).unwrap() && os::may_have_moved(&dir).unwrap());
 }
 
 #[test]

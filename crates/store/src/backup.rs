@@ -426,11 +426,12 @@ mod tests {
 
     /// A pipe stands for a device, which only root can make. Both have no length.
     #[test]
-    #[cfg(unix)]
+    #[cfg(target_os = "linux")]
     fn a_backup_replaces_no_device_or_pipe() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("pipe");
-        assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+        // A child process would share the locks of the other tests for a moment.
+        rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
         let _both_ends = File::options().read(true).write(true).open(&path).unwrap();
         assert!(matches!(Draft::create(&path), Err(Error::WouldReplace(_))));
     }

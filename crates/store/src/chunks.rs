@@ -65,12 +65,14 @@ impl Chunks {
                 fs::remove_file(path)?;
             }
         }
-        os::sync_dir(&self.0)
+        files::sync_dir(&self.0)
     }
 
     pub(crate) fn store(&self, hash: Hash, bytes: &[u8]) -> io::Result<()> {
-        files::replace(&self.path(hash), bytes)?;
-        os::sync_dir(&self.0)?;
+        let (path, is_new) = (self.path(hash), !self.path(hash).exists());
+        files::replace(&path, bytes)?;
+        // The next start would take a name that stayed for durable.
+        files::sync_dir(&self.0).inspect_err(|_| _ = is_new.then(|| fs::remove_file(&path)))?;
         let _ = fs::remove_file(self.damaged(hash));
         Ok(())
     }
@@ -87,4 +89,14 @@ impl Chunks {
     pub(crate) fn erase(&self, hash: Hash) -> io::Result<()> {
         files::if_found(fs::remove_file(self.path(hash))).map(drop)
     }
+}
+
+#[test]
+fn a_chunk_whose_name_could_not_be_synced_is_not_found_by_the_next_start() {
+    let dir = tempfile::tempdir().unwrap();
+    let chunks = Chunks::of(dir.path());
+    chunks.create_dir().unwrap();
+    files::FAIL_NEXT_SYNC.set(true);
+    assert!(chunks.store(Hash::of(b"mural"), b"mural").is_err());
+    assert_eq!(chunks.list().unwrap(), []);
 }

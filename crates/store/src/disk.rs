@@ -147,7 +147,7 @@ fn keep_log(mut log: Log, mut witnesses: Witnesses, waiting: &Receiver<Vec<Batch
         let mut batches = match waiting.recv_timeout(SCRUB.saturating_sub(scrubbed.elapsed())) {
             Ok(batches) => batches,
             Err(RecvTimeoutError::Timeout) => continue,
-            Err(RecvTimeoutError::Disconnected) => return scrub(&mut log),
+            Err(RecvTimeoutError::Disconnected) => break,
         };
         batches.extend(waiting.try_iter().flatten());
         let Some(&Batch { seq, mark, counter, .. }) = batches.last() else { continue };
@@ -155,6 +155,10 @@ fn keep_log(mut log: Log, mut witnesses: Witnesses, waiting: &Receiver<Vec<Batch
         insist("the log", || log.commit(&edits));
         insist("the mark", || witnesses.keep(mark, counter));
         done(Input::Written { seq });
+    }
+    scrub(&mut log);
+    if witnesses.last_edit().is_some_and(|edit| log.commit(&[edit]).is_ok()) {
+        witnesses.renew_anchor();
     }
 }
 

@@ -26,7 +26,7 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<File> {
     Ok(file)
 }
 
-/// Gives `path` all of these contents or leaves it alone. The new name is durable after [`os::sync_dir`].
+/// Gives `path` all of these contents or leaves it alone. The new name is durable after [`sync_dir`].
 pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension(DRAFT);
     let replaced = write(&draft, bytes).and_then(|file| file.sync_data()).and_then(|()| os::rename(&draft, path));
@@ -34,6 +34,21 @@ pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
         let _ = fs::remove_file(&draft);
     }
     replaced
+}
+
+/// After an error the names must be made anew. A failed fsync forgets what it was asked to write, so a second may
+/// succeed without writing.
+pub fn sync_dir(dir: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    if FAIL_NEXT_SYNC.take() {
+        return Err(io::ErrorKind::StorageFull.into());
+    }
+    os::sync_dir(dir)
+}
+
+#[cfg(test)]
+thread_local! {
+    pub static FAIL_NEXT_SYNC: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 
 pub fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

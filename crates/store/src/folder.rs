@@ -3,6 +3,7 @@
 use std::fs::{self, File, TryLockError};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use game::Game;
@@ -62,6 +63,8 @@ pub enum Dht {
 pub struct Folder {
     path: PathBuf,
     _lock: File,
+    /// From then on a file may have the right contents under a name that is not durable.
+    has_failed_a_sync: AtomicBool,
 }
 
 impl Folder {
@@ -73,7 +76,7 @@ impl Folder {
         let give_up_at = Instant::now() + OUTWAIT_A_LOOK;
         loop {
             match lock.try_lock() {
-                Ok(()) => return Ok(Self { path, _lock: lock }),
+                Ok(()) => return Ok(Self { path, _lock: lock, has_failed_a_sync: false.into() }),
                 Err(TryLockError::Error(cause)) => return Err(Error::Io { path, cause }),
                 Err(_) if Self::is_in_use(&path) || Instant::now() > give_up_at => return Err(Error::InUse(path)),
                 Err(TryLockError::WouldBlock) => std::thread::sleep(OUTWAIT_A_LOOK / 100),
@@ -93,7 +96,7 @@ impl Folder {
     pub fn save_identity(&self, identity: &Identity) -> Result<(), Error> {
         self.save(KEY_FILE, &files::redundant(&identity.secret()))?;
         // The folder may be new, and a key is only as durable as the folder's own name.
-        self.path.parent().map_or(Ok(()), |parent| os::sync_dir(parent).at(parent))
+        self.path.parent().map_or(Ok(()), |parent| files::sync_dir(parent).at(parent))
     }
 
     pub fn save_profile(&self, profile: &Profile) -> Result<(), Error> {
@@ -110,7 +113,7 @@ impl Folder {
     pub fn clear_unfinished_founding(&self) -> Result<(), Error> {
         if self.path.join(FOUNDING_FILE).exists() && !self.path.join(PROFILE_FILE).exists() {
             for path in [LOG_FILE, FOUNDING_FILE].map(|name| self.path.join(name)) {
-                files::if_found(fs::remove_file(&path)).and_then(|_| os::sync_dir(&self.path)).at(&path)?;
+                files::if_found(fs::remove_file(&path)).and_then(|_| files::sync_dir(&self.path)).at(&path)?;
             }
         }
         Ok(())
@@ -119,18 +122,22 @@ impl Folder {
     /// Durably replaces a private file in the folder, unless it already has these contents.
     pub fn save(&self, name: &str, bytes: &[u8]) -> Result<(), Error> {
         let path = self.path.join(name);
-        if fs::read(&path).is_ok_and(|old| old == bytes) {
+        if !self.has_failed_a_sync.load(Ordering::Relaxed) && fs::read(&path).is_ok_and(|old| old == bytes) {
             return Ok(());
         }
         guard::notice_a_move(&self.path).at(&self.path)?;
-        files::replace(&path, bytes).and_then(|()| os::sync_dir(&self.path)).at(&path)
+        files::replace(&path, bytes).at(&path)?;
+        files::sync_dir(&self.path).inspect_err(|_| self.has_failed_a_sync.store(true, Ordering::Relaxed)).at(&path)
     }
 }
 
-/// Gives the folder its world, in one step. Its first cells must be durable.
+/// Gives the folder its world, in one step. Its first cells must be durable. After an error, call it again.
 pub fn finish_founding(folder: &Path) -> Result<(), Error> {
-    let renamed = os::rename(&folder.join(FOUNDING_FILE), &folder.join(PROFILE_FILE));
-    files::if_found(renamed).and_then(|_| os::sync_dir(folder)).at(folder)
+    let profile = folder.join(PROFILE_FILE);
+    if files::if_found(os::rename(&folder.join(FOUNDING_FILE), &profile)).at(folder)?.is_none() {
+        fs::read(&profile).and_then(|bytes| files::replace(&profile, &bytes)).at(&profile)?;
+    }
+    files::sync_dir(folder).at(folder)
 }
 
 /// Something beside the log that holds cells. Only the profile says of which world they are.
@@ -175,6 +182,22 @@ mod tests {
                 assert_eq!(read_identity(dir.path()).unwrap().unwrap().id(), identity.id());
                 assert_eq!(read_profile(dir.path(), &rules::Driftmoor).unwrap().as_ref(), Some(&profile));
             }
+        }
+    }
+
+    #[test]
+    fn a_name_that_could_not_be_synced_is_made_anew() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(dir.path()).unwrap();
+        folder.save(FOUNDING_FILE, b"founded").unwrap();
+        let file = || os::fingerprint(&dir.path().join(PROFILE_FILE)).unwrap()[0];
+        let writes: [&dyn Fn() -> _; 2] = [&|| finish_founding(dir.path()), &|| folder.save(PROFILE_FILE, b"saved")];
+        for write in writes {
+            files::FAIL_NEXT_SYNC.set(true);
+            assert!(write().is_err());
+            let unsynced = file();
+            write().unwrap();
+            assert_ne!(file(), unsynced);
         }
     }
 

@@ -10,7 +10,7 @@
 //! | `damaged/` | any damaged log that was set aside before that one | |
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | set aside as `HASH.damaged` when it is read, and fetched again |
 //! | `copies/` | in a small world, every cell ([`Copies`]) | made again |
-//! | `anchor-NUMBER` | nothing; it shows that the folder is no copy | the folder counts as a copy |
+//! | `anchor-NUMBER` | nothing; one of the two shows that the folder is no copy | the folder counts as a copy |
 //! | `lock` | nothing; a running peer holds a lock on it | |
 //!
 //! The rest of the rollback guard lives [`Outside`] the folder.

@@ -11,6 +11,14 @@ pub fn sync_tree(dir: &Path) -> io::Result<()> {
     Ok(rustix::fs::syncfs(File::open(dir)?)?)
 }
 
+/// The standard library does not ask where it is built for musl.
+pub fn made_at(file: &Path) -> Option<std::time::SystemTime> {
+    use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+    let about = statx(CWD, file, AtFlags::empty(), StatxFlags::BTIME).ok()?;
+    let since = Duration::new(about.stx_btime.tv_sec.try_into().ok()?, about.stx_btime.tv_nsec);
+    std::time::UNIX_EPOCH.checked_add(since).filter(|_| about.stx_mask & StatxFlags::BTIME.bits() != 0)
+}
+
 pub fn data_dir(program: &str) -> Option<PathBuf> {
     Some(xdg("XDG_DATA_HOME", ".local/share")?.join(program))
 }

@@ -8,6 +8,10 @@ pub fn sync_tree(dir: &Path) -> io::Result<()> {
     crate::sync_file_by_file(dir)
 }
 
+pub fn made_at(file: &Path) -> Option<std::time::SystemTime> {
+    file.metadata().ok()?.created().ok()
+}
+
 pub fn data_dir(program: &str) -> Option<PathBuf> {
     Some(std::env::home_dir()?.join("Library/Application Support").join(program))
 }

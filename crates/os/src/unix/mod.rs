@@ -63,8 +63,16 @@ pub fn fingerprint(file: &Path) -> io::Result<[u64; 3]> {
     file.metadata().map(|file| [file.ino(), file.ctime() as u64, file.ctime_nsec() as u64])
 }
 
-pub fn has_moved(dir: &Path) -> io::Result<bool> {
-    dir.metadata().map(|dir| (dir.ctime(), dir.ctime_nsec()) != (dir.mtime(), dir.mtime_nsec()))
+pub fn is_touched(path: &Path) -> io::Result<bool> {
+    path.metadata().map(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()))
+}
+
+pub fn changed_at(path: &Path) -> io::Result<std::time::Duration> {
+    path.metadata().map(|it| std::time::Duration::new(it.ctime().max(0) as u64, it.ctime_nsec() as u32))
+}
+
+pub fn access(dir: &Path) -> io::Result<String> {
+    dir.metadata().map(|dir| format!("{:o} {}:{}", dir.mode(), dir.uid(), dir.gid()))
 }
 
 /// A socket that is not connected hears of none.

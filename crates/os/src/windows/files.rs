@@ -121,8 +121,20 @@ pub fn fingerprint(file: &Path) -> io::Result<[u64; 3]> {
     Ok([id, times.ChangeTime as u64, times.CreationTime as u64])
 }
 
-pub fn has_moved(dir: &Path) -> io::Result<bool> {
-    let times = times(&open_with(dir, FILE_READ_ATTRIBUTES)?)?;
+pub fn made_at(file: &Path) -> Option<std::time::SystemTime> {
+    file.metadata().ok()?.created().ok()
+}
+
+pub fn changed_at(path: &Path) -> io::Result<std::time::Duration> {
+    Ok(std::time::Duration::from_micros(times(&open_with(path, FILE_READ_ATTRIBUTES)?)?.ChangeTime as u64 / 10))
+}
+
+pub fn access(_: &Path) -> io::Result<String> {
+    Ok(String::new())
+}
+
+pub fn is_touched(path: &Path) -> io::Result<bool> {
+    let times = times(&open_with(path, FILE_READ_ATTRIBUTES)?)?;
     Ok(times.ChangeTime > times.LastWriteTime.saturating_add(SAME_MOMENT))
 }
 

@@ -1,11 +1,14 @@
 //! Telling a folder from a copy of it, with nothing from outside.
 //!
-//! At each start the peer makes a new file, the *anchor*, and never touches it again. The log records its name and its
-//! [fingerprint](os::fingerprint), and the anchor before it is then removed. A power cut at any moment leaves the log
-//! with the anchor that it names. A copy of the folder, or a copy over it, leaves another fingerprint, and an older log
-//! alone names an anchor that is gone. The log's own change time would not do: a torn write moves it too.
+//! The log records the [origin](os::origin) of a file, the *anchor*, which is never written again. No copy of that file
+//! has the same origin, and no change of its permissions, owner or links gives it another.
+//!
+//! A restore *into* the old files keeps their origin. So the anchor is renewed at each start, every few seconds of
+//! writing, and at the end, and an older log names a file that is gone. Two names take turns, since a backup tool
+//! fails on a name that vanishes. The next anchor is durable before the log names it, and the last is replaced only
+//! afterwards, so a power cut at any moment leaves the log with the anchor that it names.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
@@ -13,44 +16,91 @@ use serde::{Deserialize, Serialize};
 use crate::files;
 
 const PREFIX: &str = "anchor-";
+const FIRST_LINE: &str = "This file shows that the folder is no copy.\n";
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Anchor {
     number: u64,
+    /// For a file system that knows no origins.
     fingerprint: [u64; 3],
+    origin: Option<[u64; 3]>,
+}
+
+/// A new file that is to be the anchor, and is not durable yet.
+pub struct Unsynced {
+    folder: PathBuf,
+    number: u64,
 }
 
 impl Anchor {
-    /// It must be [synced](Self::sync) before a log names it.
-    pub fn create(folder: &Path) -> io::Result<Self> {
-        let number = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
-        let path = folder.join(name(number));
-        drop(files::write(&path, b"This file shows that the folder is no copy.\n")?);
-        Ok(Self { number, fingerprint: os::fingerprint(&path)? })
+    /// Disk format 16 had no origin.
+    pub fn decode(record: &[u8]) -> Option<Self> {
+        let earlier = |(number, fingerprint)| Self { number, fingerprint, origin: None };
+        wire::decode(record).or_else(|_| wire::decode(record).map(earlier)).ok()
     }
 
-    pub fn sync(&self, folder: &Path) -> io::Result<()> {
-        os::open_private(&folder.join(name(self.number)))?.sync_all()?;
-        os::sync_dir(folder)
+    /// Puts a new file in place of every anchor but `kept`.
+    pub fn create(folder: &Path, kept: Option<Self>) -> io::Result<Unsynced> {
+        let number = u64::from(kept.is_some_and(|kept| kept.number == 0));
+        let (path, kept) = (path(folder, number), kept.map(|kept| path(folder, kept.number)));
+        all_in(folder)?.iter().filter(|&it| *it != path && Some(it) != kept.as_ref()).try_for_each(fs::remove_file)?;
+        let draft = path.with_extension(files::DRAFT);
+        drop(files::write(&draft, b"")?);
+        os::rename(&draft, &path)?;
+        // It is written last, so that its two times agree until somebody else touches it.
+        drop(files::write(&path, contents(folder)?.as_bytes())?);
+        Ok(Unsynced { folder: folder.to_owned(), number })
     }
 
     pub fn holds(&self, folder: &Path) -> io::Result<bool> {
-        Ok(files::if_found(os::fingerprint(&folder.join(name(self.number))))? == Some(self.fingerprint))
-    }
-
-    /// Removes every anchor but `kept`.
-    pub fn clear(folder: &Path, kept: Option<&Self>) -> io::Result<()> {
-        let kept = kept.map(|kept| name(kept.number));
-        for entry in fs::read_dir(folder)? {
-            let name = entry?.file_name();
-            if name.to_str().is_some_and(|name| name.starts_with(PREFIX) && Some(name) != kept.as_deref()) {
-                fs::remove_file(folder.join(name))?;
-            }
-        }
-        Ok(())
+        let path = path(folder, self.number);
+        let Some(fingerprint) = files::if_found(os::fingerprint(&path))? else { return Ok(false) };
+        Ok(fingerprint == self.fingerprint || self.origin.is_some() && os::origin(&path)? == self.origin)
     }
 }
 
-fn name(number: u64) -> String {
-    format!("{PREFIX}{number:016x}")
+impl Unsynced {
+    pub fn sync(self) -> io::Result<Anchor> {
+        fs::File::options().write(true).open(path(&self.folder, self.number))?.sync_all()?;
+        files::sync_dir(&self.folder)?;
+        self.as_it_is()
+    }
+
+    pub fn as_it_is(&self) -> io::Result<Anchor> {
+        let path = path(&self.folder, self.number);
+        Ok(Anchor { number: self.number, fingerprint: os::fingerprint(&path)?, origin: os::origin(&path)? })
+    }
+}
+
+/// A folder that was set aside and renamed back has its anchor intact. The only trace is one that the next new file in
+/// it wipes out, so this must come first, and removes the anchor.
+pub fn notice_a_move(folder: &Path) -> io::Result<()> {
+    if !os::is_touched(folder)? || !os::may_have_moved(folder)? {
+        return Ok(());
+    }
+    // A change of permissions leaves the same trace. But that reaches the files too, or else shows in the folder's own.
+    let (anchors, contents) = (all_in(folder)?, contents(folder)?);
+    for anchor in anchors.iter().filter(|anchor| anchor.metadata().is_ok_and(|it| it.len() > 0)) {
+        if os::is_touched(anchor)?
+            || fs::read(anchor)?.get(FIRST_LINE.len()..).is_some_and(|access| !contents.as_bytes().ends_with(access))
+        {
+            return Ok(());
+        }
+    }
+    anchors.iter().try_for_each(fs::remove_file)?;
+    files::sync_dir(folder)
+}
+
+fn contents(folder: &Path) -> io::Result<String> {
+    Ok(format!("{FIRST_LINE}Its access: {}\n", os::access(folder)?))
+}
+
+fn all_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    let is_anchor = |name: &&std::ffi::OsString| name.to_str().is_some_and(|name| name.starts_with(PREFIX));
+    Ok(names.iter().filter(is_anchor).map(|name| folder.join(name)).collect())
+}
+
+fn path(folder: &Path, number: u64) -> PathBuf {
+    folder.join(format!("{PREFIX}{number:016x}"))
 }

@@ -8,14 +8,22 @@
 
 mod anchor;
 mod outside;
+#[cfg(all(test, unix))]
+mod tests;
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
-pub(crate) use anchor::Anchor;
+pub(crate) use anchor::{Anchor, notice_a_move};
 pub use outside::{CounterFile, MarkFile, Marks};
 use peer::{Counter, Edit, Guard, Key, Mark, stored};
-use wire::{Bytes, decode, encode};
+use wire::{Bytes, encode};
+
+/// How much writing a restore into the old files can undo unseen, after a crash. Each renewal costs two fsyncs, for
+/// which no commit waits.
+const RENEW_ANCHOR: Duration = Duration::from_secs(5);
 
 /// The files outside the folder, as far as this machine has a place for them.
 #[derive(Clone, Debug, Default)]
@@ -28,34 +36,51 @@ pub struct Outside {
 pub(crate) struct Witnesses {
     folder: PathBuf,
     outside: Outside,
-    /// Until the log names it.
-    anchor: Option<Anchor>,
+    /// The anchor that the log has named in this run, and since when.
+    named: Option<(Anchor, Instant)>,
+    /// The next, while it is being made durable.
+    spare: Option<JoinHandle<io::Result<Anchor>>>,
+    /// The next, until the log names it.
+    next: Option<Anchor>,
 }
 
 impl Witnesses {
     /// Takes the anchor's record out of `records`, and says what the witnesses know.
     pub fn open(folder: &Path, outside: Outside, records: &mut Vec<(Key, Bytes)>) -> io::Result<(Self, Guard)> {
         let recorded = records.extract_if(.., |(key, _)| *key == stored::anchor_key()).last();
-        let recorded = recorded.and_then(|(_, anchor)| decode::<Anchor>(&anchor).ok());
+        let recorded = recorded.and_then(|(_, anchor)| Anchor::decode(&anchor));
         let guard = Guard {
             mark: outside.mark.as_ref().and_then(MarkFile::read),
             counter: outside.counter.as_ref().and_then(CounterFile::read),
-            copied: !recorded.as_ref().map_or(Ok(false), |anchor| anchor.holds(folder))?,
+            copied: !recorded.map_or(Ok(false), |anchor| anchor.holds(folder))?,
         };
         // The peer is about to vouch for all that it finds, so a backup with less must not pass from now on.
         if let Some((file, mark)) = outside.mark.as_ref().zip(guard.mark.and_then(|mark| stored::mark(records, mark))) {
             file.keep(mark)?;
         }
-        Anchor::clear(folder, recorded.as_ref())?;
-        let anchor = Anchor::create(folder)?;
-        anchor.sync(folder)?;
-        Ok((Self { folder: folder.to_owned(), outside, anchor: Some(anchor) }, guard))
+        let next = Some(Anchor::create(folder, recorded)?.sync()?);
+        Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next }, guard))
     }
 
-    /// What the next commit must include. The first records every doubt that the old anchor cast, so only that one may
-    /// name the new.
-    pub fn edit(&self) -> Option<Edit> {
-        self.anchor.as_ref().map(|anchor| Edit::Put(stored::anchor_key(), encode(anchor)))
+    /// What the peer's next commit must include. Its first records every doubt that the old anchor cast, so no earlier
+    /// one may name the new.
+    pub fn edit(&mut self) -> Option<Edit> {
+        let is_due = self.is_due();
+        self.edit_with_spare_if(|spare| is_due && spare.is_finished())
+    }
+
+    /// What to commit at the end, so that no backup from this run passes. [`Self::renew_anchor`] follows.
+    pub fn last_edit(&mut self) -> Option<Edit> {
+        self.named.and_then(|_| self.edit_with_spare_if(|_| true))
+    }
+
+    fn edit_with_spare_if(&mut self, wanted: impl FnOnce(&mut JoinHandle<io::Result<Anchor>>) -> bool) -> Option<Edit> {
+        self.next = self.next.or_else(|| self.spare.take_if(wanted)?.join().ok()?.ok());
+        self.next.map(|anchor| Edit::Put(stored::anchor_key(), encode(&anchor)))
+    }
+
+    fn is_due(&self) -> bool {
+        self.named.is_some_and(|(_, since)| since.elapsed() >= RENEW_ANCHOR)
     }
 
     /// Follows each commit. It fails only for the mark, which would vouch for an old backup if it were left behind.
@@ -64,25 +89,23 @@ impl Witnesses {
         if let Some((file, counter)) = self.outside.counter.as_mut().zip(counter) {
             file.keep(counter).unwrap_or_else(|error| tracing::debug!(%error, "the rollback counter lags"));
         }
-        if let Some(anchor) = self.anchor.take() {
-            Anchor::clear(&self.folder, Some(&anchor))
-                .unwrap_or_else(|error| tracing::debug!(%error, "an anchor stays"));
+        if self.next.is_some() || self.spare.is_none() && self.is_due() {
+            self.renew_anchor();
         }
         Ok(())
     }
-}
 
-/// A folder that was set aside and renamed back has its anchor intact. The only trace is one that the next new file in
-/// it wipes out, so this must come first, and removes the anchor.
-pub(crate) fn notice_a_move(folder: &Path) -> io::Result<()> {
-    if os::has_moved(folder)? {
-        Anchor::clear(folder, None)?;
-        os::sync_dir(folder)?;
+    /// Replaces the anchor that the log no longer names.
+    pub fn renew_anchor(&mut self) {
+        let Some(named) = self.next.take().or(self.named.map(|(anchor, _)| anchor)) else { return };
+        self.named = Some((named, Instant::now()));
+        let sync = |new: anchor::Unsynced| thread::Builder::new().name("anchor".into()).spawn(|| new.sync());
+        let spare = Anchor::create(&self.folder, Some(named)).and_then(sync);
+        self.spare = spare.inspect_err(|error| tracing::debug!(%error, "an anchor stays")).ok();
     }
-    Ok(())
 }
 
 /// Anchors a folder that is being written from outside, and returns the record for its log.
 pub(crate) fn seed(folder: &Path) -> io::Result<(Key, Bytes)> {
-    Ok((stored::anchor_key(), encode(&Anchor::create(folder)?)))
+    Ok((stored::anchor_key(), encode(&Anchor::create(folder, None)?.as_it_is()?)))
 }

@@ -108,8 +108,9 @@ impl CounterFile {
     /// back within half a minute.
     pub fn keep(&mut self, counter: Counter) -> io::Result<()> {
         write(&self.file, (u128::from(counter.run) << 64 | u128::from(counter.batch)).to_le_bytes())?;
-        if self.synced_run.replace(counter.run) != Some(counter.run) {
+        if self.synced_run != Some(counter.run) {
             self.file.sync_all()?;
+            self.synced_run = Some(counter.run);
         }
         Ok(())
     }

@@ -65,7 +65,8 @@ pub struct Log {
     share: u64,
     /// Whether a compaction could make it any smaller.
     has_waste: bool,
-    /// A start would not believe the file, or it has an earlier format. Nothing is committed until it has been written again.
+    /// The file is damaged, has an earlier format, or may never get a durable name. Nothing is committed until it has
+    /// been written again.
     needs_rewrite: bool,
 }
 
@@ -123,17 +124,18 @@ impl Log {
                 tracing::error!(aside = %aside.display(), "the log is damaged; starting without it, to catch up from others");
             }
         }
-        let (segment, records) = match found {
+        let (segment, records, is_unused) = match found {
             Some(found) => found,
             None => {
                 let segment = Segment::draft(folder, Records::default()).at(&path)?;
                 os::rename(&draft_path(folder), &path).at(&path)?;
-                (segment, Records::default())
+                (segment, Records::default(), false)
             }
         };
-        os::sync_dir(folder).at(folder)?;
+        files::sync_dir(folder).at(folder)?;
         let compact_at = 2 * records.0.values().map(|value| value.len() as u64).sum::<u64>() + SLACK;
-        let needs_rewrite = !File::open(&path).and_then(|file| segment.salt.is_current_in(&file)).at(&path)?;
+        let needs_rewrite =
+            is_unused || !File::open(&path).and_then(|file| segment.salt.is_current_in(&file)).at(&path)?;
         let log = Self {
             folder: folder.to_owned(),
             place: Place::of(folder).at(folder)?,
@@ -177,6 +179,9 @@ impl Log {
 
     /// Reads the log as a start would, and writes it afresh if it has been damaged, removed or replaced.
     pub fn scrub(&mut self) -> io::Result<()> {
+        if self.needs_rewrite {
+            return self.commit(&[]);
+        }
         self.place.check()?;
         self.settle_name()?;
         let file = files::if_found(File::open(self.folder.join(LOG_FILE)))?;
@@ -204,7 +209,7 @@ impl Log {
             self.name = Name::Renamed;
         }
         if self.name == Name::Renamed {
-            os::sync_dir(&self.folder)?;
+            files::sync_dir(&self.folder).inspect_err(|_| self.needs_rewrite = true)?;
             self.name = Name::Durable;
         }
         Ok(())
@@ -293,8 +298,9 @@ impl Segment {
         Ok(Self { file, salt, end: bytes.len() as u64, room: bytes.len() as u64 })
     }
 
-    /// `None` if the file is damaged.
-    fn recover(file: File, salt: Salt) -> io::Result<Option<(Self, Records)>> {
+    /// `None` if the file is damaged. It also says whether it has no more than a compaction writes, in which case the sync
+    /// of its name may have failed.
+    fn recover(file: File, salt: Salt) -> io::Result<Option<(Self, Records, bool)>> {
         let (mut cursor, mut records) = (Cursor::start(salt), Records::default());
         cursor.read(&file, u64::MAX, &mut records)?;
         if cursor.next == START || salt.is_vouched_for(&file, cursor.next)? {
@@ -307,7 +313,7 @@ impl Segment {
             segment.end = cursor.last;
             segment.append(&body)?;
         }
-        Ok(Some((segment, records)))
+        Ok(Some((segment, records, cursor.frames <= 2)))
     }
 
     /// Whether that file has all that has been committed.

@@ -17,11 +17,13 @@ pub struct Cursor {
     /// Where the frame before it begins.
     pub last: u64,
     pub next: u64,
+    /// How many lie before it.
+    pub frames: u64,
 }
 
 impl Cursor {
     pub fn start(salt: Salt) -> Self {
-        Self { salt, last: START, next: START }
+        Self { salt, last: START, next: START, frames: 0 }
     }
 
     /// Reads frames until one is missing, unsound or a seal, or until `limit`.
@@ -32,6 +34,7 @@ impl Cursor {
             let edits = wire::decode::<Vec<Edit>>(&body);
             into.extend(edits.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?);
             (self.last, self.next) = (self.next, self.next + (HEAD + body.len()) as u64);
+            self.frames += 1;
         }
         Ok(())
     }

@@ -224,6 +224,27 @@ fn a_commit_whose_fsync_failed_is_written_afresh_and_not_merely_synced_again() {
 }
 
 #[test]
+fn a_log_whose_name_could_not_be_synced_is_written_afresh_even_after_a_restart() {
+    for restarts in [false, true] {
+        let dir = tempdir().unwrap();
+        let (mut log, _) = Log::open(dir.path()).unwrap();
+        log.compact_at = 0;
+        log.commit(&[put(0, 10)]).unwrap();
+        await_compaction(&log);
+        files::FAIL_NEXT_SYNC.set(true);
+        assert!(log.commit(&[put(1, 10)]).is_err());
+        let unsynced = log.segment.salt;
+        if restarts {
+            drop(log);
+            (log, _) = Log::open(dir.path()).unwrap();
+        }
+        log.commit(&[put(1, 10)]).unwrap();
+        assert_ne!(log.segment.salt, unsynced);
+        assert_eq!(slots(&read_whole(dir.path()).unwrap()), [0, 1]);
+    }
+}
+
+#[test]
 fn a_compaction_that_fails_holds_up_no_commit_and_is_tried_again() {
     let dir = tempdir().unwrap();
     let (mut log, _) = Log::open(dir.path()).unwrap();

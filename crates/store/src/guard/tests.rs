@@ -1,0 +1,141 @@
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+
+use tempfile::{TempDir, tempdir};
+
+use super::*;
+use crate::Log;
+
+/// Longer than a tick of the clock by which files are dated.
+const A_WHILE: Duration = Duration::from_millis(30);
+
+struct Run {
+    log: Log,
+    witnesses: Witnesses,
+    copied: bool,
+}
+
+impl Run {
+    fn start(folder: &Path) -> Self {
+        notice_a_move(folder).unwrap();
+        let (log, records) = Log::open(folder).unwrap();
+        let (witnesses, guard) = Witnesses::open(folder, Outside::default(), &mut Vec::from_iter(records.0)).unwrap();
+        Self { log, witnesses, copied: guard.copied }
+    }
+
+    /// One that is made when a new anchor is due. The power may fail before [`Witnesses::keep`].
+    fn commit(&mut self, is_finished: bool) {
+        self.log.commit(&[self.witnesses.last_edit().unwrap()]).unwrap();
+        if is_finished {
+            self.witnesses.keep(Mark([0; 16]), None).unwrap();
+        }
+        thread::sleep(A_WHILE);
+    }
+}
+
+/// A folder whose peer is running, and a name for its backup.
+fn running() -> (TempDir, [PathBuf; 2], Run) {
+    let root = tempdir().unwrap();
+    let paths = ["folder", "backup"].map(|name| root.path().join(name));
+    os::create_private_dir(&paths[0]).unwrap();
+    let mut run = Run::start(&paths[0]);
+    run.log.commit(&[run.witnesses.edit().unwrap()]).unwrap();
+    run.witnesses.keep(Mark([0; 16]), None).unwrap();
+    run.commit(true);
+    (root, paths, run)
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+/// As `cp -a` does: into the files that are there, with the times of the originals.
+fn copy(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    let keep_time = |from: &Path, to: &Path| File::open(to)?.set_modified(from.metadata()?.modified()?);
+    for file in files_in(from) {
+        let copy = to.join(file.file_name().unwrap());
+        fs::copy(&file, &copy).and_then(|_| keep_time(&file, &copy)).unwrap();
+    }
+    keep_time(from, to).unwrap();
+}
+
+#[test]
+fn other_permissions_owners_or_links_make_no_copy() {
+    let same_mode: fn(&Path) = |path| fs::set_permissions(path, path.metadata().unwrap().permissions()).unwrap();
+    let open_mode: fn(&Path) = |path| fs::set_permissions(path, Permissions::from_mode(0o750)).unwrap();
+    let owner: fn(&Path) = |path| chown(path, Some(path.metadata().unwrap().uid()), None).unwrap();
+    let link: fn(&Path) = |path| _ = fs::hard_link(path, path.with_file_name("..").join(path.file_name().unwrap()));
+    for (change, is_recursive) in
+        [(same_mode, true), (open_mode, true), (open_mode, false), (owner, true), (link, true)]
+    {
+        let (_root, [folder, neighbour], run) = running();
+        drop(run);
+        files_in(&folder).iter().filter(|_| is_recursive).chain([&folder]).for_each(|path| change(path));
+        fs::create_dir(neighbour).unwrap();
+        assert!(!Run::start(&folder).copied);
+    }
+}
+
+#[test]
+fn a_copy_is_caught_even_in_the_place_of_its_original() {
+    let (_root, [folder, backup], run) = running();
+    drop(run);
+    copy(&folder, &backup);
+    fs::remove_dir_all(&folder).unwrap();
+    copy(&backup, &folder);
+    assert!(Run::start(&folder).copied && Run::start(&backup).copied);
+}
+
+#[test]
+fn a_backup_from_the_last_run_is_caught_when_it_is_restored_into_the_old_files() {
+    for (commits, only_the_log) in (1..4).flat_map(|commits| [(commits, false), (commits, true)]) {
+        let (_root, [folder, backup], mut run) = running();
+        copy(&folder, &backup);
+        (0..commits).for_each(|_| run.commit(true));
+        drop(run);
+        if only_the_log {
+            fs::copy(backup.join(crate::LOG_FILE), folder.join(crate::LOG_FILE)).unwrap();
+        } else {
+            copy(&backup, &folder);
+        }
+        assert!(Run::start(&folder).copied);
+        assert!(Run::start(&folder).copied, "a start that has recorded no doubt clears none");
+    }
+}
+
+#[test]
+fn a_folder_that_was_renamed_back_is_caught() {
+    let (_root, [folder, aside], run) = running();
+    drop(run);
+    fs::rename(&folder, &aside).and_then(|()| fs::rename(&aside, &folder)).unwrap();
+    assert!(Run::start(&folder).copied);
+}
+
+#[test]
+fn a_crash_between_any_two_steps_makes_no_copy() {
+    let (_root, [folder, _], run) = running();
+    drop(run);
+    for steps in [0, 0, 1, 1, 2, 3, 0, 4, 5, 1, 0] {
+        let mut run = Run::start(&folder);
+        assert!(!run.copied);
+        if steps > 0 {
+            run.log.commit(&[run.witnesses.edit().unwrap()]).unwrap();
+        }
+        if steps > 1 {
+            run.witnesses.keep(Mark([0; 16]), None).unwrap();
+        }
+        (2..steps).for_each(|step| run.commit(step + 1 < steps || steps % 2 == 0));
+    }
+}
+
+#[test]
+fn the_anchor_of_the_last_release_holds() {
+    let (_root, [folder, _], mut run) = running();
+    let path = folder.join("anchor-00000000000000ff");
+    fs::write(&path, "This file shows that the folder is no copy.\n").unwrap();
+    let record = encode(&(255u64, os::fingerprint(&path).unwrap()));
+    run.log.commit(&[Edit::Put(stored::anchor_key(), record)]).unwrap();
+    drop(run);
+    assert!(!Run::start(&folder).copied && !Run::start(&folder).copied);
+}
