@@ -115,7 +115,7 @@ test("settings change while a world runs, and an avatar moves to another machine
   client.close();
 });
 
-test("a folder that was moved waits for its owner's word, which the page takes", async () => {
+test("a folder that was moved waits, and the page asks for no word", async () => {
   const ada = await (await new Machine(1).start()).found("Skyhaven");
   await ada.say("before");
   await ada.press("Skyhaven", "Leave");
@@ -127,12 +127,10 @@ test("a folder that was moved waits for its owner's word, which the page takes",
   await ada.page.getByLabel("Disk at most").selectOption("2 GB");
   await ada.submit();
   await ada.play("Skyhaven", []);
-  await ada.press("Skyhaven", "What if nobody comes?");
-  await ada.page.getByText("Waiting is always safe").waitFor();
-  await ada.screenshot("vouch");
-  await button(ada.page, "It is no old copy: go on").click();
-  await ada.page.getByText("took your word").waitFor();
-  expect((await ada.say("after", "-7")).chat).toEqual(["before", "after"]);
+  const client = inFolder(ada.folder("-7"));
+  expect((await client.status()).restored).toBe("copied");
+  client.close();
+  expect(await button(ada.page, "What if nobody comes?").count()).toBe(0);
 });
 
 test("a damaged invite or backup is refused in words, and leaves no folder behind", async () => {

@@ -248,8 +248,8 @@ impl<D: Dialect> Client<D> {
 
     /// Gives the owner's word that the peer's folder is no old copy, and returns the cells that were in doubt of it. A
     /// false word can lose saved actions: see `docs/GUARANTEES.md`.
-    pub async fn vouch(&self, accept_loss: bool) -> Result<Vec<CellId>, Error> {
-        let reply = self.question(|tag| Request::Vouch { tag, accept_loss }).await?;
+    pub async fn vouch(&self) -> Result<Vec<CellId>, Error> {
+        let reply = self.question(|tag| Request::Vouch { tag, accept_loss: false }).await?;
         let Reply::Vouched { cells, .. } = reply else { return Err(amiss()) };
         Ok(cells)
     }

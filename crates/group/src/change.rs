@@ -192,11 +192,6 @@ impl Group {
         unapplied.any(|(_, entry)| matches!(entry.payload, Payload::Change(_)))
     }
 
-    /// Whether the log has a change that is not applied.
-    pub fn has_change_pending(&self) -> bool {
-        self.rosters().len() > 1 || self.node.unstored().1.any(|entry| matches!(entry.payload, Payload::Change(_)))
-    }
-
     /// Every roster that may be in force: the applied one, and those that later entries would make.
     pub(crate) fn rosters(&self) -> Vec<Roster> {
         let log = self.node.store();

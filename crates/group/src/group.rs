@@ -116,6 +116,7 @@ impl Group {
         if let Repute::Unconfirmed(doubt) = group.pledged.repute {
             group.doubt_disk(doubt);
         }
+        group.abandon_unfinished_rollback(now);
         group
     }
 
@@ -192,7 +193,6 @@ impl Group {
             }
             Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.image()))),
             Body::Reclaim => self.on_reclaim(from),
-            Body::Vouch { tip, .. } if self.doubt().is_none() => self.on_not_followed(now, message.epoch, tip),
             Body::Fetched(image) if self.doubt().is_none() => self.on_candidates_log(now, message.epoch, *image),
             Body::Vouch { tip, committed, is_witness } if self.is_better_unheard(from, tip, committed, is_witness) => {}
             Body::Vouch { tip, is_witness, .. } => self.on_vouch(now, &message, tip, is_witness),
@@ -200,7 +200,7 @@ impl Group {
             Body::Vacant => self.on_vacant(from),
             Body::Unbound { roster } => self.on_unbound(&message, roster),
             _ if matches!(self.phase, Phase::Unconfirmed(_)) => self.ask_caller(&message),
-            _ if self.is_from_a_later_era(&message) && !self.enter_era(now, &message) => {}
+            _ if self.is_from_a_later_era(&message) && !self.enter_era(&message) => {}
             Body::Renounce => self.on_renounce(from),
             Body::Hail { .. } => self.on_hail(from),
             Body::NotCoordinating => self.on_disclaimer(from, message.epoch),

@@ -53,7 +53,7 @@ pub use history::{Annals, Chain, Position};
 pub use lack::{Lack, Presence};
 pub use log::{Entry, Image, Payload};
 pub use message::Message;
-pub use restart::{Doubt, OwnersWord};
+pub use restart::Doubt;
 pub use roster::{Change, Member, Roster};
 pub use succession::Rank;
 #[cfg(doc)]

@@ -49,11 +49,6 @@ impl Group {
             && self.relation_to(message) != Relation::Forked
     }
 
-    /// Whether this member has no vote, in any roster that its log shows.
-    pub fn is_only_a_copy(&self) -> bool {
-        self.rosters().iter().all(|roster| roster.voters().all(|it| it.id != self.me))
-    }
-
     pub(crate) fn on_reclaim(&mut self, member: MemberId) {
         if self.roster().depends_on(member) {
             self.tell(member, Body::Fetched(Box::new(self.image())));

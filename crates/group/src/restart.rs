@@ -17,8 +17,7 @@
 //!
 //! A lone voter has no others at all, and the one other of an [unsettled](Roster::unsettled) pair may not know enough, unless
 //! the third voter that they had answers too. Such a member waits until its peer has *polled* everybody whom it remembers. It
-//! then goes on only if nothing casts [`Doubt`] on its disk, or if its owner overrules that. Meanwhile it takes any later log
-//! that a learner has.
+//! then goes on only if nothing casts [`Doubt`] on its disk. Meanwhile it takes any later log that a learner has.
 //!
 //! A mark shows that a disk is as its machine left it, not that no copy has run elsewhere. Among three voters the others'
 //! lives tell. One or two may all be such originals, so they poll before they stand even with a mark. Without
@@ -40,7 +39,7 @@ use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;
 use crate::records::Repute;
-use crate::{Era, Group, Image, Liveness, Message, Notable, Roster, Standing};
+use crate::{Group, Image, Liveness, Message, Notable, Roster, Standing};
 
 /// Between rounds of asking. A voter that comes back is asked at once.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -119,9 +118,7 @@ pub(crate) struct Confirmation {
     fetching: Option<(MemberId, Time)>,
     doubt: Doubt,
     /// It is not written down, and lasts only until the next start.
-    word: Option<OwnersWord>,
-    /// The latest that a lost end is said to have reached.
-    lost_era: Era,
+    has_word: bool,
     /// The other voters have answered, and are too few, or too few of them are witnesses.
     needs_poll: bool,
     /// Only while nothing is known against the disk.
@@ -146,18 +143,6 @@ pub enum Doubt {
     Copied,
     /// A later copy of it has run.
     Outdated,
-}
-
-/// What a disk's owner can say of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OwnersWord {
-    /// It holds all that was last written. This counts for nothing against [`Doubt::Outdated`].
-    Current,
-    /// It may be old, and whatever came later is given up. This counts only where no other voters can know better.
-    AcceptLoss {
-        /// The wall clock, since 1970. It numbers the new [`Era`].
-        date: Duration,
-    },
 }
 
 /// What an unconfirmed member says of its own disk.
@@ -193,7 +178,7 @@ impl Confirmation {
     }
 
     fn is_said_current(&self) -> bool {
-        self.word == Some(OwnersWord::Current) && self.doubt < Doubt::Outdated
+        self.has_word && self.doubt == Doubt::Unproven
     }
 }
 
@@ -224,8 +209,7 @@ impl Group {
             answers: Vec::new(),
             fetching: None,
             doubt: Doubt::Unproven,
-            word: None,
-            lost_era: Era::default(),
+            has_word: false,
             needs_poll: false,
             mark,
         };
@@ -248,22 +232,17 @@ impl Group {
         lives
     }
 
-    /// Returns whether this member has use for it.
-    pub fn take_owners_word(&mut self, word: OwnersWord) -> bool {
+    /// The owner says that the disk holds all that was last written. Returns whether this member has use for that: no word
+    /// counts for a disk that is known to be a copy.
+    pub fn take_owners_word(&mut self) -> bool {
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return false };
-        let is_useful = match word {
-            OwnersWord::Current => confirmation.doubt < Doubt::Outdated,
-            OwnersWord::AcceptLoss { .. } => confirmation.needs_poll,
-        };
-        if is_useful {
-            confirmation.word = Some(word);
-            confirmation.hurry();
-        }
-        is_useful
+        confirmation.has_word = true;
+        confirmation.hurry();
+        confirmation.is_said_current()
     }
 
     pub(crate) fn has_owners_word(&self) -> bool {
-        matches!(&self.phase, Phase::Unconfirmed(confirmation) if confirmation.word.is_some())
+        matches!(&self.phase, Phase::Unconfirmed(confirmation) if confirmation.is_said_current())
     }
 
     /// `None` once the member is confirmed.
@@ -280,17 +259,8 @@ impl Group {
     }
 
     pub(crate) fn vouch(&self) -> Body {
-        let is_witness = match &self.phase {
-            Phase::Unconfirmed(confirmation) => confirmation.doubt == Doubt::Unproven || confirmation.is_said_current(),
-            _ => true,
-        };
+        let is_witness = self.doubt() <= Some(Doubt::Unproven);
         Body::Vouch { tip: self.tip(), committed: self.committed(), is_witness: is_witness && !self.awaits_poll }
-    }
-
-    /// The word was given in error: what it gave up for lost has been found. Returns whether there was one.
-    pub fn void_owners_word(&mut self) -> bool {
-        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return false };
-        confirmation.word.take().is_some()
     }
 
     /// Takes evidence against the disk. It stands until the member is confirmed.
@@ -305,15 +275,6 @@ impl Group {
         }
     }
 
-    /// Another copy of the disk may have reached `era`, so a loss that is accepted must begin a later one.
-    pub fn hear_of_era(&mut self, era: Era) {
-        if let Phase::Unconfirmed(confirmation) = &mut self.phase
-            && era.0 <= Era::LAST_DATE
-        {
-            confirmation.lost_era = confirmation.lost_era.max(era);
-        }
-    }
-
     /// `None` once the member is confirmed.
     pub fn doubt(&self) -> Option<Doubt> {
         if let Phase::Unconfirmed(confirmation) = &self.phase { Some(confirmation.doubt) } else { None }
@@ -323,11 +284,6 @@ impl Group {
     /// committed entry beyond its log.
     pub fn needs_poll(&self) -> bool {
         self.awaits_poll || matches!(&self.phase, Phase::Unconfirmed(it) if it.needs_poll || it.mark.is_some())
-    }
-
-    /// Whether it has asked for a better log, which may never come.
-    pub fn is_fetching(&self) -> bool {
-        matches!(&self.phase, Phase::Unconfirmed(it) if it.fetching.is_some())
     }
 
     /// For a replica that has just been read from disk. It has no effect where the others could go on without it.
@@ -499,16 +455,9 @@ impl Group {
     }
 
     pub(crate) fn on_vouch(&mut self, now: Time, message: &Message, tip: Tip, is_witness: bool) {
-        // One that has gone into an era where this log cannot follow may have forgotten anything. A better log is fetched first.
-        let is_apart = self.is_from_a_later_era(message) && !self.may_follow_into_era(message);
+        // One that was rolled back since may have forgotten anything. A better log is fetched first.
+        let is_apart = self.is_from_a_later_era(message);
         let (epoch, is_witness) = if is_apart { (self.epoch(), false) } else { (message.epoch, is_witness) };
-        if is_apart {
-            self.hear_of_era(Era::of(message.epoch));
-            // It may be waiting in that era for an election that cannot be held, and we for its word.
-            if tip < self.tip() {
-                self.tell(message.from, self.vouch());
-            }
-        }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.answers.retain(|answer| answer.member != message.from);
         confirmation.answers.truncate(2 * Roster::MAX);
@@ -521,20 +470,13 @@ impl Group {
         let committed = self.committed();
         let better = image.tip() > self.tip() && image.has(committed.index, committed.epoch);
         let tip = self.tip();
-        // Our era was for the log that we had. The holder's is for the one that we take.
-        let leaves_era = Era::of(epoch) < Era::of(self.epoch());
         let is_alone = self.rosters().iter().all(|roster| roster.has_only(self.me));
         let lacks_committed = image.committed > committed.index && !self.node.has_entry(image.last_committed());
         let is_old = lacks_committed && (is_alone || image.roster.has_needed(self.me));
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.fetching = None;
-        let is_later = |it: &Answer| it.member != holder && Era::of(it.tip.epoch) > Era::of(image.tip().epoch);
-        if confirmation.answers.iter().any(is_later) {
-            // It may be the end that a later answer has given up.
-            return self.weigh_answers(now, false);
-        }
         // Once it has caught up, no poll could show that any more.
-        if is_old || better && leaves_era {
+        if is_old {
             self.doubt_disk(Doubt::Outdated);
         }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
@@ -545,11 +487,9 @@ impl Group {
         } else {
             // The roster may have changed, and with it whom to ask.
             confirmation.hurry();
-            // And so may whom it can follow into an era.
-            confirmation.answers.retain(|answer| Era::of(answer.epoch) <= Era::of(epoch));
             self.note(Notable::OldDiskRefuted);
             let image = self.keeping_what_is_committed(image);
-            self.adopt(image, if leaves_era { epoch } else { epoch.max(self.epoch()) }, Some(self.me));
+            self.adopt(image, epoch.max(self.epoch()), Some(self.me));
             self.weigh_answers(now, false);
         }
     }
@@ -575,7 +515,6 @@ impl Group {
             return;
         }
         let said_current = confirmation.is_said_current();
-        let accepts_loss = matches!(confirmation.word, Some(OwnersWord::AcceptLoss { .. }));
         let witnesses: Vec<_> = confirmation.answers.iter().copied().filter(|answer| answer.is_witness).collect();
         let may_go_on = match (
             weigh(me, said_current, &witnesses, &rosters, ahead.as_ref()),
@@ -584,12 +523,12 @@ impl Group {
             (Weight::Enough, _) => true,
             (Weight::TooFewVoters, _) => {
                 confirmation.needs_poll = true;
-                polled && (confirmation.doubt == Doubt::Unproven || said_current || accepts_loss)
+                polled && confirmation.doubt == Doubt::Unproven
             }
-            // Old disks wait for each other, and only an owner can give up what all of them may have forgotten.
+            // Old disks wait for each other. A poll may find those who have gone on without them.
             (Weight::Short, Weight::Enough | Weight::TooFewVoters) if confirmation.doubt > Doubt::Unproven => {
                 confirmation.needs_poll = true;
-                polled && accepts_loss
+                false
             }
             (Weight::Short, _) => confirmation.mark.as_mut().is_some_and(|mark| {
                 mark.is_level = !matches!(weigh(me, true, &witnesses, &rosters, ahead.as_ref()), Weight::Short);
@@ -598,12 +537,6 @@ impl Group {
         };
         if may_go_on {
             let epoch = confirmation.answers.iter().map(|answer| answer.epoch).fold(self.node.epoch(), Epoch::max);
-            let epoch = match confirmation.word {
-                Some(OwnersWord::AcceptLoss { date }) if confirmation.needs_poll => {
-                    Era::of(epoch).max(confirmation.lost_era).leap(date, &mut self.rng)
-                }
-                _ => epoch,
-            };
             self.node.become_follower(epoch, None);
             // We may have voted in this epoch, and cannot know for whom.
             self.node.abstain();

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::net::SocketAddr;
 
-use group::{Doubt, OwnersWord, Standing};
+use group::{Doubt, Standing};
 use link::{Class, Condition};
 use protocol::{
     API_VERSION, Admission, Alarm, InviteOptions, Reply, Request, Restored, Status, Trouble, Uplink, WorldInfo,
@@ -12,7 +12,6 @@ use wire::{Code, Contact, Invite, Permit, Reach, Terms};
 
 use crate::admission::{Task, Walk};
 use crate::cell::{Mail, tree};
-use crate::host::Revival;
 use crate::inquiries::Subject;
 use crate::player::Asked;
 use crate::{ClientId, Peer};
@@ -113,17 +112,11 @@ impl Peer {
                 let (me, walk) = (env.net.me.id, Walk::new(&env.net.lineages, targets));
                 self.requests.begin(&mut env.net, (client, tag), me, Task::Forecast(Box::new(walk)))
             }
-            Request::Vouch { tag, accept_loss } => {
-                let date = self.env.net.date();
-                let word = if accept_loss { OwnersWord::AcceptLoss { date } } else { OwnersWord::Current };
-                let cells = self.host.take_owners_word(&mut self.env, word);
-                if accept_loss {
-                    self.player.forget_eras(&mut self.env);
-                }
-                if accept_loss && cells.is_empty() {
-                    // They take no word that was given before their owner could see them.
-                    self.host.take_up_the_outlived(&mut self.env, Revival::OnTheOwnersWord);
-                }
+            Request::Vouch { tag, accept_loss: true } => {
+                env.net.reply(client, Reply::Error { tag: Some(tag), message: protocol::NO_ROLLBACK.into() })
+            }
+            Request::Vouch { tag, .. } => {
+                let cells = self.host.take_owners_word();
                 self.env.net.reply(client, Reply::Vouched { tag, cells });
             }
         }

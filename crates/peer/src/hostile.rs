@@ -29,8 +29,6 @@ pub enum Lie {
     Reserved { to: CellId, player: PlayerId, id: ActionId },
     /// To a player's home: the avatar is here, after more crossings than it will ever make.
     Moved(PlayerId),
-    /// The same from the cell's true coordinator, and in a later era than any loss gives.
-    MovedSince(PlayerId),
     /// To a player: your action was saved.
     Saved(RequestKey),
     /// To a player: a copy of your action was turned away.
@@ -65,8 +63,6 @@ pub enum Lie {
     Junk(MemberId),
     /// To the member with this id: I am your coordinator no more.
     Resign(MemberId),
-    /// Your history was given up with a loss.
-    GivenUp,
     /// To an applicant: I know of no such invite.
     Reject,
     /// Here is a chunk.
@@ -229,12 +225,6 @@ pub fn wakes_a_founder(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Seat(_, SeatTalk::Wake { .. })))
 }
 
-/// Whether a packet between members is of a history that has given up an end, and, if that is asked, has some of its log.
-pub fn brings_a_new_era(head: &[u8], with_its_log: bool) -> bool {
-    let Some(Message::Group(_, message)) = message_in(head) else { return false };
-    group::Era::of(message.epoch()) > group::Era::default() && (message.has_log() || !with_its_log)
-}
-
 pub fn is_a_petition_to(head: &[u8], cell: CellId) -> bool {
     matches!(message_in(head), Some(Message::Petition(to, _)) if to == cell)
 }
@@ -260,13 +250,6 @@ impl Peer {
     /// Gives this peer a bug that the others lack.
     pub fn plant(&mut self, planted: wire::Planted) {
         self.env.planted = planted;
-    }
-
-    /// Leaves what a replica of a false, far later era would have left, after it has gone.
-    pub fn recall_a_false_era(&mut self, cell: CellId) {
-        for era in [group::Era(1 << 32), group::Era::default()] {
-            self.env.routes.eras.note(cell, era);
-        }
     }
 
     /// Has a cell thawed that it votes in, though the cell is not frozen, and the world too small for that.
@@ -310,12 +293,6 @@ impl Peer {
             Lie::Delivered { to } => word(to, Word::Delivered(number)),
             Lie::Reserved { to, player, id } => word(to, Word::Reserved { player, id, room: true }),
             Lie::Moved(player) => word(tree::home_of(&world, player), Word::Moved(player, far(cell))),
-            Lie::MovedSince(player) => {
-                let hint = self.env.routes.hint(cell).cloned().unwrap_or_default();
-                let word = Word::Moved(player, Whereabouts { cell, crossings: 1 << 62 });
-                self.env.petition(tree::home_of(&world, player), Petition::Word { from: cell, hint, word });
-                return;
-            }
             Lie::Saved(key) => {
                 Message::Answer(cell, Answer::Outcome(key, Outcome::Saved { cell, version: Version(1) }))
             }
@@ -371,7 +348,6 @@ impl Peer {
             Lie::DismissAs(from, to) => Message::Group(cell, group::Message::forged(to, true).forged_as(from, epoch)),
             Lie::Junk(member) => Message::Group(cell, group::Message::forged_append(member)),
             Lie::Resign(member) => Message::Group(cell, group::Message::forged_resignation(member)),
-            Lie::GivenUp => Message::Compare(cell, Comparison::GivenUp(group::Era(1 << 30))),
             Lie::Fork(member) => Message::Group(cell, group::Message::forged_fork(member)),
             Lie::Chunk(body) => {
                 return self.env.net.send_with(&victim, Message::Chunk(body.name().hash, ChunkTalk::Have), body);
@@ -476,7 +452,6 @@ impl Peer {
                 Message::Petition(
                     cell,
                     Petition::Enter(Box::new(Entrance {
-                        after_loss: None,
                         login,
                         asked,
                         vitals: net.links.own_vitals(),

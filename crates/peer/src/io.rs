@@ -170,8 +170,7 @@ pub struct Mark(pub [u8; 16]);
 /// a reboot. It may lag, so it can prove only that a folder is old.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Counter {
-    /// Counts the starts at which the peer took part in a group. It also keeps up with their eras, so that
-    /// the next loss to be accepted on this machine begins a later one, whatever the clock says.
+    /// Counts the starts at which the peer took part in a group.
     pub run: u64,
     pub batch: u64,
 }

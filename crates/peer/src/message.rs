@@ -17,8 +17,8 @@ use wire::{
 pub(crate) use self::comparison::Comparison;
 use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{
-    AfterLoss, Contents, Delivery, Founding, Login, Maker, Parcel, Promise, Report, RequestKey, Round, Start, Trace,
-    TransferNumber, Whereabouts,
+    Contents, Delivery, Founding, Login, Maker, Parcel, Promise, Report, RequestKey, Round, Start, TransferNumber,
+    Whereabouts,
 };
 use crate::env::{Expulsion, ExpulsionId};
 use crate::host::Referrals;
@@ -123,11 +123,10 @@ impl Message {
             },
             Self::Compare(cell, comparison) => match comparison {
                 Comparison::State(_) => Needs::Seat,
-                Comparison::History(_) | Comparison::Forked | Comparison::GivenUp(_) => Needs::Fellowship(*cell),
+                Comparison::History(_) | Comparison::Forked => Needs::Fellowship(*cell),
                 Comparison::Followed(_) => Needs::Fellowship(*cell),
                 Comparison::Compatible { .. } | Comparison::BorneOut(..) | Comparison::Referred(_) => Needs::Admission,
                 Comparison::Unreferred | Comparison::Referring(_) => Needs::Fellowship(*cell),
-                Comparison::Questioned(_) | Comparison::Stood { .. } => Needs::Admission,
             },
             Self::Admission(talk) => match talk {
                 AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,
@@ -409,7 +408,6 @@ pub(crate) struct Entrance {
     pub start: Option<Box<(Start, Hint)>>,
     /// The latest that this cell has welcomed the player at.
     pub seen: Option<Position>,
-    pub after_loss: Option<Box<AfterLoss>>,
 }
 
 /// Between cells. Each but `Offer` and `Later` reports something committed, and each may be repeated at any time.
@@ -436,9 +434,6 @@ pub(crate) enum Word {
     Moved(PlayerId, Whereabouts),
     /// From it: it knows of this many crossings.
     Noted(PlayerId, u64),
-    /// From an avatar's home, with a nonce for the answer.
-    Seek(PlayerId, u64),
-    Trace(PlayerId, u64, Trace),
 }
 
 /// From a cell to a player.
@@ -491,11 +486,6 @@ pub(crate) enum Answer {
     NotYet(RequestKey),
     /// This child of mine has not been born.
     Unborn(CellId),
-    /// How the home's search has ended.
-    Found {
-        dead_end: Whereabouts,
-        now: Whereabouts,
-    },
 }
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.
@@ -666,6 +656,4 @@ pub(crate) enum Known {
     Seen(Version),
     /// Its replica's log ends here, and may not be committed so far.
     Logged(Index),
-    /// It has been in this era, which is later than the asker's.
-    Era(Era),
 }

@@ -173,7 +173,7 @@ impl Peer {
         // What a folder saw before it was restored may be older than what its player has seen since.
         let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
         host.take_up_the_outlived(&mut env, Revival::AfterTheStart);
-        player.recall(&mut env, last_seen, record(Record::Shown));
+        player.recall(last_seen, record(Record::Shown));
         let inquiries = Inquiries::new(&mut env.net);
         let chores_at = now + CHORES * rng.u32(..100) / 100;
         let mut peer = Self {

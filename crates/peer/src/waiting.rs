@@ -100,11 +100,7 @@ impl Peer {
             return own;
         }
         let other = ways.iter().find_map(|&way| self.stall_on_the_way_to(way, &[]));
-        // A working cell that does not have the avatar has it sought, and that waits for every cell that it may be in.
-        let is_sought = !ways.is_empty() && self.host.is_led(cell);
-        let mut hosted = self.host.stalls(&self.env.net).filter(|(cell, stall)| !self.has_gone_on(*cell, stall));
-        let searched = || hosted.find(|(_, stall)| is_sought && stall.cause != Cause::Unknown);
-        other.or(own).or_else(searched).or(Some((cell, Stall::of(Cause::Unknown))))
+        other.or(own).or(Some((cell, Stall::of(Cause::Unknown))))
     }
 
     /// An alarm stays until the peer stops, also for the history that goes on.

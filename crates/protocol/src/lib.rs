@@ -19,7 +19,7 @@ pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOp
 pub use outcome::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 pub use status::{
-    Alarm, Cause, Dominated, Friend, Hosted, Limit, Restored, Role, Status, Thaw, Trouble, Uplink, Waiting,
+    Alarm, Cause, Dominated, Friend, Hosted, Limit, NO_ROLLBACK, Restored, Role, Status, Thaw, Trouble, Uplink, Waiting,
 };
 use ts_rs::TS;
 use wire::{ActionId, Branch, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
@@ -152,7 +152,7 @@ pub enum Request<A = Bytes> {
     /// lose saved actions, so a client sends this only when a person has said so.
     Vouch {
         tag: Tag,
-        /// Instead: it may be an old copy, and cells with no other voters are to go on from it, losing whatever came later.
+        /// A request with this is refused, and gives no word: a world is never rolled back.
         #[serde(default)]
         accept_loss: bool,
     },

@@ -159,9 +159,7 @@ pub enum Trouble {
     Disputed,
     #[error(
         "there are two histories, most likely because a whole disk was rolled back. They are never merged. Agree which \
-         to keep, and have those who hold the other join again in a new folder, with `driftmoor key export` and `import`. \
-         But if one was given up with `vouch --accept-loss`, this is settled once all play together again, and a restart \
-         then clears this alarm"
+         to keep, and have those who hold the other join again in a new folder, with `driftmoor key export` and `import`"
     )]
     Forked,
     #[error(
@@ -169,12 +167,6 @@ pub enum Trouble {
          Ask friends who have played there to come online, or restore the file from a backup of the `chunks` folder"
     )]
     ChunkLost,
-    #[error(
-        "a peer that had no seat has replaced it by a copy of its own making. This peer has kept the true one. To go back to \
-         that, and give up what was done there since, all who see this run `driftmoor vouch --accept-loss` within a week. \
-         If the game then stops, restart the peer"
-    )]
-    Forged,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -234,3 +226,8 @@ pub struct Uplink {
     #[ts(type = "Record<string, number>")]
     pub sent: std::collections::BTreeMap<String, u64>,
 }
+
+/// The answer to whoever asks that a copy of a folder go on as the same world.
+pub const NO_ROLLBACK: &str = "nothing was done. A folder that was moved, copied or restored no longer goes on as the same world on its \
+    owner's word. `driftmoor refound` founds a successor from it in one step, which your friends can follow. If this machine has \
+    only been rebooted, plain `driftmoor vouch` will do";

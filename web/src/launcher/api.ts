@@ -35,7 +35,7 @@ export interface NewWorld {
   settings: Settings;
 }
 
-export type Question = "invite" | "doctor" | "backup" | "key" | "key-for-successor" | "not-a-copy" | "accept-loss";
+export type Question = "invite" | "doctor" | "backup" | "key" | "key-for-successor" | "vouch";
 
 export interface Output {
   succeeded: boolean;

@@ -73,17 +73,16 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
   }
 
   function vouch() {
-    const isOld = hosting?.restored === "outdated";
     const give = async () => {
-      const { out } = await api.ask(number, isOld ? "accept-loss" : "not-a-copy");
+      const { out } = await api.ask(number, "vouch");
       show({ title: "Your word", body: <p>{out}</p> });
     };
     const body = (
       <>
         {/* It takes the focus, so that a second press of Enter gives no word. */}
-        <p tabIndex={0}>{isOld ? ACCEPT_LOSS : NOT_A_COPY}</p>
+        <p tabIndex={0}>{NOT_A_COPY}</p>
         <button class="plain danger" onClick={act(give)}>
-          {isOld ? "Go on, and lose what was saved since" : "It is no old copy: go on"}
+          It is no old copy: go on
         </button>
       </>
     );
@@ -113,7 +112,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
           <p class="note">{sentence(words)}</p>
         ))}
         {hosting?.disk_stalled && <Failure words="the disk is full or stalled, so nothing is saved here. Make room" />}
-        {hosting && (hosting.restored || (hosting.unconfirmed && hosting.waiting.length > 0)) && (
+        {hosting?.unconfirmed && !hosting.restored && hosting.waiting.length > 0 && (
           <p class="note">
             This machine cannot prove that its copy of the world is the latest, so it waits for a friend’s.{" "}
             <button class="link" onClick={vouch}>
@@ -148,8 +147,6 @@ const NOT_A_COPY = `You can give your word that this world's data folder is just
   a backup or a snapshot, and with no copy that has run elsewhere. If that is false, other players may lose what they have
   saved, and things may be duplicated, for good. Waiting is always safe. If you moved the folder here, delete the original,
   and never start it again.`;
-const ACCEPT_LOSS = `This world's data folder is an old copy, and a later one has run. Put that one back if you can, or wait for
-  a friend who has played since. Go on from this copy only if every later one is gone for good: all that was saved since is lost.`;
 
 function stateOf({ life, hosting, about }: api.World): string {
   const count = (count: number, thing: string) => `${count} ${thing}${count === 1 ? "" : "s"}`;

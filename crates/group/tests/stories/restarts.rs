@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftmoor_group::{Change, Doubt, Era, Group, Notable, OwnersWord, Role};
+use driftmoor_group::{Change, Doubt, Group, Notable, Role};
 
 use crate::crew::{Crew, Disk, seat};
 
@@ -192,15 +192,15 @@ fn a_bare_majority_resumes_once_each_rebooted_member_has_its_owners_word() {
     crew.crash("ABCDE");
     crew.restart("A");
     crew.reboot("B");
-    assert!(!crew.with_group('A', |it| it.take_owners_word(OwnersWord::Current)), "it has no need of it");
-    assert!(crew.with_group('B', |it| it.take_owners_word(OwnersWord::Current)));
+    assert!(!crew.with_group('A', |it| it.take_owners_word()), "it has no need of it");
+    assert!(crew.with_group('B', |it| it.take_owners_word()));
     crew.run_for(A_WHILE);
     assert_eq!(crew.role('B'), Role::Unconfirmed, "a word does not stand in for the rest of a majority");
 
     crew.reboot("C");
     crew.run_for(A_WHILE);
     assert_eq!((crew.role('B'), crew.role('C')), (Role::Follower, Role::Unconfirmed));
-    assert!(crew.with_group('C', |it| it.take_owners_word(OwnersWord::Current)));
+    assert!(crew.with_group('C', |it| it.take_owners_word()));
     crew.assert_agreed("ABC");
 }
 
@@ -221,9 +221,9 @@ fn an_owners_word_is_not_taken_for_a_disk_that_the_others_know_to_be_old() {
     crew.crash("CAB");
     crew.restore('C', yesterday);
     // The word comes before the others have told it of the lives that it has forgotten, and again after.
-    assert!(crew.with_group('C', |it| it.take_owners_word(OwnersWord::Current)));
+    assert!(crew.with_group('C', |it| it.take_owners_word()));
     crew.run_for(A_WHILE);
-    assert!(!crew.with_group('C', |it| it.take_owners_word(OwnersWord::Current)));
+    assert!(!crew.with_group('C', |it| it.take_owners_word()));
     assert_eq!(crew.role('C'), Role::Unconfirmed);
 }
 
@@ -336,12 +336,12 @@ fn a_word_that_was_refused_is_still_refused_after_a_restart() {
     crew.heal();
     crew.restore('C', yesterday);
     crew.run_for(A_WHILE);
-    assert!(!crew.with_group('C', |it| it.take_owners_word(OwnersWord::Current)));
+    assert!(!crew.with_group('C', |it| it.take_owners_word()));
 
     crew.crash("C");
     crew.restart("C");
     crew.run_for(A_WHILE);
-    assert!(!crew.with_group('C', |it| it.take_owners_word(OwnersWord::Current)));
+    assert!(!crew.with_group('C', |it| it.take_owners_word()));
 }
 
 #[test]
@@ -471,7 +471,7 @@ fn two_disks_that_are_known_to_be_copies_do_not_vouch_for_each_other() {
 }
 
 #[test]
-fn two_old_disks_that_wait_for_each_other_go_on_once_one_owner_accepts_the_loss() {
+fn no_word_lets_two_old_disks_go_on() {
     let mut crew = Crew::of("ABC");
     crew.crash("AB");
     for name in ['A', 'B'] {
@@ -479,8 +479,9 @@ fn two_old_disks_that_wait_for_each_other_go_on_once_one_owner_accepts_the_loss(
         crew.with_group(name, |group| group.doubt_disk(Doubt::Outdated));
     }
     crew.run_for(A_WHILE);
-    assert!(crew.with_group('A', |group| group.take_owners_word(OwnersWord::AcceptLoss { date: Duration::ZERO })));
-    crew.assert_agreed("ABC");
+    assert!("AB".chars().all(|name| !crew.with_group(name, |group| group.take_owners_word())));
+    crew.run_for(A_WHILE);
+    assert_eq!((crew.role('A'), crew.role('B')), (Role::Unconfirmed, Role::Unconfirmed));
 }
 
 #[test]
@@ -511,17 +512,6 @@ fn restore_alone(crew: &mut Crew, name: char, disk: Disk, doubt: Doubt) {
     (home.running, home.group) = (true, Some(group));
     crew.heal();
     crew.run_for(A_WHILE);
-}
-
-#[test]
-fn a_history_that_gives_up_its_end_goes_on_in_another_era() {
-    let mut crew = Crew::of("A");
-    let (era, yesterday) = (Era::of(crew.group('A').epoch()), crew.backup('A'));
-    crew.crash("A");
-    restore_alone(&mut crew, 'A', yesterday, Doubt::Outdated);
-    assert!(crew.with_group('A', |group| group.take_owners_word(OwnersWord::AcceptLoss { date: Duration::ZERO })));
-    crew.assert_agreed("A");
-    assert!(Era::of(crew.group('A').epoch()) > era);
 }
 
 #[test]

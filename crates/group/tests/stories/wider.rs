@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use driftmoor_group::{Change, Group, OwnersWord, Role};
+use driftmoor_group::{Change, Group, Role};
 use wire::MemberId;
 
 use crate::crew::{Crew, Disk, name};
@@ -144,7 +144,7 @@ impl Run {
             (40, _) if is_seldom => self.if_hosted(peer, |group| group.halt(now)),
             (41, _) if is_seldom => self.if_hosted(peer, |group| group.suspend(now)),
             (42, _) => self.peers.clone().into_iter().for_each(|it| self.if_hosted(it, Group::reinstate)),
-            (43, _) if !self.has_old_disk => self.if_hosted(peer, |it| _ = it.take_owners_word(OwnersWord::Current)),
+            (43, _) if !self.has_old_disk => self.if_hosted(peer, |it| _ = it.take_owners_word()),
             (44, _) if is_seldom => crew.now += Duration::from_millis(crew.rng.u64(..40_000)),
             _ if deed.is_multiple_of(2) => self.peers.clone().into_iter().for_each(|it| self.start(it)),
             _ => self.start(peer),

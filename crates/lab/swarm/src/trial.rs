@@ -598,7 +598,7 @@ mod tests {
 
     /// Seed 1000710208. With an old disk, to resume would lose what the two had saved since. After a mere crash it would not.
     #[test]
-    fn a_pair_of_a_wiped_disk_and_a_known_copy_awaits_its_owner_whose_word_mends_it() {
+    fn a_pair_of_a_wiped_disk_and_a_known_copy_awaits_its_owner() {
         for (disk, expected) in [(DiskFate::Old, Some(Excuse::AwaitsOwner)), (DiskFate::Kept, None)] {
             let keys = "peers.online = 3\npeers.always_on = 2\nworld.cells_per_peer = 0.4\nworld.cell_kb = 10";
             let (mut sim, mut blows, pair) = (Sim::story(keys), Blows::default(), [PeerNo(0), PeerNo(1)]);
@@ -611,32 +611,7 @@ mod tests {
             pair.into_iter().for_each(|peer| sim.restart(peer));
             let (waiver, recovered) = recover(&mut sim, &blows);
             assert_eq!((waiver.cells.into_values().next(), recovered), (expected, Ok(())));
-            if expected.is_some() {
-                sim.listen_to(pair[0]);
-                sim.ask(pair[0], |tag| api::Request::Vouch { tag, accept_loss: true });
-                sim.run_for(30 * SECOND);
-                assert_eq!(is_mended(&sim, &[], &[]), Ok(()));
-            }
         }
-    }
-
-    #[test]
-    fn numbers_of_a_later_era_are_noticed() {
-        let (mut sim, alone) = (Sim::story("peers.online = 1\nworld.cells_per_peer = 1"), PeerNo(0));
-        let leaps = |sim: &mut Sim| {
-            assert!(matches!(sim.act(alone, Action::Gather { node: None }), Outcome::Saved { .. }));
-            sim.run_for(REST);
-            leap(sim).is_some()
-        };
-        sim.back_up(alone);
-        assert!(!leaps(&mut sim));
-        sim.crash(alone, DiskFate::Old);
-        sim.forget_what_was_seen(alone);
-        sim.restart(alone);
-        sim.run_for(10 * SECOND);
-        sim.ask(alone, |tag| api::Request::Vouch { tag, accept_loss: true });
-        sim.run_for(30 * SECOND);
-        assert!(leaps(&mut sim));
     }
 
     #[test]

@@ -247,18 +247,16 @@ mod tests {
     }
 
     #[test]
-    fn two_old_disks_of_four_are_excused_and_an_owners_word_mends_them() {
+    fn two_old_disks_of_four_are_excused_and_no_word_mends_them() {
         let (mut sim, mut blows) = group_of(4);
         for peer in TWO {
             blows.note(&sim, &old_disk(peer));
             put_back(&mut sim, peer);
         }
         assert_eq!(excuse_of(&mut sim, &blows), Some(Excuse::MajorityLost));
-        sim.ask(TWO[0], |tag| Request::Vouch { tag, accept_loss: true });
+        sim.ask(TWO[0], |tag| Request::Vouch { tag, accept_loss: false });
         sim.run_for(A_WHILE);
-        assert_eq!(excuse(&mut sim, &blows, CELL), None);
-        assert!(matches!(sim.say(TWO[1], "back"), api::Outcome::Saved { .. }));
-        sim.assert_promises_kept();
+        assert!(TWO.into_iter().all(|peer| unconfirmed(&mut sim, peer, CELL).is_some()));
     }
 
     #[test]

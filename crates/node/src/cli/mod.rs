@@ -107,18 +107,13 @@ enum Command<P: Play> {
     /// Say what is wrong with this peer's disk, clock, reachability or uplink, and what to do. Exits 1 on a problem
     Doctor,
     /// After a reboot, give your word that this folder is no old copy, so that its cells need not wait for one more voter
+    ///
+    /// If it has in fact been restored from a snapshot of the whole disk, or a clone of it has run elsewhere, other players may
+    /// lose saved actions for good. Waiting for one more voter is always safe.
     Vouch {
-        // Gains an end to the wait of a rebooted bare majority; the time saved was not measured. Off, since a wrong
-        // word can lose saved actions. Give it only if the folder was never restored or copied. See
-        // journal/restored-folders.md.
-        /// Give the word. Without this, it only says what you would be promising
-        #[arg(long)]
-        not_a_copy: bool,
-        // Gains a way on from an old folder; there is nothing to measure. Off, since it gives up saved actions. Give it
-        // only when no later copy is left. See journal/restored-folders.md.
-        /// It is an old copy, and no later one is left: go on from it, and lose all that was saved since
-        #[arg(long, conflicts_with = "not_a_copy")]
-        accept_loss: bool,
+        /// Withdrawn. It only says what to do instead
+        #[arg(long = "not-a-copy", alias = "accept-loss", hide = true)]
+        wants_rollback: bool,
     },
     /// Save the world in one file: all of it while this peer runs, and otherwise what this folder has, which in a small
     /// world is all too. `new --from` makes a new world of it
@@ -184,7 +179,7 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
         }
         Command::Play(command) => return command.run(&dir).await,
         Command::Doctor => return Ok(doctor::doctor(&dir, app.game).await),
-        Command::Vouch { not_a_copy, accept_loss } => print(&vouch::vouch(&dir, not_a_copy, accept_loss).await?),
+        Command::Vouch { wants_rollback } => print(&vouch::vouch(&dir, wants_rollback).await?),
         Command::Backup { file } => return save(app.game, &dir, &file).await,
         Command::Key(command) => print(&command.run(&dir).await?),
         Command::Completions { shell } => {

@@ -88,13 +88,13 @@ pub fn restored(why: Restored) -> &'static str {
     match why {
         Restored::Copied => {
             "This folder has been copied, moved or restored since it last ran, so it saves nothing until other voters \
-             confirm it. If it was the last to leave there are none: if you are sure that it is the newest copy, see \
-             `driftmoor vouch`."
+             confirm it. If it was the last to leave there are none: `driftmoor refound` then goes on from it, in a \
+             successor world."
         }
         Restored::Outdated => {
             "This folder is an old copy, or has lost its log. It saves nothing until other voters confirm it. Put the \
              newest copy back, or ask your friends to come online: it takes all that they have. If it still waits after \
-             that, nobody can show that they have everything, and `driftmoor vouch --accept-loss` goes on with it."
+             that, nobody can show that they have everything, and `driftmoor refound` goes on from it in a successor world."
         }
     }
 }

@@ -123,8 +123,7 @@ enum Question {
     Backup,
     Key,
     KeyForSuccessor,
-    NotACopy,
-    AcceptLoss,
+    Vouch,
 }
 
 async fn ask(State(launcher): Shared, Path(number): Path<Number>, Json(question): Json<Question>) -> Answer<Output> {
@@ -135,8 +134,7 @@ async fn ask(State(launcher): Shared, Path(number): Path<Number>, Json(question)
         Question::Backup => &["backup", &backup],
         Question::Key => &["key", "export"],
         Question::KeyForSuccessor => &["key", "export", "--anyway"],
-        Question::NotACopy => &["vouch", "--not-a-copy"],
-        Question::AcceptLoss => &["vouch", "--accept-loss"],
+        Question::Vouch => &["vouch"],
     };
     if matches!(question, Question::Backup) {
         // One that was never fetched is nobody's backup, and `backup` might refuse to replace it.

@@ -241,8 +241,9 @@ async fn a_backup_is_replaced_only_by_one_that_has_all_of_it() {
     assert_fails(world.cli(0, &["backup", &file]).await, 1, "was not replaced");
 
     // Nor once the restored folder has gone further, by another way.
+    world.hide_the_copy(0);
     world.start(0, &["run"]);
-    eventually("the owner's word", async || world.client(0).vouch(true).await.ok().filter(|it| !it.is_empty())).await;
+    eventually("the peer to start", async || world.client(0).status().await.ok()).await;
     let client = Client::in_folder(world.folder(0)).await.unwrap();
     for line in 0..40 {
         save(&client, Action::Say { text: line.to_string() }).await;
@@ -377,39 +378,6 @@ async fn among_thirty_friends_each_folder_alone_has_the_whole_world() {
         belongings.check(new.client(0)).await;
         assert_eq!(fresh(new.client(0)).await.mural, mural);
     }
-}
-
-#[tokio::test]
-async fn what_was_given_up_of_a_log_that_was_set_aside_is_in_no_backup() {
-    let mut world = World::of(1).await;
-    let (folder, old) = (world.folder(0), world.folder(0).with_extension("old"));
-    fresh(world.client(0)).await;
-    world.stop(0, Signal::TERM).await;
-    copy_folder(&folder, &old);
-    world.start(0, &["run"]);
-    for cell in [3, 5] {
-        sail(world.client(0), cell).await;
-    }
-    world.stop(0, Signal::TERM).await;
-    fs::rename(folder.join(store::LOG_FILE), old.join(store::DAMAGED_LOG_FILE)).unwrap();
-    fs::remove_dir_all(&folder).unwrap();
-    copy_folder(&old, &folder);
-    world.start(0, &["run"]);
-    let accept = async || world.cli(0, &["vouch", "--accept-loss"]).await.out.contains("took your word").then_some(());
-    eventually("the peer to start", async || world.cli(0, &["status"]).await.out.contains("vouch").then_some(())).await;
-    eventually("the word to be taken", accept).await;
-    let client = Client::in_folder(&folder).await.unwrap();
-    save(&client, Action::Say { text: "from the backup".into() }).await;
-    world.stop(0, Signal::TERM).await;
-
-    let file = back_up(&world, 0, "nightly").await;
-    world.start(0, &["run"]);
-    let hosted = async || client.status().await.unwrap().hosted.len();
-    save(&client, Action::Say { text: "a day later".into() }).await;
-    let before = hosted().await;
-    let ran = world.cli(0, &["backup", &file]).await;
-    assert!(ran.code == 0 && !ran.out.contains("lost"), "{ran:?}");
-    assert_eq!(hosted().await, before);
 }
 
 #[tokio::test]

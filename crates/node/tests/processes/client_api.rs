@@ -198,7 +198,7 @@ async fn an_owners_word_is_not_passed_on_to_the_peers_next_run() {
         world.kill(&[0]).await;
         world.start(0, &["run"]);
     };
-    let (vouched, ()) = tokio::join!(client.vouch(false), restart);
+    let (vouched, ()) = tokio::join!(client.vouch(), restart);
     assert!(vouched.is_err(), "{vouched:?}");
 }
 

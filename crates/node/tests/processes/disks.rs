@@ -173,8 +173,10 @@ async fn two_of_three_come_back_from_a_power_cut_on_their_owners_word() {
         eventually("the two to meet", async || world.client(peer).status().await.ok()?.hosted.into_iter().find(waits))
             .await;
         assert!(world.cli(peer, &["status"]).await.out.contains("driftmoor vouch"));
-        crate::command_line::assert_fails(world.cli(peer, &["vouch"]).await, 1, "nothing was done");
-        assert!(world.cli(peer, &["vouch", "--not-a-copy"]).await.out.contains("cells took your word"));
+        for option in ["--not-a-copy", "--accept-loss"] {
+            crate::command_line::assert_fails(world.cli(peer, &["vouch", option]).await, 1, "driftmoor refound");
+        }
+        assert!(world.cli(peer, &["vouch"]).await.out.contains("cells took your word"));
     }
     belongings.say(world.client(0), "without the third".into()).await;
     belongings.check(world.client(1)).await;

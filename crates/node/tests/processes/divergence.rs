@@ -142,11 +142,9 @@ async fn the_two_histories_of_a_rolled_back_disk_stay_apart_and_everybody_is_tol
     world.kill(&[0, 1, 2]).await;
 
     copy_folder(&backup, &world.folder(0));
-    world.forget_marks();
-    world.forget_counters();
+    world.hide_the_copy(0);
     world.start(0, &["run"]);
     let founder = eventually("the founder", async || client::Client::in_folder(world.folder(0)).await.ok()).await;
-    founder.vouch(false).await.unwrap();
     save(&founder, say("second")).await;
     for friend in [1, 2] {
         world.start(friend, &["run"]);

@@ -135,14 +135,11 @@ async fn waits_with_nobody_to_ask(how: Restore, counter: Counter) -> World {
 }
 
 #[tokio::test]
-async fn a_backup_copied_afresh_is_caught_by_the_counter_and_runs_only_if_its_owner_accepts_the_loss() {
+async fn a_backup_copied_afresh_is_caught_by_the_counter_and_no_word_opens_it() {
     let world = waits_with_nobody_to_ask(Restore::CopiedAfresh, Counter::Survives).await;
-    assert!(world.cli(LAST, &["vouch", "--not-a-copy"]).await.out.contains("No cell took your word"));
-    let said = world.cli(LAST, &["vouch", "--accept-loss"]).await.out;
-    assert!(said.contains("cells took your word") && said.contains("forgotten which histories"), "{said}");
-    save(world.client(LAST), Action::Say { text: "from the backup".into() }).await;
-    let said = world.cli(LAST, &["vouch", "--accept-loss"]).await.out;
-    assert!(said.contains("No cell took your word") && said.contains("forgotten which histories"), "{said}");
+    let said = world.cli(LAST, &["vouch"]).await.out;
+    assert!(said.contains("No cell took your word") && said.contains("refound"), "{said}");
+    assert_saves_nothing(&world, OUTDATED).await;
 }
 
 #[tokio::test]
@@ -245,15 +242,11 @@ async fn the_newest_folder_is_not_taken_for_an_old_one_because_a_backup_was_trie
     friends.restore(Counter::Survives);
     assert_saves_nothing(&friends.world, OUTDATED).await;
 
-    let Friends { world, belongings, .. } = &mut friends;
+    let world = &mut friends.world;
     world.kill(&[LAST]).await;
     put_back(&newest, &folder);
     world.start(LAST, &["run"]);
     assert_saves_nothing(world, COPIED).await;
-    let said = world.cli(LAST, &["vouch", "--not-a-copy"]).await.out;
-    assert!(said.contains("cells took your word") && said.contains("delete the original"), "{said}");
-    belongings.check(world.client(LAST)).await;
-    assert!(!world.cli(LAST, &["status"]).await.out.contains("vouch"));
 }
 
 #[tokio::test]

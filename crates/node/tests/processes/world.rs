@@ -198,6 +198,20 @@ impl World {
         let _ = fs::remove_dir_all(self.root.path().join("state"));
     }
 
+    /// Leaves no trace that a stopped peer's folder was restored, as the rollback of a whole disk would.
+    pub fn hide_the_copy(&self, peer: usize) {
+        let (folder, marks) = (self.folder(peer), store::Marks::Dir(self.root.path().join("marks")));
+        let identity = &store::read_identity(&folder).unwrap().unwrap();
+        let profile = &store::read_profile(&folder, &rules::Driftmoor).unwrap().unwrap();
+        let mut records = Vec::from_iter(store::read_whole(&folder).unwrap().0);
+        records.retain(|(key, _)| *key != peer::stored::anchor_key());
+        store::Seed { identity, profile, records, mark: Some((&marks, peer::Mark([0; 16]))) }
+            .write_log(&folder)
+            .unwrap();
+        self.forget_marks();
+        self.forget_counters();
+    }
+
     /// The scene of `player`, once its cell has a whole group and no running peer has a group that is changing.
     pub async fn settled(&self, player: usize) -> Scene {
         let whole = self.running().len().min(9);

@@ -167,8 +167,7 @@ async fn a_lone_windows_peer_opens_after_a_reboot_unless_its_folder_is_a_copy() 
     reboot().await;
     world.start(0, &["run"]);
     eventually("the copy to be noticed", async || world.client(0).status().await.ok()?.restored).await;
-    assert_eq!(world.cli(0, &["vouch", "--not-a-copy"]).await.code, 0);
-    belongings.check(world.client(0)).await;
+    assert!(world.cli(0, &["vouch"]).await.out.contains("No cell took your word"));
 }
 
 #[tokio::test]

@@ -1,5 +1,5 @@
-//! What a cell remembers of avatars that are elsewhere, so that one can be found after a loss has broken its trail.
-//! The search is in `coordinator::search`.
+//! What rules 17 kept in order to find an avatar after a rollback. Nothing reads it any more, but it is part of the state that
+//! stored logs come to.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -19,27 +19,6 @@ pub(crate) struct Traces {
     leavers: VecDeque<(PlayerId, CellId)>,
     /// At its home, the cells that an avatar was in before, the latest last. One that goes back in time has it again.
     stays: BTreeMap<PlayerId, Vec<CellId>>,
-}
-
-/// What a cell has of an avatar.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Trace {
-    Here {
-        crossings: u64,
-    },
-    /// It has left, and its destination or its home has yet to confirm that.
-    Leaving,
-    Left(CellId),
-    Nothing,
-}
-
-/// To an avatar's home: this lead has led nowhere, so search for the avatar.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct DeadEnd {
-    pub lead: Whereabouts,
-    pub remembered: Option<CellId>,
-    /// Should no cell have it.
-    pub start: Start,
 }
 
 /// How a search ends. It counts only if the home still has the avatar `at` the same place.
@@ -66,24 +45,9 @@ impl Traces {
         stays.drain(..(stays.len() + 1).saturating_sub(MAX_STAYS));
         stays.push(cell);
     }
-
-    pub fn stays(&self, player: PlayerId) -> impl Iterator<Item = CellId> {
-        self.stays.get(&player).into_iter().flatten().copied()
-    }
 }
 
 impl State {
-    pub fn trace(&self, player: PlayerId) -> Trace {
-        let border = &self.border;
-        if let Some((_, passport)) = self.passport(player) {
-            Trace::Here { crossings: passport.crossings }
-        } else if border.trails.contains_key(&player) || border.transfers_of(player).next().is_some() {
-            Trace::Leaving
-        } else {
-            border.traces.leavers.iter().find(|it| it.0 == player).map_or(Trace::Nothing, |it| Trace::Left(it.1))
-        }
-    }
-
     pub(super) fn end_search(&mut self, setting: &mut Setting, Finding { player, login, at, now, anew }: Finding) {
         if self.homed.get(&player.id) != Some(&at) || !setting.world.contains(now.cell) {
             return;

@@ -5,14 +5,12 @@
 //! waiting for the old one asks again. Nothing is ever said on the strength of a proposal, only of an applied entry, so
 //! a coordinator that has been deposed without knowing it can be slow but not wrong.
 
-mod adoption;
 mod audience;
 mod births;
 mod budget;
 mod custodian;
 mod errands;
 mod invites;
-mod search;
 mod transfers;
 mod tree;
 
@@ -20,27 +18,25 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use game::{Direction, Grid};
-use group::{Era, Group};
+use group::Group;
 use link::Vitals;
 use protocol::{Outcome, Refusal, Tag};
 use wire::{
     Bug, Bytes, CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Signature, Tick, Time, Version, encode,
 };
 
-use self::adoption::Adoption;
 use self::audience::Audience;
 use self::births::Birth;
 use self::budget::{ARRIVAL_BYTES, Budget, KNOCK_BYTES};
 use self::custodian::Custodian;
 pub(crate) use self::custodian::VISIT_EVERY;
 use self::errands::{Errand, Errands};
-use self::search::Search;
 use self::transfers::Crossing;
 use crate::Rare;
 use crate::backup::Snapshot;
 use crate::cell::{
     Applied, Badge, Clock, Command, Fact, Login, Proposal, RECORDED_ACTIONS, Recall, RequestKey, State, TransferNumber,
-    Whereabouts, tree as family,
+    tree as family,
 };
 use crate::env::{Batch, Env};
 use crate::message::{Answer, Entrance, Hint, Petition, ThawTalk, Welcome, Word};
@@ -84,8 +80,6 @@ enum Question {
     Knock { login: Login, asked: u32, roster: Index },
     Invites { serial: u32, maker: PeerId },
     Admission(PeerId, wire::CodeId),
-    Trace { home: CellId, player: PlayerId, nonce: u64 },
-    Finding { dead_end: Whereabouts, now: Whereabouts },
 }
 
 /// What a question waits for.
@@ -111,10 +105,8 @@ pub(crate) struct Coordinator {
     /// The same for actions.
     undecided: Map<Badge, Vec<RequestKey>>,
     crossings: Map<PlayerId, Crossing>,
-    searches: Map<PlayerId, Search>,
     errands: Errands,
     births: Map<CellId, Birth>,
-    adoption: Option<Adoption>,
     pub custodian: Custodian,
     questions: Vec<(Contact, Question, Awaited)>,
     warm_at: Time,
@@ -137,10 +129,8 @@ impl Coordinator {
             under_way: Set::default(),
             undecided: Map::default(),
             crossings: Map::default(),
-            searches: Map::default(),
             errands: Errands::left_in(now, desk.state),
             births: Map::default(),
-            adoption: Adoption::due(desk),
             custodian: Custodian::left_in(desk),
             questions: Vec::new(),
             warm_at: now,
@@ -188,7 +178,6 @@ impl Coordinator {
             && self.queue.is_empty()
             && self.errands.is_empty()
             && self.births.is_empty()
-            && self.adoption.is_none()
             && self.custodian.is_idle()
             && self.questions.is_empty()
     }
@@ -265,18 +254,12 @@ impl Coordinator {
     }
 
     fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
-        let (now, Entrance { login, asked, vitals, perch, roster, start, seen, after_loss }) =
-            (desk.env.net.now, entrance);
+        let (now, Entrance { login, asked, vitals, perch, roster, start, seen }) = (desk.env.net.now, entrance);
         if seen.is_some_and(|seen| desk.group.lacks(&seen)) {
             desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
             return desk.env.net.answer(&player, self.cell, Answer::Forked);
         }
-        let era = after_loss.as_ref().map_or(Era::default(), |it| it.era.max(Era::of(self.epoch)));
-        let sought = after_loss.as_ref().map_or(0, |it| it.crossings);
-        if let Some(dead_end) = after_loss.and_then(|it| it.dead_end) {
-            self.on_dead_end(desk, player, login, dead_end);
-        }
-        if let Some(passport) = desk.state.sought_passport(player.id, login, sought) {
+        if let Some(passport) = desk.state.sought_passport(player.id, login) {
             if passport.login.fences(login) {
                 return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
             }
@@ -288,12 +271,7 @@ impl Coordinator {
             if desk.env.planted.has(Bug::ServeLaggingView) && passport.login == login {
                 return self.welcome(desk, player, login, asked, roster);
             }
-            let is_outdated = desk.state.dated(player.id, era).is_some();
-            if is_outdated {
-                self.submit(now, Command::Date(player.id, era));
-            }
             let is_in = passport.login == login
-                && !is_outdated
                 && desk.state.contact(player.id) == Some(player)
                 && desk.state.game.is_present(player.id);
             return match is_in {
@@ -439,8 +417,8 @@ impl Coordinator {
     fn ask(&mut self, now: Time, asker: Contact, question: Question) {
         let ahead = match question {
             // The answer tells what came of commands that were submitted for it, or for an earlier copy of it.
-            Question::Invites { .. } | Question::Admission(..) | Question::Finding { .. } => self.queue.len(),
-            Question::Audit(_) | Question::Snapshot(_) | Question::Knock { .. } | Question::Trace { .. } => 0,
+            Question::Invites { .. } | Question::Admission(..) => self.queue.len(),
+            Question::Audit(_) | Question::Snapshot(_) | Question::Knock { .. } => 0,
         };
         self.questions.push((asker, question, Awaited::Commands(ahead)));
         self.propose_by = now;
@@ -461,7 +439,7 @@ impl Coordinator {
     fn send_word(&self, desk: &mut Desk, to: CellId, word: Word) -> bool {
         let net = &desk.env.net;
         let hint = match &word {
-            Word::Offer { .. } | Word::Moved(..) | Word::Seek(..) => net.hint_of(desk.group),
+            Word::Offer { .. } | Word::Moved(..) => net.hint_of(desk.group),
             // A new avatar comes without an offer.
             Word::Deliver(delivery) if delivery.traveller.passport.crossings == 0 => net.hint_of(desk.group),
             _ => Hint::of_coordinator(self.epoch, net.me),
@@ -499,10 +477,6 @@ impl Coordinator {
                     }
                 }
                 Question::Knock { login, asked, roster } => self.welcome(desk, asker, login, asked, roster),
-                Question::Trace { home, player, nonce } => {
-                    self.send_word(desk, home, Word::Trace(player, nonce, desk.state.trace(player)));
-                }
-                Question::Finding { dead_end, now } => self.tell_finding(desk, asker, dead_end, now),
                 Question::Invites { serial, maker } => self.list_invites(desk, asker, serial, maker),
                 Question::Admission(maker, code) => self.answer_application(desk, asker, maker, code),
             }
@@ -584,7 +558,7 @@ impl Coordinator {
         let roll = self.audience.call_roll(&mut desk.env.net, &mut self.budget);
         let crossings = self.tend_crossings(desk);
         let errands = self.run_errands(desk);
-        let births = self.tend_births(desk).min(self.tend_adoption(desk));
+        let births = self.tend_births(desk);
         let thaws = self.custodian.tend(desk);
         std::mem::take(&mut self.custodian.commands).into_iter().for_each(|it| self.submit(desk.env.net.now, it));
         if !self.audience.is_empty() && desk.env.net.now >= self.warm_at {

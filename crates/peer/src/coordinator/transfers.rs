@@ -180,8 +180,6 @@ impl Coordinator {
                 self.submit(now, Command::Moved { player, to, teller: from });
             }
             Word::Moved(..) => {}
-            Word::Seek(player, nonce) => self.on_seek(desk, from, player, nonce),
-            Word::Trace(player, nonce, trace) => self.on_trace(desk, from, player, nonce, trace),
             Word::Noted(player, crossings) => {
                 let covered = desk.state.border.trails.get(&player).is_some_and(|trail| trail.crossings <= crossings);
                 if covered && self.errands.finish(Errand::TellHome(player)) {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use group::{Doubt, Era};
+use group::Doubt;
 use protocol::Reply;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Contact, Rng, Time, encode};
@@ -78,7 +78,8 @@ impl Stamp {
     pub fn doubt(self, guard: Guard) -> Option<Doubt> {
         match guard.mark {
             _ if guard.counter > Some(self.counter) => Some(Doubt::Outdated),
-            Some(mark) if self.reaches(mark) => None,
+            // A mark speaks only of this machine. The folder may have been away, and what is here now its backup.
+            Some(mark) if self.reaches(mark) => guard.copied.then_some(Doubt::Copied),
             Some(mark) if mark.0[8..] == self.lineage => Some(Doubt::Outdated),
             // Another copy has been started here, which may have been the older one.
             Some(_) => Some(Doubt::Copied),
@@ -141,13 +142,8 @@ impl Disk {
     }
 
     /// A replica acts as a member, so from now on every other copy of this folder is an old one.
-    pub fn take_part(&mut self, era: Era) {
-        self.stamp.counter.run = self.next_run.take().unwrap_or(self.stamp.counter.run).max(era.0);
-    }
-
-    /// No copy of this folder has taken part in a later one on this machine, unless the counter was lost.
-    pub fn latest_era(&self) -> Era {
-        Era(self.next_run.unwrap_or(self.stamp.counter.run))
+    pub fn take_part(&mut self) {
+        self.stamp.counter.run = self.next_run.take().unwrap_or(self.stamp.counter.run);
     }
 
     /// The batch that edits made now will be part of.

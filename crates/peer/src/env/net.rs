@@ -287,7 +287,7 @@ impl Net {
     pub fn hint_of(&self, group: &Group) -> Hint {
         let roster = group.roster();
         Hint {
-            epoch: group.epoch_of_history(),
+            epoch: group.epoch(),
             coordinator: group.coordinator().map(|coordinator| self.freshen(coordinator)),
             roster: roster.index,
             voters: roster.voters().map(|voter| self.freshen(voter.contact)).collect(),

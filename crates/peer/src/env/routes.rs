@@ -74,7 +74,6 @@ struct Route {
     is_witnessed: bool,
     renew_at: Time,
     witnesses: Option<Box<Witnesses>>,
-    inquest: Option<Box<parents::Inquest>>,
     /// One who has been expelled and seems to be all that hosts the cell. Until then it may invite us, and nothing else.
     expelled_host: Option<Box<(PeerId, Time)>>,
     /// A petition has been kept back until the coordinator has shown its lineage.
@@ -329,13 +328,12 @@ impl Routes {
         hint.voters.shrink_to(group::Roster::MAX);
         let own = teller.id == net.me.id;
         let known = self.routes.get(&cell).map(|route| &route.hint);
-        if self.eras.bars(cell, &hint, own) {
+        if !own && self.eras.rules_out(cell, &hint) {
             return;
         }
         if !own && is_heeded && !self.tellers.may_name(net, teller.id, &hint, known) {
             return;
         }
-        self.hear_at_inquest(net, cell, teller, &hint);
         if own && hint.coordinator.is_some_and(|it| net.standing(it.id) == Standing::Up) && !hint.is_stranded() {
             self.prefer_own(net.now, cell, &hint);
         }
@@ -373,7 +371,7 @@ impl Routes {
 
     /// Takes in a hint that the caller has from a source that can be trusted for this cell.
     pub fn vouch(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: Hint) {
-        if self.eras.bars(cell, &hint, teller == net.me.id) {
+        if teller != net.me.id && self.eras.rules_out(cell, &hint) {
             return;
         }
         let route = self.route(net, cell);

@@ -83,10 +83,6 @@ impl Images {
         Some((from, message))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub fn expire(&mut self, env: &mut Env) {
         for (_, lapsed) in self.0.extract_if(.., |_, waiting| env.net.now >= waiting.until) {
             env.chunks.unpin(env.net.now, &lapsed.chunks);

@@ -8,9 +8,9 @@ use wire::{CellId, Contact, Hash, Index, MemberId, PeerId};
 
 use super::Host;
 use super::orphans::{Ground, ORPHANED, Teller};
-use crate::cell::{Clock, tree};
+use crate::cell::Clock;
 use crate::env::{Env, Net};
-use crate::message::{Comparison, Message};
+use crate::message::Message;
 
 /// A seat that is pushed out is called again within seconds.
 const MAX_CALLED: usize = 256;
@@ -34,11 +34,8 @@ impl Host {
         if message.seeks_coordinator() && env.routes.is_voter(&env.net, cell, from.id) {
             self.called_seats.note(cell, message.addressee());
         }
-        if let Some(era) = self.birth_given_up(env, cell, Era::of(message.epoch())) {
-            if !tree::births(cell).any(|(parent, _)| self.is_era_secondhand(&env.net, parent, from.id, era)) {
-                env.net.send(&from, Message::Compare(cell, Comparison::GivenUp(era)));
-            }
-        } else if self.may_have_lost(&env.net, from.id, cell, message, message.roster())
+        if self.birth_given_up(env, cell, Era::of(message.epoch())).is_none()
+            && self.may_have_lost(&env.net, from.id, cell, message, message.roster())
             && self.may_return_seats(env, cell, from, message)
         {
             env.net.send(&from, Message::Group(cell, request));

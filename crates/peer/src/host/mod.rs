@@ -42,9 +42,9 @@ use self::images::Images;
 use self::limits::Allowance;
 use self::lost_seats::CalledSeats;
 use self::orphans::is_needed_at_once;
-pub(crate) use self::orphans::{Aside, Revival, Stand, aside_key};
+pub(crate) use self::orphans::{Aside, Revival, aside_key};
 pub(crate) use self::poll::FormerCells;
-use self::poll::{Objectors, Polling};
+use self::poll::Polling;
 use self::promises::Promises;
 pub(crate) use self::promises::bond_key;
 pub(crate) use self::referrals::{Referrals, referrals_key};
@@ -86,7 +86,6 @@ pub(crate) struct Host {
     deposits: Deposits,
     allowance: Allowance,
     polling: Polling,
-    objectors: Objectors,
     former: FormerCells,
     dirty: Vec<CellId>,
     timers: BinaryHeap<Reverse<(Time, CellId)>>,
@@ -274,7 +273,7 @@ impl Host {
         if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
             return;
         }
-        if message.passes_for_another(from.id) || self.shuns(env, from.id, cell, &message) {
+        if message.passes_for_another(from.id) {
             return;
         }
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
@@ -564,6 +563,16 @@ impl Host {
         self.touch_where(|it| it.group.doubt().is_some_and(|held| held < doubt), |it| it.group.doubt_disk(doubt));
     }
 
+    /// The owner says that the disk is current. Returns the cells that had use for that.
+    pub fn take_owners_word(&mut self) -> Vec<CellId> {
+        let mut cells = Vec::new();
+        self.touch_where(
+            |it| it.group.doubt().is_some(),
+            |it| cells.extend(it.group.take_owners_word().then_some(it.cell)),
+        );
+        cells
+    }
+
     /// The gravest that any replica is still in.
     pub fn doubt(&self) -> Option<Doubt> {
         self.replicas.values().filter_map(|replica| replica.group.doubt()).max()
@@ -680,7 +689,7 @@ impl Host {
             replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));
             match replica.group.doubt() {
                 _ if replica.group.needs_poll() => self.polling.want(),
-                None => env.disk.take_part(Era::of(replica.group.epoch())),
+                None => env.disk.take_part(),
                 Some(_) => {}
             }
             match fate {

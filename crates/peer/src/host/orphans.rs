@@ -4,13 +4,11 @@
 //! erases nothing: the replica runs on, and is only *set aside* on disk when its place is needed for a new seat. It is
 //! taken up again, with any promise that binds it, if that seat is lost. A running replica is stopped on the word of two
 //! (see [`outlived`]), and not even then among a few friends. Nor is it given up while it has a chunk that its successor lacks.
-//! There is room for only a few that have been set aside: [`aside`] says which stay. One that was left for a lie is
-//! taken up again on its owner's word, if its voters can show that: see [`refutations`].
+//! There is room for only a few that have been set aside: [`aside`] says which stay.
 
 mod aside;
 mod outlived;
 mod precautions;
-mod refutations;
 
 use std::time::Duration;
 
@@ -22,7 +20,6 @@ pub(crate) use self::aside::{Aside, aside_key};
 pub(super) use self::aside::{Ground, Teller};
 pub(crate) use self::outlived::Revival;
 pub(super) use self::precautions::Precaution;
-pub(crate) use self::refutations::Stand;
 use super::Host;
 use super::replica::Replica;
 use super::sealed::remake;
@@ -49,8 +46,6 @@ pub(super) fn rests_on_hearsay(group: &Group) -> bool {
 impl Host {
     pub fn on_comparison(&mut self, env: &mut Env, from: Contact, cell: CellId, comparison: Comparison) {
         let seat = match &comparison {
-            // A log that is set aside answers too, whether or not a replica runs.
-            &Comparison::Questioned(stand) => return self.testify(&mut env.net, from, cell, stand),
             Comparison::Compatible { lacked, seat, .. } if lacked.is_empty() => *seat,
             _ => None,
         };
@@ -67,7 +62,6 @@ impl Host {
             Comparison::History(theirs) if replica.group.contradicts(&theirs) => {
                 self.on_other_history(env, from, cell, theirs)
             }
-            Comparison::GivenUp(era) => self.on_given_up(env, from.id, cell, era),
             Comparison::History(theirs) if theirs.index > ours.index => {
                 env.net.send(&from, Message::Compare(cell, Comparison::History(ours)))
             }
@@ -84,8 +78,6 @@ impl Host {
             Comparison::Unreferred => self.refer_fellow(&mut env.net, cell, from),
             Comparison::Referring(_) if replica.group.roster().on_peer(from.id).is_none() => {}
             Comparison::Referring(referrals) => self.take_referrals(env, cell, referrals),
-            Comparison::Stood { stand, has_left_it } => self.on_testimony(env, from.id, cell, stand, has_left_it),
-            Comparison::Questioned(_) => {}
             Comparison::Compatible { lacked, is_secondhand, .. } => {
                 if is_successor && remake(env, || replica.group.image(), &lacked) {
                     // It has asked too soon, and asks again on hearing this.

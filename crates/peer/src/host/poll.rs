@@ -11,11 +11,10 @@
 //! It is repeated for as long as a replica waits, which is how an old copy finds those who have gone on without it.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use group::{Doubt, Era, Position};
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Index, PeerId, Time, Version, encode};
+use wire::{CellId, Index, PeerId, Version, encode};
 
 use super::Host;
 use crate::env::{Env, Quest, Record};
@@ -26,26 +25,6 @@ use crate::message::{Known, Message, PollTalk};
 const ROUNDS: u32 = 5;
 /// One cell is enough to show a disk to be old, so neither the notes of former cells nor an answer need be complete.
 const MAX_CELLS: usize = 256;
-/// Time enough for a peer that says that it hosts a later log to begin handing it over.
-const TIME_TO_DELIVER: Duration = Duration::from_secs(20);
-const MAX_OBJECTORS: usize = 64;
-
-/// Those who have voided the owner's word, and when they first did. Nobody may do so for ever on a mere claim.
-#[derive(Default)]
-pub(super) struct Objectors(VecDeque<(PeerId, Time)>);
-
-impl Objectors {
-    fn note(&mut self, now: Time, peer: PeerId) {
-        if self.0.iter().all(|&(objector, _)| objector != peer) {
-            self.0.drain(..(self.0.len() + 1).saturating_sub(MAX_OBJECTORS));
-            self.0.push_back((peer, now));
-        }
-    }
-
-    fn has_had_its_time(&self, now: Time, peer: PeerId) -> bool {
-        self.0.iter().any(|&(objector, since)| objector == peer && now - since >= TIME_TO_DELIVER)
-    }
-}
 
 /// How far this peer's replicas had got when it gave them up, the latest last.
 #[derive(Default, Serialize, Deserialize)]
@@ -58,10 +37,6 @@ impl FormerCells {
         self.0.drain(..(self.0.len() + 1).saturating_sub(MAX_CELLS));
         self.0.push_back((cell, Era::of(applied.epoch), applied.index));
         env.disk.put_casually(Record::FormerCells, encode(self));
-    }
-
-    fn era(&self, cell: CellId) -> Option<Era> {
-        self.0.iter().find(|(former, ..)| *former == cell).map(|&(_, era, _)| era)
     }
 
     pub(super) fn applied_since(&self, cell: CellId, since: Era) -> Option<Index> {
@@ -84,21 +59,11 @@ pub(super) struct Poll {
     cells: Vec<(CellId, Era, Index)>,
     answered: Vec<PeerId>,
     rounds: u32,
-    /// Whether one of the answers was that a later log is hosted, and whether that voided a word of the owner's.
-    has_objection: bool,
-    has_voided: bool,
 }
 
 impl Polling {
     pub fn want(&mut self) {
         if matches!(self, Self::Idle) {
-            *self = Self::Wanted;
-        }
-    }
-
-    /// The owner has just given a word. Whoever has objected in the open poll had none to object to, so that poll must not carry it.
-    pub fn ask_objectors_again(&mut self) {
-        if matches!(self, Self::Open(poll) if poll.has_objection) {
             *self = Self::Wanted;
         }
     }
@@ -110,14 +75,7 @@ impl Host {
         let cells: Vec<_> = waiting.map(|it| (it.cell, it.group.era(), it.group.last_index())).collect();
         self.polling = match cells.is_empty() {
             true => Polling::Idle,
-            false => Polling::Open(Poll {
-                nonce: env.net.rng.u64(..),
-                cells,
-                answered: Vec::new(),
-                rounds: 0,
-                has_objection: false,
-                has_voided: false,
-            }),
+            false => Polling::Open(Poll { nonce: env.net.rng.u64(..), cells, answered: Vec::new(), rounds: 0 }),
         };
         self.ask_the_silent(env);
     }
@@ -161,12 +119,6 @@ impl Host {
         cells: &[(CellId, Era, Index)],
         seen: impl Fn(CellId) -> Option<(Era, Version)>,
     ) -> Vec<(CellId, Known)> {
-        let later = |&(cell, asked, _): &(CellId, Era, Index)| {
-            let hosted = self.replicas.get(&cell).map(|it| it.group.era());
-            let era = hosted.max(self.former.era(cell)).max(seen(cell).map(|(era, _)| era))?;
-            (era > asked).then_some((era, cell))
-        };
-        let latest = cells.iter().filter_map(later).max().map(|(era, cell)| (cell, Known::Era(era)));
         let known = |&(cell, era, last): &(CellId, Era, Index)| {
             let hosted = self.replicas.get(&cell).map(|it| it.group.position());
             let known = match (hosted, self.former.applied_since(cell, era)) {
@@ -179,7 +131,7 @@ impl Host {
             };
             Some((cell, known))
         };
-        let mut known: Vec<_> = latest.into_iter().chain(cells.iter().filter_map(known)).collect();
+        let mut known: Vec<_> = cells.iter().filter_map(known).collect();
         let logged = |&(cell, era, last): &(CellId, Era, Index)| {
             let ours = self.replicas.get(&cell).filter(|it| it.group.era() >= era)?.group.last_index();
             (ours > last).then_some((cell, Known::Logged(ours)))
@@ -198,9 +150,6 @@ impl Host {
         let now = env.net.now;
         poll.answered.extend((!has_more).then_some(from));
         let is_complete = env.net.overlay.contacts().iter().all(|contact| poll.answered.contains(&contact.id));
-        if let Some(&(_, Known::Era(era))) = known.first() {
-            self.hear_of_era(era);
-        }
         for &(cell, known) in known.iter().take(MAX_CELLS) {
             if !self.is_behind(env, cell, known) {
                 continue;
@@ -211,11 +160,8 @@ impl Host {
                 self.doubt_disk(Doubt::Outdated);
                 self.seats.outdate(env);
             }
-            // Several old disks wait for the word too. One that has gone back from a forgery knows of the later log.
-            let awaits_word =
-                self.replicas[&cell].group.doubt() == Some(Doubt::Outdated) && self.refuted_era(cell).is_none();
-            if (is_disk_old || awaits_word) && matches!(known, Known::Hosted(_)) {
-                self.void_owners_word(now, from);
+            let is_outdated = self.replicas[&cell].group.doubt() == Some(Doubt::Outdated);
+            if (is_disk_old || is_outdated) && matches!(known, Known::Hosted(_)) {
                 // If the group no longer counts this replica, a lookup will show that, and it will be given up.
                 if !env.net.quests.values().any(|quest| matches!(quest, Quest::Kin(it) if *it == cell)) {
                     env.net.look_up(Quest::Kin(cell));
@@ -224,24 +170,6 @@ impl Host {
         }
         if is_complete {
             self.close_poll(env);
-        }
-    }
-
-    /// One loss is accepted for all cells at once, so what is heard of one goes for all.
-    pub(super) fn hear_of_era(&mut self, era: Era) {
-        self.touch_where(|it| it.group.doubt().is_some(), |it| it.group.hear_of_era(era));
-    }
-
-    /// A word that is given again stands against an objector who has had time to bring its log, and has not.
-    fn void_owners_word(&mut self, now: Time, objector: PeerId) {
-        if self.objectors.has_had_its_time(now, objector) && self.images.is_empty() {
-            return;
-        }
-        let mut has_voided = false;
-        self.touch_where(|it| it.group.doubt().is_some(), |it| has_voided |= it.group.void_owners_word());
-        if let Polling::Open(poll) = &mut self.polling {
-            (poll.has_objection, poll.has_voided) = (true, poll.has_voided || has_voided);
-            poll.has_voided.then(|| self.objectors.note(now, objector));
         }
     }
 
@@ -259,7 +187,7 @@ impl Host {
         let Some(replica) = self.replicas.get(&cell).filter(|it| it.group.needs_poll()) else { return false };
         match known {
             Known::Hosted(applied) | Known::Formerly(applied) => applied > replica.group.last_index(),
-            Known::Logged(_) | Known::Era(_) => false,
+            Known::Logged(_) => false,
             Known::Seen(version) => replica.state_at_the_end(env).is_some_and(|state| version > state.version),
         }
     }

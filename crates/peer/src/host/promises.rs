@@ -281,8 +281,7 @@ impl Inquiry {
         let is_frozen = group.adrift_since().is_some_and(|since| net.now >= self.since.max(since + PATIENCE))
             && !can_resume(net, group);
         let can_thaw = quorum(voters, env.planted) <= voters && !net.is_small_world();
-        // Its epoch would take a successor into the era, whichever log that began from.
-        is_sound && !group.is_between_eras() && is_frozen && can_thaw && !self.is_superseded(env, cell, group)
+        is_sound && is_frozen && can_thaw && !self.is_superseded(env, cell, group)
     }
 
     fn tend(&mut self, env: &mut Env, cell: CellId, group: Option<&Group>, may_speak: bool) {

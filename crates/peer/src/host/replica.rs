@@ -8,7 +8,6 @@ use protocol::{Hosted, Scene, Staleness, Trouble};
 use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 
 use super::consistency::{Consistency, Finding};
-use super::given_up::GoneOn;
 use super::heir::Heir;
 use super::keeper::Keeper;
 use super::orphans::{Precaution, Teller, rests_on_hearsay};
@@ -74,7 +73,6 @@ pub(super) struct Replica {
     /// The last to say that its group has gone on without it.
     pub superseded_by: Option<Box<Teller>>,
     pub precaution: Option<Box<Precaution>>,
-    pub gone_on: Option<Box<GoneOn>>,
     /// How often the tour has come by, for [taking turns](super::Host::look_for_kin) as an orphan.
     pub tours: u32,
     pub referrals: Referrals,
@@ -134,7 +132,6 @@ impl Replica {
             wanted_by: None,
             superseded_by: None,
             precaution: None,
-            gone_on: None,
             tours: 0,
             referrals: Referrals::default(),
             consistency: Consistency::default(),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use group::{Doubt, OwnersWord};
+use group::Doubt;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, ChunkRef, Contact, MemberId, PeerId, Tick, Time, encode};
 
@@ -73,17 +73,7 @@ impl Prepared {
 impl Seats {
     /// A later copy of the disk has run, and may have filled any seat that is not known to be empty.
     pub fn outdate(&mut self, env: &mut Env) {
-        self.revise_doubts(env, |_| Doubt::Outdated);
-    }
-
-    /// A disk that is current is no worse than after a reboot. Whether a loss may be accepted is for the replica to judge.
-    pub fn take_owners_word(&mut self, env: &mut Env, word: OwnersWord) {
-        let is_cleared = |doubt| doubt == Doubt::Copied && word == OwnersWord::Current;
-        self.revise_doubts(env, |doubt| if is_cleared(doubt) { Doubt::Unproven } else { doubt });
-    }
-
-    fn revise_doubts(&mut self, env: &mut Env, revise: impl Fn(Doubt) -> Doubt) {
-        self.prepared.iter_mut().for_each(|(&cell, it)| it.set_doubt(env, cell, it.doubt.map(&revise)));
+        self.prepared.iter_mut().for_each(|(&cell, it)| it.set_doubt(env, cell, it.doubt.and(Some(Doubt::Outdated))));
     }
 
     pub fn load(&mut self, env: &mut Env, cell: CellId, mut prepared: Prepared, doubt: Option<Doubt>) {

@@ -1,11 +1,11 @@
 //! How replicas of one cell find out whether they have one history.
 
-use group::{Era, Position};
+use group::Position;
 use serde::{Deserialize, Serialize};
 use wire::{ChunkRef, Hash, MemberId};
 
 use crate::cell::Digest;
-use crate::host::{Referrals, Stand};
+use crate::host::Referrals;
 
 /// Between two peers that hold replicas of one cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,19 +27,10 @@ pub(crate) enum Comparison {
     Followed(Position),
     /// It is, no stranger has changed my log, and this is a hash of the roster and the state there.
     BorneOut(Position, Hash),
-    /// Your history was given up with a loss. The one that goes on is in this era, or a later one.
-    GivenUp(Era),
     /// Follows `Compatible`, from a coordinator whose group has gone on without the receiver: this is how I came by my seat.
     Referred(Referrals),
     /// Between members: I have taken my seat back, and have no referrals for it.
     Unreferred,
     /// These lead to you.
     Referring(Referrals),
-    /// To a fellow voter: I have left my log on the word that this roster was changed. Do you know of no change?
-    Questioned(Stand),
-    /// I know of none, or knew of none until I was told the same.
-    Stood {
-        stand: Stand,
-        has_left_it: bool,
-    },
 }

@@ -18,24 +18,9 @@ pub(crate) struct LastSeen {
 
 impl Player {
     /// Takes in the records of an earlier run.
-    pub fn recall(&mut self, env: &mut Env, last_seen: Option<&Bytes>, shown: Option<&Bytes>) {
+    pub fn recall(&mut self, last_seen: Option<&Bytes>, shown: Option<&Bytes>) {
         self.last_seen = last_seen.and_then(|record| decode(record).ok());
         self.viewers.shown.recall(shown.and_then(|record| decode(record).ok()).unwrap_or_default());
-        self.heed_eras(env);
-    }
-
-    /// Nothing leads this peer back from the eras that it has shown, even after a restart.
-    fn heed_eras(&mut self, env: &mut Env) {
-        if self.viewers.shown.take_new_eras().map(|eras| env.routes.eras.set_shown(eras)).is_some() {
-            self.viewers.shown.write(&mut env.disk);
-            env.disk.hurry();
-        }
-    }
-
-    /// The owner's way out, if the history that went on is gone in its turn.
-    pub fn forget_eras(&mut self, env: &mut Env) {
-        self.viewers.shown.forget_eras();
-        self.heed_eras(env);
     }
 
     /// A change to what the player owns is noted at once. Any other only if `thorough`, since a view is kilobytes long.
@@ -76,7 +61,6 @@ impl Player {
 
     /// Writes down what is about to be shown to a client that only looks, and then shows it. Returns when to be called again.
     pub(super) fn release_looks(&mut self, env: &mut Env) -> Time {
-        self.heed_eras(env);
         if self.viewers.shown.must_write() {
             if env.net.overlay.len() < SMALL_WORLD {
                 self.remember(env, true);

@@ -26,7 +26,7 @@ const MAX_HELD: usize = 256;
 /// A place in a cell's history. Letters make no events, so only `proposals` orders two states of a mailbox.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Extent {
-    /// An owner who accepts a loss begins a later one, which owes nothing to what was shown before.
+    /// A history that was rolled back went on in a later one, which owes nothing to what was shown before.
     pub era: Era,
     pub version: Version,
     /// Zero if it is not known.
@@ -64,8 +64,6 @@ pub(super) struct Shown {
     /// By earlier runs, the latest first. A welcome overrules these, since the cell may have been rolled back.
     earlier: Vec<(CellId, Extent)>,
     has_news: bool,
-    /// The era of some cell has changed.
-    has_new_eras: bool,
     /// The batch that has the last that was written.
     written: u64,
     /// Each with the batch that it waits for, once there is one, and its deadline.
@@ -74,22 +72,7 @@ pub(super) struct Shown {
 
 impl Shown {
     pub fn recall(&mut self, earlier: Vec<(CellId, Extent)>) {
-        self.has_new_eras = earlier.iter().any(|(_, extent)| extent.era > Era::default());
         self.earlier = earlier;
-    }
-
-    /// The era that each cell was shown in, if any has changed since this was last asked.
-    pub fn take_new_eras(&mut self) -> Option<impl Iterator<Item = (CellId, Era)>> {
-        let is_due = std::mem::take(&mut self.has_new_eras);
-        let cells = self.cells.keys().chain(self.earlier.iter().map(|(cell, _)| cell));
-        is_due.then(|| cells.map(|&cell| (cell, self.ever(cell).era)))
-    }
-
-    /// Whatever was shown after a loss is given up in its turn.
-    pub fn forget_eras(&mut self) {
-        self.cells.retain(|_, (extent, _)| extent.era == Era::default());
-        self.earlier.retain(|(_, extent)| extent.era == Era::default());
-        (self.has_news, self.has_new_eras) = (true, true);
     }
 
     pub fn in_this_run(&self, cell: CellId) -> Option<Extent> {
@@ -107,7 +90,6 @@ impl Shown {
     }
 
     pub fn note(&mut self, cell: CellId, extent: Extent) {
-        self.has_new_eras |= extent.era > self.ever(cell).era;
         self.has_news |= !self.ever(cell).includes(extent);
         let extent = self.in_this_run(cell).unwrap_or_default().with(extent);
         self.turn += 1;

@@ -8,7 +8,7 @@ use stage::scenario::{Direction, DiskFate};
 use stage::{FOUNDER, PeerNo};
 use wire::{CellId, Invite};
 
-use crate::given_up::put_back;
+use crate::old_folders::put_back;
 use crate::outsiders::{expel, turned_away};
 use crate::small_worlds::{founded, until_every_group_has};
 use crate::telling::{Telling, is_saved, secs};
@@ -275,7 +275,7 @@ fn old_disks_do_not_vouch_for_each_other_in_seats_that_they_had_only_prepared() 
 #[test]
 fn nor_after_a_word_that_no_cell_took() {
     assert_prepared_seats_wait(|sim, owner| {
-        let reply = sim.ask(owner, |tag| api::Request::Vouch { tag, accept_loss: true });
+        let reply = sim.ask(owner, |tag| api::Request::Vouch { tag, accept_loss: false });
         assert!(matches!(&reply, api::Reply::Vouched { cells, .. } if cells.is_empty()), "{reply:?}");
     });
 }

@@ -120,7 +120,7 @@ fn a_false_group_that_says_it_was_given_up_does_not_bury_the_log_beneath_it() {
             let own = seat(sim, friend, island);
             for to in (0..depth).map(|n| MemberId(100 + n)) {
                 assert!(displace(sim, liars[0], friend, island, to, Epoch(5000)));
-                take_seat_away(sim, liars[0], friend, island, &[Lie::Resign(to), Lie::GivenUp]);
+                take_seat_away(sim, liars[0], friend, island, &[Lie::Resign(to)]);
                 assert_eq!(seat(sim, friend, island), own);
             }
         });
@@ -148,7 +148,7 @@ fn cells_that_a_false_root_has_disowned_are_taken_up_again_with_the_true_one() {
                 tell(sim, liars[0], friend, island, [Lie::Forgery(shelf.clone(), forgery)]);
                 sim.run_for(secs(1));
                 assert_eq!(seat(sim, friend, island), Some(to));
-                take_seat_away(sim, liars[0], friend, island, &[Lie::Resign(to), Lie::GivenUp]);
+                take_seat_away(sim, liars[0], friend, island, &[Lie::Resign(to)]);
             }
         });
         assert_nothing_is_lost(sim, liars, true, "in the beginning");

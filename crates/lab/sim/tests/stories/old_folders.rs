@@ -18,23 +18,37 @@ use crate::telling::{Telling, is_saved, secs};
 const ANN: PeerNo = PeerNo(0);
 const BO: PeerNo = PeerNo(1);
 
-fn vouch(sim: &mut Sim, peer: PeerNo, accept_loss: bool) -> Vec<CellId> {
-    match sim.ask(peer, |tag| Request::Vouch { tag, accept_loss }) {
+fn vouch(sim: &mut Sim, peer: PeerNo) -> Vec<CellId> {
+    match sim.ask(peer, |tag| Request::Vouch { tag, accept_loss: false }) {
         Reply::Vouched { cells, .. } => cells,
         other => panic!("{peer} could not vouch: {other:?}"),
     }
+}
+
+pub fn put_back(sim: &mut Sim, peers: &[PeerNo]) {
+    for &peer in peers {
+        sim.forget_what_was_seen(peer);
+        sim.crash_leaving(peer, DiskFate::Old, |_| Guard { copied: true, ..Guard::default() });
+    }
+    peers.iter().for_each(|&peer| sim.restart(peer));
+    sim.run_for(secs(10));
+}
+
+/// Whether this was said in the log that is on the peer's disk.
+pub fn holds(sim: &Sim, peer: PeerNo, cell: CellId, text: &str) -> bool {
+    sim.shelf(peer, cell).iter().any(|(_, record)| record.windows(text.len()).any(|it| it == text.as_bytes()))
 }
 
 fn has_heard(sim: &mut Sim, player: PeerNo, text: &str) -> bool {
     sim.look(player).view.chat.iter().any(|line| line.text == text)
 }
 
-/// Moves a stopped peer's folder to another machine, and returns what the guard keeps on the one that it came from.
-fn move_folder(sim: &mut Sim, peer: PeerNo) -> Guard {
+/// Clones a stopped peer's whole disk to another machine, and returns what the guard keeps on the one that it came from.
+fn clone_disk(sim: &mut Sim, peer: PeerNo) -> Guard {
     let mut left_behind = Guard::default();
     sim.crash_leaving(peer, DiskFate::Kept, |guard| {
         left_behind = guard;
-        Guard { copied: true, ..Guard::default() }
+        Guard::default()
     });
     sim.back_up(peer);
     sim.restart(peer);
@@ -47,12 +61,12 @@ fn start_the_original(sim: &mut Sim, peer: PeerNo, left_behind: Guard) {
 }
 
 #[test]
-fn the_original_of_a_moved_folder_asks_its_friends_though_its_machine_has_not_rebooted() {
+fn the_original_of_a_cloned_disk_asks_its_friends_though_its_machine_has_not_rebooted() {
     let mut sim = world_of(2);
     [BO, ANN].into_iter().for_each(|peer| sim.leave(peer));
-    let desktop = move_folder(&mut sim, ANN);
+    let desktop = clone_disk(&mut sim, ANN);
     sim.run_for(secs(1));
-    assert!(!vouch(&mut sim, ANN, false).is_empty());
+    assert!(!vouch(&mut sim, ANN).is_empty());
     sim.gets_through(12, ANN);
     sim.restart(BO);
     until_every_group_has(&mut sim, 2);
@@ -70,7 +84,7 @@ fn the_original_of_a_moved_folder_asks_its_friends_though_its_machine_has_not_re
 
 /// The original has rebooted so often that its life is later than the copy's.
 #[test]
-fn the_original_of_a_folder_that_was_moved_before_it_voted_alone_waits_too() {
+fn the_original_of_a_disk_that_was_cloned_before_it_voted_alone_waits_too() {
     for says_goodbye in [true, false] {
         let mut sim = world_of(2);
         if says_goodbye {
@@ -78,7 +92,7 @@ fn the_original_of_a_folder_that_was_moved_before_it_voted_alone_waits_too() {
         } else {
             sim.crash(ANN, DiskFate::Kept)
         }
-        move_folder(&mut sim, ANN);
+        clone_disk(&mut sim, ANN);
         until_every_group_has(&mut sim, 2);
         sim.gets_through(20, ANN);
         sim.leave(BO);
@@ -114,9 +128,9 @@ fn the_originals_of_both_of_two_voters_ask_their_friends_too() {
     until_every_group_has(&mut sim, 2);
     let guest = guest_of(&mut sim, ANN);
     [ANN, BO].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
-    let desktops = [ANN, BO].map(|peer| (peer, move_folder(&mut sim, peer)));
+    let desktops = [ANN, BO].map(|peer| (peer, clone_disk(&mut sim, peer)));
     sim.run_for(secs(1));
-    [ANN, BO].into_iter().for_each(|peer| _ = vouch(&mut sim, peer, false));
+    [ANN, BO].into_iter().for_each(|peer| _ = vouch(&mut sim, peer));
     sim.gets_through(20, guest);
 
     [ANN, BO].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
@@ -133,9 +147,9 @@ fn the_originals_of_both_of_two_voters_ask_their_friends_after_a_reboot_too() {
         until_every_group_has(&mut sim, 2);
         let guest = guest_of(&mut sim, ANN);
         [ANN, BO].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
-        [ANN, BO].into_iter().for_each(|peer| _ = move_folder(&mut sim, peer));
+        [ANN, BO].into_iter().for_each(|peer| _ = clone_disk(&mut sim, peer));
         sim.run_for(secs(1));
-        [ANN, BO].into_iter().for_each(|peer| _ = vouch(&mut sim, peer, false));
+        [ANN, BO].into_iter().for_each(|peer| _ = vouch(&mut sim, peer));
         sim.gets_through(20, guest);
 
         [ANN, BO].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
@@ -185,44 +199,10 @@ fn a_peer_that_was_never_admitted_cannot_have_the_only_copy_taken_for_an_old_one
     sim.run_for(secs(5));
     let asked = overhear_polls(&mut sim);
     sim.leave(ANN);
-    move_folder(&mut sim, ANN);
-    claim_a_later_log(&mut sim, stranger, &asked, 20);
-    assert_eq!(sim.status(ANN).restored, Some(Restored::Copied));
-    vouch(&mut sim, ANN, false);
+    clone_disk(&mut sim, ANN);
     claim_a_later_log(&mut sim, stranger, &asked, 15);
+    assert_eq!(sim.status(ANN).restored, None);
     sim.gets_through(2, ANN);
-}
-
-#[test]
-fn a_guest_who_only_claims_a_later_log_cannot_void_an_owners_word_for_good() {
-    let mut sim = founded(1, 1);
-    let guest = guest_of(&mut sim, ANN);
-    let asked = overhear_polls(&mut sim);
-    sim.leave(ANN);
-    move_folder(&mut sim, ANN);
-    claim_a_later_log(&mut sim, guest, &asked, 10);
-    for opens in [false, true] {
-        assert!(!vouch(&mut sim, ANN, true).is_empty());
-        claim_a_later_log(&mut sim, guest, &asked, 30);
-        assert_eq!(coordinates(&mut sim, ANN), opens);
-    }
-    sim.gets_through(10, ANN);
-}
-
-/// An absent friend keeps each poll open, and the objector has answered this one before the word is given.
-#[test]
-fn a_word_that_is_given_in_the_middle_of_a_poll_is_void_too() {
-    for seconds in 10..16 {
-        let mut sim = founded(1, 1);
-        let [guest, absent] = [(); 2].map(|()| guest_of(&mut sim, ANN));
-        let asked = overhear_polls(&mut sim);
-        [absent, ANN].into_iter().for_each(|it| sim.leave(it));
-        move_folder(&mut sim, ANN);
-        claim_a_later_log(&mut sim, guest, &asked, seconds);
-        assert!(!vouch(&mut sim, ANN, true).is_empty());
-        claim_a_later_log(&mut sim, guest, &asked, 15);
-        assert!(!coordinates(&mut sim, ANN), "after {seconds} s");
-    }
 }
 
 #[test]
@@ -230,16 +210,17 @@ fn hearsay_from_before_a_lone_voter_opened_does_not_keep_its_own_player_out() {
     let mut sim = founded(1, 1);
     let forged = Invite { code: Code([7; _]), permit: None, ..sim.invite(ANN) };
     let stranger = sim.join_with(forged);
-    sim.run_for(secs(5));
-    sim.leave(ANN);
-    move_folder(&mut sim, ANN);
+    // A friend who is away keeps her poll open.
+    let guest = guest_of(&mut sim, ANN);
+    [guest, ANN].into_iter().for_each(|peer| sim.leave(peer));
+    clone_disk(&mut sim, ANN);
     sim.run_for(secs(2));
+    assert!(!coordinates(&mut sim, ANN));
     let ann = sim.contact(ANN);
     sim.tamper(stranger, |peer| peer.lie(ann, CellId(0), Lie::Coordinating { with: Vec::new() }));
     sim.run_for(secs(1) / 2);
     sim.pause(stranger);
     sim.run_for(secs(5));
-    vouch(&mut sim, ANN, false);
     sim.gets_through(15, ANN);
 }
 
@@ -308,10 +289,8 @@ fn a_lone_voter_with_an_old_or_empty_disk_takes_every_cell_back_from_a_friend_wi
         assert!(status.hosted.iter().all(|hosted| hosted.role == Role::Unconfirmed));
         assert_eq!((status.restored, status.hosted.len()), (Some(Restored::Outdated), cells), "{fate:?}");
 
-        assert_eq!(vouch(&mut sim, ANN, true).len(), cells);
-        sim.peers().for_each(|peer| sim.gets_through(20, peer));
-        assert!(has_heard(&mut sim, BO, "in a new cell"));
-        sim.assert_promises_kept();
+        assert_eq!(vouch(&mut sim, ANN), []);
+        assert!(holds(&sim, ANN, cell, "in a new cell"));
     }
 }
 
@@ -376,6 +355,7 @@ fn one_of_one_or_two_voters_gets_its_seats_back_with_a_folder_from_before_it_was
         sim.gets_through(20, BO);
         until_every_group_has(&mut sim, 2);
         assert!(is_saved(sim.say(BO, "from a new seat")));
+        let cell = sim.cell_of(BO).unwrap();
         if votes_alone {
             sim.leave(ANN);
         }
@@ -384,38 +364,16 @@ fn one_of_one_or_two_voters_gets_its_seats_back_with_a_folder_from_before_it_was
         if votes_alone {
             sim.restart(ANN);
             sim.run_for(secs(30));
-            assert_eq!(vouch(&mut sim, BO, true).len(), sim.status(ANN).hosted.len());
+            // Nobody can confirm a lone voter, but a successor that it founds will lack nothing.
+            assert_eq!((vouch(&mut sim, BO), sim.status(BO).hosted.len()), (vec![], sim.status(ANN).hosted.len()));
+            assert!(holds(&sim, BO, cell, "from a new seat"));
+            continue;
         }
         sim.peers().for_each(|peer| sim.gets_through(40, peer));
         assert!(has_heard(&mut sim, BO, "from a new seat"));
         until_every_group_has(&mut sim, 2);
         sim.assert_promises_kept();
     }
-}
-
-#[test]
-fn a_lone_voters_folder_from_an_earlier_seat_gives_up_nothing_that_a_friend_online_has() {
-    let mut sim = world_of(2);
-    sim.leave(ANN);
-    sim.back_up(BO);
-    sim.restart(ANN);
-    until_every_group_has(&mut sim, 2);
-    sim.leave(BO);
-    sim.crash(BO, DiskFate::Empty);
-    sim.rejoin(BO, ANN);
-    until_every_group_has(&mut sim, 2);
-    assert!(is_saved(sim.say(ANN, "beside a new seat")));
-    sim.leave(ANN);
-    sim.restart(ANN);
-    sim.crash(BO, DiskFate::Old);
-    sim.restart(BO);
-    for _ in 0..8 {
-        sim.run_for(secs(8));
-        vouch(&mut sim, BO, true);
-    }
-    sim.peers().for_each(|peer| sim.gets_through(20, peer));
-    assert!(has_heard(&mut sim, BO, "beside a new seat"));
-    sim.peers().for_each(|peer| assert_eq!(sim.status(peer).alarms, []));
 }
 
 #[test]
@@ -431,7 +389,7 @@ fn one_of_two_voters_gets_its_seats_back_from_a_stranger_to_its_original_folder(
             sim.run_for(secs(10));
             sim.leave(BO);
         }
-        let desktop = move_folder(&mut sim, BO);
+        let desktop = clone_disk(&mut sim, BO);
         sim.run_for(secs(20));
         sim.leave(BO);
         sim.crash(BO, DiskFate::Empty);
@@ -466,7 +424,7 @@ fn so_it_does_in_a_world_that_has_shrunk() {
     }
     until_every_group_has(&mut sim, 2);
     sim.crash(BO, DiskFate::Kept);
-    let desktop = move_folder(&mut sim, BO);
+    let desktop = clone_disk(&mut sim, BO);
     sim.run_for(secs(20));
     sim.leave(BO);
     sim.crash(BO, DiskFate::Empty);
@@ -512,7 +470,7 @@ fn the_empty_one_of_two_voters_is_given_the_chunks_of_the_cell_that_would_admit_
 fn a_lone_voter_that_is_known_to_be_a_copy_waits_while_nobody_is_in_reach() {
     let mut sim = world_of(2);
     [BO, ANN].into_iter().for_each(|peer| sim.leave(peer));
-    move_folder(&mut sim, ANN);
+    clone_disk(&mut sim, ANN);
     sim.run_for(secs(120));
     assert!(matches!(sim.say(ANN, "alone"), Outcome::Refused { .. }));
     assert_eq!(sim.status(ANN).restored, Some(Restored::Copied));
@@ -521,12 +479,12 @@ fn a_lone_voter_that_is_known_to_be_a_copy_waits_while_nobody_is_in_reach() {
 /// It sees just what it would after a crash. See `journal/unavoidable.md`.
 #[test]
 #[should_panic(expected = "known issue L6: the original saves a second history")]
-fn the_original_of_a_moved_folder_saves_nothing_while_nobody_who_knows_better_is_in_reach() {
+fn the_original_of_a_cloned_disk_saves_nothing_while_nobody_who_knows_better_is_in_reach() {
     let mut sim = world_of(2);
     [BO, ANN].into_iter().for_each(|peer| sim.leave(peer));
-    let desktop = move_folder(&mut sim, ANN);
+    let desktop = clone_disk(&mut sim, ANN);
     sim.run_for(secs(1));
-    vouch(&mut sim, ANN, false);
+    vouch(&mut sim, ANN);
     sim.gets_through(12, ANN);
     sim.leave(ANN);
 

@@ -66,7 +66,7 @@ fn any_one_witness_on_the_machine_keeps_an_old_copy_from_writing() {
         sim.crash(LAST, DiskFate::UnsyncedLost);
         sim.restart(LAST);
         assert_waits(&mut sim, LAST, why);
-        assert_eq!(takes_the_word(&mut sim, LAST), why == Copied);
+        assert!(!takes_the_word(&mut sim, LAST));
     }
 }
 
@@ -83,7 +83,8 @@ fn a_friend_who_knows_better_outweighs_a_clean_disk_and_its_owners_word() {
         sim.restart(friend);
         assert_eq!(sim.status(friend).hosted.is_empty(), !keeps_copies);
         restore(&mut sim, LAST, finding);
-        assert!(takes_the_word(&mut sim, LAST), "it is given before anybody has answered");
+        let is_known_copy = finding(Guard::default()).copied;
+        assert_eq!(takes_the_word(&mut sim, LAST), !is_known_copy, "it is given before anybody has answered");
         assert_waits(&mut sim, LAST, Restored::Outdated);
     }
 }
@@ -138,23 +139,6 @@ fn an_old_copy_catches_up_with_friends_however_they_parted() {
 }
 
 #[test]
-fn a_loss_is_not_accepted_if_friends_turn_out_to_host_what_would_be_lost() {
-    let mut sim = played_after_a_backup();
-    sim.leave(LAST);
-    let cut = sim.partition(&[LAST], Direction::Both);
-    restore(&mut sim, LAST, ONLY_THE_COUNTER);
-    sim.run_for(secs(1));
-    let reply = sim.ask(LAST, |tag| Request::Vouch { tag, accept_loss: true });
-    assert!(matches!(reply, Reply::Vouched { cells, .. } if !cells.is_empty()));
-    sim.mend(cut);
-    sim.run_for(secs(20));
-    sim.peers().for_each(|peer| assert_eq!(sim.status(peer).alarms, []));
-    until_every_group_has(&mut sim, 3);
-    sim.peers().for_each(|peer| sim.gets_through(20, peer));
-    sim.assert_promises_kept();
-}
-
-#[test]
 fn an_old_copy_that_has_been_waiting_catches_up_when_friends_come_online() {
     let mut sim = played_after_a_backup();
     [LAST, FRIENDS[0], FRIENDS[1]].into_iter().for_each(|peer| sim.leave(peer));
@@ -180,17 +164,26 @@ fn the_last_one_out_opens_by_itself_after_a_reboot_whoever_else_is_there() {
 }
 
 #[test]
-fn a_folder_that_was_only_moved_opens_on_its_owners_word() {
+fn no_word_opens_a_folder_that_was_moved() {
     let mut sim = played_after_a_backup();
     leave_in_turn(&mut sim);
     sim.crash_leaving(LAST, DiskFate::UnsyncedLost, ONLY_THE_FILES);
     sim.restart(LAST);
     assert_waits(&mut sim, LAST, Restored::Copied);
-    assert!(takes_the_word(&mut sim, LAST));
-    sim.gets_through(12, LAST);
-
+    assert!(!takes_the_word(&mut sim, LAST));
+    let refusal = sim.ask(LAST, |tag| Request::Vouch { tag, accept_loss: true });
+    assert!(matches!(refusal, Reply::Error { message, .. } if message.contains("refound")));
     sim.crash_leaving(LAST, DiskFate::UnsyncedLost, REBOOT);
     sim.restart(LAST);
-    sim.gets_through(10, LAST);
-    sim.assert_promises_kept();
+    assert_waits(&mut sim, LAST, Restored::Copied);
+}
+
+/// The folder itself has been moved away, and has gone on there.
+#[test]
+fn a_mark_that_was_left_behind_does_not_pass_a_restored_backup() {
+    let mut sim = played_after_a_backup();
+    leave_in_turn(&mut sim);
+    sim.crash_leaving(LAST, DiskFate::UnsyncedLost, |guard| Guard { copied: true, ..guard });
+    sim.restart(LAST);
+    assert_waits(&mut sim, LAST, Restored::Copied);
 }

@@ -392,26 +392,6 @@ fn a_peek_shows_no_less_than_the_audit_before_it() {
     audit_and_peek(Sim::story("peers.online = 9\nworld.cells_per_peer = 0.2"));
 }
 
-#[test]
-fn nor_in_a_cell_in_which_a_loss_was_once_accepted() {
-    let (mut sim, founder) = (crate::small_worlds::founded(1, 2), PeerNo(0));
-    let start = sim.cell_of(founder).unwrap();
-    sim.back_up(founder);
-    sim.crash(founder, DiskFate::Old);
-    sim.restart(founder);
-    sim.run_for(secs(10));
-    sim.ask(founder, |tag| Request::Vouch { tag, accept_loss: true });
-    sim.gets_through(10, founder);
-    sim.travel(founder, CellId(1 - start.0));
-    for _ in 0..8 {
-        let friend = sim.join(founder);
-        sim.gets_through(10, friend);
-    }
-    sim.travel(founder, start);
-    sim.run_for(secs(10));
-    audit_and_peek(sim);
-}
-
 fn audit_and_peek(mut sim: Sim) {
     for player in sim.all_but(&[]) {
         let talker = sim.all_but(&[player]).into_iter().find(|&it| sim.cell_of(it) != sim.cell_of(player)).unwrap();
@@ -424,36 +404,4 @@ fn audit_and_peek(mut sim: Sim) {
         };
         assert!(scene.version >= audit.version, "{player} was shown {} after {}", scene.version, audit.version);
     }
-}
-
-#[test]
-fn after_a_loss_is_accepted_nobody_is_resumed_into_the_new_history() {
-    let mut sim =
-        Sim::of_game(&rules::Driftmoor, "world.start = 'founded'\npeers.online = 1\nworld.cells_per_peer = 1");
-    let (ann, mut ids) = (PeerNo(0), (1..).map(ActionId));
-    let ask = |sim: &mut Sim, seconds, request: Request| {
-        sim.tell(ann, request.encode());
-        sim.run_for(secs(seconds));
-        Vec::from_iter(sim.take_replies(ann).into_iter().map(|reply| reply.decode::<api::Driftmoor>()))
-    };
-    let mut talk = |sim: &mut Sim, lines| {
-        for id in ids.by_ref().take(lines) {
-            ask(sim, 0, Request::act(id, Action::Say { text: "hello".into() }, false));
-        }
-        sim.run_for(secs(1));
-    };
-    let peek = || Request::Peek { tag: 1, cell: None };
-    sim.run_for(secs(10));
-    sim.back_up(ann);
-    talk(&mut sim, 3);
-    let lost = peeked(ask(&mut sim, 2, peek())).unwrap();
-
-    sim.crash(ann, DiskFate::Old);
-    sim.restart(ann);
-    sim.run_for(secs(10));
-    ask(&mut sim, 10, Request::Vouch { tag: 1, accept_loss: true });
-    talk(&mut sim, 6);
-    sim.take_replies(ann);
-    let replies = ask(&mut sim, 2, subscribe(Some(Position { cell: lost.cell, version: lost.version }), None));
-    assert!(matches!(replies[0], Reply::View { .. }), "it was told {:?}", replies[0]);
 }

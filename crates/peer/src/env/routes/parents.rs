@@ -2,77 +2,21 @@
 //!
 //! A cell that is needed is born. One that only an expelled peer claims to host is not, but nor is that peer believed if the
 //! cell, or any above it, is unborn.
-//!
-//! A parent that has accepted a loss asks the other way round, whether a child that it lacks was born after all.
 
 use std::time::Duration;
 
 use group::Era;
-use wire::{CellId, Contact, Index, Time};
+use wire::{CellId, Time};
 
 use super::{LOOK_AGAIN, Lookup, Route, Routes, UNLED_FOR};
 use crate::cell::tree;
 use crate::env::Net;
-use crate::env::witnesses::may_second;
-use crate::message::{Hint, Message, Petition, RouteTalk};
+use crate::message::{Hint, Message, Petition};
 
 /// Longer than it takes to ask again.
 const DISOWNED_FOR: Duration = Duration::from_secs(30);
-/// Longer than a handshake and a round trip take.
-const ASK_HOSTS_AGAIN: Duration = Duration::from_secs(1);
-
-/// Whether a cell runs, and has two witnesses. Its route does not show that: one stranger can get that believed, and then name anybody.
-#[derive(Default)]
-pub(super) struct Inquest {
-    hosts: Vec<Contact>,
-    has_two_witnesses: bool,
-    /// Until when the word of its coordinator holds. Copies that are left of a group show nothing: it may never run again.
-    runs_until: Time,
-    ask_at: Time,
-}
 
 impl Routes {
-    pub fn open_inquest(&mut self, net: &mut Net, cell: CellId) {
-        self.route(net, cell).inquest.get_or_insert_default();
-        self.search(net, cell);
-    }
-
-    /// Whether two others have borne each other out, and a coordinator has just answered. Until then it asks whom the route names.
-    pub fn pursue_inquest(&mut self, net: &mut Net, cell: CellId) -> bool {
-        let route = self.routes.get_mut(&cell).filter(|route| net.now < route.vouched_until);
-        let Some(Route { inquest, hint, teller, .. }) = route else { return false };
-        let inquest = inquest.get_or_insert_default();
-        let is_proven = inquest.has_two_witnesses && net.now < inquest.runs_until;
-        if !is_proven && net.now >= inquest.ask_at {
-            inquest.ask_at = net.now + ASK_HOSTS_AGAIN;
-            for voter in &hint.voters {
-                if teller.is_none_or(|teller| self.tellers.may_ask(net, teller, voter.id)) {
-                    net.send(voter, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
-                }
-            }
-        }
-        is_proven
-    }
-
-    /// Our own replica is no witness, since a stranger may have seated us.
-    pub(super) fn hear_at_inquest(&mut self, net: &mut Net, cell: CellId, teller: Contact, hint: &Hint) {
-        let Some(inquest) = self.routes.get_mut(&cell).and_then(|route| route.inquest.as_mut()) else { return };
-        if hint.coordinator.is_some_and(|it| it.id == teller.id) && hint.roster > Index(0) && !hint.is_stranded() {
-            inquest.runs_until = net.now + 2 * ASK_HOSTS_AGAIN;
-        }
-        if teller.id == net.me.id || hint.roster == Index(0) || hint.voters.is_empty() || inquest.has_two_witnesses {
-            return;
-        }
-        if net.lineage(teller.id).is_none() {
-            net.ask_lineage(&teller);
-        }
-        inquest.has_two_witnesses =
-            inquest.hosts.iter().any(|&it| hint.names(it.id) && may_second(net, cell, teller, it));
-        inquest.hosts.retain(|it| it.id != teller.id);
-        inquest.hosts.insert(0, teller);
-        inquest.hosts.truncate(group::Roster::MAX);
-    }
-
     /// A cell that is born anew counts its rosters from the start. So a route that leads only to what is left of its first
     /// birth lapses against witnesses of a group that runs.
     pub(super) fn yield_to_a_later_era(&mut self, now: Time, cell: CellId, hint: &Hint) {

@@ -16,7 +16,6 @@ use protocol::Trouble;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, MemberId, PeerId, decode, encode};
 
-use super::refutations::Stand;
 use super::rests_on_hearsay;
 use crate::cell::Clock;
 use crate::env::{Env, Net};
@@ -30,8 +29,6 @@ use crate::{Edit, Key};
 pub(super) const MAX_ASIDE: usize = 4;
 /// A hold lapses after so long, which is enough for friends to meet again.
 const HELD_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
-/// The date of a hold that has lapsed, whatever the clock says.
-const LAPSED: Duration = Duration::MAX;
 
 pub(crate) fn aside_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: group::records::SPARE.end - 1 }
@@ -71,7 +68,7 @@ pub(super) struct Former {
     /// The date, if it was set aside on the word of one who is no fellow.
     held_since: Option<Duration>,
     /// If it was left on the word that its roster had changed, and knew of no change.
-    pub stand: Option<Stand>,
+    stand: Option<(Era, wire::Index)>,
     slots: Vec<(u64, Bytes)>,
 }
 
@@ -89,8 +86,8 @@ pub(in crate::host) enum Ground {
     Disowned(Era),
     /// A further copy in one seat, against a fellow's secondhand word. It does not make our own word secondhand any longer.
     FurtherPrecaution,
-    /// It is a false log of this era, and is never taken up again: see [`refutations`](super::refutations).
-    Refuted(Era, Stand),
+    /// It is a false log of this era, and is never taken up again.
+    Refuted(Era, (Era, wire::Index)),
 }
 
 impl Former {
@@ -128,10 +125,6 @@ impl Former {
             Ground::Disowned(_) => self.is_held(date) && self.roster().map(|it| it.0) == seat,
             _ => self.is_held(date),
         }
-    }
-
-    pub fn refute(&mut self, ground: Ground) {
-        (self.ground, self.held_since, self.stand) = (ground, None, None);
     }
 }
 
@@ -213,20 +206,6 @@ impl Host {
             || aside.left_on_a_strangers_word(net.date(), Some(group.me())).contains(&peer)
     }
 
-    /// The same, if that log was of a time before `era`. Then the stranger may have made the era up.
-    pub(in crate::host) fn is_era_secondhand(&self, net: &Net, cell: CellId, peer: PeerId, era: Era) -> bool {
-        let (date, seat) = (net.date(), self.replicas.get(&cell).map(|it| it.group.me()));
-        let shared = self.formers(cell).filter(|it| it.was_left_on_a_strangers_word(date, seat) && it.had_member(peer));
-        shared.filter_map(Former::read).any(|it| Era::of(it.image.end().0) < era)
-    }
-
-    /// The owner has chosen the history that runs, so the peer speaks for it at first hand. What was set aside stays.
-    pub(in crate::host) fn let_holds_lapse(&mut self, env: &mut Env, cell: CellId) {
-        let Some(aside) = self.asides.get_mut(&cell) else { return };
-        aside.0.iter_mut().for_each(|it| it.held_since = it.held_since.and(Some(LAPSED)));
-        aside.write(env, cell);
-    }
-
     /// Whether the replica has had no other log in its seat than the one that its fellows gave it.
     pub(super) fn is_unbroken(&self, cell: CellId, me: MemberId) -> bool {
         let mut formers = self.formers(cell).filter(|it| !matches!(it.ground, Ground::Refuted(..)));
@@ -251,42 +230,21 @@ impl Host {
     /// Stops the cell's replica, if there is one, and sets it aside.
     pub(in crate::host) fn retire(&mut self, env: &mut Env, cell: CellId, teller: Teller, ground: Ground) {
         let Some(old) = self.replicas.get(&cell) else { return };
-        let stand = self.stand(cell).filter(|_| matches!(ground, Ground::Displaced | Ground::Outlived));
-        self.shelve(env, cell, (old.group.stored(), stand), teller, ground);
+        self.shelve(env, cell, old.group.stored(), teller, ground);
         self.erase(env, cell);
     }
 
     /// With the records that bind the cell's replica. The caller writes the result.
-    pub(super) fn shelve(
-        &mut self,
-        env: &mut Env,
-        cell: CellId,
-        log: (Stored, Option<Stand>),
-        teller: Teller,
-        ground: Ground,
-    ) {
-        let (mut log, stand) = log;
+    pub(super) fn shelve(&mut self, env: &mut Env, cell: CellId, mut log: Stored, teller: Teller, ground: Ground) {
         let (old, date, mut slots) = (&self.replicas[&cell], env.net.date(), log.slots());
         slots.extend(old.group.is_halted().then(|| (diverged_key(cell).slot, Bytes::new())));
         slots.extend(self.promises.bond(cell).map(|bond| (bond_key(cell).slot, encode(&bond))));
         slots.extend(old.referrals.record().map(|record| (referrals_key(cell).slot, record)));
         let former =
-            Former { teller: teller.id, ground, held_since: (!teller.is_fellow).then_some(date), stand, slots };
+            Former { teller: teller.id, ground, held_since: (!teller.is_fellow).then_some(date), stand: None, slots };
         let mut aside = self.drop_aside(env, cell).unwrap_or_default();
         aside.add(date, former);
         self.load_aside(env, cell, aside);
-    }
-
-    /// A member has said that the replica's history was given up. It has no say over a held log that it had no seat in.
-    pub(in crate::host) fn give_up(&mut self, env: &mut Env, cell: CellId, member: PeerId) {
-        for former in self.asides.get_mut(&cell).into_iter().flat_map(|aside| &mut aside.0) {
-            if former.held_since.is_none() || former.had_member(member) {
-                (former.ground, former.held_since) = (Ground::GivenUp, None);
-            }
-        }
-        self.retire(env, cell, Teller { id: member, is_fellow: true }, Ground::GivenUp);
-        env.routes.forget(&mut env.net, cell);
-        self.take_up_aside(env, cell);
     }
 
     /// The era of the log that would be taken up, if its birth had not been disowned.

@@ -17,8 +17,6 @@ pub(crate) enum Revival {
     AtTheStart,
     /// It is known to be old, which is to say nothing of the rest of the disk.
     AfterTheStart,
-    /// Its group needed it, so every poll would find the whole disk old.
-    OnTheOwnersWord,
 }
 
 impl Former {
@@ -27,7 +25,7 @@ impl Former {
         Some(match (log.image.roster.voters().count(), log.doubt() == Some(Doubt::Outdated)) {
             (2.., false) => Revival::AtTheStart,
             (3.., true) => Revival::AfterTheStart,
-            _ => Revival::OnTheOwnersWord,
+            _ => return None,
         })
     }
 }

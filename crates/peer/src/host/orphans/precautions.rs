@@ -16,7 +16,6 @@ use group::{Group, Position};
 use wire::{CellId, Contact, Epoch, Hash, Index, PeerId, encode};
 
 use super::aside::{Aside, Former, Ground, Teller};
-use super::refutations::Inquiry;
 use crate::cell::{Applied, State};
 use crate::env::{Env, Net};
 use crate::host::Host;
@@ -36,7 +35,6 @@ pub(crate) struct Precaution {
     /// See [`Host::is_secondhand`].
     secondhand_to: Vec<PeerId>,
     firsthand_only_to: Option<Vec<PeerId>>,
-    pub(super) inquiry: Inquiry,
 }
 
 impl Precaution {
@@ -108,12 +106,9 @@ impl Host {
             && (message.image().is_some()
                 || message.may_reshape() && is_unbroken
                 || group.would_lose_its_end(&message));
-        // A fellow may still run the false log that we have left.
-        let has_gone_back = self.refuted_era(cell).is_some();
-        let needs_copy = is_strangers || is_passed_on || has_gone_back && message.has_log();
+        let needs_copy = is_strangers || is_passed_on;
         let is_copied = replica.precaution.as_ref().is_some_and(|it| it.against == Some((from.id, before)));
-        let stand = || self.stand(cell).filter(|_| message.roster() > group.roster().index);
-        let copy = (needs_copy && !is_copied).then(|| (group.stored(), stand()));
+        let copy = (needs_copy && !is_copied).then(|| group.stored());
         let ground = if is_strangers || is_unbroken { Ground::Precaution } else { Ground::FurtherPrecaution };
         let Some(replica) = self.replicas.get_mut(&cell) else { return };
         replica.step(env, from, message);
@@ -132,7 +127,6 @@ impl Host {
     }
 
     pub(in crate::host) fn ask_fellows(&mut self, env: &mut Env) {
-        let mut due = Vec::new();
         for (&cell, aside) in &self.asides {
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             let (precaution, position) = (replica.precaution.get_or_insert_default(), replica.group.position());
@@ -142,7 +136,6 @@ impl Host {
             if precaution.rounds > ROUNDS && !precaution.rounds.is_multiple_of(ROUNDS) {
                 continue;
             }
-            due.push(cell);
             precaution.asked = Some(position).filter(|it| Some(it.index) >= precaution.reach);
             let Some(position) = precaution.asked else { continue };
             for member in replica.members() {
@@ -151,8 +144,6 @@ impl Host {
                 }
             }
         }
-        due.into_iter().for_each(|cell| self.seek_witnesses(&mut env.net, cell));
-        Vec::from_iter(self.asides.keys().copied()).into_iter().for_each(|cell| self.pass_on_owners_word(env, cell));
     }
 
     pub(super) fn bear_out(&self, env: &mut Env, asker: Contact, cell: CellId, theirs: Position) {
@@ -179,8 +170,6 @@ impl Host {
             && let Some(mut aside) = self.drop_aside(env, cell)
         {
             aside.0.retain(|it| !is_past(self, it));
-            // What is left may be a false log, whose voters would refute the true one.
-            aside.0.iter_mut().for_each(|it| it.stand = None);
             self.keep_the_rest(env, cell, aside);
             self.touch(cell).into_iter().for_each(|replica| replica.precaution = None);
         }
