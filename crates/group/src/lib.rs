@@ -25,6 +25,7 @@
 
 mod change;
 mod checkpoint;
+mod configuration;
 mod election;
 mod era;
 mod group;
@@ -42,11 +43,11 @@ mod renunciation;
 mod repeats;
 mod replication;
 mod restart;
-mod roster;
 mod succession;
 mod thrift;
 
 pub use checkpoint::{Checkpoint, ChunkList};
+pub use configuration::{Change, Member, Roster};
 pub use era::Era;
 pub use group::{Group, Role};
 pub use history::{Annals, Chain, Position};
@@ -54,7 +55,6 @@ pub use lack::{Lack, Presence};
 pub use log::{Entry, Image, Payload};
 pub use message::Message;
 pub use restart::Doubt;
-pub use roster::{Change, Member, Roster};
 pub use succession::Rank;
 #[cfg(doc)]
 use wire::MemberId;

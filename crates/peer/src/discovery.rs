@@ -10,19 +10,16 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use overlay::Key;
-use wire::{CellId, Contact, HostName, NamedPeer, PeerId, Time, encode};
+use wire::{Contact, HostName, NamedPeer, PeerId, Time, encode};
 
-use crate::Peer;
-use crate::env::{Disk, Net, Record};
+use crate::disk::{Disk, Record};
 use crate::message::Message;
+use crate::net::Net;
 
 /// Others' names that a peer keeps. Each costs a DNS query now and then while its peer is away.
 const MAX_NAMES: usize = 8;
 /// More than a routing table holds.
 const MAX_TOLD: usize = 64;
-/// How many peers speak for a connected world, whatever its size. So its load on the DHT does not grow with it.
-const ANNOUNCERS: usize = 3;
 
 /// What a shell needs in order to search.
 #[derive(Clone, Debug)]
@@ -94,9 +91,9 @@ pub(crate) fn dial(net: &mut Net, contact: Contact) {
 }
 
 pub(crate) struct HostNames {
-    own: Option<HostName>,
+    pub own: Option<HostName>,
     /// The last to be learned comes first.
-    others: Vec<NamedPeer>,
+    pub others: Vec<NamedPeer>,
     /// Who has been told our own lately.
     told: Vec<PeerId>,
 }
@@ -135,25 +132,6 @@ impl HostNames {
             self.others.truncate(MAX_NAMES - 1);
             self.others.insert(0, named);
             disk.put_casually(Record::HostNames, encode(&self.others));
-        }
-    }
-}
-
-impl Peer {
-    /// Has others remember this peer by a name as well as by its address.
-    pub fn set_host_name(&mut self, host: Option<HostName>) {
-        self.host_names.own = host;
-    }
-
-    pub fn outlook(&self) -> Outlook {
-        let Net { overlay, world, .. } = &self.env.net;
-        let is_alone = overlay.is_empty() || !overlay.is_joined();
-        Outlook {
-            contacts: self.best_contacts(),
-            is_alone,
-            // Any key will do on which all agree.
-            is_announcer: is_alone || overlay.is_among_closest(Key::of_cell(world, CellId(0)), ANNOUNCERS),
-            missing: self.host_names.others.iter().filter(|named| !overlay.is_in_touch(named.id)).cloned().collect(),
         }
     }
 }

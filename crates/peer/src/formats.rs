@@ -9,10 +9,10 @@ use crate::cell::{
     Applied, Command, Delivery, Instance, Login, NOWHERE, Proposal, RequestKey, SIGNED_ACTION, Start, State,
     Whereabouts, signed_form,
 };
-use crate::env::{Batch, Stamp};
-use crate::host::referrals::Mandate;
-use crate::host::{Aside, FormerCells, Prepared, Referrals};
-use crate::message::Message;
+use crate::disk::Stamp;
+use crate::feed::Batch;
+use crate::host::{Aside, FormerCells, Mandate, Prepared};
+use crate::message::{Message, Referrals};
 
 #[test]
 fn messages_change_only_with_their_version() {
@@ -32,9 +32,9 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<(CellId, crate::player::Extent)>>();
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
-    let schema = schema.with::<wire::Chain>().with::<crate::env::StoredExpulsions>();
-    let schema = schema.with::<crate::habit::Habit>().with::<crate::cell::Clocks>().with::<crate::cell::Bond>();
-    let schema = schema.with::<Referrals>().with::<Mandate>().with::<Vec<crate::admission::Spared>>();
+    let schema = schema.with::<wire::Chain>().with::<crate::lineages::StoredExpulsions>();
+    let schema = schema.with::<crate::peer::habit::Habit>().with::<crate::cell::Clocks>().with::<crate::cell::Bond>();
+    let schema = schema.with::<Referrals>().with::<Mandate>().with::<Vec<crate::peer::Spared>>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }
 

@@ -9,8 +9,10 @@ use group::Standing;
 use protocol::Friend;
 use wire::{Bytes, Contact, PeerId, Time, decode, encode};
 
-use crate::env::{Env, Net, Record};
+use crate::disk::Record;
+use crate::env::Env;
 use crate::message::Message;
+use crate::net::Net;
 use crate::sizes::SMALL_WORLD;
 
 /// Those who have been away longest make room.

@@ -7,7 +7,7 @@ use wire::{Bytes, CellId, Contact, Hash, MemberId, PlayerId, Rng, Tick, World, e
 
 pub use crate::cell::tree::{home_of, parent};
 use crate::cell::{Instance, Login, MAX_TRACKED, NOWHERE, Passport, State, Whereabouts, tree};
-use crate::env::{Record, Stamp};
+use crate::disk::{Record, Stamp};
 pub use crate::sizes::{GROUP_SIZE, LARGE_CROWD, NEIGHBOURHOOD, SHED_FLOOR};
 use crate::{Key, Mark};
 

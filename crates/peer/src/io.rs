@@ -247,3 +247,16 @@ impl Rare {
         Self::StaleViewServed,
     ];
 }
+
+/// The data folder holds a record that this version cannot read.
+#[derive(Debug, thiserror::Error)]
+#[error("record {0:?} in the data folder cannot be read by this version")]
+pub struct Unreadable(pub Key);
+
+/// No cell has this number.
+pub(crate) const PEER_SHELF: u32 = u32::MAX;
+
+/// The record, empty, by which a replica that has diverged stays halted after a restart.
+pub(crate) fn diverged_key(cell: CellId) -> Key {
+    Key { shelf: cell.0, slot: group::records::SPARE.start + 1 }
+}

@@ -8,47 +8,55 @@
 //!   client -> player -> coordinator -> group -> (a majority's disks) -> cell -> feeds -> every player -> client
 //! ```
 //!
-//! | module        | what it knows                                                                 |
-//! | ------------- | ----------------------------------------------------------------------------- |
-//! | `cell`        | the replicated state: the game, passports, transfers, homes and births        |
-//! | `env`         | what all parts share: sending, the log, chunks, routes to cells, event feeds  |
-//! | `coordinator` | petitions into commands, and committed commands into answers and events       |
-//! | `host`        | replicas: seats, sleep and checkpoints, shedding and recruiting               |
-//! | `player`      | finding the avatar, retries, and what a client may be shown                   |
-//! | `admission`   | invites, lineages and expulsions                                              |
-//! | `backup`      | copies of cells, and a new world made of them                                 |
+//! | module                                        | what it knows                                                    |
+//! | --------------------------------------------- | ---------------------------------------------------------------- |
+//! | `cell`                                        | the replicated state: the game, sessions, transfers and births   |
+//! | `backup`                                      | copies of cells, and a new world made of them                    |
+//! | `message`                                     | what peers say to each other, in a file for each protocol        |
+//! | `net`, `disk`, `routes`, `chunks` and `feed`  | what all parts share, which they are given as one `env`          |
+//! | `coordinator`                                 | requests into commands, and those into answers and events        |
+//! | `player`                                      | finding the avatar, retries, and what a client may be shown      |
+//! | `host`                                        | replicas: membership, leadership, storage, recovery and thaws    |
+//! | `admission`                                   | who belongs to the world, and who no longer does                 |
+//! | `peer`                                        | starting, and passing each input to the part that it concerns    |
+//!
+//! Each imports only those above it.
 //!
 //! A shell drives it through [`Peer::handle`] and [`Peer::flush`]; see [`Input`] and [`Effect`]. The `driftmoor`
 //! binary is one shell, and the lab's simulator another.
 
 mod admission;
-mod allowance;
+mod alarms;
 pub mod backup;
 mod cell;
-mod clients;
+mod chunks;
 mod coordinator;
 mod discovery;
+mod disk;
 mod env;
+mod feed;
 #[cfg(test)]
 mod formats;
 mod friends;
 pub mod genesis;
-mod habit;
 mod host;
-pub mod hostile;
 mod inquiries;
 mod io;
+mod lineages;
 mod message;
+mod net;
 mod peer;
 pub mod placement;
 mod player;
+mod routes;
 mod sizes;
 pub mod stored;
-mod waiting;
 
 pub use discovery::{Outlook, SearchSchedule};
-pub use io::{Batch, Boot, ClientId, Counter, Edit, Effect, Guard, Input, Key, Limits, Mark, Note, Origin, Rare};
+pub use io::{
+    Batch, Boot, ClientId, Counter, Edit, Effect, Guard, Input, Key, Limits, Mark, Note, Origin, Rare, Unreadable,
+};
 pub use link::{MAX_DATAGRAM, Usage};
 pub use message::respell;
-pub use peer::{Peer, Unreadable};
+pub use peer::{Peer, hostile};
 pub use sizes::SMALL_WORLD;

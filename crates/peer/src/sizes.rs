@@ -1,5 +1,7 @@
 //! How big a group is and where its members come from, which `journal/group-size.md` measures, and how big a crowd is.
 
+use std::time::Duration;
+
 /// How many voters a whole group has.
 pub const GROUP_SIZE: usize = 9;
 /// Suspicion alone never shrinks a group below this while there are recruits: a wrong guess must not leave a cell on one or two disks.
@@ -19,3 +21,7 @@ pub const SMALL_WORLD: usize = 40;
 pub(crate) const CROWD: usize = 32;
 /// The group keeps several strong voters, since a weak coordinator would be overrun before it could recruit a better one.
 pub const LARGE_CROWD: usize = 200;
+
+/// A stall that lasts this long is reported whatever its cause: longer than an election or a poll, and within the ten
+/// seconds that are promised.
+pub(crate) const OVERDUE: Duration = Duration::from_secs(8);

@@ -6,8 +6,9 @@ use group::{Doubt, Payload, Roster};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index, MemberId, PeerId, Planted, PlayerId, World};
 
 use crate::cell::{Applied, Bond, State, Whereabouts};
-use crate::env::{PEER_SHELF, Record, Stamp};
+use crate::disk::{Record, Stamp};
 use crate::host::bond_key;
+use crate::io::PEER_SHELF;
 use crate::{Key, Mark};
 
 /// A cell's group, as one replica last saw it committed. The one with the highest index is the truth.

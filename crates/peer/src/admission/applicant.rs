@@ -9,8 +9,9 @@ use protocol::Rejection;
 use wire::{CellId, Chain, Code, Invite, Lineage, Stub, Time};
 
 use crate::cell::{MAX_LABEL, tree};
-use crate::env::{Env, Net};
+use crate::env::Env;
 use crate::message::{Application, Petition};
+use crate::net::Net;
 
 /// Longer than a handshake and a commit take.
 const ASK_AGAIN: Duration = Duration::from_millis(800);

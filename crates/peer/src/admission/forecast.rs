@@ -10,8 +10,9 @@ use std::time::Duration;
 use protocol::{Expellee, Forecast, Guest, Invitation};
 use wire::{Branch, Lineage, PeerId, Time};
 
-use crate::env::{Lineages, Net};
+use crate::lineages::Lineages;
 use crate::message::{AdmissionTalk, Message};
+use crate::net::Net;
 
 /// Each takes a lookup, and an entry in its home cell's log.
 const MAX_MAKERS: usize = 1000;

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use wire::{Contact, PeerId, Time};
 
-use crate::env::{Env, Net};
+use crate::env::Env;
 use crate::host::Host;
 use crate::message::{ChunkTalk, Message, Needs};
+use crate::net::Net;
 
 /// Long enough for a newcomer that spoke early to be admitted.
 const HELD_FOR: Duration = Duration::from_secs(3);
@@ -117,7 +118,7 @@ pub(crate) fn is_trusted(net: &mut Net, contact: Contact) -> bool {
 }
 
 /// Tells the layers below, which keep their own note of who is admitted, that a peer has been expelled.
-pub(super) fn shut_out(net: &mut Net, peer: PeerId) {
+pub(crate) fn shut_out(net: &mut Net, peer: PeerId) {
     net.overlay.remove(peer);
     net.links.set_admitted(peer, false);
 }

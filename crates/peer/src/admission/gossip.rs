@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use wire::{Contact, Hash, Map, PeerId, Time, encode, encoded_len};
 
-use crate::env::{Disk, Env, Expulsion, ExpulsionId, Net, Record};
-use crate::message::{AdmissionTalk, MAX_EXPULSION_BYTES, Message};
+use crate::disk::{Disk, Record};
+use crate::env::Env;
+use crate::message::{AdmissionTalk, Expulsion, ExpulsionId, MAX_EXPULSION_BYTES, Message};
+use crate::net::Net;
 
 /// News misses about one peer in three thousand, which then has it at the next comparison.
 const FANOUT: usize = 8;

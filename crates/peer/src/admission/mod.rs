@@ -15,9 +15,8 @@
 //! | [`forecast`] | Tells a client whom an expulsion puts out, and who plays on. |
 //! | [`gate`] | Holds other peers' messages until they have shown theirs. |
 //! | [`gossip`] | Spreads expulsions. |
-//! | [`requests`] | Makes, lists and withdraws invites, and expels, for this peer's clients. |
-//! | [`talk`] | Tells the rest of the peer. |
 //!
+//! Clients' requests are in `peer::invites`, and `peer::standing` tells the rest of the peer.
 //! The cell's part is in `cell::invites` and `coordinator::invites`. `docs/INVITATIONS.md` tells it for players, and
 //! `journal/invitations.md` has the alternatives.
 
@@ -25,13 +24,8 @@ mod applicant;
 mod forecast;
 mod gate;
 mod gossip;
-mod requests;
-mod talk;
 
-pub(crate) use applicant::Applicant;
-pub(crate) use forecast::Walk;
-pub(crate) use gate::{Gate, has_standing, heard, is_trusted, read};
-pub(crate) use gossip::Gossip;
-#[cfg(test)]
-pub(crate) use requests::Spared;
-pub(crate) use requests::{Requests, Task};
+pub(crate) use self::applicant::Applicant;
+pub(crate) use self::forecast::Walk;
+pub(crate) use self::gate::{Gate, has_standing, heard, is_trusted, read, shut_out};
+pub(crate) use self::gossip::Gossip;

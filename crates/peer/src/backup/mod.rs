@@ -36,17 +36,17 @@ use std::collections::BTreeMap;
 
 use group::records::Stored;
 use group::{Chain, Checkpoint, Entry, Era, Group, Image};
-pub use patch::{Outline, Patch};
-pub use refound::{Losses, NewWorld};
-pub use salvage::Salvage;
 use serde::{Deserialize, Serialize};
-pub use set_back::going_back;
-pub use survey::{Survey, UnreadableCell};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index};
 
+pub use self::patch::{Outline, Patch};
+pub use self::refound::{Losses, NewWorld};
+pub use self::salvage::Salvage;
+pub use self::set_back::going_back;
+pub use self::survey::{Survey, UnreadableCell};
 use crate::Key;
 use crate::cell::{redact_checkpoint, redact_entry};
-use crate::env::PEER_SHELF;
+use crate::io::PEER_SHELF;
 
 /// A world with more cells than this is not small, and its friends keep no copies of it.
 pub const MAX_COPIED_CELLS: usize = 10_000;
@@ -73,7 +73,7 @@ impl Snapshot {
         shelves.filter(|shelf| shelf[0].0.shelf != PEER_SHELF).filter_map(|shelf| {
             let cell = CellId(shelf[0].0.shelf);
             // One that was outvoted about its state is no copy of the cell.
-            shelf.iter().all(|(key, _)| *key != crate::host::diverged_key(cell)).then_some(())?;
+            shelf.iter().all(|(key, _)| *key != crate::io::diverged_key(cell)).then_some(())?;
             let image = Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)))?.image;
             let (committed, Image { checkpoint, entries, .. }) = (image.history().count(), image);
             Some(Self { cell, checkpoint, entries, committed, openings: None })

@@ -11,8 +11,7 @@ use wire::{CellId, Index};
 
 use super::Snapshot;
 use crate::Edit;
-use crate::env::PEER_SHELF;
-use crate::host::diverged_key;
+use crate::io::{PEER_SHELF, diverged_key};
 
 #[derive(Default)]
 pub struct Salvage {

@@ -14,6 +14,9 @@
 //!
 //! Nothing here rests on the ward's really being frozen. `crates/models` checks the rule, and each of its parts.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use group::{Rank, Roster};
@@ -123,7 +126,7 @@ pub(crate) struct Manifest {
     /// How often each member was known to have renounced a promise, if at all.
     pub renounced: Vec<(MemberId, u32)>,
     pub contents: Contents,
-    /// By which the founders of a successor are referred: see `host/referrals.rs`.
+    /// By which the founders of a successor are referred: see `host/recovery/referrals.rs`.
     pub mandate: Bytes,
 }
 
@@ -535,6 +538,3 @@ impl Report {
         self.thaw.as_ref().is_some_and(|thaw| thaw.promised.contains(&Alias::of(member)))
     }
 }
-
-#[cfg(test)]
-mod tests;

@@ -12,8 +12,9 @@ use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
 use super::budget::{Budget, PACKET_OVERHEAD};
 use super::tree::{Parent, Tree};
 use crate::cell::{Post, State};
-use crate::env::{Net, sign_pass};
+use crate::feed::sign_pass;
 use crate::message::{Answer, FeedTalk, Message, WATCH_LEASE};
+use crate::net::Net;
 use crate::sizes::CROWD;
 
 const REVIEW: Duration = Duration::from_secs(1);

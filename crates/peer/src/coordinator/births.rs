@@ -13,11 +13,11 @@ use group::Standing;
 use link::Condition;
 use wire::{CellId, Contact, MemberId, PeerId, Time};
 
-use super::errands::Errand;
+use super::outbox::Errand;
 use super::{Coordinator, Desk};
 use crate::cell::{Child, Command, tree};
-use crate::env::{Net, Peers, Quest};
 use crate::message::{Answer, Hint, Message, RouteTalk, SeatTalk};
+use crate::net::{Net, Peers, Quest};
 use crate::placement::Spread;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use link::HANDSHAKE_BYTES;
 use wire::{Map, PeerId, PlayerId, Time};
 
-use crate::env::Net;
+use crate::net::Net;
 
 /// An action waits this long for each watcher, up to the limit.
 const SPACING_EACH: Duration = Duration::from_micros(200);

@@ -6,7 +6,7 @@ use group::Era;
 use protocol::{Refusal, Trouble};
 use wire::{Bytes, CellId, Contact, PlayerId, Time};
 
-use super::errands::Errand;
+use super::outbox::Errand;
 use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
 use crate::cell::{Badge, Command, Departure, Receipt, RequestKey};

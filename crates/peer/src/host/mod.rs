@@ -1,75 +1,44 @@
 //! The cells that this peer hosts: making, waking, driving and erasing their replicas.
 
-mod bequests;
-mod consistency;
-mod copies;
-mod deposits;
-mod electorate;
-mod given_up;
-mod heir;
-mod images;
-mod keeper;
-mod leaving;
-mod limits;
-mod lost_seats;
-mod orphans;
-mod ousting;
-mod poll;
-mod promises;
-mod recruiting;
-pub(crate) mod referrals;
+mod chores;
+mod dispatch;
+mod leadership;
+mod membership;
+mod recovery;
 mod replica;
-mod sealed;
-mod seats;
-mod stalls;
-mod strained;
-mod unborn;
-mod votes;
+mod storage;
+mod thaw;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use group::records::Stored;
-use group::{Doubt, Era, Group, Image, Roster, Standing};
-use link::{Class, Condition};
+use group::{Doubt, Era, Group, Image, Roster};
+use link::Class;
 use overlay::LookupId;
-use protocol::Trouble;
-use wire::{Bug, Bytes, CellId, Contact, Hash, Index, MemberId, PeerId, Time, decode};
+use wire::{CellId, Contact, Hash, MemberId, PeerId, Time};
 
-use self::bequests::Bequests;
-use self::deposits::Deposits;
-use self::images::Images;
-use self::limits::Allowance;
-use self::lost_seats::CalledSeats;
-use self::orphans::is_needed_at_once;
-pub(crate) use self::orphans::{Aside, Revival, aside_key};
-pub(crate) use self::poll::FormerCells;
-use self::poll::Polling;
-use self::promises::Promises;
-pub(crate) use self::promises::bond_key;
-pub(crate) use self::referrals::{Referrals, referrals_key};
-pub(crate) use self::replica::diverged_key;
-use self::replica::{Fate, Replica};
+use self::membership::bequests::Bequests;
 #[cfg(test)]
-pub(crate) use self::seats::Prepared;
-use self::seats::{Seat, Seats, prepared_key};
+pub(crate) use self::membership::seats::Prepared;
+use self::membership::seats::{Seat, Seats};
+use self::recovery::lost_seats::CalledSeats;
+pub(crate) use self::recovery::orphans::{Aside, Revival, aside_key};
+pub(crate) use self::recovery::poll::FormerCells;
+use self::recovery::poll::Polling;
+#[cfg(test)]
+pub(crate) use self::recovery::referrals::Mandate;
+pub(crate) use self::recovery::referrals::referrals_key;
+use self::replica::{Fate, Replica};
+use self::storage::limits::Allowance;
+use self::storage::snapshots::Images;
+use self::thaw::deposits::Deposits;
+use self::thaw::promises::Promises;
+pub(crate) use self::thaw::promises::bond_key;
 use crate::cell::{Clock, Instance, State, tree};
-use crate::env::{Env, Net, Quest, Reader, Source, Waiter};
-use crate::message::{Answer, Comparison, Hint, Message, OfferTalk, Petition, RouteTalk, SeatTalk, ThawTalk, Word};
-use crate::sizes::{ENDANGERED, GROUP_SIZE};
-use crate::{Key, Unreadable};
-
-/// Every replica is looked in on once in this many rounds of chores.
-const ROUNDS_A_TOUR: usize = 10;
-/// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
-const COPYING_WEIGHT: u32 = 5;
-/// A group in danger goes where it will be copied soonest, however many seats are there.
-const URGENT_WEIGHT: u32 = 100;
-/// A candidate that already holds the chunks wins over any that does not.
-const WITHOUT_CHUNKS: u32 = 100_000;
-/// Chunks read back in a round of chores to find damage: a whole disk in about an hour, or in a minute or two after a
-/// reboot.
-const SCRUB: (usize, usize) = (1, 24);
+use crate::env::Env;
+use crate::message::{Hint, Message, OfferTalk};
+use crate::net::{Net, Quest};
+use crate::sizes::ENDANGERED;
 
 #[derive(Default)]
 pub(crate) struct Host {
@@ -104,45 +73,6 @@ fn newborn(env: &Env, cell: CellId, era: Era, founders: &[(MemberId, Contact)]) 
 }
 
 impl Host {
-    /// There is no `doubt` if the disk is known to be the one that was last written.
-    pub fn load(
-        env: &mut Env,
-        records: &[(Key, Bytes)],
-        former: FormerCells,
-        doubt: Option<Doubt>,
-    ) -> Result<Self, Unreadable> {
-        let proven = doubt.is_none();
-        let mut host = Self { suspect_disk: !proven, former, ..Self::default() };
-        for shelf in records.chunk_by(|(a, _), (b, _)| a.shelf == b.shelf) {
-            let (first, cell) = (shelf[0].0, CellId(shelf[0].0.shelf));
-            let record = |wanted| shelf.iter().find(|(key, _)| *key == wanted).map(|(_, value)| value);
-            if let Some(prepared) = record(prepared_key(cell)) {
-                host.seats.load(env, cell, decode(prepared).map_err(|_| Unreadable(prepared_key(cell)))?, doubt);
-            }
-            if let Some(aside) = record(aside_key(cell)) {
-                host.load_aside(env, cell, decode(aside).map_err(|_| Unreadable(aside_key(cell)))?);
-            }
-            if !group::records::SPARE.contains(&first.slot) && env.net.world.contains(cell) {
-                let stored =
-                    Stored::read(shelf.iter().map(|(key, value)| (key.slot, value))).ok_or(Unreadable(first))?;
-                let mut group = Group::resume(env.net.now, stored, proven, env.net.rng.fork(), env.planted);
-                if let Some(bond) = record(bond_key(cell)) {
-                    host.promises.load(env, cell, &mut group, decode(bond).map_err(|_| Unreadable(bond_key(cell)))?);
-                }
-                group.await_poll();
-                let referrals = Referrals::read(record(referrals_key(cell)));
-                host.insert(env, cell, group, Clock::new(env.net.now)).referrals = referrals;
-                if record(diverged_key(cell)).is_some() {
-                    host.touch(cell).into_iter().for_each(|replica| replica.halt(env, Trouble::Diverged));
-                }
-            }
-        }
-        host.take_up_the_outlived(env, Revival::AtTheStart);
-        doubt.into_iter().for_each(|doubt| host.doubt_disk(doubt));
-        env.chunks.spare_the_rest(env.net.now);
-        Ok(host)
-    }
-
     pub fn ticks(&self, now: Time) -> Vec<(CellId, wire::Tick)> {
         self.replicas.values().map(|replica| (replica.cell, replica.clock.tick_at(now))).collect()
     }
@@ -240,255 +170,6 @@ impl Host {
 
     pub fn has_member(&self, cell: CellId, peer: PeerId) -> bool {
         self.replicas.get(&cell).is_some_and(|replica| replica.group.roster().on_peer(peer).is_some())
-    }
-
-    /// Whether a peer outside the roster claims to have joined since, or to have another history.
-    pub fn is_strangers_claim(&self, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
-        let group = self.replicas.get(&cell).map(|replica| &replica.group);
-        group.is_some_and(|it| it.is_from_later_roster(sender, message) || it.is_forked_by_stranger(sender, message))
-    }
-
-    /// Whether the sender claims to have joined a group that is working well without it. A former member knows enough
-    /// to do that. A group that has no coordinator must take its word, for it may be the only one who can lead.
-    pub fn is_unheard_of(&self, net: &Net, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
-        self.replicas.get(&cell).is_some_and(|replica| {
-            let group = &replica.group;
-            group.is_from_later_roster(sender, message)
-                && group.coordinator().is_some_and(|coordinator| net.standing(coordinator.id) == Standing::Up)
-        })
-    }
-
-    /// Whether this is about a thaw of ours that already knows its sender. A frozen cell has no witnesses to spare.
-    pub fn knows_promiser(&self, from: PeerId, message: &Message) -> bool {
-        let Message::Petition(custodian, Petition::Thaw(ward, talk)) = message else { return false };
-        let state = self.replicas.get(custodian).and_then(|replica| replica.state());
-        let thaw = state.and_then(|state| state.custody.thaws.get(ward));
-        let Some(thaw) = thaw.filter(|_| message.speaks_for() == Some(*ward)) else { return false };
-        thaw.knows(from) || matches!(talk, ThawTalk::Release { .. }) && thaw.has_only_the_claim_of(from)
-    }
-
-    pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
-        let member = message.addressee();
-        let amnesiac = env.planted.has(Bug::VoteFromEmptyDisk);
-        if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
-            return;
-        }
-        if message.passes_for_another(from.id) {
-            return;
-        }
-        let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
-            Some(replica) if replica.group.me() == member => {
-                // The group would turn it away, so nothing may be fetched for it.
-                if message.image().is_some() && !replica.group.may_listen_to(from.id, &message) {
-                    return;
-                }
-                true
-            }
-            _ if self.returned_seat(env, from, cell, &message).is_some() => true,
-            _ => {
-                self.seats.renew(env.net.now, cell, member);
-                message.image().is_some()
-                    && (self.seats.keeps(cell, member) || amnesiac)
-                    && self.has_place_for(env, cell)
-            }
-        };
-        if ours && !self.bequests.admit_image(env, &from, &message) {
-            return;
-        }
-        if ours {
-            self.images
-                .admit(env, cell, from, message)
-                .into_iter()
-                .for_each(|message| self.step(env, from, cell, message));
-        } else if let Some(answer) =
-            if amnesiac { message.answer_from_nothing() } else { message.bounce(self.seats.keeps(cell, member)) }
-        {
-            // The answer is as long as the question, and goes ahead of the game.
-            if env.net.is_backed_up() && !env.net.lineages.is_admitted(from.id) {
-                return env.net.ask_lineage(&from);
-            }
-            env.net.send(&from, Message::Group(cell, answer));
-            self.ask_for_lost_seat(env, from, cell, &message);
-        }
-    }
-
-    /// Gives a message to the replica, which its image may first have to make.
-    fn step(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
-        if !self.admits_if_unborn(env, cell, &message) {
-            return;
-        }
-        self.reclaim(env, from, cell, &message);
-        message.image().inspect(|image| self.make_way(env, cell, message.addressee(), image));
-        if let Some(image) = message.image().filter(|_| !self.replicas.contains_key(&cell)) {
-            let (now, member) = (env.net.now, message.addressee());
-            let amnesiac =
-                env.planted.has(Bug::VoteFromEmptyDisk).then(|| Seat { doubt: None, clock: Clock::new(now) });
-            if let Some(seat) = self.seats.seat(now, cell, member).or(amnesiac) {
-                self.fill(env, cell, member, seat, image.clone());
-            }
-        }
-        if let Some(replica) = self.touch(cell) {
-            // A new coordinator, or a cell's first player, must not be able to write before our room is known.
-            let reign = |replica: &Replica| (replica.group.epoch(), replica.group.coordinator().is_some());
-            let (before, may_be_entered) = (reign(replica), replica.crowd() == 0 && !message.entries().is_empty());
-            self.step_with_precaution(env, from, cell, message);
-            if reign(&self.replicas[&cell]) != before || may_be_entered {
-                self.tell_room(env, Some(cell));
-            }
-        }
-    }
-
-    pub fn on_petition(&mut self, env: &mut Env, from: Contact, cell: CellId, petition: Petition) {
-        if let Petition::Act { key, .. } = petition
-            && self.has_no_room_for_petition(env, cell, &petition)
-        {
-            return env.net.answer(&from, cell, Answer::Overloaded(key));
-        }
-        let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
-        if replica
-            .and_then(|replica| {
-                replica.coordinate(env, |coordinator, desk| coordinator.on_petition(desk, from, petition))
-            })
-            .is_none()
-        {
-            self.on_where(env, from, cell, false, Index(0));
-        }
-    }
-
-    /// Whether this is the offer of a player for whom there is no room just now, and has been answered so.
-    pub fn puts_off(&mut self, env: &mut Env, from: Contact, message: &Message) -> bool {
-        let Message::Petition(cell, Petition::Word { from: source, word: Word::Offer { player, .. }, .. }) = message
-        else {
-            return false;
-        };
-        let replica = self
-            .replicas
-            .get_mut(cell)
-            .filter(|it| it.is_coordinating_awake() && env.net.lineages.is_admitted(from.id));
-        replica.and_then(|it| it.coordinate(env, |it, desk| it.puts_off(desk, from, *source, player.id))) == Some(true)
-    }
-
-    /// One who knows no roster is looking for witnesses, and believes only those who have been admitted.
-    pub fn offer_to_witness(&self, net: &mut Net, asker: Contact, cell: CellId, known: Index) {
-        if known == Index(0) && self.replicas.contains_key(&cell) && !net.is_backed_up() {
-            net.show_lineage(Class::Event, &asker);
-        }
-    }
-
-    pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
-        if doubt && env.net.is_backed_up() {
-            return;
-        }
-        let mut hint = self.hint(&env.net, cell).map(|hint| hint.beyond(known));
-        if let Some(hint) = &mut hint {
-            hint.coordinator
-                .take_if(|coordinator| coordinator.id == env.net.me.id && env.net.condition() == Condition::Sick);
-            hint.coordinator.filter(|_| doubt).inspect(|&coordinator| env.net.check(coordinator));
-        }
-        env.net.send(&from, Message::Route(cell, hint.map_or(RouteTalk::NotHere, RouteTalk::Here)));
-        if doubt {
-            self.explain_stall(&mut env.net, from, cell);
-        }
-    }
-
-    pub fn on_peek(&mut self, env: &mut Env, from: Contact, cell: CellId, afar: Option<protocol::Tag>) {
-        self.touch(cell).into_iter().for_each(|replica| replica.glimpse(env, from, afar));
-    }
-
-    pub fn on_seat(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: SeatTalk) {
-        let willing =
-            env.net.condition() == Condition::Well && self.has_place_for(env, cell) && env.net.world.contains(cell);
-        let is_in = from.id == env.net.me.id || env.net.lineage(env.net.me.id).is_some();
-        match talk {
-            SeatTalk::Canvass { .. } | SeatTalk::Invite { .. }
-                if willing && self.may_be_of_a_given_up_birth(env, cell) =>
-            {
-                env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling))
-            }
-            SeatTalk::Canvass { ahead, .. } | SeatTalk::Invite { ahead, .. }
-                if willing && !self.seats.has_room_for(env, cell, ahead) =>
-            {
-                env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
-            }
-            SeatTalk::Invite { ahead, ref chunks, ref voters, .. }
-                if willing && !self.seats.may_list(env, cell, from.id, chunks, voters) =>
-            {
-                env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
-            }
-            SeatTalk::Canvass { sample, ahead } if willing && self.may_consider(env, cell) => {
-                let lacking = sample.is_some_and(|hash| !env.chunks.has(hash))
-                    && self.seats.copying().all(|copying| copying != cell);
-                let seats = self.replicas.len() + self.seats.copying().count();
-                let weight = if ahead < ENDANGERED { URGENT_WEIGHT } else { COPYING_WEIGHT };
-                let load = seats as u32 + weight * env.chunks.copies_before(ahead) as u32;
-                env.net.send(
-                    &from,
-                    Message::Offer(cell, OfferTalk::Willing { burden: load + WITHOUT_CHUNKS * u32::from(lacking) }),
-                );
-            }
-            SeatTalk::Canvass { .. } if willing => env.net.send(&from, Message::Offer(cell, OfferTalk::Full)),
-            SeatTalk::Invite { chunks, mut voters, ahead, tick, referrals }
-                if willing
-                    && self.may_copy(env, cell, &chunks)
-                    && self.bequests.admit_chunks(env, from.id, &chunks) =>
-            {
-                voters.truncate(Roster::MAX);
-                self.seats.on_invite(env, cell, from, chunks, Source { holders: voters, ahead }, tick);
-                self.seats.note_referrals(cell, referrals);
-            }
-            SeatTalk::Canvass { .. } | SeatTalk::Invite { .. } => {
-                // If we have a replica, the group seems not to count it. Or it is another group.
-                if let Some(replica) = self.touch(cell) {
-                    replica.group.hail();
-                    if is_needed_at_once(&env.net) && replica.group.adrift_since().is_some() {
-                        replica.wanted_by = Some(Box::new(from));
-                        env.routes.warm(&mut env.net, cell);
-                        env.net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
-                    }
-                    env.net.send(&from, Message::Compare(cell, Comparison::History(replica.group.position())));
-                }
-                env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling));
-            }
-            SeatTalk::Prepare { parent } if willing && is_in && tree::parent(cell) == Some(parent) => {
-                self.seats.prepare(env, cell, parent, from)
-            }
-            SeatTalk::Wake { parent, era, voters }
-                if tree::parent(cell) == Some(parent) && env.net.condition() != Condition::Sick =>
-            {
-                let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
-                if let Some((member, seat)) = member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
-                {
-                    let image = newborn(env, cell, era, &voters);
-                    self.fill(env, cell, member, seat, image);
-                    self.drive(env);
-                }
-                // The parent forgets the founders once all have said so.
-                if self.replicas.contains_key(&cell) {
-                    env.disk
-                        .wait(Waiter::Send(from, Box::new(Message::Offer(parent, OfferTalk::Woken { child: cell }))));
-                }
-            }
-            SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } => {}
-        }
-    }
-
-    pub fn on_offer(&mut self, env: &mut Env, from: Contact, cell: CellId, offer: OfferTalk) {
-        let Some(replica) = self.touch(cell) else { return };
-        match offer {
-            OfferTalk::Prepared { child, seat } => {
-                replica.coordinate(env, |parent, _| parent.on_prepared(from, child, seat));
-            }
-            OfferTalk::Woken { child } => {
-                replica.coordinate(env, |parent, desk| parent.on_woken(desk, from.id, child));
-            }
-            OfferTalk::Retiring | OfferTalk::Room { .. } if replica.group.roster().on_peer(from.id).is_none() => {}
-            offer => {
-                replica.keeper.iter_mut().for_each(|keeper| keeper.on_offer(env, &replica.group, from, offer.clone()));
-                if let OfferTalk::Room { bytes } = offer {
-                    self.on_room(env, cell, from.id, bytes);
-                }
-            }
-        }
     }
 
     pub fn on_peers_found(&mut self, env: &mut Env, lookup: LookupId, quest: Quest, closest: Vec<Contact>) {
@@ -599,61 +280,6 @@ impl Host {
 
     pub fn on_written(&mut self, cell: CellId, write: u64) {
         self.touch(cell).into_iter().for_each(|replica| replica.group.written(write));
-    }
-
-    pub fn do_chores(&mut self, env: &mut Env) {
-        self.seats.expire(env);
-        self.ask_fellows(env);
-        self.images.expire(env);
-        self.deposits.expire(env);
-        self.end_trials(env);
-        self.tend_promises(env);
-        self.outputs = Vec::new();
-        self.mind_limits(env);
-        self.continue_poll(env);
-        if env.net.links.own_vitals().is_strained() {
-            self.touch_where(|replica| replica.keeper.is_some(), |_| {});
-        }
-        self.welcome_new_peers(&env.net);
-        for _ in 0..self.replicas.len().div_ceil(ROUNDS_A_TOUR) {
-            let Some(replica) = self.after(self.toured).and_then(|cell| self.touch(cell)) else { break };
-            replica.look_in(env);
-            self.toured = replica.cell;
-            self.look_for_kin(env, self.toured);
-            self.review_birth(env, self.toured);
-            self.mend_from_aside(env, self.toured);
-        }
-        for _ in 0..if self.suspect_disk { SCRUB.1 } else { SCRUB.0 } {
-            self.scrub(env);
-        }
-    }
-
-    /// Groups that are short of voters search again.
-    fn welcome_new_peers(&mut self, net: &Net) {
-        if std::mem::replace(&mut self.known_peers, net.overlay.len()) < self.known_peers {
-            let short =
-                |replica: &Replica| replica.keeper.is_some() && replica.group.roster().voters().count() < GROUP_SIZE;
-            self.touch_where(short, |replica| {
-                replica.keeper.iter_mut().for_each(|keeper| keeper.recruiter.hurry(net.now))
-            });
-        }
-    }
-
-    /// The next hosted cell, going round.
-    fn after(&self, cell: CellId) -> Option<CellId> {
-        self.replicas.range(cell.next()..).chain(&self.replicas).next().map(|(&cell, _)| cell)
-    }
-
-    fn scrub(&mut self, env: &mut Env) {
-        let (cell, at) = self.scrubbed;
-        if let Some(chunk) = self.replicas.get(&cell).and_then(|replica| replica.needed().nth(at)) {
-            env.chunks.read(&mut env.net, chunk.hash, Reader::Nobody);
-            self.scrubbed.1 += 1;
-        } else {
-            let next = self.after(cell).unwrap_or(cell);
-            self.suspect_disk &= next > cell;
-            self.scrubbed = (next, 0);
-        }
     }
 
     pub fn wake(&self) -> Time {

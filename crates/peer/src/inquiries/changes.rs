@@ -3,12 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use wire::{Bytes, CellId, Contact, Map, PeerId, encode};
+use wire::{Bytes, CellId, Map, PeerId, encode};
 
-use crate::Peer;
 use crate::backup::{MAX_COPIED_CELLS, Tip};
-use crate::env::Net;
 use crate::message::{CopyTalk, Message, Moment};
+use crate::net::Net;
 use crate::sizes::SMALL_WORLD;
 
 /// So many copies of a cell are fetched in consecutive rounds, since a host that lags may have given the first.
@@ -30,17 +29,6 @@ struct Reached {
     rest: u32,
 }
 
-impl Peer {
-    pub(crate) fn on_copy_talk(&mut self, from: Contact, talk: CopyTalk) {
-        let net = &mut self.env.net;
-        match talk {
-            CopyTalk::Ask { since } => self.host.tell_changes(net, from, since),
-            CopyTalk::Tell { until, cells } => self.inquiries.changes.on_told(net, from.id, until, cells),
-            CopyTalk::Want { cell, serial, have } => self.host.serve_copy(net, from, cell, serial, &have),
-        }
-    }
-}
-
 impl Changes {
     pub(super) fn ask(&mut self, net: &mut Net) {
         self.begin_round();
@@ -52,7 +40,7 @@ impl Changes {
         }
     }
 
-    fn on_told(&mut self, net: &Net, from: PeerId, until: Moment, cells: Vec<(CellId, Tip)>) {
+    pub fn on_told(&mut self, net: &Net, from: PeerId, until: Moment, cells: Vec<(CellId, Tip)>) {
         let Some(told) = self.told.get_mut(&from) else { return };
         *told = Some(until);
         for (cell, tip) in cells.into_iter().filter(|(cell, _)| net.world.contains(*cell)) {

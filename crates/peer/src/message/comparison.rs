@@ -4,8 +4,8 @@ use group::Position;
 use serde::{Deserialize, Serialize};
 use wire::{ChunkRef, Hash, MemberId};
 
+use super::Referrals;
 use crate::cell::Digest;
-use crate::host::Referrals;
 
 /// Between two peers that hold replicas of one cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wire::{Identity, Lineage, Planted, World};
+use wire::{Contact, Identity, Lineage, Planted, World};
 
 use super::*;
-use crate::env::Expulsion;
-use crate::message::Petition;
+use crate::message::{Expulsion, Message, Petition};
+use crate::{Boot, Origin};
 
 /// The enums whose variants are kinds of message.
 const TALKS: &str = "Message Petition Answer Word Comparison";

@@ -1,8 +1,8 @@
 //! Passes what lookups find to the parts that began them.
 
 use crate::Peer;
-use crate::env::Quest;
 use crate::message::Message;
+use crate::net::Quest;
 
 impl Peer {
     /// Returns whether some part may now have more to do.

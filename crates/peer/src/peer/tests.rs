@@ -1,6 +1,7 @@
 use wire::{Identity, Planted, Rng, World};
 
 use super::*;
+use crate::{Boot, Origin};
 
 #[test]
 fn whoever_has_worked_out_the_generator_of_nonces_cannot_tell_a_member_id() {

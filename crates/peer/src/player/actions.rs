@@ -14,9 +14,10 @@ use wire::{ActionId, Bytes, CellId, Signature, Time, World};
 use super::ids::Ids;
 use crate::ClientId;
 use crate::cell::{RECORDED_ACTIONS, RequestKey, SIGNED_ACTION, signed_form};
-use crate::env::{Env, Net};
+use crate::env::Env;
 use crate::message::Petition;
-use crate::waiting::OVERDUE as LONG;
+use crate::net::Net;
+use crate::sizes::OVERDUE as LONG;
 
 /// Long enough to sit out a failover and a slow crossing.
 const DEADLINE: Duration = Duration::from_secs(10);

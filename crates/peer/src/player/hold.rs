@@ -5,7 +5,7 @@ use wire::{CellId, PeerId};
 
 use super::{Place, Player};
 use crate::env::Env;
-use crate::waiting::OVERDUE;
+use crate::sizes::OVERDUE;
 
 pub(crate) struct Hold<'a> {
     /// The one that the player is in, or must get into.

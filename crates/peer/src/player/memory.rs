@@ -6,7 +6,9 @@ use wire::{Bytes, CellId, Epoch, Time, Version, decode, encode};
 
 use super::shown::Extent;
 use super::{Place, Player};
-use crate::env::{Env, Net, Record};
+use crate::disk::Record;
+use crate::env::Env;
+use crate::net::Net;
 use crate::{ClientId, SMALL_WORLD};
 
 /// Without its attachment.

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Epoch, Time, Version, encode};
 
 use crate::ClientId;
-use crate::env::{Disk, Net, Record, Waiter};
+use crate::disk::{Disk, Record, Waiter};
+use crate::net::Net;
 
 /// Cells that are remembered, and those of them that are written down. The longest unseen go first.
 pub(super) const MAX_SEEN: usize = 1024;

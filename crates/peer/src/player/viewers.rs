@@ -11,7 +11,8 @@ use protocol::{Committed, Position, Reply, Scene, Staleness, Tag, Wait};
 use wire::{CellId, Epoch, Tick, Time, Version};
 
 use super::shown::{Extent, MAX_SEEN, Shown};
-use crate::env::{Mirror, Net};
+use crate::feed::Mirror;
+use crate::net::Net;
 use crate::{ClientId, Rare};
 
 /// How long a client waits for a current view before it is given a stale one. Longer than a failover.

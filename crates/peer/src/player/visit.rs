@@ -8,8 +8,9 @@ use wire::{ActionId, Blob, Bytes, CellId, Data, Tick, Time, Version};
 
 use super::actions::Actions;
 use super::viewers::Viewers;
-use crate::env::{Feeds, Mirror, Net};
+use crate::feed::{Feeds, Mirror};
 use crate::message::{Hint, Welcome};
+use crate::net::Net;
 
 pub(super) struct Visit {
     pub cell: CellId,

@@ -7,8 +7,10 @@ mod draw;
 
 use std::collections::BTreeSet;
 
+use game::{Arrival, Effects};
+use protocol::Refusal;
 use rules::{Avatar, Event, ItemId, Ledger, LedgerEntry, Private, View};
-use wire::{Identity, Rng, encode};
+use wire::{ActionId, ChunkRef, Identity, MemberId, Rng, Tick, encode};
 
 use self::draw::pick;
 use super::*;

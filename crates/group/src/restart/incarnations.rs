@@ -1,0 +1,150 @@
+//! Numbering a member's unproven restarts, so that what it said before each can be told apart and discarded.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wire::{MemberId, Rng, Time};
+
+use super::Doubt;
+use crate::group::Phase;
+use crate::message::Body;
+use crate::{Group, Message, Roster};
+
+/// A member that a twin has superseded waits this long before it takes the seat back.
+const TWIN_TRUCE: Duration = Duration::from_secs(5);
+
+/// Counts a member's unproven restarts. Its random part makes it a nonce too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Life(u32, [u8; 6]);
+
+impl Life {
+    fn next(self, rng: &mut Rng) -> Self {
+        Self(self.0.saturating_add(1), std::array::from_fn(|_| rng.u8(..)))
+    }
+}
+
+/// How far a life is known to have got. It tells a lone voter what to make of a life that another of its disks has begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Stage {
+    Begun,
+    /// It knows that its disk is old, so it saves nothing alone but by giving up the promises.
+    Refuted,
+    Confirmed,
+}
+
+/// The latest known life of each member that has had more than one, or has [renounced](crate::renunciation) a promise, and
+/// how often it has done that. Usually empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Lives(Vec<(MemberId, Life, Stage, u32)>);
+
+impl Lives {
+    fn of(&self, member: MemberId) -> Life {
+        self.0.iter().find(|(id, ..)| *id == member).map_or(Life::default(), |&(_, life, ..)| life)
+    }
+
+    fn set(&mut self, member: MemberId, life: Life, stage: Stage) {
+        let renounced = self.renounced_by(member);
+        self.forget(|id| id == member);
+        self.0.push((member, life, stage, renounced));
+    }
+
+    pub fn renounced(&self) -> impl Iterator<Item = (MemberId, u32)> {
+        self.0.iter().map(|&(member, .., times)| (member, times)).filter(|&(_, times)| times > 0)
+    }
+
+    pub fn renounced_by(&self, member: MemberId) -> u32 {
+        self.renounced().find(|&(id, _)| id == member).map_or(0, |(_, times)| times)
+    }
+
+    pub fn note_renounced(&mut self, member: MemberId, times: u32) {
+        match self.0.iter_mut().find(|known| known.0 == member) {
+            Some(known) => known.3 = known.3.max(times),
+            None => self.0.push((member, Life::default(), Stage::Begun, times)),
+        }
+    }
+
+    fn advance(&mut self, member: MemberId, life: Life, stage: Stage) {
+        let known = self.0.iter_mut().filter(|known| (known.0, known.1) == (member, life));
+        known.for_each(|known| known.2 = known.2.max(stage));
+    }
+
+    pub fn forget(&mut self, gone: impl Fn(MemberId) -> bool) {
+        self.0.retain(|&(id, ..)| !gone(id));
+    }
+}
+
+impl Group {
+    pub(super) fn begin_life(&mut self) {
+        self.lives.set(self.me, self.lives.of(self.me).next(&mut self.rng), Stage::Begun);
+    }
+
+    /// The lives that a message is to carry.
+    pub(crate) fn lives_now(&self) -> Lives {
+        let stage = match self.doubt() {
+            None => Stage::Confirmed,
+            Some(Doubt::Outdated) => Stage::Refuted,
+            Some(_) => Stage::Begun,
+        };
+        let mut lives = self.lives.clone();
+        lives.advance(self.me, self.lives.of(self.me), stage);
+        lives
+    }
+
+    /// Learns the lives that a message carries, and says whether it passed between the current lives of both ends.
+    pub(crate) fn reconcile_lives(&mut self, now: Time, message: &Message) -> bool {
+        for &(member, life, stage, renounced) in message.lives.0.iter().take(2 * Roster::MAX) {
+            // We may be too far behind to know the sender, but its answer must still be on record.
+            let relevant = member == message.from || self.roster().get(member).is_some();
+            // The same message may bring us to a roster that has the member.
+            let may_be_relevant = message.roster > self.roster().index && self.lives.0.len() < Roster::MAX;
+            if (relevant || may_be_relevant) && renounced > 0 && member != self.me {
+                self.lives.note_renounced(member, renounced);
+            }
+            if relevant && life > self.lives.of(member) {
+                self.lives.set(member, life, stage);
+                if member == self.me { self.on_superseded(now, stage) } else { self.disown(member) }
+            } else if member != self.me {
+                self.lives.advance(member, life, stage);
+            }
+        }
+        let current = |member| message.lives.of(member) == self.lives.of(member);
+        if current(message.from)
+            && (current(self.me) || matches!(message.body, Body::Confirm { .. } | Body::Removed { .. }))
+        {
+            return true;
+        }
+        // Any answer brings the sender's lives up to date.
+        if message.body != Body::NotCoordinating {
+            self.on_hail(message.from);
+        }
+        false
+    }
+
+    /// Another disk of ours has begun a later life. Among several voters that is cheap to take for the worst, since they
+    /// confirm us again. Nobody can confirm a lone voter, so it goes by what became of that life.
+    fn on_superseded(&mut self, now: Time, stage: Stage) {
+        let is_alone = self.rosters().iter().all(|roster| roster.has_only(self.me));
+        let doubt = match stage {
+            Stage::Refuted if is_alone => return self.begin_life(),
+            Stage::Begun if is_alone => Doubt::Copied,
+            _ => Doubt::Outdated,
+        };
+        let before = self.doubt();
+        self.unconfirm(now);
+        if let Phase::Unconfirmed(confirmation) = &mut self.phase {
+            confirmation.doubt = before.map_or(doubt, |before| before.max(doubt));
+            confirmation.wake = if before.is_none() { now + TWIN_TRUCE } else { now };
+        }
+    }
+
+    /// Discards what the former life of `member` has said.
+    fn disown(&mut self, member: MemberId) {
+        self.renunciation.iter_mut().for_each(|it| it.discard(member));
+        if self.node.is_leader() {
+            self.node.forget_progress(member);
+        } else {
+            self.step_down();
+            self.on_disclaimer(member, self.epoch());
+        }
+    }
+}

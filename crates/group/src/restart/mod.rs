@@ -1,0 +1,244 @@
+//! The restart rule: a disk cannot show that it is not an old backup, so the other voters must.
+//!
+//! An unconfirmed member neither votes nor acknowledges. It draws a new *life* and asks the others for the tips of
+//! their logs. Whatever it once helped to commit or elect is known to a majority, hence to one of any majority made up
+//! of *other* voters. Once those have answered, it adopts the best log and the highest epoch among them.
+//!
+//! That leaves what was in flight. An acknowledgment from its former life may sit at a coordinator, waiting for a
+//! majority that none of the answers could know of yet. So each answerer records the new life first, and every message
+//! carries the lives that its sender knows. That majority would include an answerer, so the coordinator hears of the
+//! new life in time, and discards what the old one said. The same fences off a twin that runs under the same key.
+//!
+//! That holds only if the others remember. One whose own disk is known to be a copy gives its log, but is no *witness*
+//! until it has been confirmed itself.
+//!
+//! A bare majority has too few others for that. There the disk's owner may give their word that it is no old copy, and the
+//! member then counts itself among those who have answered. A true word is as good as a mark, and nothing can check it.
+//!
+//! A lone voter has no others at all, and the one other of an [unsettled](Roster::unsettled) pair may not know enough, unless
+//! the third voter that they had answers too. Such a member waits until its peer has *polled* everybody whom it remembers. It
+//! then goes on only if nothing casts [`Doubt`] on its disk. Meanwhile it takes any later log that a learner has.
+//!
+//! A mark shows that a disk is as its machine left it, not that no copy has run elsewhere. Among three voters the others'
+//! lives tell. One or two may all be such originals, so they poll before they stand even with a mark. Without
+//! one, either of two also polls before it is a witness for the other.
+//!
+//! A later entry shows nothing against a mark where the others could have committed it by themselves. The member then
+//! *catches up*: it takes their log as an unconfirmed one does, but in the life that it had, so that any copy's is still the
+//! later. If a poll then finds nothing beyond that log, it counts itself. If one does, the mark is lost.
+//!
+//! `crates/models` checks the rule, and that it fails without each of its parts.
+
+mod answers;
+mod incarnations;
+
+use serde::{Deserialize, Serialize};
+use wire::{MemberId, PeerId, Time};
+
+use self::answers::Answer;
+pub(crate) use self::incarnations::Lives;
+use crate::group::Phase;
+use crate::message::Body;
+use crate::records::Repute;
+use crate::{Group, Roster};
+
+pub(crate) struct Confirmation {
+    pub since: Time,
+    pub wake: Time,
+    answers: Vec<Answer>,
+    /// Whose log we have asked for, and until when.
+    fetching: Option<(MemberId, Time)>,
+    doubt: Doubt,
+    /// It is not written down, and lasts only until the next start.
+    has_word: bool,
+    /// The other voters have answered, and are too few, or too few of them are witnesses.
+    needs_poll: bool,
+    /// Only while nothing is known against the disk.
+    mark: Option<Mark>,
+}
+
+/// Of a member that is catching up.
+#[derive(Clone, Copy)]
+struct Mark {
+    /// It has the best log of a majority that includes itself.
+    is_level: bool,
+    /// The poll that is under way has shown an entry that it lacked.
+    was_behind: bool,
+}
+
+/// What is known against an unconfirmed member's disk. It only grows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Doubt {
+    /// Nothing, as after a reboot.
+    Unproven,
+    /// Its files are not the ones that were last written, though they may hold the same.
+    Copied,
+    /// A later copy of it has run.
+    Outdated,
+}
+
+/// What an unconfirmed member says of its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum DiskClaim {
+    Unproven,
+    /// By it, the member counts itself.
+    OwnersWord,
+    /// It is no witness.
+    Doubted,
+}
+
+impl Confirmation {
+    pub fn hurry(&mut self) {
+        self.wake = self.since;
+    }
+
+    fn is_said_current(&self) -> bool {
+        self.has_word && self.doubt == Doubt::Unproven
+    }
+}
+
+impl Group {
+    /// Stops acting as a member, and begins a new life.
+    pub(crate) fn unconfirm(&mut self, now: Time) {
+        self.withdraw(now, None);
+        self.begin_life();
+    }
+
+    /// The same for one that has a mark, and so keeps its life.
+    pub(crate) fn catch_up(&mut self, now: Time) {
+        self.withdraw(now, Some(Mark { is_level: false, was_behind: false }));
+    }
+
+    fn withdraw(&mut self, now: Time, mark: Option<Mark>) {
+        self.awaits_poll = false;
+        self.renunciation.iter_mut().for_each(|it| it.begin_anew());
+        self.step_down();
+        self.node.set_leader(None);
+        // What Raft has yet to say would go out under the new life.
+        self.node.drop_unsent();
+        self.track_role(now);
+        let since = self.adrift_since().unwrap_or(now);
+        let confirmation = Confirmation {
+            since,
+            wake: now,
+            answers: Vec::new(),
+            fetching: None,
+            doubt: Doubt::Unproven,
+            has_word: false,
+            needs_poll: false,
+            mark,
+        };
+        self.phase = Phase::Unconfirmed(Box::new(confirmation));
+    }
+
+    /// The owner says that the disk holds all that was last written. Returns whether this member has use for that: no word
+    /// counts for a disk that is known to be a copy.
+    pub fn take_owners_word(&mut self) -> bool {
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return false };
+        confirmation.has_word = true;
+        confirmation.hurry();
+        confirmation.is_said_current()
+    }
+
+    pub(crate) fn has_owners_word(&self) -> bool {
+        matches!(&self.phase, Phase::Unconfirmed(confirmation) if confirmation.is_said_current())
+    }
+
+    /// `None` once the member is confirmed.
+    pub(crate) fn disk_claim(&self) -> Option<DiskClaim> {
+        self.doubt().map(|doubt| match doubt {
+            _ if self.has_owners_word() => DiskClaim::OwnersWord,
+            Doubt::Unproven => DiskClaim::Unproven,
+            Doubt::Copied | Doubt::Outdated => DiskClaim::Doubted,
+        })
+    }
+
+    fn confirm(&self) -> Body {
+        Body::Confirm { disk: self.disk_claim().unwrap_or(DiskClaim::Unproven) }
+    }
+
+    /// Takes evidence against the disk. It stands until the member is confirmed.
+    pub fn doubt_disk(&mut self, doubt: Doubt) {
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        confirmation.doubt = confirmation.doubt.max(doubt);
+        if doubt > Doubt::Unproven && confirmation.mark.take().is_some() {
+            // Those who have answered have yet to record the new life.
+            confirmation.answers.clear();
+            confirmation.hurry();
+            self.begin_life();
+        }
+    }
+
+    /// `None` once the member is confirmed.
+    pub fn doubt(&self) -> Option<Doubt> {
+        if let Phase::Unconfirmed(confirmation) = &self.phase { Some(confirmation.doubt) } else { None }
+    }
+
+    /// Whether it waits for [`on_polled`](Self::on_polled). If so, and if its disk is current, nobody knows of a
+    /// committed entry beyond its log.
+    pub fn needs_poll(&self) -> bool {
+        self.awaits_poll || matches!(&self.phase, Phase::Unconfirmed(it) if it.needs_poll || it.mark.is_some())
+    }
+
+    /// For a replica that has just been read from disk. It has no effect where the others could go on without it.
+    pub fn await_poll(&mut self) {
+        let (rosters, is_needed) = (self.rosters(), |roster: &Roster| roster.depends_on(self.me));
+        self.awaits_poll = match self.doubt() {
+            None => rosters.iter().any(is_needed),
+            // A lone voter, or one of an unsettled pair, polls once it has its answers.
+            Some(_) => rosters[0].voters().count() == 2 && rosters.iter().all(|it| is_needed(it) && !it.unsettled),
+        };
+    }
+
+    /// Somebody knows of an entry beyond this log. Returns whether that shows the disk to be old. If not, the others may
+    /// have committed it by themselves, and only this replica has to hear from them.
+    pub fn on_later_entry(&mut self, now: Time) -> bool {
+        let is_catching_up = matches!(&self.phase, Phase::Unconfirmed(it) if it.mark.is_some() && !it.needs_poll);
+        let has_yet_to_hear = self.awaits_poll || is_catching_up;
+        let is_old = self.rosters().iter().all(|it| it.depends_on(self.me) && !(it.unsettled && has_yet_to_hear));
+        if !is_old && self.awaits_poll && self.doubt().is_none() {
+            self.catch_up(now);
+        }
+        if let Phase::Unconfirmed(confirmation) = &mut self.phase
+            && let Some(mark) = confirmation.mark.as_mut().filter(|_| !is_old && !confirmation.needs_poll)
+        {
+            mark.was_behind = true;
+            if mark.is_level {
+                self.unconfirm(now);
+            }
+        } else {
+            self.doubt_disk(Doubt::Outdated);
+            self.discount_mark(now);
+        }
+        is_old
+    }
+
+    /// A later copy of the disk has run, so a replica that has yet to take part must be confirmed first.
+    pub fn discount_mark(&mut self, now: Time) {
+        if self.awaits_poll && self.doubt().is_none() {
+            self.unconfirm(now);
+        }
+    }
+
+    /// Everybody in reach has been asked, and whatever they knew has been passed to [`doubt_disk`](Self::doubt_disk).
+    pub fn on_polled(&mut self, now: Time) {
+        self.awaits_poll = false;
+        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
+        let was_behind = confirmation.mark.as_mut().is_some_and(|mark| std::mem::take(&mut mark.was_behind));
+        self.weigh_answers(now, !was_behind);
+    }
+
+    /// `peer` is polling, with a log that is behind ours. If it is a member, this shows it whom to catch up from.
+    pub fn call_back(&mut self, peer: PeerId) {
+        if let Some(member) = self.roster().on_peer(peer) {
+            self.tell(member.id, Body::Hail { committed: self.committed() });
+        }
+    }
+
+    pub(crate) fn repute(&self) -> Repute {
+        match &self.phase {
+            Phase::Unconfirmed(confirmation) if confirmation.mark.is_some() => Repute::CatchingUp,
+            _ => self.doubt().map_or(Repute::Confirmed, Repute::Unconfirmed),
+        }
+    }
+}

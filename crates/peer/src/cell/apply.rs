@@ -1,0 +1,327 @@
+//! Applying a committed entry to the state.
+
+use game::{Arrival, Effects};
+use group::Era;
+use protocol::{Committed, Outcome, Refusal};
+use wire::{ActionId, Bug, CellId, Contact, Malformed, Planted, PlayerId, Signature, World};
+
+use super::digest::DIGEST_EVERY;
+use super::{
+    Applied, Badge, Child, Command, Delivery, Departure, Digest, Fact, Instance, Login, Passport, Proposal, Recall,
+    Receipt, RequestKey, SIGNED_ACTION, Setting, Start, State, Traveller, Whereabouts, lodging, signed_form, tree,
+};
+
+impl State {
+    /// An entry that cannot be read must not be passed over: no later one may be applied.
+    pub fn apply(
+        &mut self,
+        world: &World,
+        planted: Planted,
+        entry: &group::Entry,
+        out: &mut Applied,
+    ) -> Result<(), Malformed> {
+        let Some(Proposal { tick, commands }) = Proposal::of(self.game.rules(), entry)? else { return Ok(()) };
+        let setting = &mut Setting { world, planted, epoch: entry.epoch, out };
+        self.game.set_era(Era::of(entry.epoch));
+        self.play(setting, None, |game, effects| game.advance(tick, effects));
+        self.border.expire_reservations(self.game.tick());
+        for command in commands {
+            self.obey(setting, command);
+        }
+        self.proposals = self.proposals.wrapping_add(1);
+        if self.proposals.is_multiple_of(DIGEST_EVERY) {
+            let (state, chunks) = self.checkpoint();
+            out.digests.push(Digest::of(self.proposals, &state, &chunks));
+        }
+        Ok(())
+    }
+
+    pub(super) fn obey(&mut self, setting: &mut Setting, command: Command) {
+        match command {
+            Command::Act { badge, key, mut action, signature } => {
+                if setting.planted.has(Bug::MisapplyEntries) {
+                    action = action.to_ascii_uppercase().into();
+                }
+                self.decide(setting, badge, key, |cell, setting, player| {
+                    cell.act(setting, player, key.id, &action, signature)
+                })
+            }
+            Command::Depart { badge, key, action } => {
+                self.decide(setting, badge, key, |cell, setting, player| cell.depart(setting, player, key, &action));
+            }
+            Command::Abort { badge, key, why } => {
+                self.decide(setting, badge, key, |_, setting, _| {
+                    setting.out.facts.extend((why != Refusal::LeftTheCell).then_some(Fact::Aborted));
+                    Some(Outcome::Refused { why })
+                });
+            }
+            Command::Login { player, login, asked } => {
+                self.login(setting, player, login);
+                setting.out.facts.push(Fact::Knocked { player, login, asked });
+            }
+            Command::Logout(badge) => {
+                if let Some(&player) = self.badges.get(&badge) {
+                    self.play(setting, None, |game, effects| game.set_present(player, false, effects));
+                }
+            }
+            Command::Register { player, login, start } => {
+                self.register(setting, player, login, start);
+                setting.out.facts.push(Fact::Knocked { player, login, asked: 0 });
+            }
+            Command::Reserve { player, from, id } => {
+                let room = self.border.reserve(&self.game, player);
+                setting.out.facts.push(Fact::Reserved { player, from, id, room });
+            }
+            Command::Arrive(from, delivery) => {
+                let Delivery { number, floor, traveller, past } = *delivery;
+                let (departure, player) = (Departure { number, epoch: traveller.epoch }, traveller.player);
+                let receipt = self.border.receipt(from, number, &traveller);
+                if receipt == Receipt::New {
+                    if self.admit(setting, from, traveller).is_err() {
+                        return setting.out.facts.push(Fact::Undeliverable { from, number });
+                    }
+                    self.border.take(from, departure, player, floor);
+                    self.border.past.merge(from, departure, past);
+                    self.make_room(setting);
+                }
+                setting.out.facts.push(Fact::Delivered { from, departure, receipt });
+            }
+            Command::Forget(number) => {
+                if let Some((to, traveller)) = self.border.outbound.remove(&number)
+                    && setting.planted.has(Bug::AbortAfterDeparture)
+                    && number.is_multiple_of(8)
+                {
+                    _ = self.admit(setting, to, traveller);
+                }
+            }
+            Command::Moved { player, to, teller } => {
+                self.note_at_home(player, to);
+                setting.out.facts.push(Fact::Noted { player, crossings: to.crossings, teller });
+            }
+            Command::Untrail(player, crossings) => self.border.untrail(player, crossings),
+            Command::Date(player, era) => self.date(setting, player, era),
+            Command::EndSearch(finding) => self.end_search(setting, *finding),
+            Command::Beget(child, founders) => {
+                if tree::parent(child) == Some(self.id()) && !self.children.contains_key(&child) {
+                    self.children.insert(child, Child { era: Era::of(setting.epoch), founders });
+                    setting.out.facts.push(Fact::Begot(child));
+                }
+            }
+            Command::Adopt(child) => {
+                if tree::parent(child) == Some(self.id()) {
+                    self.children.entry(child).or_default();
+                }
+            }
+            Command::Settle(child) => {
+                self.children.entry(child).and_modify(|child| child.founders.clear());
+            }
+            Command::Crew(crew) => self.crew = crew,
+            Command::Mail(from, serial, mail) => {
+                if self.homed.contains_key(&mail.to) && mail.is_from(from.id, setting.world) {
+                    let receive = || self.game.receive(from.id, mail.to, &mail.action).err();
+                    let breach = self.postmarks.once(from.id, &mail, receive);
+                    setting.out.facts.push(Fact::Posted(from, serial, breach));
+                }
+            }
+            Command::Thaw(ward, command) => {
+                self.custody.obey(ward, command, setting.planted);
+                setting.out.facts.push(Fact::Thaw(ward));
+            }
+            Command::Invites(change) => self.invites.apply(change),
+        }
+    }
+
+    /// Runs a step of the game, and numbers its events. The last of them answers `action`.
+    fn play<T>(
+        &mut self,
+        setting: &mut Setting,
+        action: Option<ActionId>,
+        step: impl FnOnce(&mut Instance, &mut Effects) -> T,
+    ) -> T {
+        let mut effects = Effects::default();
+        let result = step(&mut self.game, &mut effects);
+        let count = effects.events.len();
+        for (number, (tick, event)) in (1..).zip(effects.events) {
+            self.version = self.version.next();
+            let action = action.filter(|_| number == count);
+            setting.out.events.push(Committed { version: self.version, tick, action, event });
+        }
+        setting.out.sealed.append(&mut effects.chunks);
+        result
+    }
+
+    /// Gives an action its one outcome: the recorded one if there is one, or else that of `first_time`.
+    fn decide(
+        &mut self,
+        setting: &mut Setting,
+        badge: Badge,
+        key: RequestKey,
+        first_time: impl FnOnce(&mut Self, &mut Setting, PlayerId) -> Option<Outcome>,
+    ) {
+        let player = self.badges.get(&badge).and_then(|&player| self.contact(player));
+        let (mut outcome, mut evident) = (None, false);
+        if let Some(Contact { id: player, .. }) = player {
+            outcome = match self.passports[&player].1.recall(key) {
+                Recall::Known(outcome) => Some(outcome),
+                Recall::New => {
+                    self.play(setting, None, |game, effects| game.set_present(player, true, effects));
+                    let before = self.version;
+                    let outcome = first_time(self, setting, player);
+                    if let Some((outcome, (_, passport))) = outcome.zip(self.passports.get_mut(&player)) {
+                        passport.record(key, outcome);
+                    }
+                    evident = self.version > before && self.passports.contains_key(&player);
+                    outcome
+                }
+            };
+        }
+        setting.out.facts.push(Fact::Acted { badge, player, key, outcome, evident });
+    }
+
+    fn act(
+        &mut self,
+        setting: &mut Setting,
+        player: PlayerId,
+        id: ActionId,
+        action: &[u8],
+        signature: Option<Signature>,
+    ) -> Option<Outcome> {
+        let signed = |signature| player.signed(SIGNED_ACTION, &signed_form(setting.world, id, action), &signature);
+        let intent = self.game.rules().inspect(action).ok()?;
+        if intent.signed && !signature.is_some_and(signed) {
+            return None;
+        }
+        let result = match intent.way {
+            // A crossing that the rules allow goes by way of `Depart`.
+            Some(_) => Err(self.game.cell().destination(player, action).err()?),
+            None => self.play(setting, Some(id), |game, effects| game.act(player, action, effects)),
+        };
+        Some(result.map_or_else(|why| Outcome::AgainstRules { why }, |()| self.saved()))
+    }
+
+    fn saved(&self) -> Outcome {
+        Outcome::Saved { cell: self.id(), version: self.version }
+    }
+
+    pub(super) fn depart(
+        &mut self,
+        setting: &mut Setting,
+        player: PlayerId,
+        key: RequestKey,
+        action: &[u8],
+    ) -> Option<Outcome> {
+        let to = match self.game.destination(player, action)? {
+            Ok(to) => to,
+            Err(why) => return Some(Outcome::AgainstRules { why }),
+        };
+        self.send_away(setting, player, to, Some(key))?;
+        Some(self.saved())
+    }
+
+    /// Begins a transfer, by the player's own action or without one. `None` if the avatar is not here.
+    pub(super) fn send_away(
+        &mut self,
+        setting: &mut Setting,
+        player: PlayerId,
+        to: CellId,
+        by: Option<RequestKey>,
+    ) -> Option<()> {
+        let (badge, mut passport) = self.passports.remove(&player)?;
+        let avatar = self.play(setting, by.map(|key| key.id), |game, effects| game.depart(player, to, effects));
+        self.badges.remove(&badge);
+        by.inspect(|&key| passport.record(key, self.saved()));
+        passport.crossings = passport.crossings.saturating_add(1);
+        if setting.planted.has(Bug::ForgetActionsAtBorder) {
+            passport.forget_actions();
+        }
+
+        let trail = Whereabouts { cell: to, crossings: passport.crossings };
+        if !self.note_at_home(player, trail) {
+            self.border.trails.insert(player, trail);
+        }
+        let number = self.border.send(to, Traveller { player, avatar, passport, beside: None, epoch: setting.epoch });
+        setting.out.facts.push(Fact::Departed { player, number });
+        Some(())
+    }
+
+    fn admit(&mut self, setting: &mut Setting, from: CellId, traveller: Traveller) -> Result<(), Malformed> {
+        let Traveller { player, avatar, mut passport, beside, .. } = traveller;
+        // After a loss it may meet a copy of itself, which its home may name.
+        passport.crossings = passport.crossings.max(self.passport(player).map_or(0, |(_, copy)| copy.crossings));
+        self.play(setting, None, |game, effects| {
+            game.arrive(Arrival { player, avatar: &avatar, from, beside }, effects)
+        })?;
+        self.border.end_journey(player);
+        self.note_at_home(player, Whereabouts { cell: self.id(), crossings: passport.crossings });
+        self.issue_badge(player, passport);
+        setting.out.facts.push(Fact::Arrived(player));
+        Ok(())
+    }
+
+    /// Gives an avatar a badge that no command has named yet. Commands that name its old one no longer count.
+    pub fn issue_badge(&mut self, player: PlayerId, passport: Passport) {
+        let badge = self.next_badge.advance();
+        self.badges.insert(badge, player);
+        if let Some((old, _)) = self.passports.insert(player, (badge, passport)) {
+            self.badges.remove(&old);
+        }
+    }
+
+    fn login(&mut self, setting: &mut Setting, player: Contact, login: Login) {
+        let Some((_, passport)) = self.passports.get_mut(&player.id) else { return };
+        if passport.login.fences(login) {
+            return;
+        }
+        (passport.addr, passport.via) = (player.addr, player.via);
+        if passport.login != login {
+            let passport = Passport { login, ..passport.clone() };
+            self.issue_badge(player.id, passport);
+        }
+        self.play(setting, None, |game, effects| game.set_present(player.id, true, effects));
+    }
+
+    pub(super) fn register(&mut self, setting: &mut Setting, player: Contact, login: Login, start: Start) {
+        let home = tree::home_of(setting.world, player.id) == self.id();
+        let is_full = self.homed.len() >= lodging::MAX_HOMED;
+        if !home
+            || is_full
+            || !setting.world.admission.admits(player.id)
+            || self.homed.contains_key(&player.id)
+            || !setting.world.contains(start.cell)
+        {
+            return;
+        }
+        self.homed.insert(player.id, Whereabouts { cell: start.cell, crossings: 0 });
+        self.make_avatar(setting, player, login, start, 0);
+    }
+
+    pub(super) fn make_avatar(
+        &mut self,
+        setting: &mut Setting,
+        player: Contact,
+        login: Login,
+        start: Start,
+        crossings: u64,
+    ) {
+        let avatar = self.game.rules().avatar(player.id, &start.name);
+        let passport = Passport { via: player.via, crossings, ..Passport::new(login, player.addr) };
+        let traveller = Traveller { player: player.id, avatar, passport, beside: start.beside, epoch: setting.epoch };
+        if start.cell == self.id() {
+            self.admit(setting, start.cell, traveller).expect("a game reads the avatars that it makes");
+            self.make_room(setting);
+        } else {
+            let number = self.border.send(start.cell, traveller);
+            setting.out.facts.push(Fact::Departed { player: player.id, number });
+        }
+    }
+
+    /// Returns whether this is the avatar's home.
+    pub(super) fn note_at_home(&mut self, player: PlayerId, seen: Whereabouts) -> bool {
+        let Some(known) = self.homed.get_mut(&player) else { return false };
+        if seen.crossings > known.crossings {
+            self.border.traces.note_stay(player, known.cell);
+            *known = seen;
+        }
+        true
+    }
+}

@@ -1,0 +1,184 @@
+//! What goes into a cell's log, and what comes of applying it.
+
+use game::Game;
+use group::Era;
+use link::Vitals;
+use protocol::{Committed, Outcome, Refusal};
+use serde::{Deserialize, Serialize};
+use wire::{ActionId, Bytes, CellId, ChunkRef, Contact, Malformed, MemberId, PlayerId, Signature, Tick, decode};
+
+use super::{
+    Badge, Delivery, Departure, Digest, Finding, InviteChange, Login, Mail, Receipt, RequestKey, ThawCommand,
+    TransferNumber, Whereabouts,
+};
+
+/// One entry of a cell's log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Proposal {
+    pub tick: Tick,
+    pub commands: Vec<Command>,
+}
+
+impl Proposal {
+    /// `None` for the group's own entries. A coordinator proposes no action that its game cannot read.
+    pub(super) fn of(rules: &dyn Game, entry: &group::Entry) -> Result<Option<Self>, Malformed> {
+        let proposal: Self = match &entry.payload {
+            group::Payload::Data(data) if !data.is_empty() => decode(data)?,
+            _ => return Ok(None),
+        };
+        for command in &proposal.commands {
+            if let Command::Act { action, .. } | Command::Depart { action, .. } = command {
+                rules.inspect(action)?;
+            }
+        }
+        Ok(Some(proposal))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    Act {
+        badge: Badge,
+        key: RequestKey,
+        action: Bytes,
+        signature: Option<Signature>,
+    },
+    Login {
+        player: Contact,
+        login: Login,
+        asked: u32,
+    },
+    Logout(Badge),
+    /// At its home: make this player's avatar, unless it was ever made.
+    Register {
+        player: Contact,
+        login: Login,
+        start: Start,
+    },
+
+    /// At the destination.
+    Reserve {
+        player: PlayerId,
+        from: CellId,
+        id: ActionId,
+    },
+    /// At the source. Of this and `Abort`, only the first for an action has any effect.
+    Depart {
+        badge: Badge,
+        key: RequestKey,
+        action: Bytes,
+    },
+    Abort {
+        badge: Badge,
+        key: RequestKey,
+        why: Refusal,
+    },
+    Arrive(CellId, Box<Delivery>),
+    Forget(TransferNumber),
+    /// At an avatar's home.
+    Moved {
+        player: PlayerId,
+        to: Whereabouts,
+        teller: CellId,
+    },
+    /// Its home knows of this many crossings, so the trail here is no longer needed.
+    Untrail(PlayerId, u64),
+
+    Beget(CellId, Vec<(MemberId, Contact)>),
+    /// The child's founders have woken.
+    Settle(CellId),
+
+    /// These are the relays now.
+    Crew(Vec<Post>),
+
+    /// At the addressee's home. The sender knows its request by the number.
+    Mail(Contact, protocol::Tag, Box<Mail>),
+    /// At a custodian, about this ward.
+    Thaw(CellId, ThawCommand),
+    /// At the home of an invite's maker.
+    Invites(InviteChange),
+    /// At an avatar's home.
+    EndSearch(Box<Finding>),
+    /// This child runs, though its birth was given up.
+    Adopt(CellId),
+    /// This copy of the avatar is the one that is played in this era.
+    Date(PlayerId, Era),
+}
+
+/// A relay's place in the tree that carries the cell's events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Post {
+    pub relay: Contact,
+    pub vitals: Vitals,
+    /// Which of the posts before it is its parent, if not the coordinator.
+    pub under: Option<u16>,
+}
+
+/// How a new avatar begins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Start {
+    pub name: String,
+    pub cell: CellId,
+    pub beside: Option<PlayerId>,
+}
+
+/// What applying a command has settled, for the coordinator to pass on.
+#[derive(Debug)]
+pub(crate) enum Fact {
+    /// `outcome` is `None` if the action was not considered, and `evident` if an event tells of it.
+    Acted {
+        badge: Badge,
+        player: Option<Contact>,
+        key: RequestKey,
+        outcome: Option<Outcome>,
+        evident: bool,
+    },
+    /// The player may or may not have got in: the state says.
+    Knocked {
+        player: Contact,
+        login: Login,
+        asked: u32,
+    },
+    Reserved {
+        player: PlayerId,
+        from: CellId,
+        id: ActionId,
+        room: bool,
+    },
+    Aborted,
+    Departed {
+        player: PlayerId,
+        number: TransferNumber,
+    },
+    Arrived(PlayerId),
+    /// Its home has yet to hear of that.
+    Dated(PlayerId),
+    Delivered {
+        from: CellId,
+        departure: Departure,
+        receipt: Receipt,
+    },
+    /// The game cannot read the avatar. The transfer stays open, so nothing is lost.
+    Undeliverable {
+        from: CellId,
+        number: TransferNumber,
+    },
+    Noted {
+        player: PlayerId,
+        crossings: u64,
+        teller: CellId,
+    },
+    Begot(CellId),
+    Posted(Contact, protocol::Tag, Option<game::Breach>),
+    /// The thaw of this ward may have changed.
+    Thaw(CellId),
+}
+
+/// All that applying some proposals has brought about.
+#[derive(Debug, Default)]
+pub(crate) struct Applied {
+    pub events: Vec<Committed>,
+    pub sealed: Vec<(ChunkRef, Bytes)>,
+    pub facts: Vec<Fact>,
+    pub digests: Vec<Digest>,
+}

@@ -1,0 +1,68 @@
+//! A player's action: answered from the record, refused for want of room, or submitted to the log.
+
+use protocol::Refusal;
+use wire::{Bytes, Contact, Signature};
+
+use super::{CROWDED_QUEUE, Coordinator, Desk, FULL_QUEUE};
+use crate::Rare;
+use crate::cell::{Command, RECORDED_ACTIONS, Recall, RequestKey};
+use crate::message::Answer;
+
+impl Coordinator {
+    /// There is no `action` if it was meant for another cell.
+    pub(super) fn on_act(
+        &mut self,
+        desk: &mut Desk,
+        player: Contact,
+        login: u32,
+        key: RequestKey,
+        action: Option<Bytes>,
+        signature: Option<Signature>,
+    ) {
+        let (net, cell) = (&mut desk.env.net, self.cell);
+        let Some((badge, passport)) =
+            desk.state.passport(player.id).filter(|(_, passport)| passport.login.number == login)
+        else {
+            return match desk.state.passport(player.id) {
+                Some((_, passport)) => net.answer(&player, cell, Answer::Fenced(passport.login)),
+                None => self.redirect(desk, player),
+            };
+        };
+        self.audience.hear(net, player);
+        match passport.recall(key) {
+            Recall::Known(_) if net.is_backed_up() => return,
+            Recall::Known(outcome) => {
+                net.rare(cell, Rare::RetryAnsweredFromRecord);
+                return net.answer(&player, cell, Answer::Outcome(key, outcome));
+            }
+            Recall::New if action.as_ref().is_some_and(|action| desk.env.game.inspect(action).is_err()) => return,
+            Recall::New => {}
+        }
+
+        // After a failover every player sends what has piled up, and that is no overload.
+        let crowded = CROWDED_QUEUE + 2 * self.audience.len();
+        let allowance = [RECORDED_ACTIONS, 2, 0]
+            [usize::from(self.queue.len() >= crowded.min(FULL_QUEUE)) + usize::from(self.queue.len() >= FULL_QUEUE)];
+        let undecided = self.undecided.get(&badge).map_or(&[][..], Vec::as_slice);
+        if undecided.contains(&key) {
+            return;
+        }
+        if undecided.len() >= allowance {
+            return net.answer(&player, cell, Answer::Overloaded(key));
+        }
+        let Some(action) = action else {
+            // Another copy may be on its way, so only the log can say that none will be saved.
+            self.undecided.entry(badge).or_default().push(key);
+            return self.submit(net.now, Command::Abort { badge, key, why: Refusal::LeftTheCell });
+        };
+        if let Some(Ok(to)) = desk.state.game.destination(player.id, &action) {
+            return self.begin_crossing(desk, player, badge, key, action, to);
+        }
+        let members = desk.group.roster().members.len() - 1;
+        if self.audience.len() > 1 && !self.budget.admits(net, player.id, action.len(), members) {
+            return net.answer(&player, cell, Answer::NotYet(key));
+        }
+        self.undecided.entry(badge).or_default().push(key);
+        self.submit(net.now, Command::Act { badge, key, action, signature });
+    }
+}

@@ -1,0 +1,94 @@
+//! Queueing commands, and proposing them in batches.
+
+use std::time::Duration;
+
+use wire::{Contact, Time, encode};
+
+use super::{Awaited, Coordinator, Desk, Question, Repeatable};
+use crate::cell::{Command, Proposal};
+
+/// A watched cell commits at least this often, which shows its watchers that it is alive and what tick it is.
+const QUIET: Duration = Duration::from_secs(1);
+/// And with relays this often, so that their children can soon tell a dead relay from a quiet cell.
+const QUIET_RELAYED: Duration = Duration::from_millis(150);
+const MAX_ENTRY_BYTES: usize = 8 << 10;
+/// Proposed and not yet committed.
+const MAX_BACKLOG: u64 = 24;
+
+impl Coordinator {
+    pub(super) fn submit(&mut self, now: Time, command: Command) {
+        self.queue.push_back(command);
+        self.propose_by = now;
+    }
+
+    pub(super) fn ask(&mut self, now: Time, asker: Contact, question: Question) {
+        let ahead = match question {
+            // The answer tells what came of commands that were submitted for it, or for an earlier copy of it.
+            Question::Invites { .. } | Question::Admission(..) => self.queue.len(),
+            Question::Audit(_) | Question::Snapshot(_) | Question::Knock { .. } => 0,
+        };
+        self.questions.push((asker, question, Awaited::Commands(ahead)));
+        self.propose_by = now;
+    }
+
+    pub(super) fn submit_once(&mut self, now: Time, token: Repeatable, command: Command) {
+        if self.under_way.insert(token) {
+            self.submit(now, command);
+        }
+    }
+
+    /// For a command that nobody waits for. It rides on the next entry.
+    pub(super) fn submit_casually(&mut self, now: Time, command: Command) {
+        self.queue.push_back(command);
+        self.propose_by = self.propose_by.min(now + QUIET);
+    }
+
+    fn next_proposal(&self, desk: &Desk) -> Time {
+        let (last, stamped) = (self.budget.last_proposal(), self.stamped);
+        let due = desk
+            .state
+            .game
+            .cell()
+            .next_due()
+            .filter(|&due| due > stamped)
+            .map_or(Time::NEVER, |due| desk.clock.time_of(due));
+        let quiet = if self.audience.has_relays() { QUIET_RELAYED } else { QUIET };
+        let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + quiet) };
+        self.propose_by.min(ticking).max(self.budget.opens_at(&desk.env.net))
+    }
+
+    pub(super) fn propose(&mut self, desk: &mut Desk) -> Time {
+        let now = desk.env.net.now;
+        // Whatever opens the group again, or shortens its backlog, brings us back here.
+        if !desk.group.is_open() || desk.group.backlog() >= MAX_BACKLOG {
+            return Time::NEVER;
+        }
+        if now < self.next_proposal(desk) {
+            return self.next_proposal(desk);
+        }
+
+        let mut bytes = 0;
+        let fits = |command: &&Command| {
+            let fits = bytes < MAX_ENTRY_BYTES;
+            bytes += wire::encoded_len(command);
+            fits
+        };
+        let count = self.queue.iter().take_while(fits).count();
+        let proposal = Proposal { tick: desk.clock.tick_at(now), commands: self.queue.drain(..count).collect() };
+        let data = encode(&proposal);
+
+        let members = desk.group.roster().members.len() - 1;
+        self.budget.charge_entry(&desk.env.net, data.len(), members, self.audience.direct(), self.audience.len());
+        self.stamped = proposal.tick;
+        self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
+
+        let index = desk.group.propose(data);
+        for (.., awaited) in &mut self.questions {
+            if let Awaited::Commands(ahead) = *awaited {
+                let left = ahead.saturating_sub(count);
+                *awaited = index.filter(|_| left == 0).map_or(Awaited::Commands(left), Awaited::Entry);
+            }
+        }
+        self.next_proposal(desk)
+    }
+}

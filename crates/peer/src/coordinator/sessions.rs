@@ -1,0 +1,114 @@
+//! Opening and closing players' sessions with the cell.
+
+use link::Vitals;
+use wire::{Bug, Contact, Index, PeerId, PlayerId};
+
+use super::budget::{ARRIVAL_BYTES, KNOCK_BYTES};
+use super::{Coordinator, Desk, Question, Repeatable};
+use crate::cell::{Command, Login, tree as family};
+use crate::env::Env;
+use crate::message::{Answer, Entrance, Welcome};
+
+/// About how big a view is: in itself, and for each avatar in it.
+const VIEW_BYTES: (usize, usize) = (4_000, 75);
+
+impl Coordinator {
+    pub(super) fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
+        let (now, Entrance { login, asked, vitals, perch, roster, start, seen }) = (desk.env.net.now, entrance);
+        if seen.is_some_and(|seen| desk.group.lacks(&seen)) {
+            desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
+            return desk.env.net.answer(&player, self.cell, Answer::Forked);
+        }
+        if let Some(passport) = desk.state.sought_passport(player.id, login) {
+            if passport.login.fences(login) {
+                return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
+            }
+            if !self.under_way.insert(Repeatable::Knock(player.id, asked)) {
+                self.audience.touch(now, player);
+                return;
+            }
+            self.enrol(desk, player, vitals, perch);
+            if desk.env.planted.has(Bug::ServeLaggingView) && passport.login == login {
+                return self.welcome(desk, player, login, asked, roster);
+            }
+            let is_in = passport.login == login
+                && desk.state.contact(player.id) == Some(player)
+                && desk.state.game.is_present(player.id);
+            return match is_in {
+                true => self.ask(now, player, Question::Knock { login, asked, roster }),
+                false => self.submit(now, Command::Login { player, login, asked }),
+            };
+        }
+        let unborn =
+            family::home_of(&desk.env.net.world, player.id) == self.cell && desk.state.lead_to(player.id).is_none();
+        match start.filter(|start| unborn && desk.env.net.world.contains(start.0.cell)).map(|start| *start) {
+            Some((start, hint)) => {
+                desk.env.routes.learn(&mut desk.env.net, start.cell, player, hint.into_hearsay());
+                desk.env.routes.warm(&mut desk.env.net, start.cell);
+                self.submit(now, Command::Register { player, login, start });
+            }
+            None => self.redirect(desk, player),
+        }
+    }
+
+    pub(super) fn enrol(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals, perch: Option<PeerId>) {
+        self.root_feed(desk);
+        let attachment = desk.env.feeds.mirror(self.cell).and_then(|mirror| mirror.view.attachment());
+        let welcome_bytes =
+            VIEW_BYTES.0 + VIEW_BYTES.1 * desk.state.game.present_count() + attachment.map_or(0, |it| it.len as usize);
+        let newcomer = !desk.state.game.is_present(player.id);
+        self.audience.enrol(&mut desk.env.net, player, vitals, if newcomer { welcome_bytes } else { 0 }, perch);
+        if newcomer && self.audience.len() > 1 {
+            self.budget.charge(&desk.env.net, ARRIVAL_BYTES);
+        } else {
+            self.budget.charge(&desk.env.net, KNOCK_BYTES);
+        }
+    }
+
+    pub(super) fn root_feed(&self, desk: &mut Desk) {
+        let (Env { net, chunks, feeds, .. }, state) = (&mut *desk.env, desk.state);
+        feeds.host(net, chunks, self.cell, (state.version, state.game.tick()), self.epoch, || state.game.cell().view());
+    }
+
+    pub(super) fn redirect(&self, desk: &mut Desk, player: Contact) {
+        let lead = desk
+            .state
+            .lead_to(player.id)
+            .map(|lead| (lead, desk.env.routes.hint(lead.cell).cloned().unwrap_or_default()));
+        desk.env.net.answer(&player, self.cell, Answer::Elsewhere(lead));
+    }
+
+    /// The player knows the voters of `roster`.
+    pub(super) fn welcome(&mut self, desk: &mut Desk, player: Contact, login: Login, asked: u32, roster: Index) {
+        self.under_way.remove(&Repeatable::Knock(player.id, asked));
+        let state = desk.state;
+        let Some((_, passport)) = state.passport(player.id) else {
+            return self.redirect(desk, player);
+        };
+        if passport.login != login {
+            return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
+        }
+        if !self.audience.touch(desk.env.net.now, player) {
+            self.enrol(desk, player, Vitals::default(), None);
+        }
+        let welcome = Welcome {
+            login,
+            asked,
+            crossings: passport.crossings,
+            position: desk.group.position(),
+            version: state.version,
+            tick: state.game.tick(),
+            present: state.game.is_present(player.id),
+            private: state.game.cell().private(player.id),
+            last_action: passport.last_action(),
+            hint: desk.env.net.hint_of(desk.group).beyond(roster),
+        };
+        desk.env.net.answer(&player, self.cell, Answer::Welcome(Box::new(welcome)));
+    }
+
+    pub(super) fn log_out(&mut self, desk: &mut Desk, player: PlayerId) {
+        if let Some((badge, _)) = desk.state.passport(player).filter(|_| desk.state.game.is_present(player)) {
+            self.submit_casually(desk.env.net.now, Command::Logout(badge));
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! The peer's one log: gathering edits into batches, and knowing who waits for which.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use group::Doubt;
+use protocol::Reply;
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, CellId, Contact, Rng, Time, encode};
+
+use crate::io::PEER_SHELF;
+use crate::message::Message;
+use crate::net::Net;
+use crate::{Batch, Counter, Edit, Guard, Key, Mark};
+
+/// A write that takes this long means that the disk has stopped, and the peer counts as down.
+const STALL: Duration = Duration::from_secs(3);
+/// Clients wait so much longer for it. A busy disk often recovers by then, and they give up by themselves soon after.
+const CLIENTS_PATIENCE: Duration = Duration::from_secs(4);
+
+/// A coordinator writes while its entry travels to the followers and back, so a write this quick costs nothing.
+const HIDDEN_WRITE: Duration = Duration::from_millis(60);
+
+/// The slots of the peer's own shelf.
+#[derive(Clone, Copy)]
+pub(crate) enum Record {
+    Stamp,
+    Contacts,
+    Whereabouts,
+    AddressBook,
+    FormerCells,
+    /// The shell's own.
+    Anchor,
+    Friends,
+    LastSeen,
+    HostNames,
+    Habit,
+    Clocks,
+    Providers,
+    Lineage,
+    Expulsions,
+    Shown,
+    Spared,
+}
+
+impl Record {
+    pub fn key(self) -> Key {
+        Key { shelf: PEER_SHELF, slot: self as u64 }
+    }
+}
+
+/// How far this data folder has got. Every batch raises it, on the disk and in the [`Guard`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    /// Drawn afresh whenever the folder cannot be shown to continue its past.
+    lineage: [u8; 8],
+    counter: Counter,
+}
+
+impl Stamp {
+    pub fn first(rng: &mut Rng) -> Self {
+        Self { lineage: rng.u64(..).to_le_bytes(), counter: Counter::default() }
+    }
+
+    pub fn mark(self) -> Mark {
+        Mark((u128::from(u64::from_le_bytes(self.lineage)) << 64 | u128::from(self.counter.batch)).to_le_bytes())
+    }
+
+    /// Whether a folder with this stamp holds all that had been acknowledged when `mark` was kept.
+    pub fn reaches(self, mark: Mark) -> bool {
+        let (ours, kept) = (u128::from_le_bytes(self.mark().0), u128::from_le_bytes(mark.0));
+        ours >> 64 == kept >> 64 && ours >= kept
+    }
+
+    /// What speaks against a folder with this stamp. `None` if it is proven current.
+    pub fn doubt(self, guard: Guard) -> Option<Doubt> {
+        match guard.mark {
+            _ if guard.counter > Some(self.counter) => Some(Doubt::Outdated),
+            // A mark speaks only of this machine. The folder may have been away, and what is here now its backup.
+            Some(mark) if self.reaches(mark) => guard.copied.then_some(Doubt::Copied),
+            Some(mark) if mark.0[8..] == self.lineage => Some(Doubt::Outdated),
+            // Another copy has been started here, which may have been the older one.
+            Some(_) => Some(Doubt::Copied),
+            None => Some(if guard.copied { Doubt::Copied } else { Doubt::Unproven }),
+        }
+    }
+
+    /// The stamp with which an unproven folder goes on.
+    pub fn branch(self, rng: &mut Rng) -> Self {
+        Self { counter: self.counter, ..Self::first(rng) }
+    }
+}
+
+pub(crate) enum Waiter {
+    Replica(CellId),
+    Player,
+    /// A message that vouches for what was written.
+    Send(Contact, Box<Message>),
+    Reply(crate::ClientId, Box<Reply>),
+}
+
+pub(crate) struct Disk {
+    stamp: Stamp,
+    /// The number that this run will have, until it [takes part](Self::take_part).
+    next_run: Option<u64>,
+    /// The number of the batch being gathered.
+    next: u64,
+    edits: Vec<Edit>,
+    /// Edits that are not worth an fsync of their own.
+    casual: Vec<Edit>,
+    unfinished: VecDeque<Write>,
+    /// All edits that were made before this time are durable.
+    durable_before: Time,
+    waiters: VecDeque<(u64, Waiter)>,
+    /// How long the last few writes took, the latest last.
+    took: [Duration; 8],
+}
+
+struct Write {
+    seq: u64,
+    began: Time,
+    /// The same, unless the peer has since been paused.
+    timed_from: Time,
+}
+
+impl Disk {
+    pub fn new(stamp: Stamp, kept: Option<Counter>) -> Self {
+        let (edits, casual) = (Vec::new(), Vec::new());
+        Self {
+            stamp,
+            next_run: Some(stamp.counter.max(kept.unwrap_or_default()).run.saturating_add(1)),
+            next: 1,
+            edits,
+            casual,
+            unfinished: VecDeque::new(),
+            durable_before: Time(0),
+            waiters: VecDeque::new(),
+            took: Default::default(),
+        }
+    }
+
+    /// A replica acts as a member, so from now on every other copy of this folder is an old one.
+    pub fn take_part(&mut self) {
+        self.stamp.counter.run = self.next_run.take().unwrap_or(self.stamp.counter.run);
+    }
+
+    /// The batch that edits made now will be part of.
+    pub fn next(&self) -> u64 {
+        self.next
+    }
+
+    pub fn edit(&mut self, edit: Edit) {
+        self.edits.push(edit);
+    }
+
+    pub fn put_casually(&mut self, record: Record, value: Bytes) {
+        self.casual.retain(|edit| !matches!(edit, Edit::Put(key, _) if *key == record.key()));
+        self.casual.push(Edit::Put(record.key(), value));
+    }
+
+    /// Sees to it that casual edits are written even if nothing else is.
+    pub fn hurry(&mut self) {
+        self.edits.append(&mut self.casual);
+    }
+
+    /// Waits for all edits so far.
+    pub fn wait(&mut self, waiter: Waiter) {
+        self.waiters.push_back((if self.edits.is_empty() { self.next - 1 } else { self.next }, waiter));
+    }
+
+    pub fn take_batch(&mut self, now: Time) -> Option<Batch> {
+        if self.edits.is_empty() {
+            return None;
+        }
+        self.hurry();
+        self.stamp.counter.batch = self.stamp.counter.batch.saturating_add(1);
+        self.edits.push(Edit::Put(Record::Stamp.key(), encode(&self.stamp)));
+        self.unfinished.push_back(Write { seq: self.next, began: now, timed_from: now });
+        self.next += 1;
+        let (mark, counter) = (self.stamp.mark(), self.next_run.is_none().then_some(self.stamp.counter));
+        Some(Batch { seq: self.next - 1, edits: std::mem::take(&mut self.edits), mark, counter })
+    }
+
+    pub fn written(&mut self, now: Time, seq: u64) {
+        if let Some(write) = self.unfinished.iter().find(|write| write.seq == seq) {
+            self.took.rotate_left(1);
+            self.took[self.took.len() - 1] = now - write.timed_from;
+            self.durable_before = write.began;
+        }
+        while self.unfinished.pop_front_if(|write| write.seq <= seq).is_some() {}
+    }
+
+    /// What this disk would add to every action that we coordinate. One slow write, or a few, say nothing.
+    pub fn handicap(&self) -> Duration {
+        self.took.iter().min().map_or(Duration::ZERO, |quickest| quickest.saturating_sub(HIDDEN_WRITE))
+    }
+
+    /// The last batch that is durable.
+    pub fn durable(&self) -> u64 {
+        self.unfinished.front().map_or(self.next, |write| write.seq) - 1
+    }
+
+    pub fn next_released(&mut self) -> Option<Waiter> {
+        let durable = self.durable();
+        self.waiters.pop_front_if(|(seq, _)| *seq <= durable).map(|(_, waiter)| waiter)
+    }
+
+    /// The disk has stalled. A client that waits for it is told so, before it gives up without knowing why.
+    pub fn fail_replies(&mut self, net: &mut Net) {
+        if net.now < self.stalls_at() || net.now - self.stalls_at() < CLIENTS_PATIENCE {
+            return;
+        }
+        self.waiters.retain(|(_, waiter)| {
+            let Waiter::Reply(client, reply) = waiter else { return true };
+            let tag = match **reply {
+                Reply::Invitations { tag, .. } => Some(tag),
+                Reply::Error { tag, .. } => tag,
+                _ => return true,
+            };
+            let message = "this peer's disk is full or stalled, so it cannot keep what it knows of invites and \
+                           expulsions. Make room, and try again";
+            net.reply(*client, Reply::Error { tag, message: message.into() });
+            false
+        });
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.edits.is_empty() && self.unfinished.is_empty()
+    }
+
+    /// All edits that were made before this time are durable.
+    pub fn durable_before(&self, now: Time) -> Time {
+        if self.is_idle() { now } else { self.durable_before }
+    }
+
+    /// When the disk will count as stalled, if nothing is finished before.
+    pub fn stalls_at(&self) -> Time {
+        self.unfinished.front().map_or(Time::NEVER, |write| write.timed_from + STALL)
+    }
+
+    /// The peer was not running, so the time since says nothing about the disk.
+    pub fn forgive(&mut self, now: Time) {
+        self.unfinished.iter_mut().for_each(|write| write.timed_from = now);
+    }
+}

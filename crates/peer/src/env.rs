@@ -1,0 +1,57 @@
+//! What all parts of a peer share: the network, the disk, and what is known of other cells.
+
+use game::Game;
+use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Hash, PeerId, Planted, Secrets};
+
+use crate::chunks::Chunks;
+use crate::disk::{Disk, Record};
+use crate::feed::Feeds;
+use crate::message::Petition;
+use crate::net::Net;
+use crate::routes::Routes;
+
+pub(crate) struct Env {
+    pub game: &'static dyn Game,
+    pub net: Net,
+    pub disk: Disk,
+    pub routes: Routes,
+    pub chunks: Chunks,
+    pub feeds: Feeds,
+    pub alarms: Vec<protocol::Alarm>,
+    /// When the next cell without players may be handed to a better coordinator.
+    pub empty_handover_at: wire::Time,
+    pub secrets: Secrets,
+    pub planted: Planted,
+}
+
+impl Env {
+    /// Keeps an encoded table of providers, if it is the world's and is still wanted.
+    pub fn take_providers(&mut self, encoded: Bytes) {
+        if self.net.take_providers(&encoded) {
+            self.disk.put_casually(Record::Providers, encoded);
+            self.disk.hurry();
+        }
+    }
+
+    pub fn on_chunk_read(&mut self, hash: Hash, contents: Option<Blob>) {
+        for cell in self.chunks.on_read(&mut self.net, hash, contents.as_ref()) {
+            contents.iter().for_each(|contents| self.feeds.on_attachment_read(&mut self.net, cell, contents.clone()));
+        }
+    }
+
+    /// Whether `teller` may have these holders dialled for a cell's chunks. It is charged for the strangers among them.
+    pub fn may_fetch_from(&mut self, teller: PeerId, cell: CellId, chunks: &[ChunkRef], holders: &[Contact]) -> bool {
+        let new = holders.iter().filter(|holder| !self.chunks.copies_from(cell, holder));
+        self.chunks.has_all_there_is(cell, chunks) || self.routes.tellers.may_add(&self.net, teller, new)
+    }
+
+    /// Sends to whoever is thought to coordinate `cell`. If nobody is, it looks, and `Signal::Routed` will follow.
+    pub fn petition(&mut self, cell: CellId, petition: Petition) -> bool {
+        self.routes.petition(&mut self.net, cell, petition)
+    }
+
+    /// A petition to `cell` has gone unanswered.
+    pub fn doubt(&mut self, cell: CellId) {
+        self.routes.doubt(&mut self.net, cell);
+    }
+}

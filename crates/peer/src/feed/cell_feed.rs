@@ -1,0 +1,457 @@
+//! One cell's feed at one peer: taking batches from its parent, and pouring them out to its children.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use game::Game;
+use group::Era;
+use link::Class;
+use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Signature, Tick, Time, Version, decode, encode};
+
+use super::replicated_view::Reach;
+use super::{Batch, Mirror};
+use crate::message::{FeedTalk, Message, Sealed};
+use crate::net::Net;
+use crate::sizes::CROWD;
+
+const SIGNED_BATCH: &str = "driftmoor events";
+const SIGNED_PASS: &str = "driftmoor place in a feed";
+/// How long a child is fed, and a feed is kept, without a word. Both are renewed three times as often.
+pub(super) const LEASE: Duration = Duration::from_secs(12);
+/// Between taps that ask for the same thing.
+const TAP_AGAIN: Duration = Duration::from_millis(700);
+/// A relay is given up after five times its usual gap, within these bounds. A relay gives up on its own parent
+/// sooner than its children do on it.
+const PATIENCE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(450));
+const LEAF_PATIENCE: Duration = Duration::from_millis(150);
+/// A snapshot or an attachment is not sent to one child again within this long. If it is slow, another would be slower.
+const SERVE_AGAIN: Duration = Duration::from_secs(3);
+/// With fewer players than this, the next batch is too long in coming to show a loss, so events are sent twice.
+const QUIET_CELL: usize = 12;
+/// The share of the uplink, in percent, that changes of the attachment may take. Watchers skip the attachments that do not fit.
+const ATTACHMENT_SHARE: u64 = 10;
+/// With more than this waiting for the uplink, a snapshot would be out of date when it came, and its child would only ask
+/// for another. So the child waits here, and each new batch is a chance to serve it.
+const MAX_VIEW_BACKLOG: usize = 64 << 10;
+/// With more than this of events waiting for the uplink, children that lack more wait here, and are looked at again
+/// this often. The links would drop what waits too long, and each gap would be asked for again, and again.
+const MAX_EVENT_BACKLOG: usize = 32 << 10;
+const POUR_AGAIN: Duration = Duration::from_millis(10);
+const MAX_CHILDREN: usize = 128;
+/// Batches that may overtake a paced snapshot.
+const MAX_EARLY: usize = 256;
+/// Of a relay's batches that have yet to be checked, alone or together: several seconds of the largest crowd's events.
+const MAX_UNCHECKED_BYTES: usize = 1 << 20;
+
+pub(super) struct Feed {
+    pub cell: CellId,
+    pub mirror: Option<Mirror>,
+    /// `None` at the root.
+    pub parent: Option<Contact>,
+    /// A former parent, kept until the new one has been heard.
+    pub outgoing: Option<Contact>,
+    pub relay: bool,
+    /// Shows the parent that the coordinator has put us there.
+    pub pass: Option<Box<Signature>>,
+    /// Our uplink, as the coordinator last heard of it.
+    pub told_kbit: u32,
+    pub until: Time,
+    /// The latest coordinators, whose word and signature count.
+    signers: VecDeque<(Epoch, PeerId)>,
+    /// Relays first, since their children wait on them.
+    pub children: Vec<Child>,
+    early: Vec<(Batch, Sealed)>,
+    /// Batches of a coordinator that has yet to call us, and who passed each on.
+    unvouched: Vec<(Contact, Sealed)>,
+    pub tapped: Time,
+    /// When to go on with children that are behind.
+    pub pour_at: Time,
+    /// When a changed attachment may next be sent to the children.
+    reattach_at: Time,
+    /// When the parent was last heard, and the usual gap.
+    pub heard: Time,
+    gap: Duration,
+}
+
+pub(super) struct Child {
+    contact: Contact,
+    until: Time,
+    attachment: Option<Hash>,
+    /// It has not been sent an attachment yet.
+    newcomer: bool,
+    /// How far it has been sent the stream. `None` while it waits for a snapshot that we cannot give yet.
+    sent: Option<Reach>,
+    /// Until when a snapshot or an attachment may still be on its way to it.
+    served_until: Time,
+}
+
+pub(super) fn seal(net: &Net, cell: CellId, batch: &Batch, signed: bool) -> Sealed {
+    let batch = encode(batch);
+    Sealed { signature: signed.then(|| net.identity.sign(SIGNED_BATCH, &signed_form(net, cell, &batch))), batch }
+}
+
+fn signed_form(net: &Net, cell: CellId, batch: &Bytes) -> Bytes {
+    encode(&(&net.world, cell, batch))
+}
+
+pub(crate) fn sign_pass(net: &Net, cell: CellId, parent: PeerId, child: PeerId) -> Signature {
+    net.identity.sign(SIGNED_PASS, &encode(&(&net.world, cell, parent, child)))
+}
+
+impl Feed {
+    pub fn new(net: &Net, cell: CellId) -> Self {
+        let now = net.now;
+        Self {
+            cell,
+            mirror: None,
+            parent: None,
+            outgoing: None,
+            relay: false,
+            pass: None,
+            told_kbit: net.links.own_vitals().uplink_kbit,
+            until: now + LEASE,
+            signers: VecDeque::new(),
+            children: Vec::new(),
+            early: Vec::new(),
+            unvouched: Vec::new(),
+            tapped: now,
+            pour_at: Time::NEVER,
+            reattach_at: now,
+            heard: now,
+            gap: PATIENCE.1,
+        }
+    }
+
+    /// The attachment that the view names, whether or not it is at hand.
+    pub fn attachment(&self) -> Option<Hash> {
+        Some(self.mirror.as_ref()?.view.attachment()?.hash)
+    }
+
+    pub fn is_in_a_crowd(&self) -> bool {
+        self.parent.is_some() && self.mirror.as_ref().is_some_and(|mirror| mirror.view.population() >= CROWD)
+    }
+
+    pub fn due(&self) -> Time {
+        let renewal = if self.parent.is_some() { self.tapped + LEASE / 3 } else { Time::NEVER };
+        self.starves_at().min(renewal).min(self.pour_at)
+    }
+
+    /// When to complain of a silent relay. A silent coordinator is the player's concern, not the feed's.
+    pub fn starves_at(&self) -> Time {
+        if self.parent.is_none_or(|parent| self.is_signer(parent.id)) {
+            return Time::NEVER;
+        }
+        self.heard
+            + (self.gap * 5).clamp(PATIENCE.0, PATIENCE.1)
+            + if self.relay { Duration::ZERO } else { LEAF_PATIENCE }
+    }
+
+    fn is_signer(&self, peer: PeerId) -> bool {
+        self.signers.front().is_some_and(|&(_, signer)| signer == peer)
+    }
+
+    pub fn has_left_era_of(&self, epoch: Epoch) -> bool {
+        self.signers.front().is_some_and(|&(latest, _)| Era::of(epoch) < Era::of(latest))
+    }
+
+    pub fn has_latest_signer(&self, epoch: Epoch, peer: PeerId) -> bool {
+        self.signers.front() == Some(&(epoch, peer))
+    }
+
+    pub fn is_fed_by(&self, peer: PeerId) -> bool {
+        self.parent.iter().chain(&self.outgoing).any(|parent| parent.id == peer)
+    }
+
+    /// Whether `peer` is a child already, or has a coordinator's pass to become one.
+    pub fn admits(&self, net: &Net, peer: PeerId, pass: Option<&Signature>) -> bool {
+        let place = || encode(&(&net.world, self.cell, net.me.id, peer));
+        self.children.iter().any(|child| child.contact.id == peer)
+            || pass
+                .is_some_and(|pass| self.signers.iter().any(|(_, signer)| signer.signed(SIGNED_PASS, &place(), pass)))
+    }
+
+    pub fn recognise(&mut self, net: &mut Net, epoch: Epoch, coordinator: PeerId, attachment: Option<Hash>) {
+        if self.signers.front().is_none_or(|&(latest, _)| latest < epoch) {
+            // Its versions are given out again in a later era.
+            self.mirror.take_if(|mirror| Era::of(mirror.epoch) < Era::of(epoch));
+            self.signers.truncate(2);
+            self.signers.push_front((epoch, coordinator));
+            // The silence was not our parent's fault.
+            self.heard = net.now;
+            for (from, sealed) in std::mem::take(&mut self.unvouched) {
+                self.on_batch(net, from, sealed, attachment);
+            }
+        }
+    }
+
+    pub fn on_assign(
+        &mut self,
+        net: &mut Net,
+        from: Contact,
+        epoch: Epoch,
+        (parent, pass): (Contact, Option<Box<Signature>>),
+        relay: bool,
+        attachment: Option<Hash>,
+    ) {
+        self.recognise(net, epoch, from.id, attachment);
+        if !self.has_latest_signer(epoch, from.id) {
+            return;
+        }
+        (self.relay, self.pass, self.until) = (relay, pass, net.now + LEASE);
+        let former = std::mem::replace(&mut self.parent, Some(parent).filter(|parent| parent.id != net.me.id));
+        if former.map(|former| former.id) != Some(parent.id) {
+            if let Some(dropped) =
+                std::mem::replace(&mut self.outgoing, former).filter(|dropped| dropped.id != parent.id)
+            {
+                net.send(&dropped, Message::Feed(self.cell, FeedTalk::Untap));
+            }
+            // The new parent needs a handshake and a round trip before it can be heard.
+            self.heard = net.now + PATIENCE.1;
+        } else if relay && net.now - self.heard < PATIENCE.0 {
+            return;
+        } else if self.outgoing.is_some() && net.now < self.tapped + TAP_AGAIN {
+            // Each late complaint is answered with the same assignment. A second tap would have all that we lack sent twice.
+            return;
+        }
+        self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), attachment);
+    }
+
+    /// Taps a new coordinator without waiting to be assigned to it, if its predecessor fed us itself. That saves a round trip.
+    pub fn tap_ahead(&self, net: &mut Net, coordinator: Contact, attachment: Option<Hash>) {
+        let was_direct = |parent: Contact| self.signers.iter().any(|&(_, signer)| signer == parent.id);
+        if let Some(mirror) = &self.mirror
+            && self.parent.is_some_and(|parent| parent.id != coordinator.id && was_direct(parent))
+            && coordinator.id != net.me.id
+        {
+            let tap = FeedTalk::Tap { have: Some(mirror.version), attachment, relay: self.relay, pass: None };
+            net.send(&coordinator, Message::Feed(self.cell, tap));
+        }
+    }
+
+    fn tap(&mut self, net: &mut Net, have: Option<Version>, attachment: Option<Hash>) {
+        if let Some(parent) = self.parent {
+            self.tapped = net.now;
+            let tap = FeedTalk::Tap { have, attachment, relay: self.relay, pass: self.pass.clone() };
+            net.send(&parent, Message::Feed(self.cell, tap));
+        }
+    }
+
+    pub fn renew(&mut self, net: &mut Net, parent: Contact, has_attachment: bool, attachment: Option<Hash>) {
+        if has_attachment && self.mirror.is_some() && net.now - self.heard < LEASE / 3 {
+            self.tapped = net.now;
+            net.send(&parent, Message::Feed(self.cell, FeedTalk::Renew));
+        } else {
+            self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), attachment);
+        }
+    }
+
+    pub fn on_tap(
+        &mut self,
+        net: &mut Net,
+        from: Contact,
+        have: Option<Version>,
+        attachment: Option<Hash>,
+        relay: bool,
+    ) {
+        let root = self.parent.is_none();
+        let can_follow = |&(mirror, have): &(&Mirror, Version)| {
+            mirror.since(have).is_some_and(|mut missed| root || missed.all(|recent| recent.sealed.signature.is_some()))
+        };
+        let sent = self.mirror.as_ref().zip(have).filter(can_follow).map(|(mirror, have)| (have, mirror.tick));
+        let known = self.children.iter().position(|child| child.contact.id == from.id);
+        // One that waits for a snapshot, or has one on the way, keeps its turn.
+        if let Some(child) = known.map(|at| &mut self.children[at]).filter(|_| sent.is_none())
+            && (child.sent.is_none() || net.now < child.served_until)
+        {
+            child.until = net.now + LEASE;
+            return;
+        }
+        let earlier = known.map(|at| self.children.remove(at));
+        if self.children.len() >= MAX_CHILDREN {
+            return;
+        }
+        let served_until = earlier.as_ref().map_or(net.now, |earlier| earlier.served_until);
+        let newcomer = earlier.is_none();
+        let attachment = earlier.filter(|_| net.now < served_until).map_or(attachment, |earlier| earlier.attachment);
+        let child = Child { contact: from, until: net.now + LEASE, attachment, newcomer, sent, served_until };
+        self.children.insert(if relay { 0 } else { self.children.len() }, child);
+        self.pour(net, false);
+    }
+
+    pub fn on_renew(&mut self, now: Time, from: PeerId) {
+        self.children.iter_mut().filter(|child| child.contact.id == from).for_each(|child| child.until = now + LEASE);
+    }
+
+    pub fn on_untap(&mut self, from: PeerId) {
+        self.children.retain(|child| child.contact.id != from);
+    }
+
+    pub fn drop_silent_children(&mut self, now: Time) {
+        self.children.retain(|child| child.until > now);
+    }
+
+    pub fn pass_on_attachment(&mut self, net: &mut Net, hash: Hash, contents: &Blob) {
+        let may_reattach = net.now >= self.reattach_at;
+        let wants = |child: &&mut Child| child.attachment != Some(hash) && (child.newcomer || may_reattach);
+        for child in self.children.iter_mut().filter(wants) {
+            if !std::mem::take(&mut child.newcomer) {
+                let kbit = u64::from(net.links.own_vitals().uplink_kbit).max(1000) * ATTACHMENT_SHARE / 100;
+                self.reattach_at =
+                    self.reattach_at.max(net.now) + Duration::from_millis(contents.len() as u64 * 8 / kbit);
+            }
+            child.attachment = Some(hash);
+            net.send_with(&child.contact, Message::Feed(self.cell, FeedTalk::Attachment), contents.clone());
+        }
+    }
+
+    /// Sends the children what they lack, a batch each by turns, for as long as the uplink has room.
+    pub fn pour(&mut self, net: &mut Net, twice: bool) {
+        self.pour_at = Time::NEVER;
+        let Some(mirror) = &self.mirror else { return };
+        for child in &mut self.children {
+            child.sent.take_if(|(version, _)| *version < mirror.oldest());
+        }
+        let next = |child: &Child| mirror.beyond(child.sent?);
+        while self.children.iter().any(|child| next(child).is_some()) {
+            if net.links.backlog(Class::Event) > MAX_EVENT_BACKLOG {
+                self.pour_at = net.now + POUR_AGAIN;
+                break;
+            }
+            for level in self.children.chunk_by_mut(|one, other| one.sent == other.sent) {
+                let Some(recent) = next(&level[0]) else { continue };
+                let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone()));
+                net.spread(level.iter().map(|child| &child.contact), &batch, twice);
+                level.iter_mut().for_each(|child| child.sent = Some(recent.reach()));
+            }
+        }
+        let can_show = self.parent.is_none() || mirror.proof().is_some();
+        for child in self.children.iter_mut().filter(|child| can_show && child.sent.is_none()) {
+            if net.links.backlog(Class::View) > MAX_VIEW_BACKLOG {
+                return;
+            }
+            (child.sent, child.served_until) = (Some(mirror.reach()), net.now + SERVE_AGAIN);
+            net.send(&child.contact, Message::Feed(self.cell, mirror.snapshot()));
+        }
+    }
+
+    /// Decodes a batch that comes from the coordinator, or that a coordinator signed.
+    fn open(&self, net: &Net, from: PeerId, sealed: &Sealed) -> Option<Batch> {
+        if sealed.batch.len() > MAX_UNCHECKED_BYTES && !self.is_signer(from) {
+            return None;
+        }
+        let batch: Batch = decode(&sealed.batch).ok().filter(|batch: &Batch| batch.after.0 < u64::MAX / 2)?;
+        let signer = self.signers.iter().find(|(epoch, _)| *epoch == batch.epoch).map(|&(_, signer)| signer);
+        let signed = |(signer, signature): (PeerId, _)| {
+            signer.signed(SIGNED_BATCH, &signed_form(net, self.cell, &sealed.batch), &signature)
+        };
+        (self.is_signer(from) || signer == Some(from) || signer.zip(sealed.signature).is_some_and(signed))
+            .then_some(batch)
+    }
+
+    pub fn on_batch(&mut self, net: &mut Net, from: Contact, sealed: Sealed, attachment: Option<Hash>) {
+        if !self.is_fed_by(from.id) {
+            return net.send(&from, Message::Feed(self.cell, FeedTalk::Untap));
+        }
+        let overdue = net.now >= self.tapped + TAP_AGAIN;
+        let Some(batch) = self.open(net, from.id, &sealed) else {
+            let bytes = self.unvouched.iter().map(|(_, kept)| kept.batch.len()).sum::<usize>() + sealed.batch.len();
+            if self.unvouched.len() < MAX_EARLY && bytes <= MAX_UNCHECKED_BYTES && sealed.signature.is_some() {
+                self.unvouched.push((from, sealed));
+            }
+            return;
+        };
+        if self.mirror.as_ref().is_none_or(|mirror| batch.after > mirror.version) {
+            if self.early.len() == MAX_EARLY {
+                self.early.remove(0);
+            }
+            self.early.push((batch, sealed));
+            // A parent sends what we lack first, unless that is a snapshot on its way or cannot be checked.
+            match &self.mirror {
+                Some(mirror) if overdue => {
+                    self.tap(net, Some(mirror.version).filter(|_| self.early.len() == 1), attachment)
+                }
+                Some(_) => {}
+                None => self.hear(net, from.id),
+            }
+            return;
+        }
+        if self.mirror.as_ref().is_some_and(|mirror| mirror.is_next(&batch)) || self.outgoing.is_some() {
+            self.hear(net, from.id);
+        }
+        self.take(net, batch, sealed);
+        self.take_early(net);
+    }
+
+    fn hear(&mut self, net: &mut Net, from: PeerId) {
+        if self.parent.is_some_and(|parent| parent.id == from) {
+            self.gap = (self.gap * 3 + (net.now - self.heard)) / 4;
+            self.heard = net.now;
+            self.outgoing.take().inspect(|former| net.send(former, Message::Feed(self.cell, FeedTalk::Untap)));
+        }
+    }
+
+    pub fn take(&mut self, net: &mut Net, batch: Batch, sealed: Sealed) {
+        let Some(mirror) = self.mirror.as_mut().filter(|mirror| mirror.is_next(&batch)) else { return };
+        let twice = batch.version() > batch.after && mirror.view.population() < QUIET_CELL;
+        mirror.take(batch, sealed);
+        mirror.forget_old(!self.children.is_empty());
+        self.pour(net, twice);
+    }
+
+    fn take_early(&mut self, net: &mut Net) {
+        self.early.sort_by_key(|(batch, _)| batch.after);
+        for (batch, sealed) in std::mem::take(&mut self.early) {
+            if self.mirror.as_ref().is_some_and(|mirror| batch.after <= mirror.version) {
+                self.take(net, batch, sealed);
+            } else {
+                self.early.push((batch, sealed));
+            }
+        }
+    }
+
+    pub fn on_snapshot(
+        &mut self,
+        game: &dyn Game,
+        net: &mut Net,
+        from: Contact,
+        (version, tick): (Version, Tick),
+        view: &[u8],
+        proof: Option<Sealed>,
+    ) {
+        if !self.is_fed_by(from.id) || self.mirror.as_ref().is_some_and(|mirror| mirror.version >= version) {
+            return;
+        }
+        let proves = |batch: &Batch| batch.version() == version && batch.digest == Some(Batch::digest_of(view));
+        let proof = proof.and_then(|sealed| Some((self.open(net, from.id, &sealed).filter(proves)?, sealed)));
+        let Some(view) = game.load_view(view).ok() else { return };
+        let (tick, epoch) = match (&proof, self.signers.front()) {
+            (_, Some(&(epoch, signer))) if signer == from.id => (tick, epoch),
+            (Some((batch, _)), _) => (batch.tick, batch.epoch),
+            _ => return,
+        };
+        let mirror = self.mirror.insert(Mirror::new(view, version, tick, epoch));
+        if let Some((batch, sealed)) = proof {
+            mirror.take(batch, sealed);
+        }
+        self.hear(net, from.id);
+        self.pour(net, false);
+        self.take_early(net);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_cannot_make_its_child_keep_much_that_nobody_has_signed() {
+        for len in [60 << 10, link::MAX_MESSAGE - 100] {
+            let (mut net, relay) = (Net::of_a_lone_peer(), Contact::new(PeerId([7; 32]), ([10, 0, 0, 7], 7).into()));
+            let mut feed = Feed { parent: Some(relay), ..Feed::new(&net, CellId(0)) };
+            let sealed = Sealed { batch: vec![255; len].into(), signature: Some(net.identity.sign("anything", &[])) };
+            (0..MAX_EARLY).for_each(|_| feed.on_batch(&mut net, relay, sealed.clone(), None));
+            let kept: usize = feed.unvouched.iter().map(|(_, sealed)| sealed.batch.len()).sum();
+            assert!(kept <= 1 << 20, "it keeps {kept} bytes");
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! How committed events reach the watchers.
+//!
+//! Every watcher of a cell has a [`Feed`]: a [`Mirror`], a parent that fills it, and maybe children that it fills. The
+//! coordinator's is the root. In most cells all watchers are the root's children. In a crowd the coordinator makes
+//! some of them relays, and then signs each batch, so that a relay can delay events but not change them.
+//!
+//! The coordinator only *assigns* parents. A child *taps* its parent, saying how far it has got, and is sent the rest,
+//! or a snapshot. So any gap, from a lost connection to a new coordinator, is mended in the same way. A parent
+//! feeds only those whom the coordinator has assigned to it, or strangers could take all of its places and its uplink.
+
+mod cell_feed;
+mod replicated_view;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use game::Game;
+use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, PeerId, Time};
+
+pub(crate) use self::cell_feed::sign_pass;
+use self::cell_feed::{Feed, LEASE, seal};
+use self::replicated_view::Reach;
+pub(crate) use self::replicated_view::{Batch, Mirror, PARENT_TICKS};
+use crate::chunks::{Chunks, Reader};
+use crate::message::{FeedTalk, Message, Petition};
+use crate::net::Net;
+use crate::routes::Routes;
+
+/// Feeds that this peer keeps at others' bidding.
+const MAX_FEEDS: usize = 16;
+/// A player mostly strays to a neighbour and comes back.
+const ATTACHMENTS_KEPT: usize = 6;
+
+pub(crate) struct Feeds {
+    game: &'static dyn Game,
+    feeds: BTreeMap<CellId, Feed>,
+    /// The latest first.
+    attachments: VecDeque<(CellId, Hash, Blob)>,
+    /// The player's cell, whose feed is never dropped.
+    followed: Option<CellId>,
+    /// Something has changed that the player may be waiting for.
+    pub stirred: bool,
+    wake: Option<Time>,
+}
+
+impl Feeds {
+    pub fn new(game: &'static dyn Game) -> Self {
+        Self { game, feeds: BTreeMap::new(), attachments: VecDeque::new(), followed: None, stirred: false, wake: None }
+    }
+
+    pub fn mirror(&self, cell: CellId) -> Option<&Mirror> {
+        self.feeds.get(&cell)?.mirror.as_ref()
+    }
+
+    pub fn attachment(&self, hash: Hash) -> Option<&Blob> {
+        self.attachments.iter().find(|(_, kept, _)| *kept == hash).map(|(.., contents)| contents)
+    }
+
+    pub fn children(&self) -> usize {
+        self.feeds.values().map(|feed| feed.children.len()).sum()
+    }
+
+    pub fn cells(&self) -> Vec<CellId> {
+        self.feeds.keys().copied().collect()
+    }
+
+    /// Tells the coordinators of crowds if our uplink has changed, since they load their relays by it.
+    pub fn report_uplink(&mut self, net: &mut Net, routes: &mut Routes) {
+        let vitals = net.links.own_vitals();
+        for feed in self.feeds.values_mut().filter(|feed| feed.is_in_a_crowd()) {
+            if vitals.has_another_uplink_than(feed.told_kbit)
+                && routes.petition(net, feed.cell, Petition::Gauged(vitals))
+            {
+                feed.told_kbit = vitals.uplink_kbit;
+            }
+        }
+    }
+
+    /// The player has moved on to `cell`.
+    pub fn follow(&mut self, net: &mut Net, cell: CellId) {
+        let left = self.followed.replace(cell).filter(|&left| left != cell);
+        if let Some(feed) =
+            left.and_then(|left| self.feeds.get_mut(&left)).filter(|feed| !feed.relay && feed.parent.is_some())
+        {
+            feed.until = net.now;
+            self.wake = Some(net.now);
+        }
+    }
+
+    /// Makes this peer the root of a cell's feed. `view` is as of `version`.
+    pub fn host(
+        &mut self,
+        net: &mut Net,
+        chunks: &mut Chunks,
+        cell: CellId,
+        (version, tick): Reach,
+        epoch: Epoch,
+        view: impl FnOnce() -> Bytes,
+    ) {
+        let feed = self.feeds.entry(cell).or_insert_with(|| Feed::new(net, cell));
+        if feed.has_left_era_of(epoch) {
+            return;
+        }
+        feed.until = net.now + LEASE;
+        if let Some(parent) = feed.parent.take() {
+            net.send(&parent, Message::Feed(cell, FeedTalk::Untap));
+        }
+        if feed.mirror.as_ref().is_none_or(|mirror| mirror.version < version) {
+            let view = self.game.load_view(&view()).expect("a game can read its own views");
+            feed.mirror = Some(Mirror::new(view, version, tick, epoch));
+            feed.pour_at = net.now;
+            self.wake = Some(net.now);
+            self.stirred = true;
+        }
+        self.wake.get_or_insert(net.now + LEASE / 3);
+        self.mind_attachment(net, chunks, cell);
+    }
+
+    /// Sends a committed batch down from the root. `view` is the one after it, if the batch is to be signed.
+    pub fn publish(
+        &mut self,
+        net: &mut Net,
+        chunks: &mut Chunks,
+        cell: CellId,
+        mut batch: Batch,
+        view: Option<&[u8]>,
+    ) -> usize {
+        batch.digest = view.map(Batch::digest_of);
+        let sealed = seal(net, cell, &batch, view.is_some());
+        let size = wire::encoded_len(&sealed);
+        if let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| !feed.has_left_era_of(batch.epoch)) {
+            feed.take(net, batch, sealed);
+            self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.pour_at));
+            self.stirred = true;
+            self.mind_attachment(net, chunks, cell);
+        }
+        size
+    }
+
+    /// Gives a new root the batches that led up to its view, oldest first, for children that have missed some.
+    pub fn recall(&mut self, net: &Net, cell: CellId, epoch: Epoch, recent: VecDeque<Batch>) {
+        let Some(mirror) = self.feeds.get_mut(&cell).and_then(|feed| feed.mirror.as_mut()) else { return };
+        for mut batch in recent.into_iter().rev() {
+            batch.epoch = epoch;
+            let sealed = seal(net, cell, &batch, true);
+            mirror.recall(batch, sealed);
+        }
+    }
+
+    /// The parent that has been feeding us this cell.
+    pub fn perch(&self, cell: CellId) -> Option<PeerId> {
+        self.feeds.get(&cell).filter(|feed| feed.mirror.is_some())?.parent.map(|parent| parent.id)
+    }
+
+    /// `coordinator` has called us. Its batches may have come already, by way of our parent.
+    pub fn recognise(&mut self, net: &mut Net, cell: CellId, epoch: Epoch, coordinator: PeerId) {
+        let kept = self.kept_attachment(cell);
+        if let Some(feed) = self.feeds.get_mut(&cell) {
+            feed.recognise(net, epoch, coordinator, kept);
+            self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.due()));
+            self.stirred = true;
+        }
+    }
+
+    /// The player has just asked `coordinator` to let it in.
+    pub fn tap_ahead(&self, net: &mut Net, cell: CellId, coordinator: Contact) {
+        self.feeds.get(&cell).inspect(|feed| feed.tap_ahead(net, coordinator, self.kept_attachment(cell)));
+    }
+
+    fn kept_attachment(&self, cell: CellId) -> Option<Hash> {
+        self.attachments.iter().find(|(of, ..)| *of == cell).map(|&(_, hash, _)| hash)
+    }
+
+    /// Whether an assignment would make its sender the source of a cell's events, as only a voter may become.
+    pub fn would_heed_anew(&self, cell: CellId, epoch: Epoch, sender: PeerId, expected: bool) -> bool {
+        match self.feeds.get(&cell) {
+            Some(feed) => !feed.has_latest_signer(epoch, sender),
+            None => expected || self.followed == Some(cell),
+        }
+    }
+
+    /// Whether this peer, as a relay, is to feed `peer`.
+    pub fn admits(&self, net: &Net, cell: CellId, peer: PeerId, pass: Option<&wire::Signature>) -> bool {
+        self.feeds.get(&cell).is_some_and(|feed| feed.admits(net, peer, pass))
+    }
+
+    /// `expected` says whether the player may be on the way into a cell that has no feed yet.
+    pub fn on_talk(&mut self, net: &mut Net, from: Contact, cell: CellId, talk: FeedTalk, body: Blob, expected: bool) {
+        let has_room = || self.feeds.values().filter(|feed| feed.parent.is_some()).count() < MAX_FEEDS;
+        if matches!(talk, FeedTalk::Assign { .. }) && (self.followed == Some(cell) || expected && has_room()) {
+            self.feeds.entry(cell).or_insert_with(|| Feed::new(net, cell));
+        }
+        let kept = self.kept_attachment(cell);
+        let Some(feed) = self.feeds.get_mut(&cell) else {
+            if matches!(talk, FeedTalk::Batch(_)) {
+                net.send(&from, Message::Feed(cell, FeedTalk::Untap));
+            }
+            return;
+        };
+        match talk {
+            FeedTalk::Assign { epoch, parent, relay, pass } => {
+                feed.on_assign(net, from, epoch, (parent, pass), relay, kept)
+            }
+            FeedTalk::Tap { have, attachment, relay, .. } => feed.on_tap(net, from, have, attachment, relay),
+            FeedTalk::Renew => feed.on_renew(net.now, from.id),
+            FeedTalk::Untap => feed.on_untap(from.id),
+            FeedTalk::Batch(sealed) => feed.on_batch(net, from, sealed, kept),
+            FeedTalk::Snapshot { version, tick, view, proof } => {
+                feed.on_snapshot(self.game, net, from, (version, tick), &view, proof)
+            }
+            FeedTalk::Attachment if feed.is_fed_by(from.id) && body.len() <= ChunkRef::MAX_LEN as usize => {
+                self.keep_attachment(cell, body)
+            }
+            FeedTalk::Attachment => {}
+        }
+        self.pass_on_attachment(net, cell);
+        self.stirred = true;
+        let due = self.feeds.get(&cell).map_or(Time::NEVER, Feed::due);
+        self.wake = Some(self.wake().min(due));
+    }
+
+    pub fn on_attachment_read(&mut self, net: &mut Net, cell: CellId, contents: Blob) {
+        self.keep_attachment(cell, contents);
+        self.pass_on_attachment(net, cell);
+        self.stirred = true;
+    }
+
+    fn keep_attachment(&mut self, cell: CellId, contents: Blob) {
+        // A short attachment may overtake a long one, or the snapshot that names it. So the one on show stays too.
+        let shown = self.feeds.get(&cell).and_then(Feed::attachment);
+        let hash = contents.name().hash;
+        self.attachments.retain(|&(of, kept, _)| of != cell || Some(kept) == shown && kept != hash);
+        self.attachments.push_front((cell, hash, contents));
+        // Those of cells with a feed stay.
+        let mut spare = 0;
+        self.attachments.retain(|(of, ..)| {
+            spare += usize::from(!self.feeds.contains_key(of));
+            self.feeds.contains_key(of) || spare <= ATTACHMENTS_KEPT
+        });
+    }
+
+    /// At the root, reads the attachment from disk if it is not at hand.
+    fn mind_attachment(&mut self, net: &mut Net, chunks: &mut Chunks, cell: CellId) {
+        match self.mirror(cell).and_then(|mirror| mirror.view.attachment()) {
+            Some(attachment) if self.attachment(attachment.hash).is_none() => {
+                _ = chunks.read(net, attachment.hash, Reader::Attachment(cell))
+            }
+            _ => self.pass_on_attachment(net, cell),
+        }
+    }
+
+    fn pass_on_attachment(&mut self, net: &mut Net, cell: CellId) {
+        let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| !feed.children.is_empty()) else { return };
+        let Some(hash) = feed.attachment() else { return };
+        let Some((.., contents)) = self.attachments.iter().find(|(_, kept, _)| *kept == hash) else { return };
+        feed.pass_on_attachment(net, hash, contents);
+    }
+
+    pub fn wake(&self) -> Time {
+        self.wake.unwrap_or(Time::NEVER)
+    }
+
+    pub fn tend(&mut self, net: &mut Net, routes: &mut Routes) {
+        let now = net.now;
+        self.feeds.retain(|&cell, feed| {
+            feed.drop_silent_children(now);
+            let kept = self.followed == Some(cell) || feed.until > now || !feed.children.is_empty();
+            for parent in feed.parent.iter().chain(&feed.outgoing).filter(|_| !kept) {
+                net.send(parent, Message::Feed(cell, FeedTalk::Untap));
+            }
+            kept
+        });
+        for feed in self.feeds.values_mut() {
+            if now >= feed.pour_at {
+                feed.pour(net, false);
+            }
+            let Some(parent) = feed.parent else { continue };
+            if now >= feed.starves_at() {
+                feed.heard = now;
+                routes.petition(net, feed.cell, Petition::Starved(parent.id));
+            }
+            if now >= feed.tapped + LEASE / 3 {
+                let wanted = feed.attachment();
+                let kept = wanted.filter(|wanted| self.attachments.iter().any(|(_, kept, _)| kept == wanted));
+                feed.renew(net, parent, kept == wanted, kept);
+            }
+        }
+        let soonest = self.feeds.values().map(Feed::due).min();
+        self.wake = soonest.map(|due| due.min(now + LEASE / 3));
+    }
+}

@@ -1,0 +1,168 @@
+//! Passes a message for a cell to its replica, or answers for one that is not here.
+
+use group::Standing;
+use link::{Class, Condition};
+use wire::{Bug, CellId, Contact, Index, PeerId};
+
+use super::Host;
+use super::membership::seats::Seat;
+use super::replica::Replica;
+use crate::cell::Clock;
+use crate::env::Env;
+use crate::message::{Answer, Message, Petition, RouteTalk, ThawTalk, Word};
+use crate::net::Net;
+
+impl Host {
+    /// Whether a peer outside the roster claims to have joined since, or to have another history.
+    pub fn is_strangers_claim(&self, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
+        let group = self.replicas.get(&cell).map(|replica| &replica.group);
+        group.is_some_and(|it| it.is_from_later_roster(sender, message) || it.is_forked_by_stranger(sender, message))
+    }
+
+    /// Whether the sender claims to have joined a group that is working well without it. A former member knows enough
+    /// to do that. A group that has no coordinator must take its word, for it may be the only one who can lead.
+    pub fn is_unheard_of(&self, net: &Net, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
+        self.replicas.get(&cell).is_some_and(|replica| {
+            let group = &replica.group;
+            group.is_from_later_roster(sender, message)
+                && group.coordinator().is_some_and(|coordinator| net.standing(coordinator.id) == Standing::Up)
+        })
+    }
+
+    /// Whether this is about a thaw of ours that already knows its sender. A frozen cell has no witnesses to spare.
+    pub fn knows_promiser(&self, from: PeerId, message: &Message) -> bool {
+        let Message::Petition(custodian, Petition::Thaw(ward, talk)) = message else { return false };
+        let state = self.replicas.get(custodian).and_then(|replica| replica.state());
+        let thaw = state.and_then(|state| state.custody.thaws.get(ward));
+        let Some(thaw) = thaw.filter(|_| message.speaks_for() == Some(*ward)) else { return false };
+        thaw.knows(from) || matches!(talk, ThawTalk::Release { .. }) && thaw.has_only_the_claim_of(from)
+    }
+
+    pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
+        let member = message.addressee();
+        let amnesiac = env.planted.has(Bug::VoteFromEmptyDisk);
+        if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
+            return;
+        }
+        if message.passes_for_another(from.id) {
+            return;
+        }
+        let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
+            Some(replica) if replica.group.me() == member => {
+                // The group would turn it away, so nothing may be fetched for it.
+                if message.image().is_some() && !replica.group.may_listen_to(from.id, &message) {
+                    return;
+                }
+                true
+            }
+            _ if self.returned_seat(env, from, cell, &message).is_some() => true,
+            _ => {
+                self.seats.renew(env.net.now, cell, member);
+                message.image().is_some()
+                    && (self.seats.keeps(cell, member) || amnesiac)
+                    && self.has_place_for(env, cell)
+            }
+        };
+        if ours && !self.bequests.admit_image(env, &from, &message) {
+            return;
+        }
+        if ours {
+            self.images
+                .admit(env, cell, from, message)
+                .into_iter()
+                .for_each(|message| self.step(env, from, cell, message));
+        } else if let Some(answer) =
+            if amnesiac { message.answer_from_nothing() } else { message.bounce(self.seats.keeps(cell, member)) }
+        {
+            // The answer is as long as the question, and goes ahead of the game.
+            if env.net.is_backed_up() && !env.net.lineages.is_admitted(from.id) {
+                return env.net.ask_lineage(&from);
+            }
+            env.net.send(&from, Message::Group(cell, answer));
+            self.ask_for_lost_seat(env, from, cell, &message);
+        }
+    }
+
+    /// Gives a message to the replica, which its image may first have to make.
+    pub(super) fn step(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
+        if !self.admits_if_unborn(env, cell, &message) {
+            return;
+        }
+        self.reclaim(env, from, cell, &message);
+        message.image().inspect(|image| self.make_way(env, cell, message.addressee(), image));
+        if let Some(image) = message.image().filter(|_| !self.replicas.contains_key(&cell)) {
+            let (now, member) = (env.net.now, message.addressee());
+            let amnesiac =
+                env.planted.has(Bug::VoteFromEmptyDisk).then(|| Seat { doubt: None, clock: Clock::new(now) });
+            if let Some(seat) = self.seats.seat(now, cell, member).or(amnesiac) {
+                self.fill(env, cell, member, seat, image.clone());
+            }
+        }
+        if let Some(replica) = self.touch(cell) {
+            // A new coordinator, or a cell's first player, must not be able to write before our room is known.
+            let reign = |replica: &Replica| (replica.group.epoch(), replica.group.coordinator().is_some());
+            let (before, may_be_entered) = (reign(replica), replica.crowd() == 0 && !message.entries().is_empty());
+            self.step_with_precaution(env, from, cell, message);
+            if reign(&self.replicas[&cell]) != before || may_be_entered {
+                self.tell_room(env, Some(cell));
+            }
+        }
+    }
+
+    pub fn on_petition(&mut self, env: &mut Env, from: Contact, cell: CellId, petition: Petition) {
+        if let Petition::Act { key, .. } = petition
+            && self.has_no_room_for_petition(env, cell, &petition)
+        {
+            return env.net.answer(&from, cell, Answer::Overloaded(key));
+        }
+        let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
+        if replica
+            .and_then(|replica| {
+                replica.coordinate(env, |coordinator, desk| coordinator.on_petition(desk, from, petition))
+            })
+            .is_none()
+        {
+            self.on_where(env, from, cell, false, Index(0));
+        }
+    }
+
+    /// Whether this is the offer of a player for whom there is no room just now, and has been answered so.
+    pub fn puts_off(&mut self, env: &mut Env, from: Contact, message: &Message) -> bool {
+        let Message::Petition(cell, Petition::Word { from: source, word: Word::Offer { player, .. }, .. }) = message
+        else {
+            return false;
+        };
+        let replica = self
+            .replicas
+            .get_mut(cell)
+            .filter(|it| it.is_coordinating_awake() && env.net.lineages.is_admitted(from.id));
+        replica.and_then(|it| it.coordinate(env, |it, desk| it.puts_off(desk, from, *source, player.id))) == Some(true)
+    }
+
+    /// One who knows no roster is looking for witnesses, and believes only those who have been admitted.
+    pub fn offer_to_witness(&self, net: &mut Net, asker: Contact, cell: CellId, known: Index) {
+        if known == Index(0) && self.replicas.contains_key(&cell) && !net.is_backed_up() {
+            net.show_lineage(Class::Event, &asker);
+        }
+    }
+
+    pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
+        if doubt && env.net.is_backed_up() {
+            return;
+        }
+        let mut hint = self.hint(&env.net, cell).map(|hint| hint.beyond(known));
+        if let Some(hint) = &mut hint {
+            hint.coordinator
+                .take_if(|coordinator| coordinator.id == env.net.me.id && env.net.condition() == Condition::Sick);
+            hint.coordinator.filter(|_| doubt).inspect(|&coordinator| env.net.check(coordinator));
+        }
+        env.net.send(&from, Message::Route(cell, hint.map_or(RouteTalk::NotHere, RouteTalk::Here)));
+        if doubt {
+            self.explain_stall(&mut env.net, from, cell);
+        }
+    }
+
+    pub fn on_peek(&mut self, env: &mut Env, from: Contact, cell: CellId, afar: Option<protocol::Tag>) {
+        self.touch(cell).into_iter().for_each(|replica| replica.glimpse(env, from, afar));
+    }
+}

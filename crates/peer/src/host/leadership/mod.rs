@@ -1,0 +1,4 @@
+//! A follower's part in changing the coordinator.
+
+pub(super) mod ousting;
+pub(super) mod standby;

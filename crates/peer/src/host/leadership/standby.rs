@@ -1,0 +1,101 @@
+//! What a follower does against the day when it must take over a crowd.
+//!
+//! Two things would cost a successor more than its uplink has: a snapshot for every watcher that missed the old
+//! coordinator's last events, and a handshake with every player. So each follower of a crowd keeps the last few seconds
+//! of events, and the first in line keeps a connection open to every player, and its figure for its uplink fresh.
+//!
+//! A crowd's group is drawn from its players, so it may share no member with the coordinator's other groups, and get none of their
+//! alarms. But its log moves all the time, and a follower probes the coordinator as soon as that pauses.
+//!
+//! A crowd can also bury its coordinator alive: an uplink that has shrunk is filled by the mere acknowledgments of the
+//! players' repeats. It then still answers a probe now and then, but nothing gets out to say that it has resigned. So the
+//! followers count on a crowd's log to move, and *disown* a coordinator under whom it has stopped.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use group::Group;
+use protocol::Committed;
+use wire::{Epoch, PlayerId, Time, Version};
+
+use crate::cell::State;
+use crate::feed::{Batch, PARENT_TICKS};
+use crate::net::{Net, Peers};
+use crate::sizes::{CROWD, LARGE_CROWD};
+
+/// Each player is probed once in this long, which is a little less than a connection lasts unused.
+const ROUND: Duration = Duration::from_secs(10);
+const STEP: Duration = Duration::from_millis(100);
+/// Twice the longest that a watched cell goes without an entry, and less than a crowd waits before it asks around.
+const BURIED: Duration = Duration::from_secs(2);
+/// A pause is four times the usual gap between entries, within these bounds.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
+/// Any word from it makes us follow it again. This often is enough for an election, and is no burden if the fault is ours.
+const DISOWN_AGAIN: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(in crate::host) struct Heir {
+    /// Oldest first.
+    pub recent: VecDeque<Batch>,
+    /// The players that this round has yet to probe, and how many it probes at each step.
+    round: Vec<PlayerId>,
+    stride: usize,
+    step_at: Time,
+    /// The epoch in which the log last moved, and when to disown its coordinator.
+    vigil: Option<(Epoch, Time)>,
+    /// When the log last moved, and the usual gap. When to probe the coordinator.
+    moved: (Time, Duration),
+    probe_at: Time,
+}
+
+impl Heir {
+    /// Takes the `events` that have just led from version `before` to `state`.
+    pub fn follow(&mut self, net: &mut Net, group: &Group, state: &State, before: Version, events: Vec<Committed>) {
+        let (crowd, tick) = (state.game.present_count(), state.game.tick());
+        if crowd < CROWD {
+            *self = Self::default();
+            return;
+        }
+        while self.recent.pop_front_if(|oldest| oldest.tick.0 + PARENT_TICKS < tick.0).is_some() {}
+        self.recent.push_back(Batch::new(Epoch::default(), before, tick, events));
+
+        self.vigil = Some((group.epoch(), net.now + BURIED + 4 * group.lateness(&Peers { net, crowd })));
+        let gap = (3 * self.moved.1 + (net.now - self.moved.0).min(PAUSE.1)) / 4;
+        (self.moved, self.probe_at) = ((net.now, gap), net.now + (4 * gap).clamp(PAUSE.0, PAUSE.1));
+
+        if net.now < self.step_at {
+            return;
+        }
+        // A follower that is sent its entries in batches comes here less often.
+        let steps = 1 + (net.now - self.step_at).min(BURIED).div_duration_f32(STEP) as usize;
+        self.step_at = (self.step_at + STEP * steps as u32).max(net.now);
+        // Two strong voters differ by less than their figures waver, so either may turn out to be first.
+        if !group.is_among_next(if crowd >= LARGE_CROWD { 2 } else { 1 }, &Peers { net, crowd }) {
+            return;
+        }
+        if self.round.is_empty() {
+            net.links.probe_soon(net.now);
+            self.round = state.present().map(|player| player.id).collect();
+            self.stride = crowd.div_ceil(ROUND.div_duration_f32(STEP) as usize);
+        }
+        let due = self.round.split_off(self.round.len().saturating_sub(steps * self.stride));
+        due.into_iter().filter_map(|player| state.contact(player)).for_each(|player| net.check(player));
+    }
+
+    /// Returns when to look again.
+    pub fn keep_vigil(&mut self, net: &mut Net, group: &mut Group) -> Time {
+        let now = net.now;
+        let Some((_, due)) = self.vigil.as_mut().filter(|(epoch, _)| *epoch == group.epoch()) else {
+            return Time::NEVER;
+        };
+        if now >= self.probe_at {
+            self.probe_at = Time::NEVER;
+            group.coordinator().inspect(|&coordinator| net.check(coordinator));
+        }
+        if now >= *due {
+            *due = now + DISOWN_AGAIN;
+            group.disown_coordinator();
+        }
+        self.probe_at.min(*due)
+    }
+}

@@ -1,0 +1,47 @@
+//! What this peer copies on the word of the expelled.
+//!
+//! One of them may be all that hosts a cell, and must be able to hand it on. Nothing shows that the cell is real, and it can
+//! make any number of keys. So all the expelled together get a fixed amount of room in one run of this peer.
+
+use wire::{ChunkRef, Contact, PeerId};
+
+use crate::env::Env;
+
+/// Room for the largest of cells, or for a small world.
+const MAX_BYTES: u64 = 64 << 20;
+/// What a replica costs beside its image, which also bounds their number.
+const REPLICA_BYTES: u64 = 32 << 10;
+
+/// The bytes so far.
+#[derive(Default)]
+pub(in crate::host) struct Bequests(u64);
+
+impl Bequests {
+    /// Whether `from` may have these chunks copied, which are then charged for.
+    pub fn admit_chunks(&mut self, env: &Env, from: PeerId, chunks: &[ChunkRef]) -> bool {
+        !env.net.lineages.is_expelled(from) || self.charge(room_for(env, chunks))
+    }
+
+    /// The same for the image in a message, if it has one. That needs only a seat's id, which one of the expelled can
+    /// pass to a key without a lineage. So it counts as theirs until its sender has shown one.
+    pub fn admit_image(&mut self, env: &mut Env, from: &Contact, message: &group::Message) -> bool {
+        let lineages = &env.net.lineages;
+        let is_theirs = lineages.expulsions.digest().is_some() && !lineages.is_admitted(from.id);
+        message.image().filter(|_| is_theirs).is_none_or(|image| {
+            env.net.ask_lineage(from);
+            let chunks = room_for(env, &image.checkpoint.chunks.to_vec());
+            self.charge(REPLICA_BYTES + wire::encoded_len(message) as u64 + chunks)
+        })
+    }
+
+    fn charge(&mut self, bytes: u64) -> bool {
+        let fits = self.0 + bytes <= MAX_BYTES;
+        self.0 += if fits { bytes } else { 0 };
+        fits
+    }
+}
+
+/// Nothing for those that are here, or are awaited already.
+fn room_for(env: &Env, chunks: &[ChunkRef]) -> u64 {
+    env.chunks.room_to_pin(&Vec::from_iter(chunks.iter().copied().filter(|chunk| !env.chunks.has(chunk.hash))))
+}

@@ -1,0 +1,382 @@
+//! A coordinator's care for its group, asleep or awake: notice, shed, recruit, copy, promote, and hand over.
+//!
+//! A member that seems dead is shed at once, before any copy is made. That lowers the majority, so a group survives a
+//! long run of deaths as long as they are noticed one by one. [`votes`] says who is shed and who promoted,
+//! and the [`Recruiter`] fills the seats.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use group::{Change, Group, Liveness, Member, Standing};
+use link::Condition;
+use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
+
+use super::leaving;
+use super::recruiting::{RECRUIT_SILENCE, Recruiter};
+use super::strained::{STRAINED_COST, Strained};
+use super::votes::{self, loss};
+use crate::coordinator::Coordinator;
+use crate::env::Env;
+use crate::message::{OfferTalk, Referrals};
+use crate::net::{EXPELLED_COST, Net, Peers};
+use crate::sizes::{CROWD, GROUP_SIZE, LARGE_CROWD};
+
+/// A better placed voter takes over if it would save this many milliseconds, which is more than its figures waver by,
+/// and one more for every so many players who would have to find it.
+const WORTH_A_HANDOVER: (u32, u32) = (6, 30);
+/// A peer that sends this much is given no more small cells, and one that sends half as much again hands some on. So few
+/// have more than a sagging line could carry. A larger cell would take that very load along, and come back.
+const BUSY_KBIT: u32 = 300;
+const SMALL_CELL: usize = 3;
+/// The events of so many at ordinary play. A livelier cell may be the load too, and more of its actions would meet the handover.
+const SMALL_KBIT: u32 = 5;
+/// What being that busy counts for, in milliseconds.
+const BUSY_COST: u32 = 25;
+/// A crowd gets a coordinator from its own ranks if that would save this much more than a handover must.
+const WORTH_A_SEAT: u32 = 4;
+/// A large crowd keeps this many strong voters, since the next may go before the last has been replaced.
+const LARGE_CROWDS_SEATS: usize = 4;
+/// What it counts against a successor to a large crowd that it is a little behind. A weak one would cost more.
+const BEHIND_COST: u32 = 50;
+/// So many times another's uplink.
+const MUCH_STRONGER: u32 = 3;
+/// When a crowd forms, the members measure their uplinks again. For this long their figures are not to be trusted.
+const REGAUGING: Duration = Duration::from_secs(4);
+/// How often a crowd's coordinator looks for a better one.
+const CROWD_ROUND: Duration = Duration::from_secs(1);
+/// A coordinator does not hand over for the sake of speed within this long of its election or its last try.
+const SETTLE_IN: Duration = Duration::from_secs(3);
+/// Between one peer's handovers of cells without players. Hundreds at once would strain each successor, who would hand them on.
+const EMPTY_HANDOVER_GAP: Duration = Duration::from_millis(250);
+/// Among voters that are kept waiting this long, a handover would fail, and gain nothing if it did not.
+const TOO_LATE_TO_HAND_OVER: Duration = Duration::from_millis(300);
+/// A round trip that takes most of a handover's time.
+const FAR: Duration = Duration::from_millis(400);
+/// A cell may overrun each voter's line in turn, and each handover begins its repair again. If it is still short of voters
+/// this long after it first overran ours, we keep it. But not for ever, since there may be nobody to recruit.
+const HOLD_FOR_REPAIR: Range<Duration> = Duration::from_secs(45)..Duration::from_secs(360);
+
+pub(in crate::host) struct Keeper {
+    cell: CellId,
+    pub epoch: Epoch,
+    pub recruiter: Recruiter,
+    /// Members that have lately said that they are at their owners' limits.
+    strained: Strained,
+    /// It is time to see whether somebody else should coordinate.
+    compare: bool,
+    handover_at: Time,
+    crowd_round: Time,
+    /// Our uplink at the last look.
+    uplink_kbit: u32,
+    /// When we first handed the cell over for want of uplink while it was short of voters. It outlasts the epoch.
+    pub overrun_at: Option<Time>,
+}
+
+impl Keeper {
+    /// `orphans` players have lost their coordinator. If they are a crowd, the members have long measured themselves,
+    /// and whoever happened to win the election makes way for a better one at once.
+    pub fn new(
+        now: Time,
+        cell: CellId,
+        epoch: Epoch,
+        orphans: usize,
+        referrals: Referrals,
+        overrun_at: Option<Time>,
+    ) -> Self {
+        let (handover_at, crowd_round) = if orphans >= CROWD { (now, now) } else { (now + SETTLE_IN, Time(0)) };
+        Self {
+            cell,
+            epoch,
+            recruiter: Recruiter::new(now, cell, referrals),
+            strained: Strained::default(),
+            compare: false,
+            handover_at,
+            crowd_round,
+            uplink_kbit: 0,
+            overrun_at,
+        }
+    }
+
+    pub fn compare_now(&mut self) {
+        self.compare = true;
+    }
+
+    /// The slow round: is the group still near its key, and its coordinator the best there is?
+    pub fn look_in(&mut self, env: &mut Env, group: &Group, crowd: usize) {
+        self.compare = true;
+        self.recruiter.look_in(&mut env.net, group, strong_seats(crowd));
+    }
+
+    /// Recruits the best of a crowd, if it would make a better coordinator than any voter, or a better heir than any other.
+    fn mind_crowd(&mut self, env: &mut Env, group: &Group, coordinator: &Coordinator) {
+        let net = &mut env.net;
+        if coordinator.forecast() < CROWD {
+            return;
+        }
+        // What has slowed our line may have slowed the followers' too. They hear of it, and measure theirs.
+        let uplink_kbit = net.links.own_vitals().uplink_kbit;
+        if uplink_kbit < std::mem::replace(&mut self.uplink_kbit, uplink_kbit) / 2 {
+            self.handover_at = net.now + CROWD_ROUND;
+        }
+        if net.now < self.crowd_round || !group.is_established() {
+            return;
+        }
+        if net.now - self.crowd_round > REGAUGING {
+            self.handover_at = net.now + REGAUGING;
+        }
+        (self.compare, self.crowd_round) = (true, net.now + CROWD_ROUND);
+        if group.roster().members.len() + self.recruiter.count() > GROUP_SIZE || !group.can_change() {
+            return;
+        }
+        let peers = Peers { net, crowd: coordinator.forecast() };
+        let voters = group.roster().voters().map(|voter| voter.contact.id);
+        let trusted = voters.filter(|&voter| voter == net.me.id || net.now >= self.handover_at);
+        let mut rivals: Vec<_> =
+            trusted.chain(self.recruiter.coming(net, group)).map(|peer| peers.cost(peer)).collect();
+        rivals.sort_unstable();
+        // Finding an heir is for whoever will stay.
+        let stays = rivals.first().is_some_and(|best| peers.cost(net.me.id) <= best + margin(coordinator.crowd()));
+        rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
+        let to_beat = rivals.last().copied().unwrap_or(0);
+        let outsiders =
+            coordinator.candidates().filter(|(contact, _)| self.recruiter.is_eligible(net, group, *contact));
+        // What it said on entering may be out of date, and it will keep or lose its seat by what the links say.
+        let measured = outsiders.map(|(it, vitals)| (net.links.vitals(it.id).unwrap_or(vitals), it));
+        let costed =
+            measured.filter(|(vitals, _)| vitals.uplink_kbit > 0).map(|(vitals, it)| (peers.cost_of(vitals), it));
+        let best = costed.min_by_key(|(cost, contact)| (*cost, contact.id));
+        if let Some((_, contact)) = best.filter(|(cost, _)| cost + margin(coordinator.crowd()) + WORTH_A_SEAT < to_beat)
+        {
+            self.recruiter.recruit_for_crowd(net, contact);
+        }
+    }
+
+    pub fn on_offer(&mut self, env: &mut Env, group: &Group, from: Contact, offer: OfferTalk) {
+        self.strained.hear(env.net.now, from.id, &offer);
+        self.recruiter.on_offer(&mut env.net, group, from, offer);
+    }
+
+    /// Takes the next step, and returns when there may be another without anything else happening.
+    pub fn tend(&mut self, env: &mut Env, group: &mut Group, tick: Tick, coordinator: Option<&Coordinator>) -> Time {
+        coordinator.inspect(|coordinator| self.mind_crowd(env, group, coordinator));
+        let (watchers, crowd) = coordinator.map_or((0, 0), |it| (it.crowd(), it.forecast()));
+        let net = &mut env.net;
+        if net.condition() != Condition::Well {
+            return self.retire(net, group, tick, crowd);
+        }
+        votes::ask_lineages(net, group);
+        if net.lineages.is_expelled(net.me.id) && !group.is_handing_over() {
+            self.hand_over(net, group, crowd, |cost| cost < EXPELLED_COST);
+        }
+        let is_small =
+            (1..=SMALL_CELL).contains(&watchers) && coordinator.is_some_and(|it| it.stream_kbit() <= SMALL_KBIT);
+        let is_busy = is_small && net.links.own_vitals().busy_kbit() > BUSY_KBIT * 3 / 2;
+        let own_cost = Peers { net, crowd }.cost(net.me.id) + BUSY_COST * u32::from(is_busy);
+        // A strained line is a reason not to wait, but sleeping cells go only as fast as the uplink allows. A crowd strains
+        // any line when it moves, and is reviewed every second anyway.
+        let is_strained =
+            net.links.own_vitals().is_strained() && crowd < CROWD && (watchers > 0 || !net.is_backed_up());
+        // A pair first settles who votes, or the one who is to give up its vote would hand the cell straight back.
+        let is_pair = group.roster().voters().count() == 2;
+        // And leavers are shed while the group needs them, since they will not wait for a coordinator that is at ease.
+        let needs_leavers =
+            || group.roster().voters().any(|it| net.is_leaving(it.contact.id)) && leaving::would_stop(net, group);
+        if is_strained
+            && watchers > 0
+            && !is_pair
+            && !needs_leavers()
+            && group.is_established()
+            && !group.is_handing_over()
+        {
+            // Before any change of the roster, which would have to pass the same queue.
+            self.seek_relief(net, group, (watchers, crowd), own_cost);
+        }
+        // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
+        let has_slow_watcher = || {
+            let is_slow = |(it, _): (wire::Contact, _)| net.vitals(it.id).is_slow();
+            crowd < CROWD && coordinator.is_some_and(|it| it.candidates().any(is_slow))
+        };
+        self.compare = self.compare && !has_slow_watcher();
+        let mut wake = Time::NEVER;
+        if group.can_change() && !group.is_handing_over() {
+            match self.next_change(net, group, crowd) {
+                Some(change) if change.unseats(group.me()) => self.hand_over(net, group, crowd, |_| true),
+                Some(change @ Change::Remove(_)) => {
+                    // Peers that had no room for us may have some for a group in more danger.
+                    self.recruiter.hurry(net.now);
+                    group.change(change);
+                }
+                Some(change) => _ = group.change(change),
+                None if (self.compare || is_strained) && watchers == 0 && net.now < env.empty_handover_at => {
+                    wake = env.empty_handover_at
+                }
+                None if (is_strained || self.compare && net.now >= self.handover_at)
+                    && (crowd >= CROWD || is_strained || self.recruiter.coming(net, group).next().is_none()) =>
+                {
+                    // A handover would only put off the coming of a recruit that is better still, so it must halve the cost.
+                    let awaited = self
+                        .recruiter
+                        .coming(net, group)
+                        .filter(|_| !is_strained)
+                        .map(|it| Peers { net, crowd }.cost(it));
+                    let to_beat = awaited.fold(own_cost, u32::min).max(own_cost / 2);
+                    if crowd < CROWD || !self.had_better_hold_out(net, group) {
+                        self.seek_relief(net, group, (watchers, crowd), to_beat);
+                    }
+                    self.compare = false;
+                    if group.is_handing_over() && watchers == 0 {
+                        env.empty_handover_at = net.now + EMPTY_HANDOVER_GAP;
+                    }
+                    if group.is_handing_over() {
+                        self.handover_at = net.now + SETTLE_IN;
+                    }
+                }
+                None => {}
+            }
+        }
+        wake.min(self.recruiter.tend(net, group, tick, self.retiring(net, group)))
+    }
+
+    /// Hands the cell to a voter who is staying. If there is none, it has to make one first.
+    fn retire(&mut self, net: &mut Net, group: &mut Group, tick: Tick, crowd: usize) -> Time {
+        // The handover would run out before the new voter's first answer came, and take its vote back.
+        let is_far = |voter: &Member| net.links.rtt(voter.contact.id) > Some(FAR);
+        if group.roster().unsettled && group.roster().voters().any(is_far) {
+            return Time::NEVER;
+        }
+        self.hand_over(net, group, crowd, |_| true);
+        if group.is_handing_over() || net.goodbye.is_none() && group.roster().voters().count() > 1 {
+            return Time::NEVER;
+        }
+        votes::ask_lineages(net, group);
+        if let Some(promotion @ Change::Promote(_)) = votes::share_out(net, group) {
+            // There is no time to wait for one that has fallen asleep, if another answers.
+            group.change_instead(promotion);
+        } else if group.can_change() {
+            let change = self.recruiter.admit(net).or_else(|| votes::shed_before_leaving(net, group));
+            change.into_iter().for_each(|change| _ = group.change(change));
+        }
+        let is_deserted = net.goodbye.is_some() && leaving::stayers(net, group).next().is_none();
+        if is_deserted { self.recruiter.tend(net, group, tick, None) } else { Time::NEVER }
+    }
+
+    /// Whether a crowd is about to get a coordinator with several times our uplink.
+    pub fn expects_relief(&self, net: &Net, group: &Group) -> bool {
+        self.recruiter.coming(net, group).any(|peer| is_much_stronger(net, peer))
+    }
+
+    /// A voter with a line like ours would be overrun in its turn, and would have to begin the relief again.
+    fn had_better_hold_out(&self, net: &Net, group: &Group) -> bool {
+        self.expects_relief(net, group)
+            && net.links.own_vitals().is_strained()
+            && !net.links.is_uplink_shared()
+            && !group.roster().voters().any(|voter| is_much_stronger(net, voter.contact.id))
+    }
+
+    /// Hands over if somebody's cost is well under `to_beat`.
+    fn seek_relief(&mut self, net: &mut Net, group: &mut Group, (watchers, crowd): (usize, usize), to_beat: u32) {
+        self.overrun_at.take_if(|at| net.now - *at >= HOLD_FOR_REPAIR.end);
+        let is_due = self.overrun_at.is_some_and(|at| HOLD_FOR_REPAIR.contains(&(net.now - at)));
+        let sets_back = watchers > SMALL_CELL && would_set_back_a_repair(net, group);
+        if group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER && !(sets_back && is_due) {
+            self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
+            if sets_back && group.is_handing_over() && net.links.own_vitals().is_strained() {
+                self.overrun_at.get_or_insert(net.now);
+            }
+        }
+    }
+
+    pub fn hand_over(&self, net: &mut Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
+        let peers = Peers { net, crowd };
+        // Behind a full queue of our own, everybody seems to lag.
+        let must_go = net.condition() != Condition::Well || net.links.own_vitals().is_strained();
+        let lag = |voter: &Member| match group.keeps_up(net.now, voter.id) {
+            true => Some(0),
+            false => must_go.then_some(BEHIND_COST),
+        };
+        let fit = |voter: &&Member| voter.id != group.me() && net.standing(voter.contact.id) == Standing::Up;
+        let is_busy = |peer| crowd <= SMALL_CELL && net.vitals(peer).busy_kbit() > BUSY_KBIT;
+        // One at its owner's limit would only hand it on again.
+        let cost = |peer| {
+            if self.strained.has(net.now, peer) {
+                STRAINED_COST
+            } else {
+                peers.cost(peer) + BUSY_COST * u32::from(is_busy(peer))
+            }
+        };
+        let best = group
+            .roster()
+            .voters()
+            .filter(fit)
+            .filter_map(|it| Some((cost(it.contact.id).saturating_add(lag(it)?), it.id, it.contact)))
+            .min_by_key(|&(cost, voter, _)| (cost, voter));
+        if let Some((_, voter, contact)) = best.filter(|&(cost, ..)| good_enough(cost)) {
+            let (ours, theirs) = (net.links.own_vitals(), net.vitals(contact.id));
+            tracing::debug!(cell = self.cell.0, crowd, ?ours, ?theirs, "handing over");
+            group.hand_over(net.now, voter);
+        }
+    }
+
+    fn next_change(&mut self, net: &mut Net, group: &Group, crowd: usize) -> Option<Change> {
+        let roster = group.roster();
+        let voters = roster.voters().count();
+        let serving = roster.voters().filter(|voter| loss(net, group, voter).is_none()).count();
+        if let Some(change) = votes::shed(net, group).or_else(|| votes::replace_expelled(net, group)) {
+            return Some(change);
+        }
+        if let Some(change) = votes::share_out(net, group) {
+            if crowd >= CROWD {
+                (self.compare, self.handover_at) = (true, net.now);
+            }
+            return Some(change);
+        }
+        if let Some(change) = self.recruiter.admit(net) {
+            return Some(change);
+        }
+        if let Some(retiring) = self.retiring(net, group).filter(|_| serving > GROUP_SIZE) {
+            return Some(Change::Remove(retiring));
+        }
+        if voters > GROUP_SIZE {
+            let peers = Peers { net, crowd };
+            let mut voters: Vec<_> = roster.voters().collect();
+            voters.sort_by_key(|voter| peers.cost(voter.contact.id));
+            let spare = voters.drain(strong_seats(crowd)..).filter(|voter| crowd < CROWD || voter.id != group.me());
+            return self.recruiter.least_needed(net, group, spare).map(Change::Remove);
+        }
+        if let Some(change) = self.recruiter.drop_bystander(net, group) {
+            return Some(change);
+        }
+        if !self.compare {
+            return None;
+        }
+        let moved = roster.members.iter().find(|member| net.has_moved(member.contact))?;
+        Some(Change::Readdress(moved.id, net.freshen(moved.contact).addr))
+    }
+
+    fn retiring(&self, net: &Net, group: &Group) -> Option<MemberId> {
+        let (peer, _) = self.strained.last_to_retire().filter(|&(_, asked)| net.now - asked < RECRUIT_SILENCE)?;
+        group.roster().on_peer(peer).map(|member| member.id)
+    }
+}
+
+/// Whether the group is short of voters, and a handover would only give it to a line like ours.
+fn would_set_back_a_repair(net: &Net, group: &Group) -> bool {
+    group.roster().voters().count() < GROUP_SIZE
+        && !net.is_small_world()
+        && !net.links.is_uplink_shared()
+        && !group.roster().voters().any(|voter| is_much_stronger(net, voter.contact.id))
+}
+
+fn is_much_stronger(net: &Net, peer: PeerId) -> bool {
+    net.vitals(peer).uplink_kbit / MUCH_STRONGER >= net.vitals(net.me.id).uplink_kbit.max(1)
+}
+
+/// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its heirs'.
+fn strong_seats(crowd: usize) -> usize {
+    if crowd >= LARGE_CROWD { LARGE_CROWDS_SEATS } else { 2 * usize::from(crowd >= CROWD) }
+}
+
+/// What a handover must save, with so many players watching.
+fn margin(watchers: usize) -> u32 {
+    WORTH_A_HANDOVER.0 + watchers as u32 / WORTH_A_HANDOVER.1
+}

@@ -1,0 +1,96 @@
+//! What a host that says [goodbye](crate::net::Goodbye) still owes its groups.
+
+use group::{Group, Member, Standing};
+use link::{Condition, Health};
+use wire::{CellId, Contact, PeerId};
+
+use crate::Note;
+use crate::host::Host;
+use crate::host::replica::Replica;
+use crate::net::{Net, Peers};
+use crate::sizes::GROUP_SIZE;
+
+/// The other members that are staying.
+pub(super) fn stayers<'a>(net: &'a Net, group: &'a Group) -> impl Iterator<Item = &'a Member> {
+    let stays = |it: &&Member| net.standing(it.contact.id) == Standing::Up && !group.is_vacant(it.id);
+    group.roster().members.iter().filter(stays)
+}
+
+/// Whether those are no majority.
+pub(super) fn would_stop(net: &Net, group: &Group) -> bool {
+    stayers(net, group).filter(|stayer| stayer.voter).count() < group.roster().majority()
+}
+
+/// The peers that could be recruited, as far as this one knows.
+fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
+    net.overlay.closest(net.key(cell), GROUP_SIZE).into_iter().filter(|it| net.standing(it.id) == Standing::Up)
+}
+
+/// Whether somebody is copying the cell, or has done so and is not yet a member.
+fn has_recruit(Replica { keeper, group, .. }: &Replica) -> bool {
+    keeper.as_ref().is_some_and(|keeper| keeper.recruiter.count() > 0 || group.is_admitting())
+}
+
+impl Host {
+    /// Whether any group would miss this peer and has somebody else to go on with.
+    pub fn is_needed(&self) -> bool {
+        self.is_shared() || self.untold().next().is_some()
+    }
+
+    /// Whether anybody else has any of its cells, or is copying one.
+    fn is_shared(&self) -> bool {
+        self.replicas.values().any(|it| it.group.roster().members.len() > 1 || has_recruit(it))
+    }
+
+    /// The fellow members who are saying goodbye.
+    pub fn leavers(&self, net: &Net) -> Vec<PeerId> {
+        self.partners(net, net.me.id).into_iter().map(|it| it.id).filter(|&it| net.is_leaving(it)).collect()
+    }
+
+    /// Whether a group that can still change counts on our vote, and somebody is there to have it. Unless the goodbye
+    /// `overlaps` another, only a group counts that would stop, and only a member or a recruit. An heir counts on our vote until it
+    /// has heard that we have none, and is waited for unless it has quit too.
+    pub fn is_handing_on(&self, net: &Net, overlaps: bool) -> bool {
+        let has_quit = |heir: &Member| net.links.state(heir.contact.id) == (Health::Down, Condition::Leaving);
+        self.untold().any(|it| !it.group.roster().voters().all(has_quit))
+            || self.voting().any(|replica @ Replica { cell, group, .. }| {
+                let has_heir = stayers(net, group).next().is_some() || has_recruit(replica);
+                group.has_majority_up(&Peers { net, crowd: 0 })
+                    && match overlaps {
+                        true => has_heir || neighbours(net, *cell).next().is_some(),
+                        false => has_heir && would_stop(net, group),
+                    }
+            })
+    }
+
+    /// A fellow member that seems to be away may only have been listening to another machine with our key.
+    pub fn call_the_absent(&self, net: &mut Net) {
+        for partner in self.partners(net, net.me.id) {
+            (net.standing(partner.id) != Standing::Up).then(|| net.check(partner));
+        }
+    }
+
+    /// A neighbour that shares no group with us has not said so if it is leaving too.
+    pub fn check_neighbours(&self, net: &mut Net) {
+        let deserted = self.voting().filter(|replica| stayers(net, &replica.group).next().is_none());
+        let neighbours: Vec<_> = deserted.flat_map(|replica| neighbours(net, replica.cell)).collect();
+        neighbours.into_iter().for_each(|neighbour| net.check(neighbour));
+    }
+
+    /// The word on the cells that will wait for this peer or another that has left, if there are any.
+    pub fn kept_votes(&self, net: &Net) -> Option<Note> {
+        let is_shared = self.is_shared() || !net.overlay.contacts().is_empty();
+        let waits = |it: &&Replica| is_shared && would_stop(net, &it.group);
+        let mut cells = self.voting().filter(waits).chain(self.untold()).map(|replica| replica.cell);
+        Some(Note::KeptVotes { cell: cells.next()?, others: cells.count() as u32 })
+    }
+
+    fn untold(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.values().map(|replica| &**replica).filter(|replica| replica.group.owes_word_to_heir())
+    }
+
+    fn voting(&self) -> impl Iterator<Item = &Replica> {
+        let votes = |group: &Group| group.roster().get(group.me()).is_some_and(|me| me.voter) && !group.is_defunct();
+        self.replicas.values().map(|replica| &**replica).filter(move |replica| votes(&replica.group))
+    }
+}

@@ -1,0 +1,11 @@
+//! Who is in each group, and who votes: the coordinator's choices, and a recruit's side of them.
+
+pub(super) mod bequests;
+pub(super) mod controller;
+pub(super) mod electorate;
+pub(super) mod leaving;
+mod offers;
+pub(super) mod recruiting;
+pub(super) mod seats;
+pub(super) mod strained;
+pub(super) mod votes;

@@ -1,0 +1,119 @@
+//! Answering those who offer this peer a seat, and passing on the answers to our own offers.
+
+use group::Roster;
+use link::Condition;
+use wire::{CellId, Contact, Index};
+
+use crate::cell::tree;
+use crate::chunks::Source;
+use crate::disk::Waiter;
+use crate::env::Env;
+use crate::host::recovery::orphans::is_needed_at_once;
+use crate::host::{Host, newborn};
+use crate::message::{Comparison, Message, OfferTalk, RouteTalk, SeatTalk};
+use crate::sizes::ENDANGERED;
+
+/// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
+const COPYING_WEIGHT: u32 = 5;
+/// A group in danger goes where it will be copied soonest, however many seats are there.
+const URGENT_WEIGHT: u32 = 100;
+/// A candidate that already holds the chunks wins over any that does not.
+pub(super) const WITHOUT_CHUNKS: u32 = 100_000;
+
+impl Host {
+    pub fn on_seat(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: SeatTalk) {
+        let willing =
+            env.net.condition() == Condition::Well && self.has_place_for(env, cell) && env.net.world.contains(cell);
+        let is_in = from.id == env.net.me.id || env.net.lineage(env.net.me.id).is_some();
+        match talk {
+            SeatTalk::Canvass { .. } | SeatTalk::Invite { .. }
+                if willing && self.may_be_of_a_given_up_birth(env, cell) =>
+            {
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling))
+            }
+            SeatTalk::Canvass { ahead, .. } | SeatTalk::Invite { ahead, .. }
+                if willing && !self.seats.has_room_for(env, cell, ahead) =>
+            {
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
+            }
+            SeatTalk::Invite { ahead, ref chunks, ref voters, .. }
+                if willing && !self.seats.may_list(env, cell, from.id, chunks, voters) =>
+            {
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
+            }
+            SeatTalk::Canvass { sample, ahead } if willing && self.may_consider(env, cell) => {
+                let lacking = sample.is_some_and(|hash| !env.chunks.has(hash))
+                    && self.seats.copying().all(|copying| copying != cell);
+                let seats = self.replicas.len() + self.seats.copying().count();
+                let weight = if ahead < ENDANGERED { URGENT_WEIGHT } else { COPYING_WEIGHT };
+                let load = seats as u32 + weight * env.chunks.copies_before(ahead) as u32;
+                env.net.send(
+                    &from,
+                    Message::Offer(cell, OfferTalk::Willing { burden: load + WITHOUT_CHUNKS * u32::from(lacking) }),
+                );
+            }
+            SeatTalk::Canvass { .. } if willing => env.net.send(&from, Message::Offer(cell, OfferTalk::Full)),
+            SeatTalk::Invite { chunks, mut voters, ahead, tick, referrals }
+                if willing
+                    && self.may_copy(env, cell, &chunks)
+                    && self.bequests.admit_chunks(env, from.id, &chunks) =>
+            {
+                voters.truncate(Roster::MAX);
+                self.seats.on_invite(env, cell, from, chunks, Source { holders: voters, ahead }, tick);
+                self.seats.note_referrals(cell, referrals);
+            }
+            SeatTalk::Canvass { .. } | SeatTalk::Invite { .. } => {
+                // If we have a replica, the group seems not to count it. Or it is another group.
+                if let Some(replica) = self.touch(cell) {
+                    replica.group.hail();
+                    if is_needed_at_once(&env.net) && replica.group.adrift_since().is_some() {
+                        replica.wanted_by = Some(Box::new(from));
+                        env.routes.warm(&mut env.net, cell);
+                        env.net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
+                    }
+                    env.net.send(&from, Message::Compare(cell, Comparison::History(replica.group.position())));
+                }
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling));
+            }
+            SeatTalk::Prepare { parent } if willing && is_in && tree::parent(cell) == Some(parent) => {
+                self.seats.prepare(env, cell, parent, from)
+            }
+            SeatTalk::Wake { parent, era, voters }
+                if tree::parent(cell) == Some(parent) && env.net.condition() != Condition::Sick =>
+            {
+                let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
+                if let Some((member, seat)) = member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
+                {
+                    let image = newborn(env, cell, era, &voters);
+                    self.fill(env, cell, member, seat, image);
+                    self.drive(env);
+                }
+                // The parent forgets the founders once all have said so.
+                if self.replicas.contains_key(&cell) {
+                    env.disk
+                        .wait(Waiter::Send(from, Box::new(Message::Offer(parent, OfferTalk::Woken { child: cell }))));
+                }
+            }
+            SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } => {}
+        }
+    }
+
+    pub fn on_offer(&mut self, env: &mut Env, from: Contact, cell: CellId, offer: OfferTalk) {
+        let Some(replica) = self.touch(cell) else { return };
+        match offer {
+            OfferTalk::Prepared { child, seat } => {
+                replica.coordinate(env, |parent, _| parent.on_prepared(from, child, seat));
+            }
+            OfferTalk::Woken { child } => {
+                replica.coordinate(env, |parent, desk| parent.on_woken(desk, from.id, child));
+            }
+            OfferTalk::Retiring | OfferTalk::Room { .. } if replica.group.roster().on_peer(from.id).is_none() => {}
+            offer => {
+                replica.keeper.iter_mut().for_each(|keeper| keeper.on_offer(env, &replica.group, from, offer.clone()));
+                if let OfferTalk::Room { bytes } = offer {
+                    self.on_room(env, cell, from.id, bytes);
+                }
+            }
+        }
+    }
+}

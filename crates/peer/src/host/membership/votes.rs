@@ -1,0 +1,196 @@
+//! Who votes. In a small world the votes follow the population down while there is still a majority, and up again.
+//!
+//! ```text
+//! online    1   2                         3 to 8   9 or more
+//! voters    1   the one who stays longer  all      9, and at least 5 whoever is suspected
+//! ```
+//!
+//! A world is *small* while its coordinator knows of too few running peers to fill a group. Then there is nobody to
+//! recruit, and a voter that is waited for only uses up the slack that the next departure needs. So it loses its vote,
+//! even on suspicion. It stays a member: it keeps its copy while it is away, and only has to catch up when it is back.
+//!
+//! Two voters can spare neither, so of two the one that is expected to stay longer votes alone. Every group makes the
+//! same choice, since it goes by a figure that is fixed for a peer's run. Equals both keep their votes.
+//!
+//! No branch of the invitation tree gets a majority while those outside it can outvote it: see [`Electorate`].
+//!
+//! All this is policy. Each step is one committed change of the roster, so a wrong guess can cost time and nothing else.
+
+use std::cmp::{Ordering, Reverse};
+
+use group::{Change, Group, Member, Standing};
+use link::{Condition, Health};
+use wire::PeerId;
+
+use super::electorate::Electorate;
+use crate::net::Net;
+use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
+
+/// After a start, how long a member that has not been heard yet is waited for. The whole world may be starting.
+const STARTING_UP: std::time::Duration = std::time::Duration::from_secs(20);
+/// The absent are kept as long as the roster has room for a recruit for every seat.
+const MOST_MEMBERS: usize = group::Roster::MAX - GROUP_SIZE;
+/// The smallest group that can spare a voter.
+const FEWEST_VOTERS: usize = 3;
+
+pub(super) enum Loss {
+    /// It may yet come back, so where there are recruits it is not shed from a small group until it has been replaced.
+    Suspected,
+    /// It has said so itself.
+    Certain,
+}
+
+pub(super) fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
+    let peer = member.contact.id;
+    if peer == net.me.id {
+        return None;
+    }
+    if group.is_vacant(member.id) || net.links.state(peer).1 == Condition::Leaving {
+        return Some(Loss::Certain);
+    }
+    let down = net.standing(peer) == Standing::Down && (net.now - net.booted >= STARTING_UP || net.links.heard(peer));
+    (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
+}
+
+pub(super) fn electorate<'a>(net: &'a Net, group: &'a Group) -> Electorate<'a> {
+    Electorate::new(net, group, |voter| loss(net, group, voter).is_some())
+}
+
+/// What to do about a member that is lost.
+pub(super) fn shed(net: &Net, group: &Group) -> Option<Change> {
+    shed_sparing(net, group, |_| false)
+}
+
+fn shed_sparing(net: &Net, group: &Group, is_spared: impl Fn(&Member) -> bool) -> Option<Change> {
+    let (roster, is_small) = (group.roster(), net.is_small_world());
+    let voters = roster.voters().count();
+    let serving = roster.voters().filter(|voter| loss(net, group, voter).is_none()).count();
+    // Those who say goodbye still answer, and so can vote each other out. The silent go first, while that majority lasts.
+    let is_leaving = |it: &Member| net.is_leaving(it.contact.id) && !group.is_vacant(it.id);
+    let answering = serving + roster.voters().filter(|voter| is_leaving(voter)).count();
+    let keeps_its_copy = |member: &Member| {
+        let is_of_no_use = group.is_vacant(member.id) || group.is_stuck(net.now, member.id);
+        let is_wanted = is_small || serving < FEWEST_VOTERS;
+        is_wanted && !is_of_no_use && (member.voter || roster.members.len() <= MOST_MEMBERS)
+    };
+    let (silent, leavers) =
+        (roster.members.iter().filter(|it| !is_leaving(it)), roster.members.iter().filter(|it| is_leaving(it)));
+    let lost =
+        silent.chain(leavers).filter(|it| !is_spared(it)).find_map(|member| match loss(net, group, member)? {
+            _ if !member.voter => Some(member).filter(|it| !keeps_its_copy(it)),
+            Loss::Certain => (answering - usize::from(is_leaving(member)) > (voters - 1) / 2 || voters > SHED_FLOOR)
+                .then_some(member),
+            // Four voters can spare no more than three can, so keeping the suspect would only use up the one.
+            Loss::Suspected => (voters > SHED_FLOOR
+                || voters == 4
+                || serving <= voters / 2 && answering > voters / 2
+                || serving > voters / 2 && electorate(net, group).has_no_room()
+                || is_small && serving > voters / 2 && !is_worth_waiting_for(net, group, member))
+            .then(|| never_heard(net, group).unwrap_or(member)),
+        })?;
+    let change = if keeps_its_copy(lost) { Change::Demote(lost.id) } else { removal(group, lost) };
+    electorate(net, group).demotion_before_shedding().or(Some(change))
+}
+
+/// The same by a coordinator that is leaving too. It sheds nobody who began to leave after it did, or at the same moment:
+/// that would be to guess who comes back first.
+pub(super) fn shed_before_leaving(net: &Net, group: &Group) -> Option<Change> {
+    let earlier = &net.goodbye.as_ref()?.earlier;
+    let is_later = |it: &Member| net.is_leaving(it.contact.id) && !earlier.contains(&it.contact.id);
+    // An odd group that sheds just one needs as many as before, and has fewer to choose from.
+    let mut lost = group.roster().voters().filter(|it| !is_later(it) && loss(net, group, it).is_some());
+    let in_vain = lost.next().filter(|it| {
+        let is_deserted = super::leaving::stayers(net, group).next().is_none();
+        is_deserted && lost.next().is_none() && group.roster().voters().count() % 2 == 1 && !group.is_vacant(it.id)
+    });
+    shed_sparing(net, group, |it| is_later(it) || in_vain.is_some_and(|spared| spared.id == it.id))
+}
+
+/// A voter of an odd group first loses only its vote, since that can be undone if the rest turn out to need it.
+fn removal(group: &Group, member: &Member) -> Change {
+    let may_be_needed = member.voter && group.roster().voters().count() % 2 == 1 && !group.is_vacant(member.id);
+    if may_be_needed { Change::Demote(member.id) } else { Change::Remove(member.id) }
+}
+
+/// A group's own messages need no lineage, so its coordinator has to ask, and again after a member's restart.
+pub(super) fn ask_lineages(net: &mut Net, group: &Group) {
+    for Member { contact, .. } in &group.roster().members {
+        let is_unknown = net.lineage(contact.id).is_none() || net.lineages.may_have_another(contact.id);
+        if is_unknown && net.standing(contact.id) == Standing::Up {
+            net.ask_lineage(contact);
+        }
+    }
+}
+
+/// Removes a member that has been expelled, as soon as the others can do without it. Until then its vote counts, since a
+/// group cannot change without its majority.
+pub(super) fn replace_expelled(net: &Net, group: &Group) -> Option<Change> {
+    net.lineages.expulsions.digest()?;
+    let is_expelled = |member: &Member| net.lineages.is_expelled(member.contact.id);
+    let is_up = |member: &Member| net.standing(member.contact.id) == Standing::Up && loss(net, group, member).is_none();
+    let voters = || group.roster().voters();
+    let (all, up) = (voters().count(), voters().filter(|it| is_up(it)).count());
+    let remaining = voters().filter(|it| is_up(it) && !is_expelled(it)).count();
+    let are_enough = remaining >= if net.is_small_world() { 1 } else { FEWEST_VOTERS };
+    let can_go = |it: &&Member| !it.voter || are_enough && up - usize::from(is_up(it)) > (all - 1) / 2;
+    let expelled = group.roster().members.iter().filter(|it| is_expelled(it) && it.id != group.me());
+    expelled.filter(can_go).min_by_key(|it| is_up(it)).map(|member| removal(group, member))
+}
+
+/// A third voter that still runs, as with a full disk, if the other two are equals. They could spare neither as a pair.
+fn is_worth_waiting_for(net: &Net, group: &Group, suspect: &Member) -> bool {
+    let others: Vec<_> = group.roster().voters().filter(|it| it.id != suspect.id && it.id != group.me()).collect();
+    net.links.health(suspect.contact.id) != Health::Down
+        && matches!(others[..], [other] if outstays(net, other.contact.id) == Some(Ordering::Equal))
+}
+
+/// A voter that has been down ever since we started. It is waited for only until another is suspected: that one has been
+/// heard since, and is the likelier to come back.
+fn never_heard<'a>(net: &Net, group: &'a Group) -> Option<&'a Member> {
+    let is_unheard = |peer| peer != net.me.id && net.standing(peer) == Standing::Down && !net.links.heard(peer);
+    group.roster().voters().find(|voter| is_unheard(voter.contact.id))
+}
+
+/// Gives a vote to a learner that is ready for it, or takes one from a branch that has too many, or from a pair.
+pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
+    let is_ready = |member: &&Member| {
+        !member.voter && net.standing(member.contact.id) == Standing::Up && group.keeps_up(net.now, member.id)
+    };
+    let mut ready: Vec<_> = group.roster().members.iter().filter(is_ready).collect();
+    let electorate = electorate(net, group);
+    // Who is withheld depends on who is counted, so one who would get no vote anyway counts even while it lags.
+    let bystanders = electorate.bystanders();
+    let counted = group.roster().members.iter().filter(|it| ready.contains(it) || bystanders.contains(it));
+    let withheld = electorate.withheld(&Vec::from_iter(counted));
+    ready.retain(|learner| !withheld.contains(learner) && net.lineage(learner.contact.id).is_some());
+    if ready.is_empty() && !withheld.is_empty() {
+        return electorate.demotion(&withheld);
+    }
+    // Outsiders go first, or a branch would have the majority on the way.
+    let is_alone = group.roster().voters().count() == 1;
+    let kin = |learner: &Member| Reverse(if is_alone { 0 } else { electorate.kin_of(learner.contact.id) });
+    // A lone voter depends on the first whom it promotes, until the second. A death may not have been noticed yet.
+    let next = match net.condition() {
+        Condition::Well => ready.iter().max_by_key(|learner| (kin(learner), net.links.heard_at(learner.contact.id))),
+        _ => ready.iter().max_by_key(|successor| net.vitals(successor.contact.id).stay),
+    };
+    let mut others = group.roster().voters().filter(|voter| voter.id != group.me());
+    match (next, others.next(), others.next()) {
+        (Some(learner), None, _) if ready.len() == 1 && net.condition() == Condition::Well => {
+            (outstays(net, learner.contact.id)? != Ordering::Less).then_some(Change::Promote(learner.id))
+        }
+        (Some(learner), ..) => Some(Change::Promote(learner.id)),
+        (None, Some(other), None) => match outstays(net, other.contact.id)? {
+            Ordering::Less => Some(Change::Demote(other.id)),
+            Ordering::Greater => Some(Change::Demote(group.me())),
+            Ordering::Equal => None,
+        },
+        (None, ..) => None,
+    }
+}
+
+/// How its stay compares with ours, once it has said. Whoever has been expelled is about to go, whatever its habits.
+fn outstays(net: &Net, peer: PeerId) -> Option<Ordering> {
+    let stay = |peer, vitals: link::Vitals| (!net.lineages.is_expelled(peer), vitals.stay);
+    Some(stay(peer, net.links.vitals(peer)?).cmp(&stay(net.me.id, net.links.own_vitals())))
+}

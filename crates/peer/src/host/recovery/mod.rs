@@ -1,0 +1,8 @@
+//! Replicas that may be out of date, that have been lost, or that their groups have left behind.
+
+pub(super) mod given_up;
+pub(super) mod lost_seats;
+pub(super) mod orphans;
+pub(super) mod poll;
+pub(super) mod referrals;
+pub(super) mod unborn;

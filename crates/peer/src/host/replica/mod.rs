@@ -1,0 +1,386 @@
+//! One cell on one peer: its group, its state while it is awake, and, on the coordinator, those who tend it.
+
+mod consistency;
+mod divergence;
+mod outputs;
+mod sleep;
+mod stale_read;
+mod stalls;
+
+use std::time::Duration;
+
+use group::{ChunkList, Group, Output, Role};
+use link::Condition;
+use protocol::Hosted;
+use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
+
+use self::consistency::Consistency;
+use self::stalls::Pulse;
+use super::leadership::ousting::Ousting;
+use super::leadership::standby::Heir;
+use super::membership::controller::Keeper;
+use super::recovery::orphans::{Precaution, Teller};
+use super::storage::new_chunks::Sealed;
+use crate::cell::{Applied, Clock, Skim, State};
+use crate::chunks::Source;
+use crate::coordinator::{Coordinator, Desk};
+use crate::disk::Waiter;
+use crate::env::Env;
+use crate::message::Referrals;
+use crate::net::{Net, Peers};
+use crate::sizes::{CROWD, SMALL_WORLD};
+use crate::{Edit, Note, Rare};
+
+const ENTRY_OVERHEAD: usize = 64;
+/// A log that has grown this much more, while its checkpoint waits for chunks, is given no more bulk.
+const MAX_OVERDUE: usize = 8 << 20;
+/// Changes of roster pile up in a sleeping cell's log. So many wake it for a checkpoint.
+const MAX_ASLEEP_ENTRIES: u64 = 32;
+/// A member measures its uplink again when the crowd reaches this, and each time that it has grown fourfold.
+const FIRST_GAUGE: usize = 6;
+/// How often an idle member checks that its group still has it.
+const HAIL_EVERY: Duration = Duration::from_secs(180);
+
+pub(super) struct Replica {
+    pub cell: CellId,
+    pub group: Group,
+    pub clock: Clock,
+    /// When the replica was loaded or made, which its stored tick is no later than. The clock is set by that once.
+    loaded: Option<Time>,
+    /// When it last applied an entry, took an image or was loaded.
+    pub changed: Time,
+    pub pulse: Pulse,
+    /// At most one of these two. With neither, the cell sleeps.
+    awake: Option<Box<Awake>>,
+    skimming: Option<Box<Skimming>>,
+    pub keeper: Option<Box<Keeper>>,
+    /// Kept from one keeper for the next.
+    overrun_at: Option<Time>,
+    /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
+    pub wanted_by: Option<Box<Contact>>,
+    /// The last to say that its group has gone on without it.
+    pub superseded_by: Option<Box<Teller>>,
+    pub precaution: Option<Box<Precaution>>,
+    /// How often the tour has come by, for [taking turns](super::Host::look_for_kin) as an orphan.
+    pub tours: u32,
+    pub referrals: Referrals,
+    consistency: Consistency,
+    /// The members whose health we watch, and the chunks that we have pinned.
+    partners: Vec<PeerId>,
+    pinned: ChunkList,
+    hail_at: Time,
+    /// The last epoch in which the players were called ahead of an election.
+    called_in: Epoch,
+    ousting: Ousting,
+    /// When it is to be driven again, as the host has noted it.
+    pub wake: Time,
+    pub dirty: bool,
+}
+
+struct Awake {
+    state: State,
+    /// The last entry that `state` includes.
+    index: Index,
+    active: Time,
+    log_bytes: usize,
+    /// The crowd at which to measure our uplink again, since a coordinator may be about to be chosen by it.
+    gauge_at: usize,
+    sealed: Sealed,
+    coordinator: Option<Coordinator>,
+    heir: Heir,
+}
+
+/// What is left of [`Awake`] on a follower that has put the state aside.
+struct Skimming {
+    skim: Skim,
+    active: Time,
+    log_bytes: usize,
+    gauge_at: usize,
+}
+
+pub(super) enum Fate {
+    WakeAt(Time),
+    Removed,
+}
+
+impl Replica {
+    pub fn new(env: &mut Env, cell: CellId, group: Group, clock: Clock) -> Self {
+        let now = env.net.now;
+        let mut replica = Self {
+            cell,
+            group,
+            clock,
+            loaded: Some(now),
+            changed: now,
+            pulse: Pulse::default(),
+            awake: None,
+            skimming: None,
+            keeper: None,
+            overrun_at: None,
+            wanted_by: None,
+            superseded_by: None,
+            precaution: None,
+            tours: 0,
+            referrals: Referrals::default(),
+            consistency: Consistency::default(),
+            partners: Vec::new(),
+            pinned: ChunkList::default(),
+            ousting: Ousting::default(),
+            hail_at: now + HAIL_EVERY + HAIL_EVERY * env.net.rng.u32(..100) / 100,
+            called_in: Epoch(0),
+            wake: Time::NEVER,
+            dirty: false,
+        };
+        replica.hold_partners(env);
+        replica.pin_checkpoint(env);
+        replica
+    }
+
+    /// Gives up all that the replica holds, on disk too.
+    pub fn erase(mut self, env: &mut Env) {
+        self.unload(env);
+        self.drop_keeper(env);
+        self.partners.iter().for_each(|&partner| env.net.release(partner));
+        env.chunks.unpin(env.net.now, &self.chunks());
+        env.disk.edit(Edit::Erase { shelf: self.cell.0, slots: 0..u64::MAX });
+    }
+
+    /// Prefetches what driving it will need.
+    pub fn anticipate(&self) {
+        self.awake.as_deref().map(prefetch);
+        self.skimming.as_deref().map(prefetch);
+        self.keeper.as_deref().map(prefetch);
+        self.group.anticipate();
+    }
+
+    pub fn is_awake(&self) -> bool {
+        self.awake.is_some() || self.skimming.is_some()
+    }
+
+    pub fn chunks(&self) -> Vec<ChunkRef> {
+        self.pinned.to_vec()
+    }
+
+    /// Of the entries since the checkpoint.
+    pub fn log_bytes(&self) -> usize {
+        self.awake.as_ref().map_or_else(|| self.group.history().map(log_bytes).sum(), |awake| awake.log_bytes)
+    }
+
+    /// Whether its checkpoint is long overdue, because the disk does not keep up with the chunks that it must list.
+    pub fn is_outrun(&self) -> bool {
+        self.awake.as_ref().is_some_and(|awake| awake.log_bytes > self.group.checkpoint().state.len() + MAX_OVERDUE)
+    }
+
+    pub fn crowd(&self) -> usize {
+        let skimmed = self.skimming.as_ref().map_or(0, |skimming| skimming.skim.crowd);
+        self.awake.as_ref().map_or(skimmed, |awake| awake.state.game.present_count())
+    }
+
+    /// Whether the cell has a crowd, or would have one if its coordinator could let it in.
+    pub fn is_crowded(&self, net: &Net) -> bool {
+        let is_overrun = || self.group.coordinator().is_some_and(|it| net.vitals(it.id).is_strained());
+        self.crowd() >= CROWD || self.crowd() >= FIRST_GAUGE && is_overrun()
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = Contact> {
+        self.group.roster().members.iter().map(|member| member.contact)
+    }
+
+    pub fn status(&self, env: &Env) -> Hosted {
+        let peers =
+            |voter| self.group.roster().members.iter().filter(|m| m.voter == voter).map(|m| m.contact.id).collect();
+        Hosted {
+            cell: self.cell,
+            role: match self.group.role() {
+                Role::Coordinator => protocol::Role::Coordinator,
+                Role::Follower => protocol::Role::Follower,
+                Role::Learner => protocol::Role::Learner,
+                Role::Unconfirmed => protocol::Role::Unconfirmed,
+            },
+            epoch: self.group.epoch(),
+            coordinator: self.group.coordinator().map(|coordinator| coordinator.id),
+            voters: peers(true),
+            learners: peers(false),
+            voters_up: self.group.voters_up(&Peers { net: &env.net, crowd: 0 }) as u32,
+            awake: self.is_awake(),
+        }
+    }
+
+    pub fn step(&mut self, env: &mut Env, from: Contact, message: group::Message) {
+        if self.ousting.ignores(env.net.now, &self.group, from.id) {
+            return;
+        }
+        self.hail_at = self.hail_at.max(env.net.now + HAIL_EVERY);
+        self.group.step(env.net.now, from, message, &Peers { net: &env.net, crowd: self.crowd() });
+        self.pulse.is_in_touch |= self.group.coordinator().is_some();
+    }
+
+    /// Replaces chunks that the disk has lost: the checkpoint's from other members, and later ones from the log.
+    pub fn mend(&mut self, env: &mut Env) {
+        if self.awake.as_ref().is_some_and(|awake| !env.chunks.has_all(&awake.sealed.chunks)) {
+            let mut applied = Applied::default();
+            State::replay(
+                env.game,
+                &env.net.world,
+                env.planted,
+                self.group.checkpoint(),
+                self.group.history(),
+                &mut applied,
+            );
+            for (name, contents) in applied.sealed {
+                env.chunks.store(&mut env.net, name, wire::Blob::Bytes(contents));
+            }
+        }
+        if !env.chunks.has_all(&self.chunks()) {
+            env.net.rare(self.cell, Rare::ChunkMended);
+            let mut holders: Source = self.members().collect();
+            holders.ahead = self.group.roster().voters().count();
+            // If they lacked it before, a former member or a friend with a copy of the world may not.
+            let lost = env.chunks.losses.due(env.net.now, self.cell);
+            let near = env.net.overlay.closest(env.net.key(self.cell), if lost.is_empty() { 0 } else { SMALL_WORLD });
+            holders.holders.extend(near.into_iter().filter(|it| self.group.roster().on_peer(it.id).is_none()));
+            lost.into_iter().for_each(|hash| env.chunks.look_again(&mut env.net, hash));
+            let me = env.net.me.id;
+            env.chunks.gather(&mut env.net, self.cell, &self.chunks(), holders, me);
+        }
+    }
+
+    /// The checkpoint's chunks, and those sealed since. In a quiet cell the next checkpoint may be many minutes away.
+    pub fn needed(&self) -> impl Iterator<Item = ChunkRef> {
+        self.chunks().into_iter().chain(self.awake.iter().flat_map(|awake| awake.sealed.chunks.iter().copied()))
+    }
+
+    /// The slow round that every replica gets, asleep or not.
+    pub fn look_in(&mut self, env: &mut Env) {
+        let now = env.net.now;
+        if now >= self.hail_at {
+            self.hail_at = now + HAIL_EVERY;
+            self.group.hail();
+            self.mend(env);
+        } else if !env.chunks.losses.due(now, self.cell).is_empty() {
+            self.mend(env);
+        }
+        if self.group.applied().0 - self.group.checkpoint().index.0 > MAX_ASLEEP_ENTRIES && !self.is_awake() {
+            self.rouse(env, self.group.applied());
+        }
+        let crowd = self.crowd();
+        if let Some(keeper) = &mut self.keeper {
+            keeper.look_in(env, &self.group, crowd);
+        }
+    }
+
+    /// Runs `job` as the cell's coordinator, waking the cell for it. `None` if this member does not coordinate.
+    pub fn coordinate<T>(&mut self, env: &mut Env, job: impl FnOnce(&mut Coordinator, &mut Desk) -> T) -> Option<T> {
+        if self.group.role() != Role::Coordinator {
+            return None;
+        }
+        let index = self.awake.as_ref().map_or(self.group.applied(), |awake| awake.index);
+        self.rouse(env, index)?;
+        let awake = self.awake.as_mut()?;
+        let desk = &mut Desk { env, group: &mut self.group, state: &awake.state, clock: &self.clock };
+        awake.coordinator.take_if(|coordinator| coordinator.epoch() != desk.group.epoch());
+        let coordinator = match &mut awake.coordinator {
+            Some(coordinator) => coordinator,
+            vacant => vacant.insert(Coordinator::new(desk, std::mem::take(&mut awake.heir).recent)),
+        };
+        Some(job(coordinator, desk))
+    }
+
+    /// If it is loaded.
+    pub fn state(&self) -> Option<&State> {
+        self.awake.as_ref().map(|awake| &awake.state)
+    }
+
+    pub fn coordinator(&self) -> Option<&Coordinator> {
+        self.awake.as_ref()?.coordinator.as_ref()
+    }
+
+    pub fn is_coordinating_awake(&self) -> bool {
+        self.coordinator().is_some()
+    }
+
+    fn drop_keeper(&mut self, env: &mut Env) {
+        if let Some(keeper) = self.keeper.take() {
+            env.net.note(Note::SteppedDown { cell: self.cell, epoch: keeper.epoch });
+            self.overrun_at = keeper.overrun_at;
+            keeper.recruiter.disband(&mut env.net);
+        }
+    }
+
+    /// Lets everybody react to what has happened, until nothing more comes of it.
+    pub fn drive(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> Fate {
+        loop {
+            // First the log, since nothing may look at the state while it is behind.
+            if self.group.has_news() {
+                let wrote = self.group.flush(env.net.now, env.disk.next(), outputs);
+                if outputs.iter().any(|output| matches!(output, Output::Committed(..) | Output::Reset)) {
+                    self.changed = env.net.now;
+                }
+                if !self.carry_out(env, outputs) {
+                    return Fate::Removed;
+                }
+                if wrote {
+                    env.disk.wait(Waiter::Replica(self.cell));
+                }
+            }
+            let vigil = self.awake.as_mut().map_or(Time::NEVER, |it| it.heir.keep_vigil(&mut env.net, &mut self.group));
+            let ousting = self.ousting.tend(&mut env.net, &mut self.group);
+            self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
+            self.call_players_ahead(env);
+            let wake = self.tend(env).min(self.group.next_wake()).min(vigil).min(ousting);
+            if !self.group.has_news() {
+                if !self.is_awake() {
+                    self.group.park();
+                }
+                return Fate::WakeAt(wake);
+            }
+        }
+    }
+
+    /// Opens sessions to the players while the election runs, and not after it. A crowd's standby has them open already.
+    fn call_players_ahead(&mut self, env: &mut Env) {
+        let (crowd, epoch) = (self.crowd(), self.group.epoch());
+        if crowd > 0 && self.called_in < epoch && self.group.may_soon_take_over(&Peers { net: &env.net, crowd }) {
+            self.called_in = epoch;
+            if crowd >= CROWD {
+                // Calling its roll at a pace that the line has since lost would overflow the router for seconds.
+                return env.net.links.probe_soon(env.net.now);
+            }
+            let Some(awake) = self.rouse(env, self.group.applied()) else { return };
+            awake.state.present().for_each(|player| env.net.check(player));
+        }
+    }
+
+    fn tend(&mut self, env: &mut Env) -> Time {
+        let mut wake = Time::NEVER;
+        if self.is_coordinating_awake() && env.net.condition() != Condition::Sick {
+            wake = self.coordinate(env, |coordinator, desk| coordinator.tend(desk)).unwrap_or(wake);
+        }
+        if let Some(keeper) = &mut self.keeper {
+            let mut coordinator = self.awake.as_mut().and_then(|awake| awake.coordinator.as_mut());
+            coordinator.iter_mut().for_each(|it| it.awaits_relief = keeper.expects_relief(&env.net, &self.group));
+            let coordinator = coordinator.as_deref();
+            wake = wake.min(keeper.tend(env, &mut self.group, self.clock.tick_at(env.net.now), coordinator));
+        }
+        wake.min(self.rest(env))
+    }
+
+    fn hold_partners(&mut self, env: &mut Env) {
+        self.members().for_each(|member| env.net.hold(member));
+        let partners = self.members().map(|member| member.id).collect();
+        std::mem::replace(&mut self.partners, partners).into_iter().for_each(|former| env.net.release(former));
+    }
+
+    fn pin_checkpoint(&mut self, env: &mut Env) {
+        // Even an equal list is replaced, for the old one would keep the whole of its checkpoint in memory.
+        let former = std::mem::replace(&mut self.pinned, self.group.checkpoint().chunks.clone());
+        if former != self.pinned {
+            env.chunks.pin(&self.chunks());
+            env.chunks.unpin(env.net.now, &former.to_vec());
+        }
+    }
+}
+
+fn log_bytes(entry: &group::Entry) -> usize {
+    ENTRY_OVERHEAD + entry.size()
+}

@@ -1,0 +1,149 @@
+//! Carrying out what the group asks for: sending, writing, and applying committed entries.
+
+use group::{Notable, Output, Payload, Role};
+use protocol::Trouble;
+use wire::Index;
+
+use super::{FIRST_GAUGE, Replica, log_bytes};
+use crate::cell::Applied;
+use crate::env::Env;
+use crate::host::membership::controller::Keeper;
+use crate::host::recovery::orphans::rests_on_hearsay;
+use crate::message::{Comparison, Message};
+use crate::{Edit, Key, Note, Rare};
+
+/// With this many voters an entry waits for a lost packet only if four are lost at once, so the transport need not
+/// repeat any. The member that missed it is mended by the next entry, or by being chased.
+const VOTERS_TO_SPARE: usize = 7;
+
+impl Replica {
+    /// Returns false if the member has been removed.
+    pub(super) fn carry_out(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> bool {
+        let (cell, mut committed, mut elected, mut removed) = (self.cell, Vec::new(), false, false);
+        for output in outputs.iter() {
+            if let Output::Send(to, _) = output {
+                env.net.links.anticipate(to.id);
+            }
+        }
+        for mut output in outputs.drain(..) {
+            if let Output::Send(to, message) = &mut output
+                && (self.precaution.as_ref().is_some_and(|it| it.is_secondhand_to(to.id))
+                    || message.is_dismissal() && rests_on_hearsay(&self.group))
+            {
+                message.mark_as_secondhand();
+            }
+            match output {
+                Output::Send(to, message)
+                    if message.is_routine() && self.group.roster().voters().count() >= VOTERS_TO_SPARE =>
+                {
+                    env.net.send_once(&to, Message::Group(cell, message));
+                }
+                Output::Send(to, message) if message.image().is_some() => {
+                    let is_awaited = self.coordinator().is_some_and(|coordinator| coordinator.awaits_relief);
+                    env.net.send_image(&to, Message::Group(cell, message), is_awaited);
+                }
+                Output::Send(to, message) => env.net.send(&to, Message::Group(cell, message)),
+                Output::Put(slot, value) => env.disk.edit(Edit::Put(Key { shelf: cell.0, slot }, value)),
+                Output::Erase(slots) => env.disk.edit(Edit::Erase { shelf: cell.0, slots }),
+                Output::Committed(index, entry) => committed.push((index, entry)),
+                Output::Reset => {
+                    self.pin_checkpoint(env);
+                    self.unload(env);
+                    self.loaded = Some(env.net.now);
+                    // The image may have come without chunks that nobody had.
+                    self.mend(env);
+                }
+                Output::RosterChanged => self.hold_partners(env),
+                Output::Elected { epoch, handover } => {
+                    self.drop_keeper(env);
+                    let (orphans, referrals) = (if handover { 0 } else { self.crowd() }, self.referrals.clone());
+                    self.keeper =
+                        Some(Box::new(Keeper::new(env.net.now, cell, epoch, orphans, referrals, self.overrun_at)));
+                    env.net.note(Note::Elected { cell, epoch, handover });
+                    elected = true;
+                }
+                Output::SteppedDown => {
+                    self.drop_keeper(env);
+                    self.awake.iter_mut().for_each(|awake| awake.coordinator = None);
+                }
+                Output::Doubt(contact) => env.net.check(contact),
+                Output::Forked(other) => {
+                    self.group.shun(other.id);
+                    env.report_fork(cell, other);
+                    // One of the two may have been given up.
+                    env.net.send(&other, Message::Compare(cell, Comparison::History(self.group.position())));
+                }
+                Output::Removed => removed = true,
+                Output::Noted(notable) => env.net.rare(cell, rare(notable)),
+            }
+        }
+        if let Some(&(first, _)) = committed.first() {
+            self.apply(env, Index(first.0 - 1), elected, &committed);
+        } else if elected {
+            // The last coordinator may have left players or errands.
+            self.coordinate(env, |_, _| ());
+        }
+        !removed
+    }
+
+    fn apply(&mut self, env: &mut Env, before: Index, elected: bool, entries: &[(Index, group::Entry)]) {
+        let stirring =
+            entries.iter().any(|(_, entry)| matches!(&entry.payload, Payload::Data(data) if !data.is_empty()));
+        if let Some(skimming) = self.skimming.as_mut().filter(|_| self.group.role() != Role::Coordinator) {
+            for (_, entry) in entries {
+                if skimming.skim.take(env.game, entry).is_err() {
+                    return self.halt(env, Trouble::Unreadable);
+                }
+                skimming.log_bytes += log_bytes(entry);
+            }
+            if skimming.skim.crowd < FIRST_GAUGE && !skimming.skim.may_have_sealed() {
+                if stirring {
+                    skimming.active = env.net.now;
+                    self.clock.observe(skimming.skim.tick, env.net.now);
+                }
+                return;
+            }
+        }
+        if !(stirring || elected || self.is_awake()) || self.rouse(env, before).is_none() {
+            return;
+        }
+        if stirring || elected {
+            self.coordinate(env, |coordinator, desk| coordinator.before_applying(desk));
+        }
+        let Some(awake) = &mut self.awake else { return };
+        let (version, mut applied) = (awake.state.version, Applied::default());
+        for (index, entry) in entries {
+            if awake.state.apply(&env.net.world, env.planted, entry, &mut applied).is_err() {
+                return self.halt(env, Trouble::Unreadable);
+            }
+            (awake.index, awake.log_bytes) = (*index, awake.log_bytes + log_bytes(entry));
+        }
+        awake.sealed.take_from(env, &mut applied);
+        let digests = std::mem::take(&mut applied.digests);
+        if awake.state.game.present_count() >= awake.gauge_at {
+            awake.gauge_at = 4 * awake.state.game.present_count();
+            env.net.links.probe_soon(env.net.now);
+        }
+        if stirring {
+            awake.active = env.net.now;
+            self.clock.observe(awake.state.game.tick(), env.net.now);
+            if self.group.role() == Role::Coordinator {
+                self.coordinate(env, |coordinator, desk| coordinator.on_applied(desk, version, applied));
+            } else {
+                awake.heir.follow(&mut env.net, &self.group, &awake.state, version, applied.events);
+            }
+        }
+        self.compare(env, digests);
+    }
+}
+
+fn rare(notable: Notable) -> Rare {
+    match notable {
+        Notable::ChangeRolledBack => Rare::MembershipRolledBack,
+        Notable::OldDiskRefuted => Rare::OldDiskRefuted,
+        Notable::Confirmed => Rare::RestartConfirmed,
+        Notable::Resigned => Rare::CoordinatorResigned,
+        Notable::LaggardSentImage => Rare::LaggardSentCheckpoint,
+        Notable::RemovedMemberReturned => Rare::RemovedMemberReturned,
+    }
+}

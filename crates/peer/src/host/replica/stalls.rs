@@ -1,0 +1,110 @@
+//! Which of the hosted cells save nothing, and why.
+//!
+//! A cell is judged by its log. So one that stalls for a reason that nobody has foreseen is still reported.
+
+use group::{Lack, Presence, Role, Standing};
+use link::{Condition, Health};
+use protocol::Cause;
+use wire::{CellId, Contact, PeerId, Time};
+
+use super::Replica;
+use crate::friends::is_online;
+use crate::host::Host;
+use crate::message::{Message, RouteTalk, Stall};
+use crate::net::{Net, Peers};
+use crate::sizes::OVERDUE;
+
+/// What a replica has seen of its group's progress.
+#[derive(Default)]
+pub(in crate::host) struct Pulse {
+    /// Since when it has had no coordinator, or entries that wait, with nothing committed meanwhile.
+    stopped: Option<Time>,
+    /// When it last had none.
+    adrift_at: Time,
+    /// It has heard from a working group since this peer last was away, so its roster is the latest.
+    pub is_in_touch: bool,
+}
+
+impl Replica {
+    pub fn take_pulse(&mut self, now: Time) {
+        let is_adrift = self.group.adrift_since().is_some();
+        if is_adrift {
+            self.pulse.adrift_at = now;
+        }
+        let is_waiting = is_adrift || self.group.backlog() > 0;
+        self.pulse.stopped = is_waiting.then(|| self.pulse.stopped.unwrap_or(now).max(self.changed));
+    }
+
+    fn stall(&self, net: &Net) -> Option<Stall> {
+        let (now, group) = (net.now, &self.group);
+        let is_led = group.adrift_since().is_none();
+        // A coordinator that lacks a majority, or commits nothing, resigns. If a member hears no such thing, it is only
+        // behind: it may be unable to write, or have been removed.
+        let follows = is_led && group.role() != Role::Coordinator;
+        if follows && !group.has_majority_up(&Peers { net, crowd: 0 }) {
+            return None;
+        }
+        let presence = |peer: PeerId| match peer {
+            _ if peer == net.me.id && net.condition() == Condition::Sick => Presence::Sick,
+            _ if net.links.state(peer) == (Health::Up, Condition::Sick) => Presence::Sick,
+            // A follower need not have heard from any other.
+            _ if is_online(net, peer) || is_led && net.standing(peer) != Standing::Down => Presence::Online,
+            _ => Presence::Absent,
+        };
+        let is_behind = follows && now - self.pulse.adrift_at >= OVERDUE;
+        let is_overdue = self.pulse.stopped.is_some_and(|since| now - since >= OVERDUE) && !is_behind;
+        let lack = group.lack(now, presence);
+        if !is_overdue && !matches!(lack, Some(Lack::Voters(_))) {
+            return None;
+        }
+        let (roster, mut absent) = (group.roster(), group.absent_voters(now, presence));
+        let online = roster.voters().filter(|it| presence(it.contact.id) != Presence::Absent).count();
+        // Nobody tells a learner that they are unconfirmed.
+        let is_sure = match group.role() {
+            Role::Learner => self.pulse.is_in_touch && online == 0,
+            _ => self.pulse.is_in_touch || online >= roster.majority(),
+        };
+        let (cause, needed) = match lack {
+            Some(Lack::Voters(needed)) if is_sure => (Cause::Voters, needed),
+            Some(Lack::Voters(_) | Lack::Replicas) if !is_sure && !absent.is_empty() => {
+                let learners = roster.members.iter().filter(|it| !it.voter).map(|it| it.contact.id);
+                absent.extend(learners.filter(|&it| presence(it) == Presence::Absent));
+                absent.sort();
+                absent.dedup();
+                (Cause::FormerVoters, absent.len())
+            }
+            Some(Lack::Word) => (Cause::Unconfirmed, 0),
+            Some(Lack::Release) => (Cause::Promised, 0),
+            Some(Lack::Disk) => (Cause::Disk, 0),
+            Some(Lack::Replicas) => (Cause::Lost, 0),
+            Some(Lack::Voters(_)) | None => (Cause::Unknown, 0),
+        };
+        Some(Stall { roster: roster.index, cause, needed: needed as u32, absent })
+    }
+}
+
+impl Host {
+    pub fn stall(&self, net: &Net, cell: CellId) -> Option<Stall> {
+        self.replicas.get(&cell)?.stall(net)
+    }
+
+    pub fn stalls(&self, net: &Net) -> impl Iterator<Item = (CellId, Stall)> {
+        self.replicas.values().filter_map(|replica| Some((replica.cell, replica.stall(net)?)))
+    }
+
+    pub fn is_led(&self, cell: CellId) -> bool {
+        self.replicas.get(&cell).is_some_and(|replica| replica.group.adrift_since().is_none())
+    }
+
+    pub fn is_any_adrift(&self) -> bool {
+        self.replicas.values().any(|replica| replica.group.adrift_since().is_some())
+    }
+
+    /// Most players have no replica of their cell, and only its members can tell who is of use to it.
+    pub(in crate::host) fn explain_stall(&self, net: &mut Net, asker: Contact, cell: CellId) {
+        let replica = self.replicas.get(&cell).filter(|it| it.group.adrift_since().is_some() && asker.id != net.me.id);
+        if let Some(stall) = replica.and_then(|replica| replica.stall(net)) {
+            net.send(&asker, Message::Route(cell, RouteTalk::Stalled(Box::new(stall))));
+        }
+    }
+}

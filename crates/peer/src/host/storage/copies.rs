@@ -1,0 +1,52 @@
+//! A host's part in the copies that friends keep of a small world: saying which cells have changed, and how.
+//!
+//! Neither wakes a cell or costs an entry. Both answers get only what the uplink can spare, and are not given at all
+//! while others still wait for that, since whoever needs them asks again.
+
+use std::time::Duration;
+
+use group::Role;
+use link::Class;
+use protocol::Tag;
+use wire::{Blob, CellId, Contact, Time, encode};
+
+use crate::backup::{Outline, Patch, Snapshot};
+use crate::host::Host;
+use crate::host::replica::Replica;
+use crate::message::{Answer, CopyTalk, Message, Moment};
+use crate::net::Net;
+
+/// An answer that would wait longer than this is not given.
+const BUSY: Duration = Duration::from_secs(1);
+
+impl Host {
+    pub fn tell_changes(&self, net: &mut Net, to: Contact, since: Option<Moment>) {
+        if has_room(net) {
+            let until = Moment { run: net.booted_on, uptime: net.now - net.booted };
+            let since = since.filter(|since| since.run == until.run).map_or(Time(0), |since| net.booted + since.uptime);
+            let changed =
+                self.replicas.values().filter(|replica| replica.changed >= since && !replica.group.is_halted());
+            let cells = changed.map(|replica| (replica.cell, Snapshot::tip_of(&replica.group))).collect();
+            net.send_as(Class::Repair, &to, Message::Copies(CopyTalk::Tell { until, cells }), Blob::default());
+        }
+    }
+
+    pub fn serve_copy(&self, net: &mut Net, to: Contact, cell: CellId, serial: Tag, outline: &Outline) {
+        if let Some(replica) = self.replicas.get(&cell).filter(|replica| may_show(replica))
+            && (to.id == net.me.id || has_room(net))
+            && let Some(snapshot) = Snapshot::of(cell, &replica.group)
+        {
+            let patch = Patch::of(&encode(&snapshot), outline);
+            let answer = Message::Answer(cell, Answer::Copy(serial, Box::new(patch)));
+            net.send_as(Class::Repair, &to, answer, Blob::default());
+        }
+    }
+}
+
+fn has_room(net: &Net) -> bool {
+    net.links.wait(net.now, Class::Repair) <= BUSY
+}
+
+fn may_show(replica: &Replica) -> bool {
+    replica.group.role() != Role::Unconfirmed && !replica.group.is_halted()
+}

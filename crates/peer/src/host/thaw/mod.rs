@@ -1,0 +1,4 @@
+//! A host's two parts in a thaw: as a voter of the frozen cell, and as a holder of its best log.
+
+pub(super) mod deposits;
+pub(super) mod promises;

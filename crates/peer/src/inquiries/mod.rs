@@ -1,0 +1,262 @@
+//! A client's questions about any cell: its audit, a snapshot or a glimpse of it, and its chunks. Mail takes the same way.
+
+mod changes;
+
+use std::time::Duration;
+
+use protocol::{Audit, Reply, Scene, Staleness, Tag};
+use wire::{Blob, CellId, Data, Epoch, Hash, PeerId, Time};
+
+use self::changes::Changes;
+use crate::ClientId;
+use crate::backup::{Outline, Patch, Snapshot};
+use crate::cell::{Mail, tree};
+use crate::env::Env;
+use crate::message::{ChunkTalk, CopyTalk, Message, Petition, RouteTalk};
+use crate::net::Net;
+use crate::player::Player;
+
+/// A player's read is served like the repair of a group that is down to this many voters.
+const URGENCY: usize = crate::sizes::SHED_FLOOR;
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// A copy waits for all other traffic, so it may well take this long.
+const ASK_AGAIN_FOR_A_COPY: Duration = Duration::from_secs(3);
+/// How long friends have to say what has changed. A later answer counts the next time.
+const CHANGES_WITHIN: Duration = Duration::from_secs(1);
+const DEADLINE: Duration = Duration::from_secs(12);
+/// For this long only the coordinator's word on the player's own mailbox will do.
+const FIRST_HAND: Duration = Duration::from_secs(2);
+const MAX_OPEN: usize = 256;
+
+#[derive(Default)]
+pub(crate) struct Inquiries {
+    open: Vec<Inquiry>,
+    /// Tells a late answer from the answer to a later question.
+    serial: Tag,
+    wake: Option<Time>,
+    pub changes: Changes,
+}
+
+struct Inquiry {
+    client: ClientId,
+    tag: Tag,
+    cell: CellId,
+    subject: Subject,
+    serial: Tag,
+    tries: usize,
+    /// Glimpses that were older than what has been shown.
+    behind: usize,
+    /// The coordinator, as a follower that was asked for the mailbox has named it.
+    named: Option<PeerId>,
+    next: Time,
+    deadline: Time,
+}
+
+impl Inquiry {
+    /// A follower hears of a commit only with the next entry, and so may lack a letter that was confirmed.
+    fn wants_first_hand(&self, net: &Net) -> bool {
+        self.cell == tree::home_of(&net.world, net.me.id) && net.now + DEADLINE < self.deadline + FIRST_HAND
+    }
+}
+
+#[derive(PartialEq)]
+pub(crate) enum Subject {
+    Audit,
+    Snapshot,
+    Copy(Outline),
+    /// Of all cells.
+    Changes,
+    Chunk(Hash),
+    Glimpse,
+    Mail(Box<Mail>),
+}
+
+impl Inquiries {
+    pub fn new(net: &mut Net) -> Self {
+        Self { serial: net.rng.u32(..), ..Self::default() }
+    }
+
+    pub fn begin(&mut self, net: &mut Net, client: ClientId, tag: Tag, cell: CellId, subject: Subject) {
+        if !net.world.contains(cell) {
+            return fail(
+                net,
+                client,
+                tag,
+                format!("this world has no cell {cell}: its cells are 0 to {}", net.world.cells - 1),
+            );
+        }
+        if self.open.len() >= MAX_OPEN {
+            return fail(net, client, tag, "too many requests are waiting; try again".into());
+        }
+        self.serial = self.serial.wrapping_add(1);
+        let (serial, next, deadline) = (self.serial, net.now, net.now + DEADLINE);
+        self.open.push(Inquiry {
+            client,
+            tag,
+            cell,
+            subject,
+            serial,
+            tries: 0,
+            behind: 0,
+            named: None,
+            next,
+            deadline,
+        });
+        self.wake = Some(net.now);
+    }
+
+    pub fn on_routed(&mut self, now: Time, cell: CellId) {
+        for inquiry in self.open.iter_mut().filter(|it| it.cell == cell && it.subject != Subject::Changes) {
+            (inquiry.next, self.wake) = (now, Some(now));
+        }
+    }
+
+    pub fn on_audit(&mut self, net: &mut Net, player: &mut Player, serial: Tag, epoch: Epoch, audit: Box<Audit>) {
+        if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Audit, serial, audit.cell) {
+            player.on_audit(audit.cell, epoch, audit.version);
+            net.reply(client, Reply::Audit { tag, audit });
+        }
+    }
+
+    pub fn on_snapshot(&mut self, net: &mut Net, serial: Tag, snapshot: &Snapshot) {
+        if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Snapshot, serial, snapshot.cell) {
+            net.reply(client, Reply::Read { tag, data: Data(wire::encode(snapshot)) });
+        }
+    }
+
+    pub fn on_copy(&mut self, net: &mut Net, serial: Tag, cell: CellId, patch: &Patch) {
+        if let Some(Inquiry { client, tag, .. }) = self.close(|it| matches!(it, Subject::Copy(_)), serial, cell) {
+            self.changes.on_copied(cell);
+            net.reply(client, Reply::Read { tag, data: Data(wire::encode(patch)) });
+        }
+    }
+
+    pub fn on_glimpse(
+        &mut self,
+        net: &mut Net,
+        player: &mut Player,
+        from: PeerId,
+        serial: Tag,
+        proposals: u64,
+        mut scene: Box<Scene>,
+    ) {
+        let is_answered = |it: &Inquiry| it.subject == Subject::Glimpse && (it.serial, it.cell) == (serial, scene.cell);
+        let Some(at) = self.open.iter().position(is_answered) else { return };
+        let inquiry = &mut self.open[at];
+        if let Some(named) = scene.coordinator.filter(|&it| it != from && inquiry.wants_first_hand(net)) {
+            if inquiry.named.replace(named).is_none() {
+                (inquiry.next, self.wake) = (net.now, Some(net.now));
+            }
+            return;
+        }
+        scene.stale.get_or_insert(Staleness::OutOfTouch);
+        if player.show_from_afar(net, inquiry.client, inquiry.tag, proposals, scene) {
+            self.open.remove(at);
+            return;
+        }
+        inquiry.behind += 1;
+        if inquiry.behind == 1 {
+            (inquiry.next, self.wake) = (net.now, Some(net.now));
+        }
+    }
+
+    pub fn on_posted(&mut self, net: &mut Net, serial: Tag, cell: CellId, breach: Option<game::Breach>) {
+        if let Some(Inquiry { client, tag, .. }) = self.close(|it| matches!(it, Subject::Mail(_)), serial, cell) {
+            net.reply(client, Reply::Posted { tag, breach });
+        }
+    }
+
+    fn close(&mut self, is_about: fn(&Subject) -> bool, serial: Tag, cell: CellId) -> Option<Inquiry> {
+        self.open.extract_if(.., |it| is_about(&it.subject) && (it.serial, it.cell) == (serial, cell)).next()
+    }
+
+    pub fn on_chunk(&mut self, net: &mut Net, hash: Hash, contents: &Blob) {
+        if self.open.iter().all(|inquiry| inquiry.subject != Subject::Chunk(hash)) || contents.name().hash != hash {
+            return;
+        }
+        let data = match contents {
+            Blob::Bytes(bytes) => Data(bytes.clone()),
+            Blob::StandIn(_) => Data::default(),
+        };
+        for Inquiry { client, tag, .. } in self.open.extract_if(.., |inquiry| inquiry.subject == Subject::Chunk(hash)) {
+            net.reply(client, Reply::Read { tag, data: data.clone() });
+        }
+    }
+
+    pub fn wake(&self) -> Time {
+        self.wake.unwrap_or(Time::NEVER)
+    }
+
+    /// A peer that has been `turned_away` meanwhile gives that as the reason for a silence.
+    pub fn tend(&mut self, env: &mut Env, turned_away: Option<String>) {
+        let now = env.net.now;
+        for Inquiry { client, tag, cell, .. } in self.open.extract_if(.., |inquiry| now >= inquiry.deadline) {
+            let silence = || format!("the hosts of cell {cell} did not answer, or do not have that; try again later");
+            fail(&mut env.net, client, tag, turned_away.clone().unwrap_or_else(silence));
+        }
+        let is_over = |it: &mut Inquiry| it.subject == Subject::Changes && it.tries > 0 && now >= it.next;
+        for Inquiry { client, tag, .. } in self.open.extract_if(.., is_over) {
+            env.net.reply(client, Reply::Read { tag, data: Data(self.changes.encode()) });
+        }
+        for inquiry in self.open.iter_mut().filter(|inquiry| now >= inquiry.next) {
+            let voters = env.routes.hint(inquiry.cell).map_or(&[][..], |hint| &hint.voters);
+            let unknown = voters.is_empty();
+            match inquiry.subject {
+                Subject::Audit => _ = env.petition(inquiry.cell, Petition::Audit(inquiry.serial)),
+                Subject::Snapshot => _ = env.petition(inquiry.cell, Petition::Snapshot(inquiry.serial)),
+                Subject::Mail(ref mail) => _ = env.petition(inquiry.cell, Petition::Mail(inquiry.serial, mail.clone())),
+                // Each asker keeps to a voter of its own, so that a cell at which a whole world looks has nine uplinks.
+                Subject::Glimpse if !unknown => {
+                    let turn = usize::from(env.net.me.id.0[0]) + inquiry.tries;
+                    let wants_latest =
+                        inquiry.wants_first_hand(&env.net) || inquiry.behind > 0 && inquiry.tries % 3 == 1;
+                    let named = voters.iter().copied().find(|voter| Some(voter.id) == inquiry.named);
+                    let ahead = named.or(env.routes.coordinator(inquiry.cell)).filter(|_| wants_latest);
+                    let voter = ahead.unwrap_or(voters[turn % voters.len()]);
+                    env.net.send(&voter, Message::Route(inquiry.cell, RouteTalk::Afar(inquiry.serial)));
+                }
+                Subject::Chunk(hash) if env.chunks.has(hash) => {
+                    let me = env.net.me;
+                    env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { ahead: URGENCY }));
+                }
+                Subject::Changes => self.changes.ask(&mut env.net),
+                // The coordinator's is the newest, but any voter's will do.
+                Subject::Copy(ref outline) if !unknown => {
+                    let turn = usize::from(env.net.me.id.0[0]) + inquiry.tries;
+                    let first = env.routes.coordinator(inquiry.cell).filter(|_| inquiry.tries <= 1);
+                    let question = CopyTalk::Want { cell: inquiry.cell, serial: inquiry.serial, have: outline.clone() };
+                    env.net.send(&first.unwrap_or(voters[turn % voters.len()]), Message::Copies(question));
+                }
+                Subject::Glimpse | Subject::Copy(_) => {}
+                Subject::Chunk(_) if unknown => {}
+                Subject::Chunk(hash) => {
+                    let holder = voters[(hash.short() as usize).wrapping_add(inquiry.tries) % voters.len()];
+                    env.net.send(&holder, Message::Chunk(hash, ChunkTalk::Want { ahead: URGENCY }));
+                }
+            }
+            match inquiry.subject {
+                _ if !unknown && inquiry.tries == 0 => {}
+                Subject::Changes => {}
+                // A late copy says nothing against the coordinator.
+                Subject::Copy(_) => env.routes.search(&mut env.net, inquiry.cell),
+                // Looking at a cell is no reason for it to be born, and one that was not found is sought only once.
+                Subject::Glimpse if inquiry.tries == 0 || inquiry.named.is_some() => {
+                    env.routes.search(&mut env.net, inquiry.cell)
+                }
+                Subject::Glimpse => env.routes.warm(&mut env.net, inquiry.cell),
+                _ => env.doubt(inquiry.cell),
+            }
+            let patience = match inquiry.subject {
+                Subject::Changes => CHANGES_WITHIN,
+                Subject::Copy(_) if !unknown => ASK_AGAIN_FOR_A_COPY,
+                _ => ASK_AGAIN,
+            };
+            (inquiry.tries, inquiry.next) = (inquiry.tries + 1, now + patience);
+        }
+        self.wake = self.open.iter().map(|inquiry| inquiry.next.min(inquiry.deadline)).min();
+    }
+}
+
+fn fail(net: &mut Net, client: ClientId, tag: Tag, message: String) {
+    net.reply(client, Reply::Error { tag: Some(tag), message });
+}

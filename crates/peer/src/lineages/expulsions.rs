@@ -1,0 +1,436 @@
+//! The expulsions that a peer knows of. They form a set that only grows, so any two peers can merge theirs, in any order
+//! and without a clock. Each is signed, so it does not matter who passes one on.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wire::{Branch, Hash, Identity, Lineage, Map, PeerId, World, encode, encoded_len};
+
+use super::tree::{StoredTree, Tree};
+use crate::message::{Expulsion, ExpulsionId};
+
+const PURPOSE: &str = "driftmoor expulsion";
+/// The same, by a signer who knew of no other guest of the invite, and could not ask its cell.
+const PURPOSE_TO_REVIEW: &str = "driftmoor expulsion to review";
+/// Every peer keeps them all. Beyond this, the branch that has signed the most loses one.
+const MAX_EXPULSIONS: usize = 1024;
+/// In the lineages of their makers, each counted once. With this many the set fills 1 MB.
+const MAX_LINKS: usize = 4500;
+/// In bytes. One that is longer takes the turns of as many as it fills.
+const SHARE: usize = 1000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct StoredExpulsions {
+    makers: StoredTree,
+    all: Vec<Expulsion<usize>>,
+}
+
+type Target = (Branch, Option<PeerId>);
+
+impl ExpulsionId {
+    fn of(target: Target, depth: usize) -> Self {
+        Self(Hash::of(&encode(&(target, depth))).0.as_chunks().0[0])
+    }
+}
+
+/// Its part of a [filter](Expulsions::filter).
+fn bits_of(target: &Target) -> u64 {
+    Hash::of(&encode(target)).0[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
+}
+
+/// The two that would take this peer itself.
+fn own_targets_of(lineage: &Lineage) -> impl Iterator<Item = Target> {
+    lineage.branch().into_iter().flat_map(|branch| [(branch, None), (branch, Some(lineage.peer()))])
+}
+
+/// Each expulsion that would take this peer.
+fn targets_of(lineage: &Lineage) -> impl Iterator<Item = Target> {
+    lineage.ancestry().flat_map(own_targets_of)
+}
+
+struct Verified {
+    id: ExpulsionId,
+    signer: Lineage,
+    /// The signer's.
+    depth: usize,
+    /// What it costs to pass on, in bytes.
+    weight: usize,
+    is_to_review: bool,
+    signed: Expulsion<Lineage>,
+}
+
+#[derive(Default)]
+pub(crate) struct Expulsions {
+    all: BTreeMap<Target, Verified>,
+    /// In the order in which they are passed on.
+    turns: Vec<Target>,
+    digest: Option<Hash>,
+}
+
+impl<Maker> Expulsion<Maker> {
+    fn with<Other>(&self, maker: Other) -> Expulsion<Other> {
+        Expulsion { maker, invite: self.invite, guest: self.guest, by: self.by, signature: self.signature }
+    }
+}
+
+impl Expulsion {
+    /// It counts only if `by` is in the maker's lineage.
+    pub fn sign(by: &Identity, maker: &Lineage, invite: PeerId, guest: Option<PeerId>) -> Self {
+        Self::sign_for(PURPOSE, by, maker, invite, guest)
+    }
+
+    /// Of one guest, whose whole invite is to follow unless its cell has recorded another. The signature keeps that
+    /// intention, so it outlasts the signer's disk, and nobody else can add it.
+    pub fn sign_to_review(by: &Identity, maker: &Lineage, invite: PeerId, guest: PeerId) -> Self {
+        Self::sign_for(PURPOSE_TO_REVIEW, by, maker, invite, Some(guest))
+    }
+
+    fn sign_for(purpose: &str, by: &Identity, maker: &Lineage, invite: PeerId, guest: Option<PeerId>) -> Self {
+        let signature = by.sign(purpose, &encode(&(maker.branch_of(invite), guest)));
+        Self { maker: maker.chain(), invite, guest, by: by.id(), signature }
+    }
+
+    fn verify(&self, world: &World) -> Option<(Target, Verified)> {
+        let Self { invite, guest, by, signature, .. } = *self;
+        let maker = self.maker.verify(world)?;
+        let target = (maker.branch_of(invite), guest);
+        let signer = maker.ancestry().filter(|lineage| lineage.peer() == by).last()?.clone();
+        let depth = signer.depth();
+        let id = ExpulsionId::of(target, depth);
+        let purpose =
+            [PURPOSE, PURPOSE_TO_REVIEW].into_iter().find(|it| by.signed(it, &encode(&target), &signature))?;
+        let (weight, is_to_review) = (encoded_len(self).max(SHARE), purpose == PURPOSE_TO_REVIEW);
+        Some((target, Verified { id, signer, depth, weight, is_to_review, signed: self.with(maker) }))
+    }
+}
+
+impl Expulsions {
+    pub fn load(world: &World, stored: StoredExpulsions) -> Self {
+        let whole = |it: &Expulsion<usize>| Some(it.with(stored.makers.chain(it.maker)?));
+        let mut set = Self::default();
+        set.merge(world, &Vec::from_iter(stored.all.iter().filter_map(whole)));
+        set
+    }
+
+    pub fn stored(&self) -> StoredExpulsions {
+        let (tree, places) = self.makers();
+        let all = self.all.values().zip(places).map(|(it, place)| it.signed.with(place)).collect();
+        StoredExpulsions { makers: tree.stored(), all }
+    }
+
+    /// Who expelled this peer, or somebody above it.
+    pub fn expeller(&self, lineage: &Lineage) -> Option<PeerId> {
+        self.digest?;
+        self.highest_signer(targets_of(lineage))
+    }
+
+    pub fn expeller_of_guest(&self, maker: &Lineage, branch: Branch, guest: PeerId) -> Option<PeerId> {
+        self.highest_signer(targets_of(maker).chain([(branch, None), (branch, Some(guest))]))
+    }
+
+    /// Nobody below that one can push its expulsion out.
+    fn highest_signer(&self, targets: impl Iterator<Item = Target>) -> Option<PeerId> {
+        targets.filter_map(|target| self.all.get(&target)).min_by_key(|it| it.depth).map(|it| it.signed.by)
+    }
+
+    /// Whether anybody who came by this invite has been expelled. It admits no more then, since that peer has its code.
+    pub fn closes(&self, branch: Branch) -> bool {
+        self.all.range((branch, None)..).next().is_some_and(|((first, _), _)| *first == branch)
+    }
+
+    /// The maker, the invite's key and the guest of each that `signer` has signed to review.
+    pub fn to_review(&self, signer: PeerId) -> impl Iterator<Item = (&Lineage, PeerId, PeerId)> {
+        let own = self.all.values().filter(move |it| it.is_to_review && it.signed.by == signer);
+        own.filter_map(|it| Some((&it.signed.maker, it.signed.invite, it.signed.guest?)))
+    }
+
+    /// The same at any two peers that know the same. `None` in a world where nobody has been expelled.
+    pub fn digest(&self) -> Option<Hash> {
+        self.digest
+    }
+
+    /// A Bloom filter, short enough for an invite. With ten in it, it takes one in twenty others for its own.
+    pub fn filter(&self) -> u64 {
+        self.all.keys().fold(0, |bits, target| bits | bits_of(target))
+    }
+
+    /// Whether whoever made `filter` may have known this lineage to be expelled.
+    pub fn may_be_in(filter: u64, lineage: &Lineage) -> bool {
+        targets_of(lineage).map(|target| bits_of(&target)).any(|bits| filter & bits == bits)
+    }
+
+    pub fn ids(&self) -> Vec<ExpulsionId> {
+        let mut ids: Vec<_> = self.all.values().map(|it| it.id).collect();
+        ids.sort_unstable();
+        ids
+    }
+
+    /// Those of the branches that have signed least come first, so that a flood holds up only itself.
+    pub fn in_turn(&self, is_wanted: impl Fn(&ExpulsionId) -> bool) -> impl Iterator<Item = (ExpulsionId, Expulsion)> {
+        let wanted = self.turns.iter().map(|target| &self.all[target]).filter(move |it| is_wanted(&it.id));
+        wanted.map(|it| (it.id, it.signed.with(it.signed.maker.chain())))
+    }
+
+    /// `known` is in order.
+    pub fn except(&self, known: &[ExpulsionId]) -> impl Iterator<Item = Expulsion> {
+        self.in_turn(|id| known.binary_search(id).is_err()).map(|(_, it)| it)
+    }
+
+    /// Returns those that are new. It stops at a forgery, so a sender's signatures are checked in vain only once.
+    pub fn merge(&mut self, world: &World, expulsions: &[Expulsion]) -> Vec<Expulsion> {
+        let (before, mut has_changed) = (self.ids(), false);
+        for (target, verified) in expulsions.iter().map_while(|expulsion| expulsion.verify(world)) {
+            if self.all.get(&target).is_none_or(|known| verified.depth < known.depth) {
+                self.all.insert(target, verified);
+                has_changed = true;
+            }
+        }
+        if !has_changed {
+            return Vec::new();
+        }
+        self.drop_the_moot();
+        while let Some(target) = self.one_too_many() {
+            self.all.remove(&target);
+        }
+        self.turns = self.ranked(Vec::from_iter(self.all.values().map(|it| it.weight)));
+        self.digest = Some(Hash::of(&encode(&self.ids())));
+        self.except(&before).collect()
+    }
+
+    /// With the place of each expulsion's maker.
+    fn makers(&self) -> (Tree, Vec<usize>) {
+        let mut tree = Tree::default();
+        let places = Vec::from_iter(self.all.values().map(|it| tree.add(&it.signed.maker)));
+        (tree, places)
+    }
+
+    /// An expulsion inside a branch that has been expelled says nothing more. But a signer can push out its own, so
+    /// it must not stand in for that of anybody above it.
+    fn drop_the_moot(&mut self) {
+        let (tree, places) = self.makers();
+        let depth_of = |target| self.all.get(&target).map(|it| it.depth);
+        let highest = Vec::from_iter(tree.lineages().map(|it| own_targets_of(it).filter_map(depth_of).min()));
+        let is_moot = |((&(branch, guest), it), place): ((&Target, &Verified), usize)| {
+            let wider = tree.path(place).map(|place| highest[place]).chain(guest.map(|_| depth_of((branch, None))));
+            wider.flatten().any(|depth| depth <= it.depth).then_some((branch, guest))
+        };
+        for target in Vec::from_iter(self.all.iter().zip(places).filter_map(is_moot)) {
+            self.all.remove(&target);
+        }
+    }
+
+    /// It is of the branch that has most of what there is too much of.
+    fn one_too_many(&self) -> Option<Target> {
+        if self.all.len() > MAX_EXPULSIONS {
+            return self.ranked(vec![1; self.all.len()]).pop();
+        }
+        let (tree, places) = Some(self.makers()).filter(|(tree, _)| tree.links() > MAX_LINKS)?;
+        let users = tree.totals(places.iter().map(|&place| (place, 1)));
+        let share_of_links = |&place: &usize| tree.path(place).map(|place| MAX_EXPULSIONS / users[place]).sum();
+        self.ranked(places.iter().map(share_of_links).collect()).pop()
+    }
+
+    /// By the weight of all that has been signed in each branch that the signer is in, from the founder down, and then by
+    /// the signer. So a peer that signs without end, with any number of keys, comes last with its own alone.
+    fn ranked(&self, weights: Vec<usize>) -> Vec<Target> {
+        let mut tree = Tree::default();
+        let places = Vec::from_iter(self.all.values().map(|it| tree.add(&it.signer)));
+        let (mut of_branch, mut of_signer) = (Map::<_, usize>::default(), Map::<_, usize>::default());
+        for (it, weight) in self.all.values().zip(&weights) {
+            *of_signer.entry(it.signed.by).or_default() += weight;
+        }
+        for (lineage, total) in tree.lineages().zip(tree.totals(places.iter().copied().zip(weights))) {
+            *of_branch.entry(lineage.branch()).or_default() += total;
+        }
+        let of_place = Vec::from_iter(tree.lineages().map(|it| of_branch[&it.branch()]));
+        let rank = |((&target, it), place): ((&Target, &Verified), usize)| {
+            let upwards = [of_signer[&it.signed.by]].into_iter().chain(tree.path(place).map(|place| of_place[place]));
+            let mut rank = Vec::from_iter(upwards);
+            rank.reverse();
+            (rank, target)
+        };
+        let mut ranks = Vec::from_iter(self.all.iter().zip(places).map(rank));
+        ranks.sort();
+        ranks.into_iter().map(|(_, target)| target).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::Admission;
+
+    use super::*;
+
+    struct Family(World);
+
+    fn identity(number: u32) -> Identity {
+        Identity::from_secret(Hash::of(&number.to_le_bytes()).0)
+    }
+
+    impl Family {
+        fn new() -> Self {
+            Self(World { admission: Admission::Relaxed, ..World::new([7; 32], 0, 1) }.founded_by(identity(0).id()))
+        }
+
+        /// The founder invites the first, who invites the next. Each peer has made one invite.
+        fn line(&self, peers: &[u32]) -> Lineage {
+            let founder = (0, Lineage::of_founder(&self.0, identity(0).id()).unwrap());
+            let invite = |(maker, lineage): (u32, Lineage), &guest: &u32| {
+                let key = identity(1000 + maker);
+                let grant = lineage.grant(&identity(maker), key.id());
+                (guest, lineage.admit(&self.0, grant, &key, identity(guest).id()).unwrap())
+            };
+            peers.iter().fold(founder, invite).1
+        }
+
+        fn expel(&self, by: u32, peers: &[u32]) -> Expulsion {
+            let guest = self.line(peers);
+            Expulsion::sign(&identity(by), guest.inviter().unwrap(), guest.invite_key().unwrap(), Some(guest.peer()))
+        }
+    }
+
+    #[test]
+    fn only_somebody_above_can_expel_and_it_takes_all_below_and_nobody_beside() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        for by in [2, 3, 4, 9] {
+            assert!(set.merge(&family.0, &[family.expel(by, &[1, 2])]).is_empty(), "by {by}");
+        }
+        let forged = Expulsion { by: identity(0).id(), ..family.expel(9, &[1, 2]) };
+        let widened = Expulsion { guest: None, ..family.expel(0, &[1, 2]) };
+        assert!(set.merge(&family.0, &[forged]).is_empty() && set.merge(&family.0, &[widened]).is_empty());
+        assert_eq!(set.digest(), None);
+
+        assert_eq!(set.merge(&family.0, &[family.expel(0, &[1, 2])]).len(), 1);
+        let is_out = |peers: &[u32]| set.expeller(&family.line(peers)).is_some();
+        assert!(is_out(&[1, 2]) && is_out(&[1, 2, 3, 4]) && !is_out(&[1]) && !is_out(&[1, 4]) && !is_out(&[]));
+    }
+
+    #[test]
+    fn a_filter_has_the_expelled_and_all_below_them() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        let whole_invite = Expulsion::sign(&identity(0), &family.line(&[5]), identity(1005).id(), None);
+        set.merge(&family.0, &[family.expel(0, &[1, 2]), whole_invite]);
+        let is_in = |peers: &[u32]| Expulsions::may_be_in(set.filter(), &family.line(peers));
+        assert!(is_in(&[1, 2]) && is_in(&[1, 2, 3]) && is_in(&[5, 6]) && !is_in(&[1, 4]) && !is_in(&[5]));
+    }
+
+    #[test]
+    fn the_order_in_which_expulsions_come_makes_no_difference() {
+        let family = Family::new();
+        let all =
+            [family.expel(2, &[1, 2, 3]), family.expel(1, &[1, 2]), family.expel(0, &[1, 2]), family.expel(0, &[5])];
+        let digests = [[0, 1, 2, 3], [3, 2, 1, 0], [2, 0, 3, 1]].map(|order| {
+            let mut set = Expulsions::default();
+            order.into_iter().for_each(|at| _ = set.merge(&family.0, &all[at..=at]));
+            assert_eq!(set.ids().len(), 2);
+            set.digest()
+        });
+        assert!(digests.iter().all(|digest| *digest == digests[0]));
+    }
+
+    #[test]
+    fn a_peer_that_signs_without_end_pushes_out_nobody_elses_and_goes_with_all_of_its_own() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        set.merge(&family.0, &[family.expel(0, &[6]), family.expel(1, &[1, 7])]);
+        let (spammer, key) = (family.line(&[1, 2]), identity(2));
+        let spam = (0..MAX_EXPULSIONS as u32 + 20).map(|n| Expulsion::sign(&key, &spammer, identity(n).id(), None));
+        set.merge(&family.0, &spam.collect::<Vec<_>>());
+        assert_eq!(set.ids().len(), MAX_EXPULSIONS);
+        assert!([&[6][..], &[1, 7]].iter().all(|peers| set.expeller(&family.line(peers)).is_some()));
+        set.merge(&family.0, &[family.expel(1, &[1, 2])]);
+        assert_eq!(set.ids().len(), 3);
+    }
+
+    #[test]
+    fn a_guest_of_a_shared_invite_does_not_push_out_what_a_fellow_guest_signed() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        let guests = Vec::from_iter(10..30);
+        set.merge(&family.0, &Vec::from_iter(guests.iter().map(|&guest| family.expel(1, &[1, guest]))));
+        let (spammer, key) = (family.line(&[2]), identity(2));
+        let spam = (0..2 * MAX_EXPULSIONS as u32).map(|n| Expulsion::sign(&key, &spammer, identity(n).id(), None));
+        set.merge(&family.0, &Vec::from_iter(spam));
+        assert!(guests.iter().all(|&guest| set.expeller(&family.line(&[1, guest])).is_some()));
+    }
+
+    #[test]
+    fn a_guest_cannot_undo_an_expulsion_by_covering_it_and_then_pushing_out_its_own() {
+        let family = Family::new();
+        let (guest, key) = (family.line(&[1]), identity(1));
+        let covers = [family.expel(1, &[1, 2]), Expulsion::sign(&key, &guest, identity(1001).id(), None)];
+        let spam =
+            (0..MAX_EXPULSIONS as u32 + 20).map(|n| Expulsion::sign(&key, &guest, identity(5000 + n).id(), None));
+        let spam = Vec::from_iter(spam);
+        for (expelled, is_first) in [(&[1, 2][..], true), (&[1, 2], false), (&[1, 2, 3], true), (&[1, 2, 3], false)] {
+            let (mut set, mut others) = (Expulsions::default(), Expulsions::default());
+            let founders = [family.expel(0, expelled)];
+            set.merge(&family.0, if is_first { &founders } else { &covers });
+            others.merge(&family.0, if is_first { &covers } else { &founders });
+            set.merge(&family.0, &Vec::from_iter(others.except(&set.ids())));
+            set.merge(&family.0, &spam);
+            assert!(set.all.values().any(|it| it.signed.by == identity(0).id()), "{expelled:?}, first: {is_first}");
+            assert!(set.expeller(&family.line(expelled)).is_some());
+        }
+    }
+
+    /// Each peer of a world of 40,000 was invited by an earlier one, drawn at random.
+    #[test]
+    fn a_large_world_keeps_as_many_as_a_small_one() {
+        let (family, mut rng) = (Family::new(), wire::Rng::with_seed(1));
+        let inviters = Vec::from_iter((0..40_000).map(|peer| rng.u32(..peer.max(1))));
+        let line = |peer| {
+            let mut line = Vec::from_iter(
+                std::iter::successors(Some(peer), |&it| Some(inviters[it as usize])).take_while(|&it| it > 0),
+            );
+            line.reverse();
+            line
+        };
+        // None of them has invited anybody, so no expulsion covers another.
+        let guests = (1..40_000).rev().filter(|peer| !inviters.contains(peer)).take(MAX_EXPULSIONS);
+        let wide = Vec::from_iter(guests.map(|guest| family.expel(inviters[guest as usize], &line(guest))));
+        let (maker, key) = (family.line(&Vec::from_iter(1..64)), identity(63));
+        let deep =
+            Vec::from_iter((0..MAX_EXPULSIONS as u32).map(|n| Expulsion::sign(&key, &maker, identity(n).id(), None)));
+        for all in [wide, deep] {
+            let mut set = Expulsions::default();
+            set.merge(&family.0, &all);
+            assert_eq!(set.ids().len(), MAX_EXPULSIONS);
+            let record = encode(&set.stored());
+            assert!(record.len() < 1 << 20);
+            assert_eq!(Expulsions::load(&family.0, wire::decode(&record).unwrap()).digest(), set.digest());
+        }
+    }
+
+    #[test]
+    fn long_lineages_take_no_more_room_and_are_passed_on_last() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        let (spammer, key) = (family.line(&Vec::from_iter(1..60)), identity(59));
+        let spam = (0..100).map(|n| Expulsion::sign(&key, &spammer, identity(n).id(), None));
+        set.merge(&family.0, &Vec::from_iter(spam.chain([family.expel(1, &[1, 70])])));
+        let kept = Vec::from_iter(set.except(&[]));
+        assert!(encoded_len(&set.stored()) < 1 << 20 && kept[0].by == identity(1).id());
+    }
+
+    /// Peer 2 signs for makers whose lineages have only its own in common.
+    fn of_separate_lines(family: &Family, count: u32, links: u32) -> Vec<Expulsion> {
+        let line = |n: u32| Vec::from_iter([2].into_iter().chain((0..=links).map(|step| 2000 + 100 * n + step)));
+        (0..count).map(|n| family.expel(2, &line(n))).collect()
+    }
+
+    #[test]
+    fn lineages_that_share_nothing_take_no_more_room_and_push_out_nobody_elses() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        let guests = Vec::from_iter((100..1040).map(|guest| [1, 3, 4, 5, 6, 7, 8, guest]));
+        set.merge(&family.0, &Vec::from_iter(guests.iter().map(|it| family.expel(8, it))));
+        set.merge(&family.0, &of_separate_lines(&family, 84, 60));
+        assert!(set.ids().len() < MAX_EXPULSIONS && encoded_len(&set.stored()) < 1 << 20);
+        assert!(guests.iter().all(|it| set.expeller(&family.line(it)).is_some()));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue 252: fewer are kept")]
+    fn as_many_are_kept_whatever_their_lineages() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        set.merge(&family.0, &of_separate_lines(&family, MAX_EXPULSIONS as u32, 5));
+        assert_eq!(set.ids().len(), MAX_EXPULSIONS, "known issue 252: fewer are kept");
+    }
+}

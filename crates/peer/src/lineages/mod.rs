@@ -1,0 +1,137 @@
+//! What a peer knows of who has been admitted: its own lineage, those that others have shown it, and the expulsions.
+//!
+//! A lineage is some 200 bytes for each invite between its peer and the founder, so it is no part of the handshake. Most
+//! connections carry one lookup, and a crowd's coordinator answers hundreds at once. A peer shows its lineage just ahead of
+//! the first message that needs it, and again whenever it is asked.
+
+mod expulsions;
+mod tree;
+
+use std::time::Duration;
+
+use wire::{Bytes, Chain, Lineage, Map, PeerId, Time, World, decode};
+
+pub(crate) use self::expulsions::Expulsions;
+#[cfg(test)]
+pub(crate) use self::expulsions::StoredExpulsions;
+
+/// As many as a peer can have links.
+const MAX_ACQUAINTANCES: usize = 8192;
+/// So many are never forgotten, so that among friends an absent one can be expelled without asking any cell.
+const FEW: usize = 64;
+/// Longer than a handshake and a round trip take.
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// Longer than the gap between two looks at an idle cell.
+const WITHHELD: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub(crate) struct Lineages {
+    pub own: Option<Lineage>,
+    pub expulsions: Expulsions,
+    others: Map<PeerId, Acquaintance>,
+}
+
+#[derive(Default)]
+struct Acquaintance {
+    lineage: Option<Lineage>,
+    has_seen_ours: bool,
+    /// It has restarted since it showed that lineage, and may have been admitted anew.
+    may_have_another: bool,
+    /// Nothing has happened with it since the last sweep.
+    is_idle: bool,
+    /// When the present run of asking began, and when it was last asked.
+    asked: Option<(Time, Time)>,
+}
+
+impl Lineages {
+    /// From the peer's two records. A founder needs none, since the world names it.
+    pub fn load(world: &World, me: PeerId, chain: Option<&Bytes>, expulsions: Option<&Bytes>) -> Self {
+        let recorded = || decode::<Chain>(chain?).ok()?.verify(world).filter(|own| own.peer() == me);
+        let expulsions = Expulsions::load(world, expulsions.and_then(|all| decode(all).ok()).unwrap_or_default());
+        Self { own: Lineage::of_founder(world, me).or_else(recorded), expulsions, others: Map::default() }
+    }
+
+    pub fn of(&self, peer: PeerId) -> Option<&Lineage> {
+        self.own.as_ref().filter(|own| own.peer() == peer).or_else(|| self.others.get(&peer)?.lineage.as_ref())
+    }
+
+    /// Those of other peers.
+    pub fn known(&self) -> impl Iterator<Item = &Lineage> {
+        self.others.values().filter_map(|it| it.lineage.as_ref())
+    }
+
+    pub fn is_admitted(&self, peer: PeerId) -> bool {
+        self.of(peer).is_some_and(|lineage| self.expulsions.expeller(lineage).is_none())
+    }
+
+    /// False of a peer that has yet to show its lineage, unless it has long been asked to. Or an expelled member could keep
+    /// its seat by saying nothing.
+    pub fn is_expelled(&self, peer: PeerId) -> bool {
+        let withholds =
+            || self.others.get(&peer).and_then(|it| it.asked).is_some_and(|(from, to)| to - from >= WITHHELD);
+        self.expulsions.digest().is_some()
+            && self.of(peer).map_or_else(withholds, |lineage| self.expulsions.expeller(lineage).is_some())
+    }
+
+    pub fn set_own(&mut self, lineage: Lineage) {
+        if self.own.replace(lineage) != self.own {
+            self.others.values_mut().for_each(|it| it.has_seen_ours = false);
+        }
+    }
+
+    /// A key that has been invited twice has two, and the last that it showed counts.
+    pub fn note(&mut self, lineage: Lineage) {
+        let entry = self.entry(lineage.peer());
+        (entry.lineage, entry.may_have_another) = (Some(lineage), false);
+    }
+
+    /// Whether this peer has restarted, and has shown no lineage since.
+    pub fn may_have_another(&self, peer: PeerId) -> bool {
+        self.others.get(&peer).is_some_and(|it| it.may_have_another)
+    }
+
+    pub fn on_restart(&mut self, peer: PeerId) {
+        self.others.entry(peer).and_modify(|it| (it.has_seen_ours, it.may_have_another) = (false, true));
+    }
+
+    /// Whether our lineage has yet to be sent to this peer. It is taken to be sent now.
+    pub fn should_show(&mut self, to: PeerId) -> bool {
+        self.own.is_some() && !std::mem::replace(&mut self.entry(to).has_seen_ours, true)
+    }
+
+    /// It has asked for our lineage.
+    pub fn has_forgotten_ours(&mut self, peer: PeerId) {
+        self.others.entry(peer).and_modify(|it| it.has_seen_ours = false);
+    }
+
+    /// Whether it is time to ask this peer for its lineage. It is taken to be asked now.
+    pub fn should_ask(&mut self, now: Time, peer: PeerId) -> bool {
+        let asked = &mut self.entry(peer).asked;
+        let is_due = asked.is_none_or(|(_, last)| now - last >= ASK_AGAIN);
+        if is_due {
+            *asked = Some((asked.filter(|&(_, last)| now - last < WITHHELD).map_or(now, |(first, _)| first), now));
+        }
+        is_due
+    }
+
+    /// Forgets those with whom nothing has happened since the last call, unless they are still `in_touch`.
+    pub fn sweep(&mut self, in_touch: impl Fn(PeerId) -> bool) {
+        if self.others.len() > FEW {
+            self.others.retain(|&peer, it| !std::mem::replace(&mut it.is_idle, true) || in_touch(peer));
+            self.others.shrink_to_fit();
+        }
+    }
+
+    fn entry(&mut self, peer: PeerId) -> &mut Acquaintance {
+        if self.others.len() >= MAX_ACQUAINTANCES && !self.others.contains_key(&peer) {
+            // Anybody who is forgotten is asked again, so that costs only a round trip.
+            self.others.retain(|_, it| it.lineage.is_some());
+            if self.others.len() >= MAX_ACQUAINTANCES * 3 / 4 {
+                self.others.clear();
+            }
+        }
+        let entry = self.others.entry(peer).or_default();
+        entry.is_idle = false;
+        entry
+    }
+}

@@ -1,0 +1,73 @@
+//! Invites, lineages and expulsions.
+
+use serde::{Deserialize, Serialize};
+use wire::{Chain, CodeId, Hash, PeerId, Permit, Signature};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Application {
+    pub maker: PeerId,
+    pub code: CodeId,
+    pub proof: Signature,
+    pub name: String,
+    /// From a long invite.
+    pub permit: Option<Box<Permit>>,
+}
+
+/// Each is answered with all of one maker's invites.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum InviteRequest {
+    List(PeerId),
+    Record(Box<Permit>),
+    /// With the id of its code.
+    Withdraw(PeerId, CodeId),
+    /// Record this guest of that invite, which came before an expulsion closed it.
+    Spare(PeerId, CodeId, PeerId),
+}
+
+impl InviteRequest {
+    pub fn maker(&self) -> PeerId {
+        match self {
+            Self::List(maker) | Self::Withdraw(maker, _) | Self::Spare(maker, ..) => *maker,
+            Self::Record(permit) => permit.maker.peer(),
+        }
+    }
+}
+
+/// The expulsions in one message. The longest fits, and their signatures take a few milliseconds to check.
+pub(crate) const MAX_EXPULSION_BYTES: usize = 15 << 10;
+
+/// Digests are of all the expulsions that the sender knows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum AdmissionTalk {
+    /// Show me your lineage.
+    Who,
+    Lineage(Chain, Option<Hash>),
+    Digest(Option<Hash>),
+    /// Send me the others. With `answer`, say the same if you lack any of these.
+    Have {
+        ids: Vec<ExpulsionId>,
+        answer: bool,
+    },
+    /// They are news unless they were asked for.
+    Expulsions {
+        expulsions: Vec<Expulsion>,
+        is_news: bool,
+    },
+}
+
+/// As it is sent. It is held with its maker's lineage, and stored with that one's place in a tree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Expulsion<Maker = Chain> {
+    pub maker: Maker,
+    /// The key of one of that peer's invites.
+    pub invite: PeerId,
+    /// One who came by it, or else all of them.
+    pub guest: Option<PeerId>,
+    /// The maker, or anybody above it.
+    pub by: PeerId,
+    pub signature: Signature,
+}
+
+/// Names an expulsion by whom it expels, and by how far below the founder its signer is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct ExpulsionId(pub [u8; 16]);

@@ -1,0 +1,78 @@
+//! What a cell answers.
+
+use group::Position;
+use protocol::{Outcome, Rejection, Tag};
+use serde::{Deserialize, Serialize};
+use wire::{ActionId, Bytes, CellId, Chain, Epoch, Tick, Version};
+
+use super::{Hint, Wants};
+use crate::backup::{Patch, Snapshot};
+use crate::cell::{Login, Maker, Report, RequestKey, Whereabouts};
+
+/// From a cell to a player.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Welcome(Box<Welcome>),
+    /// Not sent for a saved action whose event is on its way.
+    Outcome(RequestKey, Outcome),
+    /// This copy of the action was not proposed, for want of room.
+    Overloaded(RequestKey),
+    /// I coordinate, and you are not among my watchers: enter.
+    Lead(Epoch),
+    /// Your avatar has gone there, or with `None`, this cell knows nothing of it.
+    Elsewhere(Option<(Whereabouts, Hint)>),
+    /// You are about to cross into that cell, and these are its voters.
+    Ahead(CellId, Hint),
+    /// Your avatar has this login, which is not yours.
+    Fenced(Login),
+    /// One member's last committed state.
+    Glimpse {
+        crossings: u64,
+        scene: Box<protocol::Scene>,
+    },
+    Audit(Tag, Epoch, Box<protocol::Audit>),
+    /// To a newcomer, from its inviter: I am in this cell.
+    Beside(Hint),
+    /// What you have seen of this cell is not in my history of it.
+    Forked,
+    Snapshot(Tag, Box<Snapshot>),
+    /// That mail is committed.
+    Posted(Tag, Option<game::Breach>),
+    /// One member's last committed state, for somebody who is not in the cell, and how many proposals led to it.
+    Afar(Tag, u64, Box<protocol::Scene>),
+    /// From a custodian.
+    Thaw {
+        ward: CellId,
+        report: Report,
+        wants: Wants,
+    },
+    /// The maker's lineage, and the half of the invite's key that the applicant lacks.
+    Admission(Result<Box<(Chain, wire::Stub)>, Rejection>),
+    Invites {
+        serial: u32,
+        makers: Vec<Maker>,
+        is_full: bool,
+    },
+    /// One member's committed log, as a snapshot.
+    Copy(Tag, Box<Patch>),
+    /// This copy of a long action was not proposed, since its player has had its share of the uplink. A later one may be.
+    NotYet(RequestKey),
+    /// This child of mine has not been born.
+    Unborn(CellId),
+}
+
+/// An avatar's private state at a version that was committed after it was asked for, or after it arrived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Welcome {
+    pub login: Login,
+    /// Zero if it was not asked for, but sent on arrival.
+    pub asked: u32,
+    pub crossings: u64,
+    pub position: Position,
+    pub version: Version,
+    pub tick: Tick,
+    pub present: bool,
+    pub private: Bytes,
+    pub last_action: ActionId,
+    pub hint: Hint,
+}

@@ -1,0 +1,27 @@
+//! Keeping friends' copies of a small world up to date.
+
+use std::time::Duration;
+
+use protocol::Tag;
+use serde::{Deserialize, Serialize};
+use wire::CellId;
+
+use crate::backup::Outline;
+
+/// Between friends who keep copies of a small world.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CopyTalk {
+    /// Which of your replicas have changed since you last told me?
+    Ask { since: Option<Moment> },
+    /// With the last entry that each has applied.
+    Tell { until: Moment, cells: Vec<(CellId, crate::backup::Tip)> },
+    /// To any member: bring my copy of this cell up to date.
+    Want { cell: CellId, serial: Tag, have: Outline },
+}
+
+/// A time on one peer's clock, which means nothing in another run of it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Moment {
+    pub run: Duration,
+    pub uptime: Duration,
+}

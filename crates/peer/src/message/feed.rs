@@ -1,0 +1,42 @@
+//! Subscribing to a cell's events, and passing them on.
+
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, Contact, Epoch, Hash, Signature, Tick, Version};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum FeedTalk {
+    /// From the coordinator: take your events from `parent`, and, as a `relay`, pass them on.
+    Assign {
+        epoch: Epoch,
+        parent: Contact,
+        relay: bool,
+        /// The coordinator's signature on this place, for a parent that is a relay. The coordinator knows its own children.
+        pass: Option<Box<Signature>>,
+    },
+    /// Send me what follows this version, or a snapshot, and the attachment unless it is this one.
+    Tap {
+        have: Option<Version>,
+        attachment: Option<Hash>,
+        relay: bool,
+        pass: Option<Box<Signature>>,
+    },
+    Renew,
+    Untap,
+    Batch(Sealed),
+    /// `proof` is the signed batch that ends at `version`. A coordinator needs none.
+    Snapshot {
+        version: Version,
+        tick: Tick,
+        view: Bytes,
+        proof: Option<Sealed>,
+    },
+    /// In the body.
+    Attachment,
+}
+
+/// An encoded batch of events, signed by its coordinator if it may pass through other hands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sealed {
+    pub batch: Bytes,
+    pub signature: Option<Signature>,
+}

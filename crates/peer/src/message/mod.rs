@@ -1,0 +1,185 @@
+//! Everything that one peer says to another. A peer says the same things to itself, so no part of it needs to know
+//! whether a coordinator, a relay or a neighbouring cell is near or far.
+
+mod admission;
+mod answer;
+mod chunk;
+mod comparison;
+mod copies;
+mod feed;
+mod names;
+mod poll;
+mod referrals;
+mod request;
+mod route;
+mod seat;
+mod thaw;
+
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, CellId, Hash};
+
+pub(crate) use self::admission::{
+    AdmissionTalk, Application, Expulsion, ExpulsionId, InviteRequest, MAX_EXPULSION_BYTES,
+};
+pub(crate) use self::answer::{Answer, Welcome};
+pub(crate) use self::chunk::ChunkTalk;
+pub(crate) use self::comparison::Comparison;
+pub(crate) use self::copies::{CopyTalk, Moment};
+pub(crate) use self::feed::{FeedTalk, Sealed};
+pub(crate) use self::names::kinds;
+pub(crate) use self::poll::{Known, PollTalk};
+pub(crate) use self::referrals::{Referral, Referrals};
+pub(crate) use self::request::{Entrance, Petition, WATCH_LEASE, Word};
+pub(crate) use self::route::{Footing, Hint, RouteTalk, Stall};
+pub(crate) use self::seat::{OfferTalk, SeatTalk};
+pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Overlay(overlay::Message<Hint>),
+    Group(CellId, group::Message),
+    Petition(CellId, Petition),
+    Answer(CellId, Answer),
+    Route(CellId, RouteTalk),
+    Feed(CellId, FeedTalk),
+    Seat(CellId, SeatTalk),
+    Offer(CellId, OfferTalk),
+    Chunk(Hash, ChunkTalk),
+    Compare(CellId, Comparison),
+    /// With the poll's nonce.
+    Poll(u64, PollTalk),
+    /// Whom I know, myself included. With `answer`, tell me the same.
+    Friends {
+        known: Vec<protocol::Friend>,
+        answer: bool,
+    },
+    /// The sender's own.
+    HostName(wire::HostName),
+    /// The world's table of providers, encoded, or with `None` a request for it.
+    Providers(Option<Bytes>),
+    /// From the coordinator of a frozen cell's custodian, to a peer near that cell's key.
+    Deposit {
+        ward: CellId,
+        custodian: CellId,
+        talk: Box<DepositTalk>,
+    },
+    Admission(AdmissionTalk),
+    Copies(CopyTalk),
+}
+
+/// What a sender must have shown for its message to count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Needs {
+    /// It is how a newcomer gets in, or it is signed or hashed, or it counts only from one whom we have asked.
+    Nothing,
+    /// It counts only from a member, or from a known voter of the cell that it [speaks for](Message::speaks_for). An
+    /// expelled one serves until it has been replaced.
+    Seat,
+    /// It may have been expelled.
+    Lineage,
+    /// It has been admitted, or is a member of our own replica's group.
+    Fellowship(CellId),
+    Admission,
+}
+
+/// Reads a message and writes it again, for tests of the format from outside.
+pub fn respell(message: &[u8]) -> Result<Bytes, wire::Malformed> {
+    wire::decode::<Message>(message).map(|message| wire::encode(&message))
+}
+
+impl Message {
+    /// Every kind is named, so that a new one cannot be added without a decision.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub fn needs(&self) -> Needs {
+        match self {
+            Self::Overlay(_) | Self::Providers(Some(_)) => Needs::Nothing,
+            // Silence would tell an old folder that it is current, and the answer is only a number.
+            Self::Poll(_, PollTalk::Ask(_)) => Needs::Nothing,
+            Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
+            Self::Group(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
+            Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
+            Self::Petition(_, petition) => petition.needs(),
+            Self::Route(_, talk) => match talk {
+                RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou => {
+                    Needs::Nothing
+                }
+                RouteTalk::Peek | RouteTalk::Afar(_) | RouteTalk::Stalled(_) => Needs::Admission,
+            },
+            Self::Feed(_, talk) => match talk {
+                FeedTalk::Assign { .. } => Needs::Seat,
+                FeedTalk::Tap { .. } | FeedTalk::Renew => Needs::Admission,
+                FeedTalk::Untap | FeedTalk::Batch(_) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
+                    Needs::Nothing
+                }
+            },
+            Self::Seat(_, talk) => match talk {
+                // A group of none but the expelled must be able to hand its cell on.
+                SeatTalk::Canvass { .. } => Needs::Lineage,
+                SeatTalk::Invite { .. } | SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } => Needs::Seat,
+            },
+            Self::Offer(_, talk) => match talk {
+                OfferTalk::Woken { .. } | OfferTalk::Retiring | OfferTalk::Room { .. } => Needs::Seat,
+                OfferTalk::Willing { .. } | OfferTalk::Unwilling | OfferTalk::Full | OfferTalk::Busy { .. } => {
+                    Needs::Admission
+                }
+                OfferTalk::Copying | OfferTalk::Ready(_) | OfferTalk::Prepared { .. } => Needs::Admission,
+            },
+            Self::Chunk(_, talk) => match talk {
+                ChunkTalk::Want { .. } => Needs::Admission,
+                ChunkTalk::Have | ChunkTalk::Lack | ChunkTalk::Busy => Needs::Nothing,
+            },
+            Self::Compare(cell, comparison) => match comparison {
+                Comparison::State(_) => Needs::Seat,
+                Comparison::History(_) | Comparison::Forked => Needs::Fellowship(*cell),
+                Comparison::Followed(_) => Needs::Fellowship(*cell),
+                Comparison::Compatible { .. } | Comparison::BorneOut(..) | Comparison::Referred(_) => Needs::Admission,
+                Comparison::Unreferred | Comparison::Referring(_) => Needs::Fellowship(*cell),
+            },
+            Self::Admission(talk) => match talk {
+                AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,
+                AdmissionTalk::Digest(_) | AdmissionTalk::Expulsions { .. } => Needs::Nothing,
+                AdmissionTalk::Have { .. } => Needs::Lineage,
+            },
+        }
+    }
+
+    /// Whether the sender's lineage should go ahead of it: it needs one, or it will be believed sooner from the admitted.
+    pub fn calls_for_lineage(&self) -> bool {
+        !matches!(self.needs(), Needs::Nothing | Needs::Seat)
+            || matches!(self, Self::Overlay(overlay::Message::Answer { value: Some(_), .. }))
+            || matches!(self, Self::Petition(_, Petition::Word { word: Word::Offer { .. }, .. }))
+    }
+
+    /// The cell whose voter the sender must be, if the message is to count. A group checks its own messages, and a feed
+    /// knows its own coordinator.
+    pub fn speaks_for(&self) -> Option<CellId> {
+        match *self {
+            Self::Answer(_, Answer::Beside(_)) => None,
+            Self::Answer(cell, _)
+            | Self::Petition(_, Petition::Word { from: cell, .. })
+            | Self::Petition(
+                _,
+                Petition::Thaw(cell, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. }),
+            )
+            | Self::Petition(_, Petition::Thaw(_, ThawTalk::Cede(cell, _)))
+            | Self::Deposit { custodian: cell, .. }
+            | Self::Seat(cell, SeatTalk::Invite { .. })
+            | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
+            Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) | Self::Compare(..) => None,
+            Self::Poll(..) | Self::Friends { .. } | Self::HostName(_) | Self::Providers(_) | Self::Admission(_) => None,
+            Self::Copies(_) => None,
+            Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
+        }
+    }
+
+    /// The sender's own account of the group that it speaks for, which saves asking for it.
+    pub fn account(&self) -> Option<&Hint> {
+        match self {
+            Self::Petition(_, Petition::Word { hint, .. } | Petition::Thaw(_, ThawTalk::Begin(hint))) => {
+                Some(hint).filter(|hint| !hint.voters.is_empty())
+            }
+            Self::Answer(_, Answer::Welcome(welcome)) => Some(&welcome.hint).filter(|hint| !hint.voters.is_empty()),
+            _ => None,
+        }
+    }
+}

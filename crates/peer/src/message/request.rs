@@ -1,0 +1,120 @@
+//! What players and other cells ask of a cell's coordinator.
+
+use std::time::Duration;
+
+use group::Position;
+use link::Vitals;
+use protocol::Tag;
+use serde::{Deserialize, Serialize};
+use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature};
+
+use super::{Application, Hint, InviteRequest, Needs, ThawTalk};
+use crate::cell::{Delivery, Login, RequestKey, Start, TransferNumber, Whereabouts};
+
+/// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
+pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
+
+/// To a cell's coordinator. Any other peer answers with what it knows of the group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Petition {
+    /// Log in, or show that a view is current. `asked` comes back in the welcome.
+    Enter(Box<Entrance>),
+    Act {
+        login: u32,
+        key: RequestKey,
+        action: Bytes,
+        /// The action is meant for another cell, so it is to be refused unless it has an outcome.
+        is_astray: bool,
+        signature: Option<Signature>,
+        /// Since the client asked, perhaps through earlier coordinators.
+        waited_ms: u16,
+        /// To where a far crossing leads, if the player has looked.
+        way: Option<Box<Hint>>,
+    },
+    /// Still watching.
+    Stay,
+    Goodbye,
+    /// This relay has gone quiet.
+    Starved(PeerId),
+    Audit(Tag),
+    /// Somebody needs this child of yours, and cannot find it.
+    Beget(CellId),
+    /// From the coordinator of another cell.
+    Word {
+        from: CellId,
+        /// It has the voters only if the receiver may never have heard of the cell.
+        hint: Hint,
+        word: Word,
+    },
+    /// From a watcher in a crowd, whose uplink is no longer what it said.
+    Gauged(Vitals),
+    Snapshot(Tag),
+    Mail(Tag, Box<crate::cell::Mail>),
+    /// To the home of an invite's maker: let me in.
+    Apply(Box<Application>),
+    /// With a number that comes back in the answer.
+    Invites(u32, InviteRequest),
+    /// To a custodian, about this ward.
+    Thaw(CellId, ThawTalk),
+    /// The same question as `Beget`, from one who does not want that child born.
+    IsBorn(CellId),
+}
+
+impl Petition {
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub(super) fn needs(&self) -> Needs {
+        match self {
+            Self::Apply(_) => Needs::Nothing,
+            Self::Word { .. } => Needs::Seat,
+            Self::Thaw(_, talk) => match talk {
+                ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,
+                ThawTalk::Cede(..) => Needs::Seat,
+                ThawTalk::Ask | ThawTalk::Copying | ThawTalk::Held { .. } => Needs::Admission,
+                ThawTalk::Running | ThawTalk::Woken | ThawTalk::Claim(..) => Needs::Admission,
+            },
+            Self::Enter(_) | Self::Act { .. } | Self::Stay | Self::Goodbye | Self::Starved(_) => Needs::Admission,
+            Self::Audit(_) | Self::Beget(_) | Self::IsBorn(_) | Self::Gauged(_) | Self::Snapshot(_) => Needs::Admission,
+            Self::Mail(..) | Self::Invites(..) => Needs::Admission,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Entrance {
+    pub login: Login,
+    pub asked: u32,
+    pub vitals: Vitals,
+    /// The parent that feeds this player already. A new coordinator leaves it there.
+    pub perch: Option<PeerId>,
+    /// The voters of this roster need not be repeated.
+    pub roster: Index,
+    pub start: Option<Box<(Start, Hint)>>,
+    /// The latest that this cell has welcomed the player at.
+    pub seen: Option<Position>,
+}
+
+/// Between cells. Each but `Offer` and `Later` reports something committed, and each may be repeated at any time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Word {
+    Offer {
+        player: Contact,
+        id: ActionId,
+        vitals: Vitals,
+    },
+    Reserved {
+        player: PlayerId,
+        id: ActionId,
+        room: bool,
+    },
+    /// The offer was heard, but too many are arriving: make it again.
+    Later {
+        player: PlayerId,
+        wait_ms: u16,
+    },
+    Deliver(Box<Delivery>),
+    Delivered(TransferNumber),
+    /// To an avatar's home.
+    Moved(PlayerId, Whereabouts),
+    /// From it: it knows of this many crossings.
+    Noted(PlayerId, u64),
+}

@@ -1,0 +1,100 @@
+//! Asking who coordinates a cell, and what others say of its group.
+
+use protocol::{Cause, Tag};
+use serde::{Deserialize, Serialize};
+use wire::{Contact, Epoch, Index, PeerId};
+
+/// What somebody says of a cell's group. `routes` decides whether to believe it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hint {
+    pub epoch: Epoch,
+    pub coordinator: Option<Contact>,
+    /// The index of the roster that `voters` come from.
+    pub roster: Index,
+    pub voters: Vec<Contact>,
+    pub footing: Footing,
+}
+
+/// What the teller makes of the roster that it names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Footing {
+    #[default]
+    Firm,
+    /// It cannot reach a majority of these voters.
+    Stranded,
+    /// Nor will it ever, since too many have given up their seats. So it is no witness against a later roster.
+    Defunct,
+}
+
+impl Hint {
+    /// It says nothing of the voters.
+    pub fn of_coordinator(epoch: Epoch, coordinator: Contact) -> Self {
+        Self { epoch, coordinator: Some(coordinator), ..Self::default() }
+    }
+
+    /// Without the voters, if they are those of the `known` roster.
+    pub fn beyond(mut self, known: Index) -> Self {
+        if self.roster == known {
+            self.voters.clear();
+        }
+        self
+    }
+
+    /// The same, from somebody who does not claim to host the cell.
+    pub fn into_hearsay(self) -> Self {
+        Self { roster: Index(0), ..self }
+    }
+
+    pub fn is_stranded(&self) -> bool {
+        self.footing != Footing::Firm
+    }
+
+    pub fn is_defunct(&self) -> bool {
+        self.footing == Footing::Defunct
+    }
+
+    pub fn names(&self, peer: PeerId) -> bool {
+        self.coordinator.iter().chain(&self.voters).any(|voter| voter.id == peer)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum RouteTalk {
+    /// Who coordinates? With `doubt`, the one that the asker knew does not answer. The voters of `roster` need not be
+    /// repeated.
+    Where {
+        doubt: bool,
+        roster: Index,
+    },
+    Here(Hint),
+    NotHere,
+    /// To any member: show me your last committed state.
+    Peek,
+    /// To an inviter. The cell is the invite's.
+    WhereAreYou,
+    /// To any member: show me what a stranger may see of your last committed state.
+    Afar(Tag),
+    /// Follows `Here` if the asker has doubts, and the cell saves nothing.
+    Stalled(Box<Stall>),
+}
+
+/// Why one cell saves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stall {
+    /// The index of the roster that this goes by.
+    pub roster: Index,
+    pub cause: Cause,
+    pub needed: u32,
+    pub absent: Vec<PeerId>,
+}
+
+impl Stall {
+    pub fn of(cause: Cause) -> Self {
+        Self { roster: Index(0), cause, needed: 0, absent: Vec::new() }
+    }
+
+    /// Of two accounts of a cell, the greater is the better informed.
+    pub fn weight(&self) -> impl Ord + use<> {
+        (self.roster, self.cause != Cause::FormerVoters, self.cause != Cause::Unknown)
+    }
+}

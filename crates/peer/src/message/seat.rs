@@ -1,0 +1,52 @@
+//! Finding new members for a group, and the founders of a new one.
+
+use group::Era;
+use serde::{Deserialize, Serialize};
+use wire::{CellId, ChunkRef, Contact, Hash, MemberId, Tick};
+
+use super::Referrals;
+
+/// To a peer that might take a seat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SeatTalk {
+    /// Would you? `sample` is one of the cell's chunks, and `ahead` is how many running members and
+    /// recruits it has before you. The fewer, the more urgent is your copy.
+    Canvass { sample: Option<Hash>, ahead: usize },
+    /// Copy these from the voters, to whom a small world adds its running learners. Repeated for as long as it stands.
+    Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, tick: Tick, referrals: Referrals },
+    /// Keep a seat on disk in a cell that `parent` may beget.
+    Prepare { parent: CellId },
+    /// The parent has committed this founding roster.
+    Wake { parent: CellId, era: Era, voters: Vec<(MemberId, Contact)> },
+}
+
+/// The answers to [`SeatTalk`], addressed to the cell that asked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum OfferTalk {
+    /// Lower is more willing.
+    Willing {
+        burden: u32,
+    },
+    Unwilling,
+    /// Its owner allows it no more seats.
+    Full,
+    /// Not just now: too many cells are being copied for one with so many `ahead`.
+    Busy {
+        ahead: usize,
+    },
+    Copying,
+    Ready(MemberId),
+    Prepared {
+        child: CellId,
+        seat: MemberId,
+    },
+    Woken {
+        child: CellId,
+    },
+    /// Unasked, from a member at its owner's limit: put somebody else in my place. Repeated for as long as it stands.
+    Retiring,
+    /// The same, from one whose disk is filling: count on me for so many more bytes of long entries.
+    Room {
+        bytes: u32,
+    },
+}

@@ -1,0 +1,428 @@
+//! The peer's voice: sending to others and to itself, lookups, and effects for the shell.
+
+mod backlog;
+mod census;
+mod domains;
+mod goodbye;
+mod providers;
+mod rendezvous;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use group::{Group, Liveness, Standing};
+use link::{Care, Class, Condition, Health, Links, Vitals};
+use overlay::{Key, LookupId, Overlay};
+use protocol::Reply;
+use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, Rng, Set, Time, World, encode};
+
+pub(crate) use self::backlog::Backlog;
+pub(crate) use self::census::Census;
+pub(crate) use self::goodbye::Goodbye;
+pub(crate) use self::providers::Providers;
+pub(crate) use self::rendezvous::GoBetweens;
+use crate::lineages::Lineages;
+use crate::message::{AdmissionTalk, Answer, ChunkTalk, Footing, Hint, Message, OfferTalk, Petition, SeatTalk};
+use crate::sizes::{CROWD, GROUP_SIZE};
+use crate::{ClientId, Effect, Note, Rare};
+
+/// A message longer than this would hold up others on a slow uplink, so it is paced.
+const LONGEST_PROMPT: usize = 6 << 10;
+/// Any entry fits in this, and so does the image of a cell whose crowd is only forming. That image must not wait behind
+/// the crowd's views, for it is on its way to a better coordinator.
+const LONGEST_FOR_GROUP: usize = 48 << 10;
+/// Longer than one entry takes to reach a whole group.
+const BACKED_UP: Duration = Duration::from_millis(80);
+/// A peer that is cut off from a big world remembers far more contacts than this.
+const FEW_REMEMBERED: usize = 32;
+
+/// More than any line costs, so that an expelled voter coordinates only while no other can.
+pub(crate) const EXPELLED_COST: u32 = u32::MAX / 2;
+
+/// News from one part of the peer for the others.
+#[derive(Debug)]
+pub(crate) enum Signal {
+    Own(Box<Message>, Blob),
+    /// A message that was held until its sender was known to be a voter.
+    Proven(Contact, Box<Message>),
+    /// The cell has a coordinator that is new to us.
+    Routed(CellId),
+    /// The chunks that were being fetched for the cell are on disk.
+    Copied(CellId),
+    /// A chunk that is held in memory was asked for.
+    ChunkRead(Hash, Blob),
+    ChunkLost(Hash),
+    /// A part of this cell's deposited image has been read.
+    ImageRead(CellId, Hash, Blob),
+}
+
+/// Why a lookup was begun.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Quest {
+    Route(CellId),
+    /// A member that has lost its group looks for it.
+    Kin(CellId),
+    Recruits(CellId),
+    Census(Key),
+    Founders {
+        parent: CellId,
+        child: CellId,
+    },
+}
+
+pub(crate) struct Net {
+    pub now: Time,
+    pub booted: Time,
+    /// An earlier run has left its contacts, so the size of the world is known from the start.
+    pub has_returned: bool,
+    /// The wall clock then, since 1970. It names this run.
+    pub booted_on: Duration,
+    /// When the wall clock was last read, and what it said.
+    pub wall_clock: (Time, Duration),
+    pub me: Contact,
+    pub identity: Identity,
+    pub world: World,
+    pub rng: Rng,
+    pub links: Links,
+    pub overlay: Overlay<Hint>,
+    pub providers: Providers,
+    pub backlog: Backlog,
+    pub census: Census,
+    pub lineages: Lineages,
+    /// Once this peer has been asked to quit.
+    pub goodbye: Option<Goodbye>,
+    pub quests: Map<LookupId, Quest>,
+    pub signals: VecDeque<Signal>,
+    pub effects: Vec<Effect>,
+}
+
+impl Net {
+    pub fn send(&mut self, to: &Contact, message: Message) {
+        self.send_with(to, message, Blob::default());
+    }
+
+    pub fn send_with(&mut self, to: &Contact, message: Message, body: Blob) {
+        let class = class_of(&message);
+        self.send_as(class, to, message, body);
+    }
+
+    pub fn send_as(&mut self, class: Class, to: &Contact, message: Message, body: Blob) {
+        tracing::trace!(to = ?to.id, ?message, "send");
+        if to.id == self.me.id {
+            return self.signals.push_back(Signal::Own(Box::new(message), body));
+        }
+        let head = encode(&message);
+        let longest = if matches!(message, Message::Group(..)) { LONGEST_FOR_GROUP } else { LONGEST_PROMPT };
+        let class = if head.len() + body.len() > longest { class.max(Class::View) } else { class };
+        // Among a few, everybody has a place for us in its table, and would only ask.
+        let is_greeting = matches!(message, Message::Overlay(_)) && self.overlay.len() < FEW_REMEMBERED;
+        if is_greeting || message.calls_for_lineage() {
+            self.show_lineage(class, to);
+        }
+        let care = match &message {
+            Message::Petition(_, Petition::Act { .. }) => Care::Twice,
+            Message::Group(_, message) if message.is_handover() => Care::Twice,
+            _ => Care::Reliable,
+        };
+        self.links.send_with(self.now, to, class, care, head, body);
+    }
+
+    /// A crowd's image is a megabyte. It takes only what the players leave over, unless they wait for its receiver to take over.
+    pub fn send_image(&mut self, to: &Contact, message: Message, is_awaited: bool) {
+        let len = wire::encoded_len(&message);
+        if is_awaited && len > LONGEST_FOR_GROUP {
+            self.links.hurry_views(len);
+        }
+        let is_copy = !is_awaited && len > LONGEST_FOR_GROUP;
+        self.send_as(if is_copy { Class::Rescue } else { Class::Commit }, to, message, Blob::default());
+    }
+
+    /// Sends our lineage, unless they have it. It arrives ahead of whatever follows in the same class.
+    pub fn show_lineage(&mut self, class: Class, to: &Contact) {
+        if to.id != self.me.id
+            && self.lineages.should_show(to.id)
+            && let Some(own) = &self.lineages.own
+        {
+            let talk = AdmissionTalk::Lineage(own.chain(), self.lineages.expulsions.digest());
+            self.links.send(self.now, to, class, encode(&Message::Admission(talk)), Blob::default());
+        }
+    }
+
+    /// Asks a peer for its lineage, unless it has just been asked.
+    pub fn ask_lineage(&mut self, peer: &Contact) {
+        if peer.id != self.me.id && self.lineages.should_ask(self.now, peer.id) {
+            self.send(peer, Message::Admission(AdmissionTalk::Who));
+        }
+    }
+
+    /// The chain of invites from the founder down to a peer, if it has shown one. It may have been expelled since.
+    pub fn lineage(&self, peer: PeerId) -> Option<&Lineage> {
+        self.lineages.of(peer)
+    }
+
+    /// The wall clock, since 1970. Of the promises, only an invite's expiry rests on it.
+    pub fn date(&self) -> Duration {
+        self.wall_clock.1 + (self.now - self.wall_clock.0)
+    }
+
+    /// For a message that can be spared: the transport need not repeat it if it is lost.
+    pub fn send_once(&mut self, to: &Contact, message: Message) {
+        let head = encode(&message);
+        if to.id == self.me.id || head.len() > LONGEST_PROMPT {
+            return self.send(to, message);
+        }
+        tracing::trace!(to = ?to.id, ?message, "send");
+        self.links.send_with(self.now, to, class_of(&message), Care::Once, head, Blob::default());
+    }
+
+    /// Sends one message of events to many, none of whom is this peer.
+    pub fn spread<'a>(&mut self, to: impl Iterator<Item = &'a Contact>, message: &Message, twice: bool) {
+        let head = encode(message);
+        let care = if twice { Care::Twice } else { Care::Reliable };
+        to.for_each(|to| self.links.send_with(self.now, to, Class::Event, care, head.clone(), Blob::default()));
+    }
+
+    pub fn answer(&mut self, to: &Contact, cell: CellId, answer: Answer) {
+        self.send(to, Message::Answer(cell, answer));
+    }
+
+    pub fn reply(&mut self, client: ClientId, reply: Reply) {
+        self.effects.push(Effect::Reply(client, reply));
+    }
+
+    /// Probes a peer that ought to have answered.
+    pub fn check(&mut self, contact: Contact) {
+        if contact.id != self.me.id {
+            self.links.check(self.now, contact);
+        }
+    }
+
+    /// Starts to watch a peer's health, until as many calls of `release`.
+    pub fn hold(&mut self, contact: Contact) {
+        if contact.id != self.me.id {
+            self.links.hold(self.now, contact);
+        }
+    }
+
+    pub fn release(&mut self, peer: PeerId) {
+        if peer != self.me.id {
+            self.links.release(peer);
+        }
+    }
+
+    pub fn look_up(&mut self, quest: Quest) -> LookupId {
+        // An orphan seeks the very ones who are absent. And beyond a few friends, whom a peer believes rests on who was not found.
+        if matches!(quest, Quest::Kin(_)) || matches!(quest, Quest::Route(_)) && !self.is_small_world() {
+            self.overlay.hope_again();
+        }
+        let lookup = match quest {
+            Quest::Route(cell) | Quest::Kin(cell) => self.overlay.find_cell(self.now, self.key(cell), cell),
+            // A crossing waits for it, and a friend who is back is soon recruited.
+            Quest::Founders { child, .. } if self.is_small_world() => {
+                self.overlay.find_peers_at_hand(self.now, self.key(child))
+            }
+            Quest::Recruits(cell) | Quest::Founders { child: cell, .. } => {
+                self.overlay.find_peers(self.now, self.key(cell))
+            }
+            Quest::Census(key) => self.overlay.find_peers(self.now, key),
+        };
+        self.quests.insert(lookup, quest);
+        lookup
+    }
+
+    pub fn end_lookup(&mut self, lookup: LookupId) {
+        self.overlay.finish(lookup);
+        self.quests.remove(&lookup);
+    }
+
+    pub fn key(&self, cell: CellId) -> Key {
+        Key::of_cell(&self.world, cell)
+    }
+
+    pub fn vitals(&self, peer: PeerId) -> Vitals {
+        if peer == self.me.id { self.links.own_vitals() } else { self.links.vitals(peer).unwrap_or_default() }
+    }
+
+    /// How long an event would wait for the uplink.
+    pub fn wait(&self) -> Duration {
+        self.links.wait(self.now, Class::Event)
+    }
+
+    /// Whether so much waits for the uplink that an answer would be asked for again before it had left. Whatever its
+    /// asker will repeat is then better not answered: the repeats would soon leave room for nothing else.
+    pub fn is_backed_up(&self) -> bool {
+        self.wait() > BACKED_UP
+    }
+
+    /// Whether too few peers are running to fill a group, as far as this one knows. Then it knows them all.
+    pub fn is_small_world(&self) -> bool {
+        self.overlay.len() + 1 < GROUP_SIZE
+    }
+
+    /// Whether this peer has only ever known a few others, and too few of them have answered to fill a group. Everybody is
+    /// then offered a seat in every cell, so there is nobody to keep out.
+    pub fn is_tiny_world(&self) -> bool {
+        (self.has_returned || self.overlay.is_joined())
+            && self.overlay.len_since(self.booted) < GROUP_SIZE
+            && self.overlay.contacts().iter().map(|it| it.id).collect::<Set<_>>().len() < FEW_REMEMBERED
+    }
+
+    pub fn condition(&self) -> Condition {
+        self.links.own_vitals().condition
+    }
+
+    pub fn standing(&self, peer: PeerId) -> Standing {
+        match if peer == self.me.id { (Health::Up, self.condition()) } else { self.links.state(peer) } {
+            (Health::Down, _) | (_, Condition::Sick) => Standing::Down,
+            (Health::Suspect, _) | (_, Condition::Leaving) => Standing::Doubtful,
+            (Health::Up, Condition::Well) => Standing::Up,
+        }
+    }
+
+    /// Whether it is saying goodbye, and so still answers.
+    pub fn is_leaving(&self, peer: PeerId) -> bool {
+        self.links.state(peer) == (Health::Up, Condition::Leaving)
+    }
+
+    /// A contact as it was last heard from.
+    pub fn freshen(&self, contact: Contact) -> Contact {
+        if contact.id == self.me.id { self.me } else { self.links.contact(contact.id).unwrap_or(contact) }
+    }
+
+    /// Whether the contact's address is out of date. Behind a symmetric router, no address is better than another.
+    pub fn has_moved(&self, contact: Contact) -> bool {
+        self.freshen(contact).addr != contact.addr && self.vitals(contact.id).reach != Reach::Symmetric
+    }
+
+    /// What a member tells others of its group.
+    pub fn hint_of(&self, group: &Group) -> Hint {
+        let roster = group.roster();
+        Hint {
+            epoch: group.epoch(),
+            coordinator: group.coordinator().map(|coordinator| self.freshen(coordinator)),
+            roster: roster.index,
+            voters: roster.voters().map(|voter| self.freshen(voter.contact)).collect(),
+            footing: match group.has_majority_up(&Peers { net: self, crowd: 0 }) {
+                _ if group.coordinator().is_none() && group.is_defunct() => Footing::Defunct,
+                true => Footing::Firm,
+                false => Footing::Stranded,
+            },
+        }
+    }
+
+    pub fn note(&mut self, note: Note) {
+        self.effects.push(Effect::Note(note));
+    }
+
+    pub fn rare(&mut self, cell: CellId, path: Rare) {
+        self.note(Note::Rare { cell, path });
+    }
+}
+
+fn class_of(message: &Message) -> Class {
+    match message {
+        Message::Group(_, message) if message.is_urgent() => Class::Vote,
+        // A voter's ballot must not overtake its word that it is full.
+        Message::Offer(_, OfferTalk::Room { .. }) => Class::Vote,
+        // A peer that can bear nothing else can still play.
+        Message::Petition(_, Petition::Act { .. } | Petition::Enter(_) | Petition::Stay) => Class::Vote,
+        Message::Group(..) | Message::Petition(_, Petition::Word { .. }) => Class::Commit,
+        Message::Copies(_) => Class::Lookup,
+        Message::Petition(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
+        Message::Feed(..) | Message::Compare(..) => Class::Event,
+        Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,
+        Message::Overlay(_) | Message::HostName(_) | Message::Seat(_, SeatTalk::Canvass { .. }) => Class::Lookup,
+        // Recruiting is how a coordinator that is overloaded gets relief.
+        Message::Seat(..) | Message::Offer(..) => Class::Commit,
+        Message::Admission(AdmissionTalk::Who) => Class::Event,
+        Message::Friends { .. } | Message::Admission(_) | Message::Providers(None) | Message::Deposit { .. } => {
+            Class::Lookup
+        }
+        Message::Chunk(..) | Message::Poll(..) => Class::Event,
+    }
+}
+
+/// The other peers, as a cell with `crowd` players sees them.
+pub(crate) struct Peers<'a> {
+    pub net: &'a Net,
+    pub crowd: usize,
+}
+
+impl Peers<'_> {
+    /// Taken for a peer that has not measured itself yet, so that it is chosen only for want of others.
+    const UNKNOWN_MS: u32 = 400;
+    const UNKNOWN_KBIT: u32 = 2_000;
+
+    /// Milliseconds that an action would lose to this coordinator: to its distance from everybody, and to its uplink.
+    pub fn cost_of(&self, vitals: Vitals) -> u32 {
+        // A crowd is itself the load, so whoever has it would always look worse than its equals.
+        let delay_ms = vitals.delay_ms.saturating_sub(if self.crowd >= CROWD { vitals.load_ms } else { 0 });
+        // An action passes its coordinator's uplink twice.
+        u32::from(vitals.remoteness_ms).min(Self::UNKNOWN_MS) + 2 * u32::from(delay_ms) + self.sending_ms(vitals)
+    }
+
+    /// How long this coordinator's line takes to send one entry and its events.
+    fn sending_ms(&self, vitals: Vitals) -> u32 {
+        /// Bits that a coordinator sends in one round, for each player or member.
+        const BITS_EACH: u32 = 500;
+        /// What a message to each member costs whatever it says.
+        const GROUP_BITS: u32 = 16_000;
+        let uplink_kbit = if vitals.uplink_kbit == 0 { Self::UNKNOWN_KBIT } else { vitals.uplink_kbit };
+        (GROUP_BITS + self.crowd as u32 * BITS_EACH) / uplink_kbit
+    }
+}
+
+impl Liveness for Peers<'_> {
+    fn standing(&self, peer: PeerId) -> Standing {
+        self.net.standing(peer)
+    }
+
+    fn lateness(&self, peer: PeerId) -> std::time::Duration {
+        self.net.links.lateness(self.net.now, peer)
+    }
+
+    fn queue(&self) -> Duration {
+        self.net.links.wait(self.net.now, Class::Commit)
+    }
+
+    fn is_copying_to(&self, peer: PeerId) -> bool {
+        [Class::View, Class::Rescue].into_iter().any(|class| self.net.links.has_backlog_for(peer, class))
+    }
+
+    fn cost(&self, peer: PeerId) -> u32 {
+        if self.net.lineages.is_expelled(peer) { EXPELLED_COST } else { self.cost_of(self.net.vitals(peer)) }
+    }
+}
+
+#[cfg(test)]
+impl Net {
+    pub fn of_a_lone_peer() -> Self {
+        let (now, identity, rng) = (wire::Time(0), wire::Identity::from_secret([1; 32]), wire::Rng::with_seed(1));
+        let me = wire::Contact::new(identity.id(), ([127, 0, 0, 1], 1).into());
+        let (world, (quests, signals, effects, lineages, booted_on)) =
+            (wire::World::new([0; 32], 1, 1), Default::default());
+        let links = link::Links::new(&identity, &world, rules::id(), rng.clone(), now);
+        let overlay = overlay::Overlay::new(me.id, Vec::new(), rng.clone(), now);
+        Self {
+            now,
+            booted: now,
+            has_returned: false,
+            booted_on,
+            wall_clock: (now, booted_on),
+            lineages,
+            me,
+            identity,
+            world,
+            rng,
+            links,
+            overlay,
+            providers: Providers::default(),
+            backlog: Backlog::default(),
+            census: Census::default(),
+            goodbye: None,
+            quests,
+            signals,
+            effects,
+        }
+    }
+}

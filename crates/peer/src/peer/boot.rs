@@ -1,0 +1,156 @@
+//! Starting a peer from the records in its folder.
+
+use group::Doubt;
+use link::Links;
+use overlay::Overlay;
+use wire::{Contact, NamedPeer, Secrets, Time, decode};
+
+use super::allowance::Allowances;
+use super::chores::{FEW_CONTACTS, ROUNDS_A_SAVE};
+use super::habit::Habit;
+use super::invites::Requests;
+use super::{CHORES, Course, Peer};
+use crate::admission::{Applicant, Gate, Gossip};
+use crate::cell::Clocks;
+use crate::chunks::Chunks;
+use crate::discovery::{DhtUse, HostNames};
+use crate::disk::{Disk, Record, Stamp};
+use crate::env::Env;
+use crate::feed::Feeds;
+use crate::friends::Friends;
+use crate::host::{Host, Revival};
+use crate::inquiries::Inquiries;
+use crate::io::{PEER_SHELF, Unreadable};
+use crate::lineages::Lineages;
+use crate::net::{GoBetweens, Net, Providers};
+use crate::player::Player;
+use crate::routes::Routes;
+use crate::{Boot, Origin};
+
+impl Peer {
+    pub fn boot(now: Time, boot: Boot) -> Result<Self, Unreadable> {
+        Self::boot_on(None, now, boot)
+    }
+
+    /// For the simulator: the same, with a model in QUIC's place if one is given.
+    pub fn boot_on(
+        quic: Option<Box<dyn link::connection::Endpoint>>,
+        now: Time,
+        boot: Boot,
+    ) -> Result<Self, Unreadable> {
+        let Boot { game, identity, world, addr, name, origin, date, entropy, records, chunks, guard, planted } = boot;
+        let mut secrets = Secrets::from_seed(&entropy.to_le_bytes());
+        let (mut rng, me) = (secrets.public_rng(), Contact::new(identity.id(), addr));
+        let (cells, own) = records.split_at(records.partition_point(|(key, _)| key.shelf < PEER_SHELF));
+        let record = |record: Record| own.iter().find(|(key, _)| *key == record.key()).map(|(_, value)| value);
+
+        let stamp = record(Record::Stamp).and_then(|stamp| decode::<Stamp>(stamp).ok());
+        let doubt = stamp.map_or(Some(Doubt::Copied), |stamp| stamp.doubt(guard));
+        let invite = if let Origin::Invited(invite) = &origin { Some(invite) } else { None };
+        let contacts = |list| record(list).and_then(|list| decode::<Vec<Contact>>(list).ok()).unwrap_or_default();
+        let mut known = contacts(Record::Contacts);
+        known.extend(invite.iter().flat_map(|invite| &invite.contacts));
+        let rosters = cells.iter().filter_map(|(key, value)| crate::stored::roster(*key, value));
+        known.extend(
+            rosters
+                .flat_map(|(_, roster)| roster.members)
+                .map(|member| member.contact)
+                .take(if known.len() < FEW_CONTACTS { FEW_CONTACTS } else { 0 }),
+        );
+
+        let names = record(Record::HostNames).and_then(|names| decode::<Vec<NamedPeer>>(names).ok());
+        let names = names.into_iter().flatten().chain(invite.iter().flat_map(|invite| invite.names.clone()));
+        let host_names = HostNames::new(me.id, names);
+        let mut net = Net {
+            now,
+            booted: now,
+            has_returned: !contacts(Record::Contacts).is_empty(),
+            booted_on: date,
+            wall_clock: (now, date),
+            lineages: Lineages::load(&world, me.id, record(Record::Lineage), record(Record::Expulsions)),
+            me,
+            links: Links::new(&identity, &world, game.id(), rng.fork(), now),
+            overlay: Overlay::new(me.id, known, rng.fork(), now)
+                .under(world.admission)
+                .with_address_book(contacts(Record::AddressBook)),
+            providers: Providers::load(world.providers, record(Record::Providers)),
+            identity,
+            world,
+            rng: rng.fork(),
+            backlog: Default::default(),
+            census: Default::default(),
+            goodbye: None,
+            quests: Default::default(),
+            signals: Default::default(),
+            effects: Vec::new(),
+        };
+        let habit = record(Record::Habit).and_then(|habit| decode::<Habit>(habit).ok()).unwrap_or_default().next_run();
+        net.links.set_stay(habit.stay());
+        quic.into_iter().for_each(|model| net.links.set_endpoint(model));
+        net.links.listen_at(now, addr);
+        let stamp = match stamp {
+            Some(proven) if doubt.is_none() => proven,
+            Some(unproven) => unproven.branch(&mut rng),
+            None => Stamp::first(&mut rng),
+        };
+        let disk = Disk::new(stamp, guard.counter);
+        let mut env = Env {
+            game,
+            net,
+            disk,
+            routes: Routes::default(),
+            chunks: Chunks::new(&chunks),
+            feeds: Feeds::new(game),
+            alarms: Vec::new(),
+            empty_handover_at: now,
+            secrets,
+            planted,
+        };
+        let former = record(Record::FormerCells).and_then(|former| decode(former).ok()).unwrap_or_default();
+        let mut host = Host::load(&mut env, cells, former, doubt)?;
+        let clocks: Clocks = record(Record::Clocks).and_then(|clocks| decode(clocks).ok()).unwrap_or_default();
+        host.set_clocks(now, clocks.at(date));
+        if matches!(origin, Origin::Found) && records.is_empty() {
+            host.found(&mut env);
+        }
+        // Every replica's doubt of its disk must be in the first batch, whose mark will vouch for the disk.
+        host.drive(&mut env);
+        let remembered = record(Record::Whereabouts).and_then(|whereabouts| decode(whereabouts).ok());
+        let friends = Friends::load(record(Record::Friends), me.id, &name);
+        let applicant = invite.filter(|_| !env.net.lineages.is_admitted(me.id));
+        let applicant = applicant.and_then(|invite| Applicant::new(&env.net, invite, &name)).map(Box::new);
+        let mut player = Player::new(&mut env, name, invite, remembered);
+        // What a folder saw before it was restored may be older than what its player has seen since.
+        let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
+        host.take_up_the_outlived(&mut env, Revival::AfterTheStart);
+        player.recall(last_seen, record(Record::Shown));
+        let inquiries = Inquiries::new(&mut env.net);
+        let chores_at = now + CHORES * rng.u32(..100) / 100;
+        let mut peer = Self {
+            env,
+            host,
+            player,
+            inquiries,
+            friends,
+            host_names,
+            allowances: Allowances::default(),
+            applicant,
+            gate: Gate::default(),
+            gossip: Gossip::default(),
+            requests: Requests::load(record(Record::Spared)),
+            listening: addr,
+            mapped: None,
+            dht: DhtUse::default(),
+            go_betweens: GoBetweens::default(),
+            habit,
+            chores_at,
+            rounds: rng.u32(..ROUNDS_A_SAVE),
+            saved_contacts: 0,
+            saved_addresses: 0,
+            course: Course::Running,
+            unsynced: Vec::new(),
+        };
+        peer.mind_own_standing();
+        Ok(peer)
+    }
+}

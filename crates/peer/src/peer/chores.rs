@@ -1,0 +1,91 @@
+//! The peer's periodic work, and the records that it saves now and then.
+
+use link::Condition;
+use wire::encode;
+
+use super::{Course, Peer};
+use crate::cell::Clocks;
+use crate::disk::Record;
+use crate::env::Env;
+use crate::net::Net;
+use crate::sizes::SMALL_WORLD;
+
+/// The room that an idle queue keeps: enough for one entry to every member, and its events.
+const QUEUE_ROOM: usize = 16;
+/// Rounds of chores between savings of the routing table, once it has more than a few contacts. The address book is saved
+/// with it, and whenever it has doubled.
+pub(super) const ROUNDS_A_SAVE: u32 = 120;
+pub(super) const FEW_CONTACTS: usize = 40;
+
+impl Peer {
+    pub(super) fn do_chores(&mut self) {
+        let Env { net, disk, chunks, feeds, routes, .. } = &mut self.env;
+        self.allowances.forget_the_paid(net.now);
+        let condition = if net.now >= disk.stalls_at() { Condition::Sick } else { Condition::Well };
+        if self.course == Course::Running && condition != net.condition() {
+            net.links.set_condition(net.now, condition);
+            self.host.stir_all(condition == Condition::Well);
+        }
+        if net.goodbye.as_ref().is_some_and(|goodbye| goodbye.overlaps) {
+            self.host.check_neighbours(net);
+        }
+        net.links.set_handicap(disk.handicap());
+        self.go_betweens.tend(net);
+        self.gate.expire(net.now);
+        self.gossip.tend(net, disk);
+        feeds.report_uplink(net, routes);
+        // Also on a disk that has stalled, which may be for want of the room that they take.
+        chunks.collect(net, self.host.room_for_spares(chunks), disk.durable_before(net.now));
+        if condition == Condition::Sick {
+            return disk.fail_replies(net);
+        }
+        // A burst, such as the elections after a start, leaves the queues far longer than they need to be.
+        net.effects.shrink_to(QUEUE_ROOM);
+        net.links.shrink_to(QUEUE_ROOM);
+        self.rounds += 1;
+        if self.rounds.is_multiple_of(ROUNDS_A_SAVE) {
+            self.host_names.forget_who_was_told();
+            let Net { lineages, links, overlay, .. } = net;
+            lineages.sweep(|peer| links.heard(peer) || overlay.is_in_touch(peer));
+        }
+        self.habit.count_round();
+        let contacts = net.overlay.len();
+        if self.rounds.is_multiple_of(ROUNDS_A_SAVE)
+            || contacts > self.saved_contacts && self.saved_contacts < FEW_CONTACTS
+            || net.overlay.address_book().len() > 2 * self.saved_addresses
+        {
+            self.save_contacts_and_clocks();
+        } else if self.rounds.is_multiple_of(5) {
+            disk.hurry();
+            self.host.has_new_clock.then(|| self.save_clocks());
+        }
+        self.remember((self.rounds + 1).is_multiple_of(5));
+        let name = self.player.name(&self.env);
+        self.friends.tend(&mut self.env, name);
+        self.env.net.ask_for_providers();
+        self.host.do_chores(&mut self.env);
+    }
+
+    pub(super) fn remember(&mut self, thorough: bool) {
+        if self.env.net.overlay.len() < SMALL_WORLD {
+            self.player.remember(&mut self.env, thorough);
+        }
+    }
+
+    fn save_clocks(&mut self) {
+        let clocks = Clocks { date: self.env.net.date(), ticks: self.host.ticks(self.env.net.now) };
+        self.env.disk.put_casually(Record::Clocks, encode(&clocks));
+        self.host.has_new_clock = false;
+    }
+
+    pub(super) fn save_contacts_and_clocks(&mut self) {
+        self.friends.save(&mut self.env);
+        self.save_clocks();
+        let Env { net: Net { overlay, .. }, disk, .. } = &mut self.env;
+        (self.saved_contacts, self.saved_addresses) = (overlay.len(), overlay.address_book().len());
+        disk.put_casually(Record::Contacts, encode(&overlay.contacts()));
+        disk.put_casually(Record::Habit, encode(&self.habit));
+        disk.put_casually(Record::AddressBook, encode(overlay.address_book()));
+        disk.hurry();
+    }
+}

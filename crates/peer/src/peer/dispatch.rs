@@ -1,0 +1,235 @@
+//! Passes each message through the gates, and then to the part of the peer that it concerns.
+
+use group::Era;
+use link::{Condition, Health};
+use wire::{Blob, CellId, Contact, NamedPeer};
+
+use super::Peer;
+use crate::message::{Answer, ChunkTalk, CopyTalk, FeedTalk, Message, PollTalk, RouteTalk};
+use crate::net::Signal;
+use crate::{Effect, admission};
+
+impl Peer {
+    /// Each of these returns whether some part may now have more to do.
+    pub(super) fn drain_signals(&mut self) -> bool {
+        let stirred = !self.env.net.signals.is_empty();
+        while let Some(signal) = self.env.net.signals.pop_front() {
+            let env = &mut self.env;
+            match signal {
+                Signal::Own(message, body) => self.dispatch(self.env.net.me, *message, body),
+                Signal::Proven(from, message) => self.obey(from, *message, Blob::default()),
+                Signal::Routed(cell) => {
+                    env.routes.on_routed(&mut env.net, cell);
+                    self.host.on_routed(env, cell);
+                    self.player.on_routed(env, cell);
+                    self.inquiries.on_routed(env.net.now, cell);
+                    self.requests.hurry(&env.net, Some(cell));
+                    self.applicant.iter_mut().for_each(|applicant| applicant.on_routed(env.net.now, cell));
+                }
+                Signal::Copied(cell) => self.host.on_copied(env, cell),
+                Signal::ImageRead(cell, hash, contents) => self.host.on_image_read(env, cell, hash, contents),
+                Signal::ChunkRead(hash, contents) => env.on_chunk_read(hash, Some(contents)),
+                Signal::ChunkLost(hash) => self.host.on_chunk_lost(env, hash),
+            }
+        }
+        stirred
+    }
+
+    pub(super) fn drain_links(&mut self) -> bool {
+        let mut stirred = false;
+        while let Some(output) = self.env.net.links.poll() {
+            stirred = true;
+            let net = &mut self.env.net;
+            match output {
+                link::Output::Diverted { to, packet } => net.effects.push(Effect::Diverted { to, packet }),
+                link::Output::Strained => {
+                    self.host.on_strained();
+                    self.env.feeds.report_uplink(net, &mut self.env.routes);
+                }
+                link::Output::Message { from, head, body } => {
+                    match admission::read(&mut self.env, &self.host, from, &head) {
+                        Some(message) if self.allowances.admit(self.env.net.now, from.id, &message, head.len()) => {
+                            // A friend who returns is needed at once, and its own lookups may be held up by all who have left.
+                            if self.env.net.is_small_world() && self.env.net.standing(from.id) == group::Standing::Up {
+                                admission::heard(&mut self.env.net, from);
+                            }
+                            self.dispatch(from, message, body)
+                        }
+                        Some(_) => tracing::debug!(from = ?from.id, "dropped a message of a flood"),
+                        None => {}
+                    }
+                }
+                link::Output::Health { peer, health, firsthand } => {
+                    tracing::debug!(?peer, ?health, firsthand, "health");
+                    match health {
+                        Health::Suspect => {
+                            net.links.alarm(net.now, peer, &self.host.partners(net, peer));
+                            // A player who waits on its coordinator may be the first to miss it, and the members must know.
+                            let routes = &mut self.env.routes;
+                            let led = |&cell: &CellId| routes.coordinator(cell).is_some_and(|it| it.id == peer);
+                            self.player.cell().filter(led).into_iter().for_each(|cell| routes.doubt(net, cell));
+                        }
+                        Health::Down => net.overlay.lost(peer),
+                        Health::Up => net.links.contact(peer).into_iter().for_each(|it| admission::heard(net, it)),
+                    }
+                    if self.go_betweens.includes(peer) {
+                        self.go_betweens.tend(net);
+                    }
+                    self.host.on_peer(peer, health == Health::Up);
+                }
+                link::Output::Condition { peer, condition } => {
+                    if condition == Condition::Leaving {
+                        net.goodbye.iter_mut().for_each(|goodbye| goodbye.overlaps = true);
+                        net.overlay.lost(peer);
+                    }
+                    if self.go_betweens.includes(peer) {
+                        self.go_betweens.tend(net);
+                    }
+                    self.host.on_peer(peer, condition == Condition::Well);
+                }
+                link::Output::Reset(peer) => self.host.on_peer(peer, true),
+                link::Output::Restarted(peer) => {
+                    self.friends.on_restart(peer);
+                    net.lineages.on_restart(peer);
+                    self.host.on_peer(peer, true)
+                }
+                link::Output::Moved(contact) if contact.id == net.me.id => {
+                    tracing::debug!(?contact, reach = ?net.links.own_vitals().reach, "moved");
+                    net.me = contact;
+                    net.overlay.join(net.now);
+                    self.player.on_moved(net.now);
+                }
+                link::Output::Moved(contact) => admission::heard(net, contact),
+                // Its neighbours know the way. The lookup asks it too, and so calls it by that way.
+                link::Output::Seek(peer) => _ = net.overlay.find_peers(net.now, overlay::Key::of_peer(peer)),
+            }
+        }
+        stirred
+    }
+
+    pub(super) fn dispatch(&mut self, from: Contact, message: Message, body: Blob) {
+        if let Some(message) = self.screen(from, message) {
+            self.obey(from, message, body);
+        }
+    }
+
+    /// The one way in: it asks for the standing that a message needs, and then for the seat that it claims.
+    pub(super) fn screen(&mut self, from: Contact, message: Message) -> Option<Message> {
+        let message = self.gate.screen(&mut self.env.net, &self.host, from, message)?;
+        let message = (!self.host.puts_off(&mut self.env, from, &message)).then_some(message)?;
+        let claimed = match &message {
+            Message::Group(cell, message) => {
+                self.host.is_unheard_of(&self.env.net, *cell, from.id, message).then_some(*cell)
+            }
+            Message::Feed(cell, FeedTalk::Assign { epoch, .. }) => {
+                self.env.feeds.would_heed_anew(*cell, *epoch, from.id, self.player.is_on_the_move()).then_some(*cell)
+            }
+            message => message.speaks_for().filter(|_| !self.host.knows_promiser(from.id, message)),
+        };
+        match claimed {
+            Some(cell) if message.account().is_some_and(|it| self.host.is_of_a_given_up_birth(&self.env, cell, it)) => {
+                None
+            }
+            Some(cell) => self.env.routes.screen(&mut self.env.net, cell, from, message),
+            None => Some(message),
+        }
+    }
+
+    fn obey(&mut self, from: Contact, message: Message, body: Blob) {
+        let (env, host) = (&mut self.env, &mut self.host);
+        tracing::trace!(own = from.id == env.net.me.id, kinds = crate::message::kinds(&message).join(", "), "obey");
+        match message {
+            _ if host.gainsays(&env.net, from.id, &message) => {}
+            Message::Overlay(message) => {
+                let hint = message.cell().and_then(|cell| host.hint(&env.net, cell));
+                let is_trusted = admission::is_trusted(&mut env.net, from);
+                env.net.overlay.receive_from(env.net.now, from, is_trusted, message, |_| hint);
+                self.host_names.tell(&mut env.net, &from);
+            }
+            Message::Admission(talk) => self.on_admission_talk(from, talk),
+            Message::Answer(cell, Answer::Admission(verdict)) => self.on_verdict(cell, verdict),
+            Message::Answer(cell, Answer::Invites { serial, makers, is_full }) => {
+                self.on_invites(cell, serial, &makers, is_full)
+            }
+            Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
+            Message::Providers(None) => env.net.serve_providers(from),
+            Message::Providers(Some(table)) => env.take_providers(table),
+            Message::Group(cell, message) => host.on_group(env, from, cell, message),
+            Message::Compare(cell, comparison) => host.on_comparison(env, from, cell, comparison),
+            Message::Petition(cell, petition) => host.on_petition(env, from, cell, petition),
+            Message::Seat(cell, talk) => host.on_seat(env, from, cell, talk),
+            Message::Offer(cell, offer) => host.on_offer(env, from, cell, offer),
+            Message::Answer(cell, Answer::Audit(serial, epoch, audit)) if audit.cell == cell => {
+                self.inquiries.on_audit(&mut env.net, &mut self.player, serial, epoch, audit)
+            }
+            Message::Answer(cell, Answer::Snapshot(serial, snapshot)) if snapshot.cell == cell => {
+                self.inquiries.on_snapshot(&mut env.net, serial, &snapshot)
+            }
+            Message::Answer(cell, Answer::Copy(serial, it)) => self.inquiries.on_copy(&mut env.net, serial, cell, &it),
+            Message::Answer(cell, Answer::Afar(serial, proposals, scene)) if scene.cell == cell => {
+                self.inquiries.on_glimpse(&mut env.net, &mut self.player, from.id, serial, proposals, scene)
+            }
+            Message::Answer(cell, Answer::Posted(serial, breach)) => {
+                self.inquiries.on_posted(&mut env.net, serial, cell, breach)
+            }
+            Message::Answer(custodian, Answer::Thaw { ward, report, wants }) => {
+                host.on_thaw_report(env, custodian, ward, report, wants)
+            }
+            Message::Deposit { ward, custodian, talk } => host.on_deposit(env, from, custodian, ward, *talk),
+            Message::Answer(cell, _) if !env.net.world.contains(cell) => {}
+            Message::Answer(cell, Answer::Unborn(child)) => env.routes.on_unborn(env.net.now, cell, child),
+            Message::Answer(cell, answer) => self.player.on_answer(env, from, cell, answer),
+            Message::Route(cell, RouteTalk::Where { doubt, roster }) => {
+                host.offer_to_witness(&mut env.net, from, cell, roster);
+                host.on_where(env, from, cell, doubt, roster)
+            }
+            Message::Copies(talk) => self.on_copy_talk(from, talk),
+            Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
+            Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
+            Message::Route(cell, RouteTalk::Here(hint)) => host.on_hint(env, from, cell, hint),
+            Message::Route(cell, RouteTalk::NotHere) => env.routes.on_not_here(&mut env.net, cell, from.id),
+            Message::Route(cell, RouteTalk::Stalled(stall)) => {
+                env.routes.on_stalled(env.net.now, cell, from.id, *stall)
+            }
+            Message::Route(invited_to, RouteTalk::WhereAreYou) => {
+                let cell = self.player.cell().unwrap_or(invited_to);
+                env.net.answer(&from, cell, Answer::Beside(env.routes.hint(cell).cloned().unwrap_or_default()));
+            }
+            Message::Feed(cell, FeedTalk::Tap { pass, .. })
+                if !host
+                    .feeds_directly(cell, from.id)
+                    .unwrap_or_else(|| env.feeds.admits(&env.net, cell, from.id, pass.as_deref())) => {}
+            Message::Feed(cell, FeedTalk::Renew) if host.feeds_directly(cell, from.id) == Some(false) => {}
+            Message::Feed(cell, talk) => {
+                env.feeds.on_talk(&mut env.net, from, cell, talk, body, self.player.is_on_the_move())
+            }
+            Message::Poll(nonce, PollTalk::Ask(cells)) => {
+                let seen =
+                    |cell| self.player.seen(cell).max(env.feeds.mirror(cell).map(|it| (Era::of(it.epoch), it.version)));
+                let answer = host.answer_poll(from.id, &cells, seen);
+                env.net.send(&from, Message::Poll(nonce, PollTalk::Answer(answer)));
+            }
+            Message::Poll(nonce, PollTalk::Answer(known)) => host.on_poll_answer(env, from.id, nonce, &known),
+            Message::Friends { known, answer } => self.friends.on_told(&mut env.net, from, known, answer),
+            Message::Chunk(hash, talk) => {
+                matches!(talk, ChunkTalk::Have).then(|| self.inquiries.on_chunk(&mut env.net, hash, &body));
+                match talk {
+                    ChunkTalk::Want { ahead } => {
+                        let class = host.class_of_copy(&env.net, hash, ahead);
+                        env.chunks.serve(&mut env.net, from, hash, class, ahead)
+                    }
+                    answer => env.chunks.on_answer(&mut env.net, from, hash, answer, &body),
+                }
+            }
+        }
+    }
+
+    pub(super) fn on_copy_talk(&mut self, from: Contact, talk: CopyTalk) {
+        let net = &mut self.env.net;
+        match talk {
+            CopyTalk::Ask { since } => self.host.tell_changes(net, from, since),
+            CopyTalk::Tell { until, cells } => self.inquiries.changes.on_told(net, from.id, until, cells),
+            CopyTalk::Want { cell, serial, have } => self.host.serve_copy(net, from, cell, serial, &have),
+        }
+    }
+}

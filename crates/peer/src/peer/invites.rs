@@ -1,0 +1,515 @@
+//! A client's requests about invites. Each is put to the maker's home cell, which answers with all of that maker's
+//! invites. It is repeated until that list shows it done.
+//!
+//! Only a withdrawal and a limited invite need the cell. If it does not answer, an unlimited invite carries its own permit,
+//! and lists and expulsions make do with the lineages that this peer has been shown. Only the cell knows whether a guest
+//! was the only one of an open invite, so it is asked afterwards about each who seemed so when this peer expelled it. And it is
+//! told of the fellow guests who went ahead on a long invite, or it would turn them away now that the invite is closed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use protocol::{Guest, Invitation, Reply, Tag};
+use serde::{Deserialize, Serialize};
+use wire::{Branch, Bytes, CodeId, Invite, Lineage, MAX_DEPTH, PeerId, Permit, Terms, Time, decode, encode};
+
+use crate::admission::Walk;
+use crate::cell::{MAX_LABEL, Maker, Recorded, State, tree};
+use crate::disk::{Record, Waiter};
+use crate::env::Env;
+use crate::friends::Friends;
+use crate::message::{Expulsion, InviteRequest, Petition};
+use crate::net::Net;
+use crate::{ClientId, Peer};
+
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// How long the cell is waited for: by a request that can do without it, and by one that cannot.
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(12));
+/// A long invite's permit is brought to its cell for this long, so that it can be listed and withdrawn before it is used.
+const KEEP_RECORDING: Duration = Duration::from_secs(3600);
+/// Nobody waits for a review, and its cell may be away for days.
+const REVIEW_AGAIN: Duration = Duration::from_secs(10);
+/// The cell may lack the invite until one of its guests returns, which may be never.
+const SPARE_AGAIN: Duration = Duration::from_secs(60);
+const MAX_OPEN: usize = 64;
+/// A forecast is answered with what has been found by then, for a client waits only 13 s.
+const WALK_FOR: Duration = Duration::from_secs(10);
+const VISITS_AT_ONCE: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Requests {
+    open: Vec<Request>,
+    serial: u32,
+    wake: Option<Time>,
+    /// The expulsions whose review has ended in this run.
+    reviewed: BTreeSet<(Branch, PeerId)>,
+    spared: Vec<Spared>,
+}
+
+/// A fellow of a guest whom this peer has expelled, and whom the maker's home cell is not known to have recorded.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Spared {
+    maker: PeerId,
+    invite: Branch,
+    guest: PeerId,
+}
+
+struct Request {
+    /// `None` once it has been answered.
+    asker: Option<(ClientId, Tag)>,
+    serial: u32,
+    maker: PeerId,
+    task: Task,
+    tries: u32,
+    began: Time,
+    next: Time,
+}
+
+pub(crate) enum Task {
+    /// It waits for this peer to be admitted.
+    Make {
+        terms: Terms,
+        long: bool,
+    },
+    /// With the permit.
+    Record(Box<Invite>),
+    List,
+    /// With the id of its code, once that is known.
+    Withdraw(Branch, Option<CodeId>),
+    Expel(Branch, Option<PeerId>),
+    /// Expels the whole invite, unless the cell has recorded another guest than this expelled one.
+    Review(Branch, PeerId),
+    /// Has those recorded who were [`Spared`]. With the id of the invite's code, once that is known.
+    Spare(Branch, Option<CodeId>),
+    /// It asks no cell itself, but opens a visit to each maker.
+    Forecast(Box<Walk>),
+    /// Lists a maker's invites for the forecast with this serial.
+    Visit(u32),
+}
+
+/// One invite, from its cell or from the lineages of its guests.
+struct Found<'a> {
+    maker: Lineage,
+    key: PeerId,
+    guests: Vec<PeerId>,
+    recorded: Option<&'a Recorded>,
+}
+
+impl Found<'_> {
+    /// An only guest goes with its whole invite, and so with any key that it has yet to bring. One with a known fellow
+    /// goes alone, whatever is learned later.
+    fn expulsion(&self, net: &Net, guest: Option<PeerId>, knows_all_guests: bool) -> Expulsion {
+        let (by, maker, key) = (&net.identity, &self.maker, self.key);
+        match guest {
+            Some(_) if self.guests.len() > 1 => Expulsion::sign(by, maker, key, guest),
+            Some(guest) if !knows_all_guests => Expulsion::sign_to_review(by, maker, key, guest),
+            _ => Expulsion::sign(by, maker, key, None),
+        }
+    }
+}
+
+impl Requests {
+    pub fn load(spared: Option<&Bytes>) -> Self {
+        Self { spared: spared.and_then(|it| decode(it).ok()).unwrap_or_default(), ..Self::default() }
+    }
+
+    fn write_spared(&self, env: &mut Env) {
+        env.disk.put_casually(Record::Spared, encode(&self.spared));
+        env.disk.hurry();
+    }
+
+    pub fn begin(&mut self, net: &mut Net, asker: (ClientId, Tag), maker: PeerId, task: Task) {
+        if self.open.len() >= MAX_OPEN {
+            match self.open.iter().position(|request| request.asker.is_none()) {
+                Some(answered) => _ = self.open.remove(answered),
+                None => return fail(net, Some(asker), "too many requests are waiting; try again"),
+            }
+        }
+        self.open(net, Some(asker), maker, task);
+    }
+
+    /// It leaves room for clients. The rest follow as these end.
+    pub(super) fn begin_reviews(&mut self, net: &mut Net) {
+        let is_admitted = net.lineages.is_admitted(net.me.id);
+        let own = net.lineages.expulsions.to_review(net.me.id);
+        for (maker, branch, guest) in Vec::from_iter(own.map(|(it, key, guest)| (it.peer(), it.branch_of(key), guest)))
+        {
+            let is_open = |it: &Request| matches!(it.task, Task::Review(of, whom) if (of, whom) == (branch, guest));
+            let is_due = !self.reviewed.contains(&(branch, guest)) && !self.open.iter().any(is_open);
+            if is_admitted && is_due && self.open.len() < MAX_OPEN / 2 {
+                self.open(net, None, maker, Task::Review(branch, guest));
+            }
+        }
+        for Spared { maker, invite, .. } in self.spared.clone() {
+            let is_open = self.open.iter().any(|it| matches!(it.task, Task::Spare(of, _) if of == invite));
+            if is_admitted && !is_open && self.open.len() < MAX_OPEN / 2 {
+                self.open(net, None, maker, Task::Spare(invite, None));
+            }
+        }
+    }
+
+    fn open(&mut self, net: &mut Net, asker: Option<(ClientId, Tag)>, maker: PeerId, task: Task) {
+        self.serial = self.serial.wrapping_add(1).max(net.rng.u32(..1 << 31));
+        let (serial, now) = (self.serial, net.now);
+        self.open.push(Request { asker, serial, maker, task, tries: 0, began: now, next: now });
+        self.wake = Some(now);
+    }
+
+    /// This peer has been admitted, or has found the way to a cell.
+    pub fn hurry(&mut self, net: &Net, cell: Option<wire::CellId>) {
+        for request in &mut self.open {
+            if cell.is_none_or(|cell| cell == tree::home_of(&net.world, request.maker)) {
+                (request.next, self.wake) = (net.now, Some(net.now));
+            }
+        }
+    }
+
+    /// That peer has just shown its lineage.
+    pub(super) fn on_lineage(&mut self, now: Time, peer: PeerId) {
+        for request in &mut self.open {
+            if let Task::Forecast(walk) = &mut request.task
+                && walk.note_shown(peer)
+            {
+                (request.next, self.wake) = (now, Some(now));
+            }
+        }
+    }
+
+    pub fn wake(&self) -> Time {
+        self.wake.unwrap_or(Time::NEVER)
+    }
+}
+
+impl Peer {
+    pub(super) fn tend_requests(&mut self) {
+        let now = self.env.net.now;
+        // The others stay in the list meanwhile, or an expulsion would begin their reviews a second time.
+        while let Some(due) = self.requests.open.iter().position(|request| request.next <= now) {
+            let mut request = self.requests.open.remove(due);
+            if self.pursue(&mut request) {
+                self.requests.open.push(request);
+            }
+        }
+        self.requests.wake = self.requests.open.iter().map(|request| request.next).min();
+    }
+
+    /// Returns whether it is still open.
+    fn pursue(&mut self, request: &mut Request) -> bool {
+        let (now, me, maker) = (self.env.net.now, self.env.net.me.id, request.maker);
+        let (waited, is_admitted) = (now - request.began, self.env.net.lineages.is_admitted(me));
+        request.next = now + ASK_AGAIN;
+        if !is_admitted {
+            let is_hopeless = waited >= PATIENCE.1 || self.applicant.as_ref().is_none_or(|it| it.rejection.is_some());
+            let why = self.admission().to_string();
+            fail(&mut self.env.net, request.asker.filter(|_| is_hopeless), &why);
+            return !is_hopeless;
+        }
+        if let Task::Forecast(_) = request.task {
+            return self.walk_on(request);
+        }
+        let mut is_long = waited >= PATIENCE.0;
+        if let Task::Make { terms, long } = &request.task {
+            let Some(invite) = self.invite(terms.clone()) else {
+                let why = format!("you are {MAX_DEPTH} invites from the founder, which is the most. Ask your inviter");
+                fail(&mut self.env.net, request.asker, &why);
+                return false;
+            };
+            (is_long, request.task) = (is_long || *long, Task::Record(Box::new(invite)));
+        }
+        let ask = match &request.task {
+            Task::Record(invite) if let Some(permit) = &invite.permit => {
+                // Its holder could sign for itself, so limits would bind only unaltered code.
+                let Terms { uses, expires, .. } = permit.stub.terms;
+                if is_long && uses.is_none() && expires.is_none() {
+                    reply(&mut self.env.net, request.asker.take(), |tag| Reply::Invite {
+                        tag,
+                        invite: invite.to_string(),
+                    });
+                }
+                InviteRequest::Record(permit.clone())
+            }
+            Task::List | Task::Expel(..) | Task::Visit(_) if waited >= PATIENCE.0 => {
+                return self.conclude(request, None);
+            }
+            Task::Withdraw(_, Some(code)) => InviteRequest::Withdraw(maker, *code),
+            Task::Spare(branch, Some(code))
+                if let Some(spared) = self.requests.spared.iter().find(|it| it.invite == *branch) =>
+            {
+                InviteRequest::Spare(maker, *code, spared.guest)
+            }
+            _ => InviteRequest::List(maker),
+        };
+        let cell = tree::home_of(&self.env.net.world, maker);
+        if let Task::Review(..) = request.task {
+            request.next = now + waited.clamp(ASK_AGAIN, REVIEW_AGAIN);
+        } else if let Task::Spare(..) = request.task {
+            request.next = now + (waited / 4).clamp(ASK_AGAIN, SPARE_AGAIN);
+        } else if waited >= if request.asker.is_some() { PATIENCE.1 } else { KEEP_RECORDING } {
+            let why = format!("the hosts of cell {cell}, which keeps these invites, did not answer; try again later");
+            fail(&mut self.env.net, request.asker, &why);
+            return false;
+        }
+        self.env.petition(cell, Petition::Invites(request.serial, ask));
+        if request.tries > 0 {
+            self.env.doubt(cell);
+        }
+        request.tries += 1;
+        true
+    }
+
+    /// Returns whether the forecast is still open.
+    fn walk_on(&mut self, request: &mut Request) -> bool {
+        let (net, requests) = (&mut self.env.net, &mut self.requests);
+        let Task::Forecast(walk) = &mut request.task else { return false };
+        let is_visit = |it: &Request| matches!(it.task, Task::Visit(of) if of == request.serial);
+        let visits = requests.open.iter().filter(|it| is_visit(it)).count();
+        // It leaves room for clients.
+        let room = VISITS_AT_ONCE.saturating_sub(visits).min((MAX_OPEN - 8).saturating_sub(requests.open.len()));
+        let makers = Vec::from_iter(std::iter::from_fn(|| walk.next_maker()).take(room));
+        let is_done = visits == 0 && room > 0 && makers.is_empty() && !walk.question(net);
+        if is_done || net.now - request.began >= WALK_FOR {
+            requests.open.retain(|it| !is_visit(it));
+            let forecast = walk.forecast(&net.lineages);
+            reply(net, request.asker, |tag| Reply::Forecast { tag, forecast });
+            return false;
+        }
+        makers.into_iter().for_each(|maker| requests.open(net, None, maker, Task::Visit(request.serial)));
+        true
+    }
+
+    /// `makers` is what the cell has answered, if it has.
+    fn end_visit(&mut self, forecast: u32, maker: PeerId, makers: Option<&[Maker]>) {
+        let (env, requests) = (&self.env, &mut self.requests);
+        let Some(request) = requests.open.iter_mut().find(|it| it.serial == forecast) else { return };
+        let Task::Forecast(walk) = &mut request.task else { return };
+        for (branch, invite) in find(&env.net, maker, makers.unwrap_or_default()) {
+            walk.note_invite(invite.maker.clone(), describe(env, &self.friends, branch, invite));
+        }
+        if makers.is_some() {
+            walk.note_answer(maker);
+        }
+        (request.next, requests.wake) = (env.net.now, Some(env.net.now));
+    }
+
+    pub(super) fn on_invites(&mut self, cell: wire::CellId, serial: u32, makers: &[Maker], is_full: bool) {
+        let (net, open) = (&mut self.env.net, &mut self.requests.open);
+        let is_it = |it: &mut Request| it.serial == serial && tree::home_of(&net.world, it.maker) == cell;
+        let Some(mut request) = open.extract_if(.., is_it).next() else { return };
+        let is_open = match &request.task {
+            Task::Record(invite) => {
+                let is_recorded = makers.iter().flat_map(|it| &it.invites).any(|it| it.stub.code == invite.code.id());
+                if is_recorded {
+                    let invite = Invite { permit: None, ..Invite::clone(invite) }.to_string();
+                    reply(net, request.asker, |tag| Reply::Invite { tag, invite });
+                } else if is_full {
+                    fail(net, request.asker, "your home cell has no room for more invites. Ask a friend to make one");
+                }
+                !is_recorded && !is_full
+            }
+            &Task::Review(branch, guest) => return self.review(request.maker, branch, guest, makers),
+            Task::Spare(..) => self.spare(&mut request, makers, is_full),
+            _ => self.conclude(&mut request, Some(makers)),
+        };
+        if is_open {
+            self.requests.wake = Some(self.requests.wake().min(request.next));
+            self.requests.open.push(request);
+        }
+    }
+
+    /// Keys that the cell has not recorded are no reason to spare the invite: the guest may have signed them.
+    fn review(&mut self, maker: PeerId, branch: Branch, guest: PeerId, makers: &[Maker]) {
+        self.requests.reviewed.insert((branch, guest));
+        let net = &self.env.net;
+        let recorded = find(net, maker, makers).remove(&branch).and_then(|it| it.recorded);
+        let has_no_other = recorded.is_none_or(|it| it.guests.iter().all(|(it, _)| *it == guest));
+        let own = net.lineages.expulsions.to_review(net.me.id).find(|(it, key, _)| it.branch_of(*key) == branch);
+        if let Some((maker, key, _)) = own.filter(|_| has_no_other) {
+            let (me, expulsion) = (net.me, Expulsion::sign(&net.identity, maker, key, None));
+            self.on_expulsions(me, &[expulsion], true);
+        }
+        self.requests.begin_reviews(&mut self.env.net);
+    }
+
+    /// Returns whether any of the invite's spared guests can still be recorded, and has yet to be.
+    fn spare(&mut self, request: &mut Request, makers: &[Maker], is_full: bool) -> bool {
+        let (net, spared) = (&self.env.net, &mut self.requests.spared);
+        let Task::Spare(branch, code) = &mut request.task else { return false };
+        let Some(invite) = find(net, request.maker, makers).remove(branch).and_then(|it| it.recorded) else {
+            return true;
+        };
+        let (before, is_hopeless) = (spared.len(), is_full || invite.rejection(net.date().as_secs()).is_some());
+        spared.retain(|it| it.invite != *branch || !is_hopeless && !invite.has_guest(it.guest));
+        let (has_progressed, is_open) = (spared.len() < before, spared.iter().any(|it| it.invite == *branch));
+        if code.replace(invite.stub.code).is_none() || has_progressed {
+            (request.began, request.next) = (net.now, net.now);
+        }
+        if has_progressed {
+            self.requests.write_spared(&mut self.env);
+        }
+        is_open
+    }
+
+    /// Whether our own replica of the maker's home shows, however old it is, that the cell can have recorded no other guest.
+    fn has_room_for_no_other(&self, invite: &Found, guest: PeerId) -> bool {
+        let (maker, chain) = (invite.maker.peer(), invite.maker.chain());
+        let is_closed = |it: &Recorded| {
+            (it.is_withdrawn || it.stub.terms.uses == Some(1)) && it.guests.iter().all(|(it, _)| *it == guest)
+        };
+        let shows_it = |state: &State| {
+            let mut invites = state.invites.of(maker).filter(|it| it.lineage == chain).flat_map(|it| &it.invites);
+            invites.any(|it| it.stub.grant.key == invite.key && is_closed(it))
+        };
+        self.host.read(&self.env, tree::home_of(&self.env.net.world, maker), shows_it) == Some(true)
+    }
+
+    fn expel(&mut self, invite: &Found, guest: Option<PeerId>, has_cell_answered: bool) {
+        let (net, maker, branch) = (&self.env.net, invite.maker.peer(), invite.maker.branch_of(invite.key));
+        let knows_all_guests =
+            has_cell_answered || guest.is_some_and(|guest| self.has_room_for_no_other(invite, guest));
+        let (me, expulsion) = (net.me, invite.expulsion(net, guest, knows_all_guests));
+        let is_unrecorded = |fellow: &&PeerId| {
+            guest.is_some_and(|guest| guest != **fellow) && invite.recorded.is_none_or(|it| !it.has_guest(**fellow))
+        };
+        let fellows = invite.guests.iter().filter(is_unrecorded).map(|&guest| Spared { maker, invite: branch, guest });
+        let fellows = Vec::from_iter(fellows.filter(|it| !self.requests.spared.contains(it)));
+        if !fellows.is_empty() {
+            self.requests.spared.extend(fellows);
+            self.requests.write_spared(&mut self.env);
+        }
+        self.on_expulsions(me, &[expulsion], true);
+        self.requests.begin_reviews(&mut self.env.net);
+    }
+
+    /// Does what the cell's list allows, or without one, what the lineages that we know do. Returns whether it is still open.
+    fn conclude(&mut self, request: &mut Request, makers: Option<&[Maker]>) -> bool {
+        if let Task::Visit(forecast) = request.task {
+            self.end_visit(forecast, request.maker, makers);
+            return false;
+        }
+        let net = &mut self.env.net;
+        let found = find(net, request.maker, makers.unwrap_or_default());
+        if let Task::Withdraw(branch, _) | Task::Expel(branch, _) = request.task {
+            let guest = if let Task::Expel(_, guest) = request.task { guest } else { None };
+            let invite = found.get(&branch).filter(|it| guest.is_none_or(|guest| it.guests.contains(&guest)));
+            let Some(invite) = invite.filter(|it| it.maker.passes_through(net.me.id)) else {
+                let why = match (invite, makers) {
+                    (Some(_), _) => "only the maker of that invite can do that, or somebody above them",
+                    (None, Some(_)) => "there is no such invite, or it has no such guest",
+                    (None, None) => {
+                        "the cell that keeps that invite did not answer, and this peer has not met its guest"
+                    }
+                };
+                fail(net, request.asker, why);
+                return false;
+            };
+            match (&mut request.task, invite.recorded) {
+                (Task::Withdraw(_, known), Some(recorded)) if !recorded.is_withdrawn => {
+                    if known.replace(recorded.stub.code).is_none() {
+                        request.next = net.now;
+                    }
+                    return true;
+                }
+                (Task::Withdraw(..), _) => {}
+                _ => {
+                    self.expel(invite, guest, makers.is_some());
+                    if let Some((Err(message), (client, tag))) = guest.map(|it| self.follow(it)).zip(request.asker) {
+                        self.env.disk.wait(Waiter::Reply(client, Box::new(Reply::Error { tag: Some(tag), message })));
+                        return false;
+                    }
+                }
+            }
+        }
+        let invites = found.into_iter().map(|(branch, it)| describe(&self.env, &self.friends, branch, it)).collect();
+        if let Some((client, tag)) = request.asker {
+            let reply = Reply::Invitations { tag, invites, is_complete: makers.is_some() };
+            self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
+        }
+        false
+    }
+
+    /// Expels a guest from the invite that it has moved to, if it has. [`Walk`] foretells this.
+    fn follow(&mut self, guest: PeerId) -> Result<(), String> {
+        let net = &self.env.net;
+        let Some(shown) = net.lineages.of(guest).filter(|_| net.lineages.is_admitted(guest)) else { return Ok(()) };
+        match shown.inviter().and_then(|maker| find(net, maker.peer(), &[]).remove(&shown.branch()?)) {
+            Some(invite) if invite.maker.passes_through(net.me.id) => {
+                self.expel(&invite, Some(guest), false);
+                Ok(())
+            }
+            _ => Err(format!(
+                "player {guest:.8} has lost its place below you, with all whom it invited from there. But it was last \
+                 seen under an invite that is not below you, and plays on by that unless it has moved since. Ask that \
+                 invite's maker, player {:.8}, or somebody above",
+                shown.inviter().unwrap_or(shown).peer()
+            )),
+        }
+    }
+
+    /// A long invite, whose permit is in no cell yet. `None` if this peer cannot invite.
+    pub fn invite(&mut self, mut terms: Terms) -> Option<Invite> {
+        let Env { net, secrets, .. } = &mut self.env;
+        let own = net.lineages.own.as_ref().filter(|own| own.depth() < MAX_DEPTH)?;
+        terms.label = terms.label.chars().take(MAX_LABEL).collect();
+        let (code, permit) = Permit::issue(&net.identity, own, terms, secrets);
+        Some(self.invite_with(code, permit))
+    }
+}
+
+fn find<'a>(net: &Net, maker: PeerId, makers: &'a [Maker]) -> BTreeMap<Branch, Found<'a>> {
+    let mut found = BTreeMap::new();
+    for Maker { lineage, invites } in makers {
+        let Some(maker) = lineage.verify(&net.world) else { continue };
+        for recorded in invites {
+            let (key, guests) = (recorded.stub.grant.key, recorded.guests.iter().map(|(guest, _)| *guest).collect());
+            found.insert(maker.branch_of(key), Found { maker: maker.clone(), key, guests, recorded: Some(recorded) });
+        }
+    }
+    // This also brings to light any guest that has signed for itself.
+    for guest in net.lineages.known().chain(&net.lineages.own).flat_map(Lineage::ancestry) {
+        if let Some((inviter, key)) = guest.inviter().filter(|it| it.peer() == maker).zip(guest.invite_key()) {
+            let unrecorded = || Found { maker: inviter.clone(), key, guests: Vec::new(), recorded: None };
+            let guests = &mut found.entry(inviter.branch_of(key)).or_insert_with(unrecorded).guests;
+            guests.extend(Some(guest.peer()).filter(|guest| !guests.contains(guest)));
+        }
+    }
+    found
+}
+
+fn describe(env: &Env, friends: &Friends, id: Branch, Found { maker, guests, recorded, .. }: Found) -> Invitation {
+    let (net, expulsions) = (&env.net, &env.net.lineages.expulsions);
+    let above = expulsions.expeller(&maker);
+    let guest = |peer| {
+        let came_as = recorded.and_then(|it| it.guests.iter().find(|(guest, _)| *guest == peer)).map(|it| plain(&it.1));
+        let name = friends.get(peer).name.or(came_as).filter(|name| !name.is_empty());
+        let has_moved = net.lineages.of(peer).map(|it| it.branch() != Some(id) && net.lineages.is_admitted(peer));
+        Guest { peer, name, expelled_by: expulsions.expeller_of_guest(&maker, id, peer), has_moved }
+    };
+    let Terms { uses, expires, label } = recorded.map(|it| it.stub.terms.clone()).unwrap_or_default();
+    let closed = (above.is_some() || expulsions.closes(id)).then_some(protocol::Rejection::Expelled);
+    Invitation {
+        id,
+        maker: maker.peer(),
+        code: recorded.map(|it| it.stub.code),
+        label: plain(&label),
+        uses,
+        expires,
+        closed: closed.or(recorded.and_then(|it| it.rejection(net.date().as_secs()))),
+        guests: guests.into_iter().map(guest).collect(),
+        is_below_you: maker.passes_through(net.me.id),
+    }
+}
+
+/// Labels and applicants' names are no actions, so no rule has looked at them.
+fn plain(text: &str) -> String {
+    text.replace(|c| !wire::printable(c), "")
+}
+
+fn reply(net: &mut Net, asker: Option<(ClientId, Tag)>, reply: impl FnOnce(Tag) -> Reply) {
+    if let Some((client, tag)) = asker {
+        net.reply(client, reply(tag));
+    }
+}
+
+fn fail(net: &mut Net, asker: Option<(ClientId, Tag)>, message: &str) {
+    reply(net, asker, |tag| Reply::Error { tag: Some(tag), message: message.into() });
+}

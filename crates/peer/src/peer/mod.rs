@@ -1,0 +1,284 @@
+//! The peer as a whole: starting, passing each input to the part that it concerns, and leaving.
+
+mod allowance;
+mod boot;
+mod chores;
+mod clients;
+mod dispatch;
+#[cfg(test)]
+mod gate_tests;
+pub(crate) mod habit;
+pub mod hostile;
+mod invites;
+mod lookups;
+mod outlook;
+mod standing;
+#[cfg(test)]
+mod tests;
+mod waiting;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use link::Condition;
+use wire::{Bug, Time, encode};
+
+use self::allowance::Allowances;
+use self::habit::Habit;
+use self::invites::Requests;
+#[cfg(test)]
+pub(crate) use self::invites::Spared;
+use crate::admission::{Applicant, Gate, Gossip};
+use crate::discovery::{self, DhtUse, HostNames};
+use crate::disk::Waiter;
+use crate::env::Env;
+use crate::friends::Friends;
+use crate::host::Host;
+use crate::inquiries::Inquiries;
+use crate::net::{GoBetweens, Goodbye};
+use crate::player::Player;
+use crate::{Batch, Effect, Input};
+
+/// The one periodic timer of an idle peer.
+const CHORES: Duration = Duration::from_secs(1);
+/// Woken this much too late, the peer knows that it was paused.
+const PAUSED: Duration = Duration::from_secs(1);
+/// How long the planted bug leaves writes in the page cache.
+const UNSYNCED: Duration = Duration::from_secs(5);
+
+pub struct Peer {
+    env: Env,
+    host: Host,
+    player: Player,
+    inquiries: Inquiries,
+    friends: Friends,
+    host_names: HostNames,
+    allowances: Allowances,
+    applicant: Option<Box<Applicant>>,
+    gate: Gate,
+    gossip: Gossip,
+    requests: Requests,
+    listening: SocketAddr,
+    mapped: Option<SocketAddr>,
+    dht: DhtUse,
+    go_betweens: GoBetweens,
+    habit: Habit,
+    chores_at: Time,
+    rounds: u32,
+    saved_contacts: usize,
+    saved_addresses: usize,
+    course: Course,
+    unsynced: Vec<(Time, Batch)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Course {
+    Running,
+    Leaving,
+    Gone,
+}
+
+impl Peer {
+    /// The time since 1970. The shell tells it at every turn, since that clock may be set at any moment.
+    pub fn set_wall_clock(&mut self, now: Time, date: Duration) {
+        self.env.net.wall_clock = (now, date);
+        self.friends.set_wall_clock(now, date.as_secs());
+    }
+
+    /// Before the first input: this peer means to stay for good, and has no player until a client asks for one.
+    pub fn set_always_on(&mut self) {
+        self.env.net.links.set_stay(link::Stay::AlwaysOn);
+        self.player.stand_by();
+    }
+
+    /// For a founder. The others get the table from their contacts.
+    pub fn set_providers(&mut self, table: &wire::ProviderTable) {
+        self.env.take_providers(encode(table));
+    }
+
+    /// Before the first input: these chunks stay, and count towards the limit, whether or not a replica needs them.
+    pub fn keep_chunks(&mut self, chunks: &[wire::ChunkRef]) {
+        self.env.chunks.pin(chunks);
+    }
+
+    pub fn set_limits(&mut self, limits: crate::Limits) {
+        self.env.net.links.set_max_kbit(self.env.net.now, limits.upload_kbit);
+        self.host.set_limits(limits);
+    }
+
+    /// For tests: shows `filter` each packet before it is encrypted.
+    pub fn set_filter(&mut self, filter: Option<link::Filter>) {
+        self.env.net.links.set_filter(filter);
+    }
+
+    /// For the simulator, whose chunks have no contents.
+    pub fn allow_stand_ins(&mut self) {
+        self.env.net.links.allow_stand_ins();
+    }
+
+    pub fn usage(&self) -> link::Usage {
+        self.env.net.links.usage()
+    }
+
+    /// Takes a UDP datagram from anybody at all.
+    pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+        self.set_time(now);
+        self.env.net.links.receive_among(now, from, datagram, |peer| self.env.net.lineages.is_admitted(peer));
+        self.drain_links();
+    }
+
+    pub fn handle(&mut self, now: Time, input: Input) {
+        self.set_time(now);
+        let Env { net, disk, chunks, planted, .. } = &mut self.env;
+        match input {
+            Input::Packet { from, packet } => {
+                net.links.inject(now, from, packet);
+                self.drain_links();
+            }
+            Input::Written { seq } if !planted.has(Bug::SkipFsync) => disk.written(now, seq),
+            Input::Written { .. } => {}
+            Input::ChunkStored(hash) => chunks.on_stored(net, hash),
+            Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
+            Input::ClientCame(client) => self.greet(client),
+            Input::Request(client, request) => self.on_request(client, request),
+            Input::ClientLeft(client) => self.player.forget(client),
+            Input::Listening(addr) => {
+                self.listening = addr;
+                net.links.listen_at(now, self.mapped.unwrap_or(addr));
+            }
+            Input::Mapped(outside) => {
+                if std::mem::replace(&mut self.mapped, outside) != outside {
+                    net.links.listen_at(now, outside.unwrap_or(self.listening));
+                }
+            }
+            Input::Discovered(contacts) => contacts.into_iter().for_each(|contact| discovery::dial(net, contact)),
+            Input::DhtRound { answered, sent } => {
+                self.dht = DhtUse { answers: Some(answered), sent: self.dht.sent.saturating_add(sent) }
+            }
+            Input::Leave if self.course == Course::Running => {
+                self.course = Course::Leaving;
+                net.goodbye = Some(Goodbye::new(now, self.host.leavers(net)));
+                net.links.set_condition(now, Condition::Leaving);
+                self.host.call_the_absent(net);
+                self.remember(true);
+                self.player.say_goodbye(&mut self.env);
+                self.save_contacts_and_clocks();
+                self.host.stir_all(false);
+            }
+            Input::Leave => {}
+        }
+    }
+
+    /// A hint that the peer is about to be woken, with packets from `senders`. It only makes that cheaper.
+    pub fn anticipate(&self, senders: impl Iterator<Item = wire::PeerId>) {
+        wire::prefetch_spare(&self.env.net.effects);
+        senders.for_each(|sender| self.env.net.links.anticipate(sender));
+    }
+
+    /// Does what is due by `now`, and appends all effects so far to `effects`.
+    pub fn flush(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        self.set_time(now);
+        self.fire_timers();
+        loop {
+            self.settle();
+            let Some(batch) = self.env.disk.take_batch(now) else { break };
+            if !self.env.planted.has(Bug::SkipFsync) {
+                // First, so that the disk works while the packets go out.
+                effects.push(Effect::Write(batch));
+                break;
+            }
+            self.env.disk.written(now, batch.seq);
+            self.unsynced.push((now + UNSYNCED, batch));
+        }
+        effects.extend(self.unsynced.extract_if(.., |(due, _)| now >= *due).map(|(_, batch)| Effect::Write(batch)));
+        effects.append(&mut self.env.net.effects);
+        effects.extend(self.env.net.links.flush(now).map(|(to, datagram)| Effect::Transmit { to, datagram }));
+        if now >= self.exit_at() {
+            self.course = Course::Gone;
+            effects.extend(self.host.kept_votes(&self.env.net).map(Effect::Note));
+            effects.push(Effect::Exit);
+        }
+    }
+
+    /// When `flush` must be called again even if nothing arrives.
+    pub fn next_wake(&self) -> Time {
+        let Env { net, routes, chunks, feeds, .. } = &self.env;
+        let parts =
+            [routes.wake(), chunks.wake(), feeds.wake(), self.host.wake(), self.player.wake, self.inquiries.wake()];
+        parts
+            .into_iter()
+            .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
+            .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
+            .fold(self.chores_at, Time::min)
+    }
+
+    fn exit_at(&self) -> Time {
+        let Env { net, disk, .. } = &self.env;
+        let Some(goodbye) = net.goodbye.as_ref().filter(|_| self.course == Course::Leaving) else { return Time::NEVER };
+        let forwards = net.links.forwards_for_a_leaver(net.now);
+        let to_stay = || forwards || self.host.is_handing_on(net, goodbye.overlaps);
+        goodbye.ends_at(net.now, forwards || self.host.is_needed() || !disk.is_idle(), to_stay)
+    }
+
+    fn set_time(&mut self, now: Time) {
+        self.env.net.now = now;
+        if now - self.chores_at > PAUSED {
+            self.chores_at = now;
+            self.env.disk.forgive(now);
+            self.host.stir_all(true);
+        }
+    }
+
+    fn fire_timers(&mut self) {
+        let Env { net, routes, chunks, feeds, .. } = &mut self.env;
+        let now = net.now;
+        if now >= net.links.next_wake() {
+            net.links.tick(now);
+        }
+        net.overlay.set_send_delay(net.links.lookup_delay(now));
+        if now >= net.overlay.next_wake() {
+            net.overlay.tick(now);
+        }
+        if now >= routes.wake() {
+            routes.tend(net);
+        }
+        if now >= chunks.wake() {
+            chunks.tend(net);
+        }
+        if now >= feeds.wake() {
+            feeds.tend(net, routes);
+        }
+        self.tend_application();
+        if now >= self.chores_at {
+            self.chores_at = now + CHORES;
+            self.do_chores();
+        }
+    }
+
+    /// Lets the parts react to each other until all are quiet.
+    fn settle(&mut self) {
+        loop {
+            while let Some(waiter) = self.env.disk.next_released() {
+                match waiter {
+                    Waiter::Replica(cell) => self.host.on_written(cell, self.env.disk.durable()),
+                    Waiter::Player => self.player.wake = self.env.net.now,
+                    Waiter::Send(to, message) => self.env.net.send(&to, *message),
+                    Waiter::Reply(client, reply) => self.env.net.reply(client, *reply),
+                }
+            }
+            self.host.drive(&mut self.env);
+            if std::mem::take(&mut self.env.feeds.stirred) || self.env.net.now >= self.player.wake {
+                self.player.tend(&mut self.env);
+            }
+            if self.env.net.now >= self.inquiries.wake() {
+                self.tend_inquiries();
+            }
+            if self.env.net.now >= self.requests.wake() {
+                self.tend_requests();
+            }
+            if !(self.drain_signals() | self.drain_overlay() | self.drain_links()) {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! What the shell needs in order to announce this peer, and to search for others.
+
+use overlay::Key;
+use wire::{CellId, HostName};
+
+use crate::Peer;
+use crate::discovery::Outlook;
+use crate::net::Net;
+
+/// How many peers speak for a connected world, whatever its size. So its load on the DHT does not grow with it.
+const ANNOUNCERS: usize = 3;
+
+impl Peer {
+    /// Has others remember this peer by a name as well as by its address.
+    pub fn set_host_name(&mut self, host: Option<HostName>) {
+        self.host_names.own = host;
+    }
+
+    pub fn outlook(&self) -> Outlook {
+        let Net { overlay, world, .. } = &self.env.net;
+        let is_alone = overlay.is_empty() || !overlay.is_joined();
+        Outlook {
+            contacts: self.best_contacts(),
+            is_alone,
+            // Any key will do on which all agree.
+            is_announcer: is_alone || overlay.is_among_closest(Key::of_cell(world, CellId(0)), ANNOUNCERS),
+            missing: self.host_names.others.iter().filter(|named| !overlay.is_in_touch(named.id)).cloned().collect(),
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Passes news of admissions and expulsions to the parts of the peer that it concerns.
+
+use protocol::{Admission, Friend, Rejection};
+use wire::{Blob, Chain, Contact, Hash, Invite, Lineage, encode};
+
+use crate::Peer;
+use crate::admission::{self, Applicant};
+use crate::disk::Record;
+use crate::lineages::Expulsions;
+use crate::message::{AdmissionTalk, Expulsion};
+
+impl Peer {
+    pub(super) fn on_admission_talk(&mut self, from: Contact, talk: AdmissionTalk) {
+        let net = &mut self.env.net;
+        match talk {
+            AdmissionTalk::Who => self.gate.on_asked(net, from),
+            AdmissionTalk::Lineage(chain, digest) => {
+                let Some(lineage) = chain.verify(&net.world).filter(|it| it.peer() == from.id) else { return };
+                let is_news = net.lineages.of(from.id) != Some(&lineage);
+                net.lineages.note(lineage);
+                self.requests.on_lineage(net.now, from.id);
+                self.on_digest(from, digest);
+                let net = &mut self.env.net;
+                match net.lineages.is_admitted(from.id) {
+                    true if net.links.state(from.id).1 == link::Condition::Leaving => {}
+                    true => net.overlay.heard(net.now, from),
+                    false => admission::shut_out(net, from.id),
+                }
+                if net.lineages.is_admitted(from.id) {
+                    net.links.set_admitted(from.id, true);
+                    self.env.routes.on_admitted(net, from.id);
+                }
+                is_news.then(|| self.host.on_peer(from.id, false));
+                for (from, message) in self.gate.release(from.id) {
+                    if admission::has_standing(&self.env.net, &self.host, from.id, &message) {
+                        self.dispatch(from, *message, Blob::default());
+                    }
+                }
+            }
+            AdmissionTalk::Digest(digest) => self.on_digest(from, digest),
+            AdmissionTalk::Have { ids, answer } => self.gossip.on_have(net, from, &ids, answer),
+            AdmissionTalk::Expulsions { expulsions, is_news } => self.on_expulsions(from, &expulsions, is_news),
+        }
+    }
+
+    fn on_digest(&mut self, from: Contact, digest: Option<Hash>) {
+        let net = &mut self.env.net;
+        // No earlier expulsion is left to hear of, and the invite is no pardon for a later one.
+        // Two who are equally far behind agree too, so we must also know all that the invite's maker knew.
+        let known = &net.lineages.expulsions;
+        let is_current = net.lineages.is_admitted(from.id) && digest == known.digest();
+        self.gate.reserve.take_if(|(_, pardoned)| is_current && *pardoned & !known.filter() == 0);
+        self.gossip.on_digest(net, from, digest);
+    }
+
+    /// For a member who has just been given a new invite: it applies if the first peers that it meets say that it is out.
+    pub fn keep_in_reserve(&mut self, invite: &Invite, name: &str) {
+        let pardoned = if self.may_be_pardoned_by(invite) { invite.expelled } else { 0 };
+        self.gate.reserve = Applicant::new(&self.env.net, invite, name).map(|it| (Box::new(it), pardoned));
+    }
+
+    /// Whether it has an invite in reserve, and has yet to hear if that is needed.
+    pub fn has_reserve(&self) -> bool {
+        self.gate.reserve.is_some()
+    }
+
+    /// Whether the maker of this invite may have known this peer to be expelled.
+    pub fn may_be_pardoned_by(&self, invite: &Invite) -> bool {
+        self.lineage().is_some_and(|own| Expulsions::may_be_in(invite.expelled, own))
+    }
+
+    pub(super) fn on_expulsions(&mut self, from: Contact, expulsions: &[Expulsion], is_news: bool) {
+        if self.gossip.learn(&mut self.env, from, expulsions, is_news) {
+            self.host.stir_all(false);
+            let is_out = !self.env.net.lineages.is_admitted(self.env.net.me.id);
+            self.applicant = self.gate.reserve.take_if(|_| is_out).map(|(it, _)| it).or(self.applicant.take());
+            self.mind_own_standing();
+        }
+    }
+
+    pub(super) fn tend_application(&mut self) {
+        let Some(applicant) = self.applicant.as_mut().filter(|it| self.env.net.now >= it.wake) else { return };
+        applicant.tend(&mut self.env);
+        applicant.go_ahead(&self.env.net).into_iter().for_each(|lineage| self.adopt(lineage));
+    }
+
+    fn adopt(&mut self, lineage: Lineage) {
+        self.env.net.lineages.set_own(lineage);
+        self.gate.on_admitted(&mut self.env.net);
+        self.requests.hurry(&self.env.net, None);
+        self.mind_own_standing();
+    }
+
+    /// The answer of the cell to which this peer has applied.
+    pub(super) fn on_verdict(&mut self, cell: wire::CellId, verdict: Result<Box<(Chain, wire::Stub)>, Rejection>) {
+        let (net, Some(applicant)) = (&mut self.env.net, self.applicant.as_mut().filter(|it| it.cell == cell)) else {
+            return;
+        };
+        let (maker, stub) = match verdict {
+            Ok(granted) => *granted,
+            Err(why) => {
+                applicant.on_rejected(net.now, why);
+                net.lineages.own.take_if(|_| applicant.has_gone_ahead);
+                self.requests.hurry(net, None);
+                return self.mind_own_standing();
+            }
+        };
+        let Some(lineage) = applicant.sign(net, &maker, &stub) else { return };
+        self.env.disk.put_casually(Record::Lineage, encode(&lineage.chain()));
+        self.env.disk.hurry();
+        self.applicant = None;
+        self.adopt(lineage);
+    }
+
+    pub(super) fn mind_own_standing(&mut self) {
+        let admission = self.admission();
+        self.player.on_admission(self.env.net.now, admission);
+        self.requests.begin_reviews(&mut self.env.net);
+    }
+
+    /// Whether it still asks to be admitted, though it may have gone ahead with a long invite.
+    pub fn is_applying(&self) -> bool {
+        self.applicant.is_some()
+    }
+
+    pub fn admission(&self) -> Admission {
+        let lineages = &self.env.net.lineages;
+        match (&self.applicant, lineages.own.as_ref().map(|own| lineages.expulsions.expeller(own))) {
+            (_, Some(None)) => Admission::Admitted,
+            (Some(applicant), _) if applicant.rejection.is_none() && !applicant.has_gone_ahead => {
+                Admission::Applying { cell: applicant.cell }
+            }
+            (Some(applicant), None) if let Some(why) = applicant.rejection => Admission::Rejected { why },
+            (_, Some(Some(by))) => Admission::Expelled { by },
+            _ => Admission::Rejected { why: Rejection::Unknown },
+        }
+    }
+
+    /// From the founder down to this peer.
+    pub(super) fn ancestry(&self) -> Vec<Friend> {
+        let ancestry = self.env.net.lineages.own.iter().flat_map(|own| own.ancestry());
+        let mut friends: Vec<_> = ancestry.map(|it| self.friends.get(it.peer())).collect();
+        friends.reverse();
+        friends
+    }
+
+    pub fn lineage(&self) -> Option<&wire::Lineage> {
+        self.env.net.lineages.own.as_ref()
+    }
+
+    /// Whether this peer knows that this lineage has been expelled.
+    pub fn knows_of_expulsion(&self, lineage: &wire::Lineage) -> bool {
+        self.env.net.lineages.expulsions.expeller(lineage).is_some()
+    }
+}

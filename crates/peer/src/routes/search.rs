@@ -1,0 +1,135 @@
+//! Searching for a cell's coordinator, in rounds: among its known members, and then through the overlay.
+
+use std::time::Duration;
+
+use wire::{CellId, Index, Time};
+
+use super::{INTEREST, Lookup, MAX_ROUTES, Route, Routes, Search};
+use crate::message::{Message, RouteTalk};
+use crate::net::{Net, Quest};
+
+/// Between rounds of asking, at first. An election takes about this long.
+const ROUND: Duration = Duration::from_millis(300);
+/// Rounds slow down to this for a cell that stays silent.
+const SLOWEST_ROUND: Duration = Duration::from_secs(2);
+pub(super) const ASKED_A_ROUND: usize = 3;
+
+impl Routes {
+    pub fn on_lookup_refused(&mut self, now: Time, cell: CellId) {
+        let search = self.routes.get_mut(&cell).and_then(|route| route.search.as_mut());
+        search.into_iter().for_each(|search| search.lookup = Lookup::NotBefore(now + ROUND));
+    }
+
+    pub fn wake(&self) -> Time {
+        self.wake.unwrap_or(Time::NEVER)
+    }
+
+    pub fn tend(&mut self, net: &mut Net) {
+        self.wake = None;
+        self.claims.expire(net.now);
+        for cell in self.searching.clone() {
+            self.run_round(net, cell);
+        }
+    }
+
+    pub(super) fn may_search(&mut self, net: &Net, cell: CellId) -> bool {
+        self.crowd.as_mut().is_none_or(|crowd| crowd.cell != cell || crowd.has_waited(net))
+    }
+
+    /// For a cell that nobody is waiting for.
+    pub fn search(&mut self, net: &mut Net, cell: CellId) {
+        if self.may_search(net, cell) {
+            self.open_search(net, cell, false, 0);
+        }
+    }
+
+    /// Begins at `round`, if no search is under way. Round 0 is at once, and asks the coordinator.
+    pub(super) fn open_search(&mut self, net: &mut Net, cell: CellId, needed: bool, round: u32) {
+        let now = net.now;
+        // Those that others prompt must not keep out one that somebody waits for.
+        let room = if needed { 2 * MAX_ROUTES } else { MAX_ROUTES };
+        if !net.world.contains(cell) || self.searching.len() >= room {
+            return;
+        }
+        let route = self.route(net, cell);
+        let idle = route.search.is_none();
+        let lookup = Lookup::NotBefore(now);
+        let fresh = Search {
+            round,
+            asked: now,
+            next: now + ROUND * round,
+            until: now,
+            lookup,
+            needed,
+            is_check: false,
+            answered: 0,
+            seconded: 0,
+        };
+        let search = route.search.get_or_insert(fresh);
+        (search.until, search.needed) = (now + INTEREST, search.needed || needed);
+        if idle {
+            self.searching.push(cell);
+            self.run_round(net, cell);
+        }
+    }
+
+    pub(super) fn end_search(&mut self, net: &mut Net, cell: CellId) {
+        let Some(search) = self.routes.get_mut(&cell).and_then(|route| route.search.take()) else { return };
+        if let Lookup::Running(lookup) = search.lookup {
+            net.end_lookup(lookup);
+        }
+        self.searching.retain(|&searched| searched != cell);
+    }
+
+    fn run_round(&mut self, net: &mut Net, cell: CellId) {
+        let Some(Route { hint, vouched_until, is_witnessed, teller, search: Some(search), .. }) =
+            self.routes.get_mut(&cell)
+        else {
+            return;
+        };
+        if net.now >= search.until {
+            return self.end_search(net, cell);
+        }
+        // The questions would only wait, and each would be a handshake more.
+        let is_unsent = net.now - search.asked < net.links.lookup_delay(net.now);
+        if net.now >= search.next && search.round > 0 && (net.is_backed_up() || is_unsent) {
+            search.next = net.now + ROUND;
+        }
+        let due = net.now >= search.next;
+        if due {
+            // Idle curiosity begins with the coordinator alone.
+            let doubt = search.needed || search.round > 0;
+            let hearsay = net.now >= *vouched_until;
+            let members = if doubt || hint.coordinator.is_none() { ASKED_A_ROUND.min(hint.voters.len()) } else { 0 };
+            let others = hint.voters.iter().cycle().skip(search.round as usize * members).take(members);
+            let roster = if hearsay || hint.voters.len() < ASKED_A_ROUND || doubt && search.round % 4 == 3 {
+                Index(0)
+            } else {
+                hint.roster
+            };
+            // Our own replica may have come to life since, or been handed the cell, and no other host may be there to say so.
+            let own = (search.round == 0 || net.is_small_world() || hint.voters.is_empty()).then_some(net.me);
+            let payer = teller.filter(|_| (hearsay || *is_witnessed) && self.claims.are_about(cell));
+            for asked in
+                hint.coordinator.iter().chain(others.filter(|&&voter| Some(voter) != hint.coordinator)).chain(&own)
+            {
+                let roster = if *is_witnessed && asked.id == net.me.id { Index(0) } else { roster };
+                if payer.is_none_or(|payer| self.tellers.may_ask(net, payer, asked.id)) {
+                    net.send(asked, Message::Route(cell, RouteTalk::Where { doubt, roster }));
+                }
+            }
+
+            let lost = hint.voters.is_empty() && (hint.coordinator.is_none() || search.round > 0);
+            let hopeless = search.round >= search.answered + 3 || search.round % 8 == 7;
+            if (lost || hopeless) && matches!(search.lookup, Lookup::NotBefore(time) if net.now >= time) {
+                search.lookup = Lookup::Running(net.look_up(Quest::Route(cell)));
+            }
+            search.next = net.now + (ROUND + ROUND * search.round / 4).min(SLOWEST_ROUND);
+            (search.asked, search.round) = (net.now, search.round + 1);
+        }
+        self.wake = Some(self.wake.map_or(search.next, |wake| wake.min(search.next)));
+        if due {
+            self.ask_parent(net, cell);
+        }
+    }
+}
