@@ -1,13 +1,13 @@
-//! Changing the roster, and whose votes count meanwhile.
+//! Changing the configuration, and whose votes count meanwhile.
 //!
-//! The `raft` crate goes by a roster once it is known to be committed. But a coordinator may commit a change and die
-//! with that knowledge, and those who are left may be a majority of the new roster and not of the old. So a candidate
-//! may also go *ahead*, by the change in its log, as the Raft paper has it.
+//! The `raft` crate goes by a configuration once it is known to be committed. But a coordinator may commit a change and
+//! die with that knowledge, and those who are left may be a majority of the new configuration and not of the old. So a
+//! candidate may also go *ahead*, by the change in its log, as the Raft paper has it.
 //!
-//! Either majority will do, because those of neighbouring rosters overlap. Rosters that are two changes apart must then
-//! never be in use at once, and a change needs no commit to come into use. So between two changes of voters a
-//! coordinator commits an entry. Whoever has that entry knows the first change to be committed, and whoever lacks it can
-//! no longer be elected. An admission serves.
+//! Either majority will do, because those of neighbouring configurations overlap. Configurations that are two changes
+//! apart must then never be in use at once, and a change needs no commit to come into use. So between two changes of
+//! voters a coordinator commits an entry. Whoever has that entry knows the first change to be committed, and whoever
+//! lacks it can no longer be elected. An admission serves.
 //!
 //! A change that is logged cannot be taken back, and the group may need it finished before it can do anything else. So a
 //! *roll call* comes first: an entry that is proposed after the change was chosen. A majority of the voters before and one
@@ -16,8 +16,8 @@
 //!
 //! They may still go in the round trip that follows. A majority of an odd group can then commit a change which leaves it
 //! only half of an even one. A coordinator that finds itself so logs the reverse, and is elected ahead by that. No entry
-//! need come between the two, since they bring no third roster into use. It does the same at any later time for a voter that it
-//! has demoted, if that runs and would make up the majority.
+//! need come between the two, since they bring no third configuration into use. It does the same at any later time for
+//! a voter that it has demoted, if that runs and would make up the majority.
 
 use std::time::Duration;
 
@@ -25,8 +25,8 @@ use wire::{Bytes, Index, MemberId, Time};
 
 use crate::group::Phase;
 use crate::message::Body;
-use crate::records::{ROSTER, roster_record};
-use crate::{Change, Entry, Group, Liveness, Output, Payload, Roster, Standing};
+use crate::records::{CONFIGURATION, config_record};
+use crate::{Change, Configuration, Entry, Group, Liveness, Output, Payload, Standing};
 
 /// Once a roll call is committed, how long the rest of the answers are waited for. Then the change is dropped.
 const ROLL_CALL: Duration = Duration::from_secs(2);
@@ -49,7 +49,7 @@ struct Waiting {
 }
 
 /// The restart rule counts on two voters needing each other, once they have settled. Until then they may go back.
-fn can_go_ahead(applied: &Roster, logged: &Roster) -> bool {
+fn can_go_ahead(applied: &Configuration, logged: &Configuration) -> bool {
     let goes_back = |id| applied.get(id).zip(logged.get(id)).is_some_and(|(now, next)| now.voter != next.voter);
     applied.voters().count() > 2 || applied.changed.is_some_and(goes_back)
 }
@@ -65,8 +65,8 @@ impl Group {
     /// it hands over, and its successor does.
     pub fn change(&mut self, change: Change) -> bool {
         let allowed = self.can_change() && !change.unseats(self.me);
-        let Some(next) = self.roster().after(Index(0), change).filter(|_| allowed) else { return false };
-        let (applied, tip, same_voters) = (self.applied(), self.tip().index, next.has_voters_of(self.roster()));
+        let Some(next) = self.config().after(Index(0), change).filter(|_| allowed) else { return false };
+        let (applied, tip, same_voters) = (self.applied(), self.tip().index, next.has_voters_of(self.config()));
         let leaves_only_us = next.voters().count() == 1;
         let Phase::Coordinating(reign) = &mut self.phase else { return false };
         if same_voters || leaves_only_us && applied > reign.spacing.fence {
@@ -89,19 +89,19 @@ impl Group {
     /// look again.
     pub(crate) fn resume_change(&mut self, now: Time, peers: &impl Liveness) -> Time {
         self.bear_out();
-        if self.roster().unsettled {
+        if self.config().unsettled {
             self.change(Change::Settle);
         }
         let Some((mut waiting, call)) = self.spacing().and_then(|it| Some((it.waiting.take()?, it.fence.next())))
         else {
             return Time::NEVER;
         };
-        let promoted = if let Change::Promote(learner) = waiting.change { self.roster().get(learner) } else { None };
+        let promoted = if let Change::Promote(learner) = waiting.change { self.config().get(learner) } else { None };
         if promoted.is_some_and(|it| self.is_vacant(it.id) || peers.standing(it.contact.id) != Standing::Up) {
             return Time::NEVER;
         }
         if self.applied() >= call {
-            let next = self.roster().after(Index(0), waiting.change);
+            let next = self.config().after(Index(0), waiting.change);
             if promoted.is_none_or(|it| self.has_acknowledged(it.id, call))
                 && next.is_some_and(|next| self.majority_has_acknowledged(&next, call))
             {
@@ -120,7 +120,7 @@ impl Group {
     pub(crate) fn undo_change(&mut self) {
         if let Some(undo) = self.spacing().and_then(|spacing| spacing.undo.take())
             && !self.is_borne_out()
-            && self.rosters().len() == 1
+            && self.configs().len() == 1
         {
             self.node.force_change(*undo);
         }
@@ -129,8 +129,8 @@ impl Group {
     /// Its last deed if half of the voters are out of reach, and the one that it has just demoted is not.
     pub(crate) fn recall_demoted(&mut self, peers: &impl Liveness) {
         let Some(demoted) = self.reign().and_then(|it| it.spacing.demoted) else { return };
-        let is_back = self.roster().get(demoted).is_some_and(|it| peers.standing(it.contact.id) == Standing::Up);
-        let is_half = self.voters_up(peers) + 1 == self.roster().majority();
+        let is_back = self.config().get(demoted).is_some_and(|it| peers.standing(it.contact.id) == Standing::Up);
+        let is_half = self.voters_up(peers) + 1 == self.config().majority();
         let is_free = self.is_established() && !self.node.has_pending_change() && !self.may_have_to_undo();
         if is_back && !self.is_vacant(demoted) && is_half && is_free {
             self.node.force_change(Change::Promote(demoted));
@@ -148,19 +148,19 @@ impl Group {
         };
         if self.is_borne_out() {
             self.spacing().into_iter().for_each(|spacing| spacing.undo = None);
-        } else if self.tip().index == fence && self.roster().voters().any(|it| self.is_vacant(it.id)) {
+        } else if self.tip().index == fence && self.config().voters().any(|it| self.is_vacant(it.id)) {
             self.node.propose(Bytes::new());
         }
     }
 
     /// Whether a majority of the voters has acknowledged the change that made them so, or has committed an entry since.
     fn is_borne_out(&self) -> bool {
-        self.majority_has_acknowledged(self.roster(), self.roster().index)
+        self.majority_has_acknowledged(self.config(), self.config().index)
             || self.reign().is_some_and(|it| self.committed().index > it.spacing.fence)
     }
 
-    fn majority_has_acknowledged(&self, roster: &Roster, index: Index) -> bool {
-        roster.voters().filter(|voter| self.has_acknowledged(voter.id, index)).count() >= roster.majority()
+    fn majority_has_acknowledged(&self, config: &Configuration, index: Index) -> bool {
+        config.voters().filter(|voter| self.has_acknowledged(voter.id, index)).count() >= config.majority()
     }
 
     fn has_acknowledged(&self, member: MemberId, index: Index) -> bool {
@@ -172,8 +172,8 @@ impl Group {
     }
 
     /// Whether the last voter may not know that it votes alone. It can learn that only from this member.
-    pub fn owes_word_to_heir(&self) -> bool {
-        self.has_untold_heir && self.roster().voters().count() == 1 && !self.is_defunct()
+    pub fn owes_notice_to_successor(&self) -> bool {
+        self.has_untold_successor && self.config().voters().count() == 1 && !self.is_defunct()
     }
 
     /// Whether a learner's admission is proposed and not yet applied.
@@ -185,68 +185,69 @@ impl Group {
     }
 
     /// A change may be in force before it is applied here: it is an earlier coordinator's, or our own disk is slow.
-    /// Meanwhile Raft would commit by a majority of the roster before, which need not be one of the cell's group.
+    /// Meanwhile Raft would commit by a majority of the configuration before, which need not be one of the cell's
+    /// group.
     pub(crate) fn lags_behind_change(&self) -> bool {
         let in_force = if self.is_established() { self.committed().index } else { self.tip().index };
         let mut unapplied = self.node.store().after(self.applied()).take_while(|(index, _)| *index <= in_force);
         unapplied.any(|(_, entry)| matches!(entry.payload, Payload::Change(_)))
     }
 
-    /// Every roster that may be in force: the applied one, and those that later entries would make.
-    pub(crate) fn rosters(&self) -> Vec<Roster> {
+    /// Every configuration that may be in force: the applied one, and those that later entries would make.
+    pub(crate) fn configs(&self) -> Vec<Configuration> {
         let log = self.node.store();
-        let mut rosters = vec![log.roster.clone()];
+        let mut configs = vec![log.config.clone()];
         for (index, entry) in log.after(log.applied) {
             if let Payload::Change(change) = &entry.payload {
-                rosters.extend(rosters.last().and_then(|roster| roster.after(index, **change)));
+                configs.extend(configs.last().and_then(|config| config.after(index, **change)));
             }
         }
-        rosters
+        configs
     }
 
     /// The other voters that this member may go by.
-    pub(crate) fn roster_ahead(&self) -> Option<Roster> {
-        let [applied, logged] = <[Roster; 2]>::try_from(self.rosters()).ok()?;
+    pub(crate) fn config_ahead(&self) -> Option<Configuration> {
+        let [applied, logged] = <[Configuration; 2]>::try_from(self.configs()).ok()?;
         let is_stored = self.node.unstored().1.len() == 0;
         (is_stored && can_go_ahead(&applied, &logged) && !logged.has_voters_of(&applied)).then_some(logged)
     }
 
-    /// The roster that a new coordinator has just committed, until its disk has that. Nothing is applied meanwhile, so that
-    /// nobody is told of a commit by fewer than a majority of the last roster on any disk.
-    pub(crate) fn unrecorded_roster(&self) -> Option<Roster> {
+    /// The configuration that a new coordinator has just committed, until its disk has that. Nothing is applied
+    /// meanwhile, so that nobody is told of a commit by fewer than a majority of the last configuration on any disk.
+    pub(crate) fn unrecorded_config(&self) -> Option<Configuration> {
         let is_new = self.node.is_leader() && !self.is_established();
-        let roster = is_new.then(|| self.roster_ahead())?.filter(|roster| roster.index <= self.committed().index)?;
-        (self.pledged.committed < roster.index || !self.held.is_empty()).then_some(roster)
+        let config = is_new.then(|| self.config_ahead())?.filter(|config| config.index <= self.committed().index)?;
+        (self.persisted.committed < config.index || !self.held.is_empty()).then_some(config)
     }
 
     pub(crate) fn apply_change(&mut self, now: Time, index: Index, change: Change) {
-        let Some(roster) = self.roster().after(index, change) else { return };
-        let before = std::mem::replace(&mut self.node.store_mut().roster, roster.clone());
-        self.outputs.push(Output::Put(ROSTER, roster_record(self.me, &roster)));
-        self.outputs.push(Output::RosterChanged);
+        let Some(config) = self.config().after(index, change) else { return };
+        let before = std::mem::replace(&mut self.node.store_mut().config, config.clone());
+        self.outputs.push(Output::Put(CONFIGURATION, config_record(self.me, &config)));
+        self.outputs.push(Output::ConfigurationChanged);
         // One that has acknowledged nothing may hold another history, which it must not give up on our word alone.
         let has_our_log = matches!(change, Change::Remove(member) if self.node.progress(member).is_some_and(|it| it.matched > Index(0)));
-        self.node.count_by(&roster);
+        self.node.count_by(&config);
         (self.vacated, self.unconfirmed) = (0, 0);
 
         let (coordinating, tip) = (self.node.is_leader(), self.tip().index);
-        if let (false, Phase::Coordinating(reign)) = (roster.has_voters_of(&before), &mut self.phase) {
+        if let (false, Phase::Coordinating(reign)) = (config.has_voters_of(&before), &mut self.phase) {
             reign.spacing.fence = tip;
             reign.spacing.undo = change.reverse().filter(|_| before.voters().count() % 2 == 1).map(Box::new);
-            let undo = reign.spacing.undo.as_deref().filter(|_| roster.voters().count() > 2);
+            let undo = reign.spacing.undo.as_deref().filter(|_| config.voters().count() > 2);
             reign.spacing.demoted = if let Some(&Change::Promote(demoted)) = undo { Some(demoted) } else { None };
         }
         match change {
-            Change::Admit(member, _) if coordinating => self.send_image(now, member),
+            Change::Admit(member, _) if coordinating => self.send_snapshot(now, member),
             // A coordinator can inherit its own removal, and Raft would go on leading without a seat. The replica is
             // kept until others say `Removed`: before that, it may be the only one that knows.
             _ if change.unseats(self.me) => {
-                self.has_untold_heir = coordinating && roster.voters().count() == 1;
+                self.has_untold_successor = coordinating && config.voters().count() == 1;
                 self.undo_change();
                 self.step_down();
             }
             Change::Remove(member) => {
-                self.lives.forget(|id| id == member);
+                self.incarnations.forget(|id| id == member);
                 self.on_disclaimer(member, self.epoch());
                 if let Some(removed) = before.get(member).filter(|_| coordinating) {
                     // Like all in the outbox this waits for our write, so we never need its vote again.

@@ -5,17 +5,17 @@
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, ChunkRef, Epoch, Index, decode, encode, encoded_len};
 
-use crate::{Annals, Chain, Entry};
+use crate::{Entry, EpochHistory, LogHash};
 
 /// The owner's state after the entry at `index`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub index: Index,
     pub epoch: Epoch,
-    pub chain: Chain,
+    pub chain: LogHash,
     /// The entries that opened the last few epochs, oldest first.
-    pub openings: Vec<(Index, Chain)>,
-    pub annals: Annals,
+    pub openings: Vec<(Index, LogHash)>,
+    pub epoch_history: EpochHistory,
     pub state: Bytes,
     /// The bulk contents that the state refers to.
     pub chunks: ChunkList,
@@ -28,7 +28,7 @@ pub struct ChunkList(Bytes);
 
 impl Checkpoint {
     /// The entries that opened the last few epochs, of a log that goes on from here with `entries`.
-    pub fn openings_with(&self, entries: &[Entry]) -> Vec<(Index, Chain)> {
+    pub fn openings_with(&self, entries: &[Entry]) -> Vec<(Index, LogHash)> {
         let (mut openings, mut epoch, mut chain) = (self.openings.clone(), self.epoch, self.chain);
         for (entry, after) in entries.iter().zip(1..) {
             chain = chain.then(entry);
@@ -56,7 +56,10 @@ impl Checkpoint {
         let before_chunks = borrow_tail(&mut self.chunks.0, record);
         let before_state = borrow_tail(&mut self.state, &before_chunks);
         let length_of_state = encoded_len(&self.state.len());
-        borrow_tail(&mut self.annals.0, &before_state.slice(..before_state.len().saturating_sub(length_of_state)));
+        borrow_tail(
+            &mut self.epoch_history.0,
+            &before_state.slice(..before_state.len().saturating_sub(length_of_state)),
+        );
     }
 }
 
@@ -108,13 +111,13 @@ mod tests {
     #[test]
     fn a_checkpoint_that_is_written_or_read_holds_nothing_but_its_record() {
         let chunks = (1..4).map(|len| ChunkRef { hash: Hash::of(&[len]), len: len.into() }).collect();
-        let (chain, openings) = (Chain::default(), vec![(Index(7), Chain::default())]);
+        let (chain, openings) = (LogHash::default(), vec![(Index(7), LogHash::default())]);
         let first = Checkpoint {
             index: Index(300),
             epoch: Epoch(2),
             chain,
             openings,
-            annals: Annals("long ago".into()),
+            epoch_history: EpochHistory("long ago".into()),
             state: "an island".into(),
             chunks,
         };
@@ -122,7 +125,7 @@ mod tests {
         let record = written.record();
         for checkpoint in [written, Checkpoint::read(&record).unwrap()] {
             assert_eq!(checkpoint, first);
-            assert!(record.as_ptr_range().contains(&checkpoint.annals.0.as_ptr()));
+            assert!(record.as_ptr_range().contains(&checkpoint.epoch_history.0.as_ptr()));
             assert!(record.as_ptr_range().contains(&checkpoint.state.as_ptr()));
             assert!(record.as_ptr_range().contains(&checkpoint.chunks.0.as_ptr()));
         }

@@ -14,7 +14,7 @@ pub struct Member {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster {
+pub struct Configuration {
     /// The entry that made it so.
     pub index: Index,
     pub members: Vec<Member>,
@@ -25,7 +25,7 @@ pub struct Roster {
     pub changed: Option<MemberId>,
 }
 
-/// One step from a roster to the next. Any two neighbouring rosters' majorities overlap.
+/// One step from a configuration to the next. Any two neighbouring configurations' majorities overlap.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// As a learner.
@@ -35,7 +35,7 @@ pub enum Change {
     Demote(MemberId),
     Remove(MemberId),
     Readdress(MemberId, SocketAddr),
-    /// Changes no member: see [`Roster::unsettled`].
+    /// Changes no member: see [`Configuration::unsettled`].
     Settle,
 }
 
@@ -55,11 +55,11 @@ impl Change {
     }
 }
 
-impl Roster {
+impl Configuration {
     /// Room for a whole group and a recruit for each seat.
     pub const MAX: usize = 24;
 
-    /// A new group's first roster.
+    /// A new group's first configuration.
     pub fn of_voters(voters: &[(MemberId, Contact)]) -> Self {
         let members = voters.iter().map(|&(id, contact)| Member { id, contact, voter: true }).collect();
         Self { index: Index(1), members, unsettled: false, changed: None }
@@ -100,7 +100,7 @@ impl Roster {
         self.voters().map(|it| it.id).eq([voter])
     }
 
-    /// Whether nothing was committed without `member`, from the entry that made this roster on.
+    /// Whether nothing was committed without `member`, from the entry that made this configuration on.
     pub(crate) fn has_needed(&self, member: MemberId) -> bool {
         self.depends_on(member) && (!self.unsettled || self.joined().is_some_and(|joined| joined != member))
     }
@@ -109,7 +109,7 @@ impl Roster {
         self.voters().map(|voter| voter.id).eq(other.voters().map(|voter| voter.id))
     }
 
-    /// Whether Raft can run on it. A roster from the network or the disk is checked before use.
+    /// Whether Raft can run on it. A configuration from the network or the disk is checked before use.
     pub fn is_sound(&self) -> bool {
         let distinct = |(at, member): (usize, &Member)| {
             member.id.0 != 0
@@ -120,7 +120,7 @@ impl Roster {
             && self.members.iter().enumerate().all(distinct)
     }
 
-    /// The roster after `change`, or `None` if the change makes no sense here.
+    /// The configuration after `change`, or `None` if the change makes no sense here.
     pub fn after(&self, index: Index, change: Change) -> Option<Self> {
         let mut members = self.members.clone();
         let place = |id| self.members.iter().position(|member| member.id == id);

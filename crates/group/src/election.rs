@@ -1,9 +1,9 @@
 //! When to stand, when to vote and when to resign.
 //!
-//! A member that loses its coordinator waits for its turn, the best placed first, then holds a trial vote (Raft's
-//! pre-vote). A voter that still hears its coordinator turns the trial down, so one member's bad link deposes nobody.
-//! The counterpart is that a coordinator who cannot reach a majority resigns: otherwise the few who hear it would
-//! block an election for ever.
+//! A member that loses its coordinator waits for its turn, the best placed first, then holds Raft's pre-vote. A voter
+//! that still hears its coordinator turns the pre-vote down, so one member's bad link deposes nobody. The counterpart
+//! is that a coordinator who cannot reach a majority resigns: otherwise the few who hear it would block an election for
+//! ever.
 
 use std::time::Duration;
 
@@ -14,9 +14,9 @@ use crate::handover::Handover;
 use crate::log::Tip;
 use crate::message::Body;
 use crate::replication::Reign;
-use crate::{Group, Liveness, Member, Notable, Output, Roster, Standing};
+use crate::{Configuration, Group, Liveness, Member, Notable, Output, Standing};
 
-/// Between one voter's turn and the next: long enough for a trial and a real vote to reach the next in line.
+/// Between one voter's turn and the next: long enough for a pre-vote and a real vote to reach the next in line.
 const TURN: Duration = Duration::from_millis(250);
 /// How long a campaign, ours or another's, is given to succeed. It doubles with each failure, up to the limit.
 const CAMPAIGN: Duration = Duration::from_millis(500);
@@ -54,8 +54,8 @@ impl Candidacy {
     }
 }
 
-fn voters_up(roster: &Roster, peers: &impl Liveness) -> usize {
-    roster.voters().filter(|voter| peers.standing(voter.contact.id) != Standing::Down).count()
+fn voters_up(config: &Configuration, peers: &impl Liveness) -> usize {
+    config.voters().filter(|voter| peers.standing(voter.contact.id) != Standing::Down).count()
 }
 
 impl Group {
@@ -70,42 +70,44 @@ impl Group {
 
     /// How many voters are not known to be down.
     pub fn voters_up(&self, peers: &impl Liveness) -> usize {
-        voters_up(self.roster(), peers)
+        voters_up(self.config(), peers)
     }
 
-    /// Whether they are a majority, of the roster or of one that this member may go ahead by.
+    /// Whether they are a majority, of the configuration or of one that this member may go ahead by.
     pub fn has_majority_up(&self, peers: &impl Liveness) -> bool {
-        let suffices = |roster: &Roster| voters_up(roster, peers) >= roster.majority();
-        suffices(self.roster()) || !self.is_established() && self.roster_ahead().is_some_and(|ahead| suffices(&ahead))
+        let suffices = |config: &Configuration| voters_up(config, peers) >= config.majority();
+        suffices(self.config()) || !self.is_established() && self.config_ahead().is_some_and(|ahead| suffices(&ahead))
     }
 
     /// That of the slowest voter who is not down. On healthy machines it is zero.
     pub fn lateness(&self, peers: &impl Liveness) -> Duration {
-        let voters = self.roster().voters().map(|voter| voter.contact.id);
+        let voters = self.config().voters().map(|voter| voter.contact.id);
         let up = voters.filter(|&voter| peers.standing(voter) != Standing::Down);
         up.map(|voter| peers.lateness(voter)).max().unwrap_or_default()
     }
 
     /// Checks that the group is still as this member thinks. An idle group is otherwise silent, so call this after
     /// being out of touch, and once in a long while.
-    pub fn hail(&mut self) {
+    pub fn probe_coordinator(&mut self) {
         if self.node.is_leader() {
             self.node.heartbeat_all();
         } else {
-            self.node.leader().inspect(|&leader| self.tell(leader, Body::Hail { committed: self.committed() }));
+            self.node
+                .leader()
+                .inspect(|&leader| self.tell(leader, Body::ProbeCoordinator { committed: self.committed() }));
         }
     }
 
     /// `peer` is back from a restart or from out of reach, and may have missed or lost something.
     pub fn greet(&mut self, peer: PeerId) {
-        let Some(member) = self.roster().on_peer(peer).map(|member| member.id) else { return };
+        let Some(member) = self.config().on_peer(peer).map(|member| member.id) else { return };
         if self.node.is_leader() {
             // It now owes us an answer, and is chased for it: this heartbeat may be lost, and an idle group sends no other.
             self.node.forget_commit_index(member);
             self.node.reopen_window(member);
             self.heartbeat(member);
-        } else if self.node.leader() == Some(member) || self.owes_word_to_heir() {
-            self.tell(member, Body::Hail { committed: self.committed() });
+        } else if self.node.leader() == Some(member) || self.owes_notice_to_successor() {
+            self.tell(member, Body::ProbeCoordinator { committed: self.committed() });
         } else if let Phase::Unconfirmed(confirmation) = &mut self.phase {
             confirmation.hurry();
         }
@@ -171,8 +173,8 @@ impl Group {
         if !in_reach {
             adrift.next = now + ASK_AROUND;
             let up = |member: &&Member| member.id != self.me && peers.standing(member.contact.id) != Standing::Down;
-            for member in self.roster().members.iter().filter(up).map(|member| member.id).collect::<Vec<_>>() {
-                self.tell(member, Body::Hail { committed: self.committed() });
+            for member in self.config().members.iter().filter(up).map(|member| member.id).collect::<Vec<_>>() {
+                self.tell(member, Body::ProbeCoordinator { committed: self.committed() });
                 if self.is_suspended {
                     self.tell(member, Body::Suspended);
                 }
@@ -195,22 +197,23 @@ impl Group {
     }
 
     fn can_stand(&self, peers: &impl Liveness) -> bool {
-        let could_win = |roster: &Roster| self.could_win(roster, peers);
-        !self.is_suspended && (could_win(self.roster()) || self.roster_ahead().is_some_and(|ahead| could_win(&ahead)))
+        let could_win = |config: &Configuration| self.could_win(config, peers);
+        !self.is_suspended && (could_win(self.config()) || self.config_ahead().is_some_and(|ahead| could_win(&ahead)))
     }
 
-    fn could_win(&self, roster: &Roster, peers: &impl Liveness) -> bool {
+    fn could_win(&self, config: &Configuration, peers: &impl Liveness) -> bool {
         // One that is saying goodbye stands too, for it may have the only log that can win.
         let fit = |me: &Member| me.voter && !self.awaits_poll && peers.standing(me.contact.id) != Standing::Down;
-        roster.get(self.me).is_some_and(fit) && voters_up(roster, peers) >= roster.majority()
+        config.get(self.me).is_some_and(fit) && voters_up(config, peers) >= config.majority()
     }
 
-    /// A peer that is up may have lost its disk or be unconfirmed. So if both rosters seem to do, they take turns.
+    /// A peer that is up may have lost its disk or be unconfirmed. So if both configurations seem to do, they take
+    /// turns.
     fn choose_electorate(&mut self, attempt: u32, peers: &impl Liveness) {
-        let is_due = attempt.is_multiple_of(2) || !self.could_win(self.roster(), peers);
-        let ahead = self.roster_ahead().filter(|ahead| is_due && self.could_win(ahead, peers));
+        let is_due = attempt.is_multiple_of(2) || !self.could_win(self.config(), peers);
+        let ahead = self.config_ahead().filter(|ahead| is_due && self.could_win(ahead, peers));
         self.step_down();
-        let electorate = ahead.unwrap_or_else(|| self.roster().clone());
+        let electorate = ahead.unwrap_or_else(|| self.config().clone());
         self.node.count_by(&electorate);
     }
 
@@ -228,9 +231,9 @@ impl Group {
 
     fn place_in_line(&self, peers: &impl Liveness) -> u32 {
         let order = |it: &Member| (peers.standing(it.contact.id) != Standing::Up, peers.cost(it.contact.id), it.id);
-        let mine = self.roster().get(self.me).map(order);
+        let mine = self.config().get(self.me).map(order);
         let ahead = |voter: &&Member| peers.standing(voter.contact.id) != Standing::Down && Some(order(voter)) < mine;
-        self.roster().voters().filter(|voter| Some(voter.id) != self.node.leader()).filter(ahead).count() as u32
+        self.config().voters().filter(|voter| Some(voter.id) != self.node.leader()).filter(ahead).count() as u32
     }
 
     /// Lets somebody else's campaign run its course.
@@ -251,7 +254,7 @@ impl Group {
         }
     }
 
-    pub(crate) fn turns_down_trial(
+    pub(crate) fn turns_down_pre_vote(
         &mut self,
         candidate: MemberId,
         epoch: Epoch,
@@ -269,7 +272,7 @@ impl Group {
             // If that is our coordinator, it no longer is, and it may be unable to win.
             self.on_disclaimer(candidate, epoch);
             // In a bare majority, two who stand at once are sure to split the vote. So one of them withdraws.
-            if candidate < self.me && tip >= self.tip() && self.voters_up(peers) == self.roster().majority() {
+            if candidate < self.me && tip >= self.tip() && self.voters_up(peers) == self.config().majority() {
                 self.step_down();
             }
         }
@@ -277,17 +280,17 @@ impl Group {
         let Some(sitting) = sitting.filter(|sitting| peers.standing(sitting.id) == Standing::Up) else { return false };
         // The candidate may know better than we do.
         self.outputs.push(Output::Doubt(sitting));
-        self.hail();
+        self.probe_coordinator();
         true
     }
 
-    pub(crate) fn on_hail(&mut self, from: MemberId) {
+    pub(crate) fn on_probe(&mut self, from: MemberId) {
         // We may have elected it before it knew that it was demoted.
-        if self.roster().get(from).is_some_and(|member| !member.voter) {
+        if self.config().get(from).is_some_and(|member| !member.voter) {
             self.on_disclaimer(from, self.epoch());
         }
-        // A member of a later roster gets an answer too, for it may be of another history.
-        if self.node.is_leader() && self.roster().get(from).is_some() {
+        // A member of a later configuration gets an answer too, for it may be of another history.
+        if self.node.is_leader() && self.config().get(from).is_some() {
             self.heartbeat(from);
         } else {
             self.tell(from, Body::NotCoordinating);
@@ -317,6 +320,6 @@ impl Group {
     }
 
     pub(crate) fn others(&self) -> Vec<MemberId> {
-        self.roster().members.iter().map(|member| member.id).filter(|&id| id != self.me).collect()
+        self.config().members.iter().map(|member| member.id).filter(|&id| id != self.me).collect()
     }
 }

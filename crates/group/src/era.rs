@@ -2,13 +2,14 @@
 //!
 //! Such a history went on in a later [`Era`], and a friend may yet return with the end that it gave up. Raft lets any message
 //! raise its receiver's epoch, so that end could elect itself in the later era and pass for the history that went on. Hence
-//! **an epoch crosses into a later era only with an image,** which is checked against all that its receiver has committed.
+//! **an epoch crosses into a later era only with a snapshot,** which is checked against all that its receiver has
+//! committed.
 
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Time};
 
 use crate::message::Body;
-use crate::{Doubt, Group, Image, Message};
+use crate::{Doubt, Group, LogSnapshot, Message};
 
 /// A long run of epochs. Numbers that a rolled-back history gave out again are told from the first ones by it. No new one
 /// is ever begun.
@@ -54,23 +55,23 @@ impl Group {
         matches!(message.body, Body::Append { .. }) && Era::of(message.epoch) < self.era()
     }
 
-    /// For a confirmed member, and a message of a later era. Asks for an image, and returns whether this is one.
+    /// For a confirmed member, and a message of a later era. Asks for a snapshot, and returns whether this is one.
     pub(crate) fn enter_era(&mut self, message: &Message) -> bool {
         match message.body {
             Body::Install(_) => return true,
             Body::Append { .. } | Body::Heartbeat { .. } => self.tell(message.from, Body::Unfilled),
-            Body::Canvass { .. } => self.tell(message.from, Body::Fetch),
+            Body::RequestVote { .. } => self.tell(message.from, Body::Fetch),
             _ => {}
         }
         false
     }
 
     /// A candidate of a later era has sent its log, without which this member could not vote for it.
-    pub(crate) fn on_candidates_log(&mut self, now: Time, epoch: Epoch, image: Image) {
-        if Era::of(image.tip().epoch) > self.era() && image.roster.get(self.me).is_some() {
+    pub(crate) fn on_candidates_log(&mut self, now: Time, epoch: Epoch, snapshot: LogSnapshot) {
+        if Era::of(snapshot.tip().epoch) > self.era() && snapshot.config.get(self.me).is_some() {
             self.step_down();
             self.track_role(now);
-            self.adopt(self.keeping_what_is_committed(image), epoch, None);
+            self.adopt(self.keeping_what_is_committed(snapshot), epoch, None);
         }
     }
 }

@@ -5,19 +5,19 @@ use std::collections::VecDeque;
 use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Time};
 
 use crate::election::Candidacy;
-use crate::history::{Anchor, Relation};
+use crate::history::{LogAnchor, Relation};
 use crate::lack::Excuses;
 use crate::log::Tip;
 use crate::message::Body;
 use crate::node::Node;
 use crate::ready::Held;
-use crate::records::{self, Pledges, Repute, Stored};
+use crate::records::{self, HardState, Repute, Stored};
 use crate::renunciation::Renunciation;
 use crate::replication::Reign;
-use crate::restart::{Confirmation, Lives};
-use crate::{Checkpoint, ChunkList, Entry, Image, Liveness, Message, Notable, Output, Payload, Roster};
+use crate::restart::{Confirmation, Incarnations};
+use crate::{Checkpoint, ChunkList, Configuration, Entry, Liveness, LogSnapshot, Message, Notable, Output, Payload};
 
-/// Members outside our roster whose addresses we keep in order to answer them.
+/// Members outside our configuration whose addresses we keep in order to answer them.
 const MAX_STRANGERS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,10 +31,10 @@ pub enum Role {
 pub struct Group {
     pub(crate) me: MemberId,
     pub(crate) node: Node,
-    pub(crate) lives: Lives,
+    pub(crate) incarnations: Incarnations,
     pub(crate) phase: Phase,
     /// As last put on disk.
-    pub(crate) pledged: Pledges,
+    pub(crate) persisted: HardState,
     /// Messages that leave once everything written before them is durable.
     pub(crate) outbox: Vec<(Contact, Message)>,
     pub(crate) held: VecDeque<Held>,
@@ -44,11 +44,11 @@ pub struct Group {
     strangers: Vec<(MemberId, Contact)>,
     /// The first to say that this member has been removed.
     dismissed_by: Option<MemberId>,
-    /// The last roster of its own that the group was shown to have gone on from, without it.
+    /// The last configuration of its own that the group was shown to have gone on from, without it.
     left_behind_at: Index,
     /// It has committed the loss of its own vote, as one of two, and the other has yet to show that it knows.
-    pub(crate) has_untold_heir: bool,
-    /// A bit for each place in the roster whose peer has said that it has no such seat.
+    pub(crate) has_untold_successor: bool,
+    /// A bit for each place in the configuration whose peer has said that it has no such seat.
     pub(crate) vacated: u32,
     /// And for each whose member was unconfirmed when it last asked anything.
     pub(crate) unconfirmed: u32,
@@ -60,7 +60,7 @@ pub struct Group {
     pub(crate) renunciation: Option<Box<Renunciation>>,
     /// It neither stands nor is a witness until its peer has polled: see [`await_poll`](Self::await_poll).
     pub(crate) awaits_poll: bool,
-    /// Until then it takes the word of a member of a later roster that a majority is in reach.
+    /// Until then it takes the word of a member of a later configuration that a majority is in reach.
     pub(crate) summoned_until: Time,
     pub(crate) rng: Rng,
     pub(crate) planted: Planted,
@@ -77,13 +77,13 @@ pub(crate) enum Phase {
 impl Group {
     /// A replica read from disk. It is unconfirmed unless the disk is `proven` to be the one that it last wrote.
     pub fn resume(now: Time, stored: Stored, proven: bool, rng: Rng, planted: Planted) -> Self {
-        let Stored { me, image, pledges, roster_written } = stored;
+        let Stored { me, snapshot, hard_state, config_written } = stored;
         let mut group = Self {
             me,
-            node: Node::new(me, image, pledges.epoch, pledges.vote),
-            lives: pledges.lives.clone(),
+            node: Node::new(me, snapshot, hard_state.epoch, hard_state.vote),
+            incarnations: hard_state.incarnations.clone(),
             phase: Phase::Member(Candidacy::default()),
-            pledged: pledges,
+            persisted: hard_state,
             outbox: Vec::new(),
             held: VecDeque::new(),
             unsealed: None,
@@ -91,7 +91,7 @@ impl Group {
             strangers: Vec::new(),
             dismissed_by: None,
             left_behind_at: Index(0),
-            has_untold_heir: false,
+            has_untold_successor: false,
             vacated: 0,
             unconfirmed: 0,
             excuses: Excuses::default(),
@@ -103,43 +103,53 @@ impl Group {
             rng,
             planted,
         };
-        if roster_written < group.roster().index {
-            // The next checkpoint erases the entries that the roster was brought up to date from.
-            group.outputs.push(Output::Put(records::ROSTER, records::roster_record(me, group.roster())));
+        if config_written < group.config().index {
+            // The next checkpoint erases the entries that the configuration was brought up to date from.
+            group.outputs.push(Output::Put(records::CONFIGURATION, records::config_record(me, group.config())));
         }
-        match group.pledged.repute {
+        match group.persisted.repute {
             _ if planted.has(Bug::TrustOldDisk) => {}
             Repute::Confirmed if proven => {}
             Repute::CatchingUp if proven => group.catch_up(now),
             _ => group.unconfirm(now),
         }
-        if let Repute::Unconfirmed(doubt) = group.pledged.repute {
+        if let Repute::Unconfirmed(doubt) = group.persisted.repute {
             group.doubt_disk(doubt);
         }
         group.abandon_unfinished_rollback(now);
         group
     }
 
-    /// Fills an empty seat, which the caller must never fill again. `None` if the image has no such seat.
-    pub fn fill(now: Time, me: MemberId, image: Image, proven: bool, rng: Rng, planted: Planted) -> Option<Self> {
-        if !Self::can_fill(me, &image) {
+    /// Fills an empty seat, which the caller must never fill again. `None` if the snapshot has no such seat.
+    pub fn fill(
+        now: Time,
+        me: MemberId,
+        snapshot: LogSnapshot,
+        proven: bool,
+        rng: Rng,
+        planted: Planted,
+    ) -> Option<Self> {
+        if !Self::can_fill(me, &snapshot) {
             return None;
         }
-        let mut stored = Stored::fresh(me, image);
+        let mut stored = Stored::fresh(me, snapshot);
         let puts: Vec<_> = stored.slots().into_iter().map(|(slot, value)| Output::Put(slot, value)).collect();
         let mut group = Self::resume(now, stored, proven, rng, planted);
         group.outputs.splice(..0, puts);
         Some(group)
     }
 
-    pub fn can_fill(me: MemberId, image: &Image) -> bool {
-        image.is_sound() && image.roster.get(me).is_some()
+    pub fn can_fill(me: MemberId, snapshot: &LogSnapshot) -> bool {
+        snapshot.is_sound() && snapshot.config.get(me).is_some()
     }
 
     /// What this replica could be resumed from.
     pub fn stored(&self) -> Stored {
-        let image = self.image();
-        Stored { pledges: Pledges { committed: image.committed, ..self.pledges() }, ..Stored::fresh(self.me, image) }
+        let snapshot = self.snapshot();
+        Stored {
+            hard_state: HardState { committed: snapshot.committed, ..self.hard_state() },
+            ..Stored::fresh(self.me, snapshot)
+        }
     }
 
     /// Takes a message that the transport has shown to come from `sender`.
@@ -147,7 +157,7 @@ impl Group {
         if message.to != self.me || message.from == self.me || !message.is_sound() {
             return;
         }
-        if self.roster().get(message.from).is_some_and(|member| member.contact.id != sender.id)
+        if self.config().get(message.from).is_some_and(|member| member.contact.id != sender.id)
             || message.passes_for_another(sender.id)
         {
             return;
@@ -164,17 +174,17 @@ impl Group {
         if self.is_halted() && !matches!(message.body, Body::Removed { .. }) {
             return self.outbox.extend(message.bounce(false).map(|vacant| (sender, vacant)));
         }
-        self.has_untold_heir &= message.roster < self.roster().index || !self.roster().has_only(message.from);
+        self.has_untold_successor &= message.config < self.config().index || !self.config().has_only(message.from);
         self.note_repute(&message);
         self.note_excuse(now, &message);
         self.note_summons(now, &message);
         if self.is_suspended && !message.body.is_for_the_suspended() {
             return;
         }
-        if !self.reconcile_lives(now, &message) {
+        if !self.reconcile_incarnations(now, &message) {
             return;
         }
-        if let Body::Hail { committed } | Body::Vouch { committed, .. } | Body::HandOver { committed, .. } =
+        if let Body::ProbeCoordinator { committed } | Body::Vouch { committed, .. } | Body::HandOver { committed, .. } =
             message.body
         {
             self.learn_committed(committed);
@@ -182,7 +192,7 @@ impl Group {
         let from = message.from;
         match message.body {
             Body::Removed { seconded }
-                if message.roster > self.roster().index || self.roster().get(self.me).is_none() =>
+                if message.config > self.config().index || self.config().get(self.me).is_none() =>
             {
                 self.on_removed(from, seconded)
             }
@@ -191,22 +201,23 @@ impl Group {
                 self.tell(from, self.vouch());
                 self.ask_caller(&message);
             }
-            Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.image()))),
+            Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.snapshot()))),
             Body::Reclaim => self.on_reclaim(from),
-            Body::Fetched(image) if self.doubt().is_none() => self.on_candidates_log(now, message.epoch, *image),
+            Body::Fetched(snapshot) if self.doubt().is_none() => self.on_candidates_log(now, message.epoch, *snapshot),
             Body::Vouch { tip, committed, is_witness } if self.is_better_unheard(from, tip, committed, is_witness) => {}
             Body::Vouch { tip, is_witness, .. } => self.on_vouch(now, &message, tip, is_witness),
-            Body::Fetched(image) => self.on_fetched(now, from, message.epoch, *image),
+            Body::Fetched(snapshot) => self.on_fetched(now, from, message.epoch, *snapshot),
             Body::Vacant => self.on_vacant(from),
-            Body::Unbound { roster } => self.on_unbound(&message, roster),
+            Body::Unbound { config } => self.on_unbound(&message, config),
             _ if matches!(self.phase, Phase::Unconfirmed(_)) => self.ask_caller(&message),
             _ if self.is_from_a_later_era(&message) && !self.enter_era(&message) => {}
             Body::Renounce => self.on_renounce(from),
-            Body::Hail { .. } => self.on_hail(from),
+            Body::ProbeCoordinator { .. } => self.on_probe(from),
             Body::NotCoordinating => self.on_disclaimer(from, message.epoch),
             Body::Unfilled => self.on_unfilled(now, from),
-            Body::Install(image) => self.on_install(from, message.epoch, *image),
-            Body::Canvass { trial: true, tip, .. } if self.turns_down_trial(from, message.epoch, tip, peers) => {}
+            Body::Install(snapshot) => self.on_install(from, message.epoch, *snapshot),
+            Body::RequestVote { pre_vote: true, tip, .. }
+                if self.turns_down_pre_vote(from, message.epoch, tip, peers) => {}
             Body::HandOver { successor, last, .. } => self.on_handover(from, message.epoch, successor, last),
             _ => self.step_raft(now, message),
         }
@@ -294,7 +305,7 @@ impl Group {
         match self.phase {
             Phase::Unconfirmed(_) => Role::Unconfirmed,
             _ if self.node.is_leader() => Role::Coordinator,
-            _ if self.roster().get(self.me).is_some_and(|me| me.voter) => Role::Follower,
+            _ if self.config().get(self.me).is_some_and(|me| me.voter) => Role::Follower,
             _ => Role::Learner,
         }
     }
@@ -307,8 +318,8 @@ impl Group {
         self.contact(self.node.leader()?)
     }
 
-    pub fn roster(&self) -> &Roster {
-        &self.node.store().roster
+    pub fn config(&self) -> &Configuration {
+        &self.node.store().config
     }
 
     pub fn checkpoint(&self) -> &Checkpoint {
@@ -361,11 +372,11 @@ impl Group {
         self.node.committed()
     }
 
-    /// A roster takes effect once it is known to be committed. Without a coordinator that news must pass from member
-    /// to member, or some would wait for ever for a voter that has been removed.
+    /// A configuration takes effect once it is known to be committed. Without a coordinator that news must pass from
+    /// member to member, or some would wait for ever for a voter that has been removed.
     fn learn_committed(&mut self, committed: Tip) {
         if self.node.learn_committed(committed) {
-            // A campaign under the roster before must not go on.
+            // A campaign under the configuration before must not go on.
             self.step_down();
             if let Phase::Unconfirmed(confirmation) = &mut self.phase {
                 confirmation.hurry();
@@ -374,39 +385,41 @@ impl Group {
     }
 
     /// This replica as it stands, with the entries that the next flush will write.
-    pub fn image(&self) -> Image {
-        let mut image = self.node.store().image();
+    pub fn snapshot(&self) -> LogSnapshot {
+        let mut snapshot = self.node.store().snapshot();
         let (first, unstored) = self.node.unstored();
         if unstored.len() > 0 {
-            image.entries.truncate((first.0 - image.checkpoint.index.0 - 1) as usize);
-            image.entries.extend(unstored);
+            snapshot.entries.truncate((first.0 - snapshot.checkpoint.index.0 - 1) as usize);
+            snapshot.entries.extend(unstored);
         }
         // Nothing is applied before it is on our disk. But whoever takes an entry that follows a change must learn, as we
         // did, that the change is committed.
-        image.committed = self.committed().index;
-        let entries = (image.checkpoint.index.0 + 1..=image.committed.0).map(Index).zip(&image.entries);
+        snapshot.committed = self.committed().index;
+        let entries = (snapshot.checkpoint.index.0 + 1..=snapshot.committed.0).map(Index).zip(&snapshot.entries);
         for (index, entry) in entries.filter(|(index, _)| *index > self.applied()) {
             if let Payload::Change(change) = &entry.payload {
-                image.roster = image.roster.after(index, **change).unwrap_or(image.roster);
+                snapshot.config = snapshot.config.after(index, **change).unwrap_or(snapshot.config);
             }
         }
-        image
+        snapshot
     }
 
-    /// Replaces the log by an image that holds every committed entry of ours.
-    pub(crate) fn adopt(&mut self, image: Image, epoch: Epoch, vote: Option<MemberId>) {
-        let gone = |id| self.node.store().roster.get(id).is_some() && image.roster.get(id).is_none();
-        if image.roster.index > self.node.store().roster.index {
-            self.lives.forget(gone);
+    /// Replaces the log by a snapshot that holds every committed entry of ours.
+    pub(crate) fn adopt(&mut self, snapshot: LogSnapshot, epoch: Epoch, vote: Option<MemberId>) {
+        let gone = |id| self.node.store().config.get(id).is_some() && snapshot.config.get(id).is_none();
+        if snapshot.config.index > self.node.store().config.index {
+            self.incarnations.forget(gone);
         }
-        let committed = image.committed;
-        let mut stored =
-            Stored { pledges: Pledges { epoch, vote, committed, ..self.pledges() }, ..Stored::fresh(self.me, image) };
+        let committed = snapshot.committed;
+        let mut stored = Stored {
+            hard_state: HardState { epoch, vote, committed, ..self.hard_state() },
+            ..Stored::fresh(self.me, snapshot)
+        };
         self.outputs.push(Output::Erase(records::entry_slot(Index(0))..u64::MAX));
         self.outputs.extend(stored.slots().into_iter().map(|(slot, value)| Output::Put(slot, value)));
-        self.outputs.extend([Output::Reset, Output::RosterChanged]);
-        (self.pledged, self.vacated, self.unconfirmed) = (stored.pledges, 0, 0);
-        self.node = Node::new(self.me, stored.image, epoch, vote);
+        self.outputs.extend([Output::Reset, Output::ConfigurationChanged]);
+        (self.persisted, self.vacated, self.unconfirmed) = (stored.hard_state, 0, 0);
+        self.node = Node::new(self.me, stored.snapshot, epoch, vote);
         self.held.iter_mut().for_each(|held| (held.ready, held.seals) = (None, None));
         self.unsealed = None;
     }
@@ -417,12 +430,12 @@ impl Group {
 
     pub(crate) fn contact(&self, id: MemberId) -> Option<Contact> {
         let stranger = || self.strangers.iter().find(|(stranger, _)| *stranger == id).map(|&(_, contact)| contact);
-        self.roster().get(id).map(|member| member.contact).or_else(stranger)
+        self.config().get(id).map(|member| member.contact).or_else(stranger)
     }
 
     pub(crate) fn envelope(&self, to: MemberId, epoch: Epoch, body: Body) -> Message {
-        let (lives, anchor) = (self.lives_now(), self.anchor_for(&body));
-        Message { from: self.me, to, epoch, roster: self.roster().index, lives, anchor, body }
+        let (incarnations, anchor) = (self.incarnations_now(), self.anchor_for(&body));
+        Message { from: self.me, to, epoch, config: self.config().index, incarnations, anchor, body }
     }
 
     pub(crate) fn tell(&mut self, to: MemberId, body: Body) {
@@ -438,7 +451,7 @@ impl Group {
     /// The others may need this member until they know that it is gone, and the one who knows may yet come back with an
     /// old disk. So the replica is given up only on the word of two. One that we do not know to have had a seat has no word.
     pub(crate) fn on_removed(&mut self, teller: MemberId, seconded: bool) {
-        if self.roster().get(teller).is_none() {
+        if self.config().get(teller).is_none() {
             // But it is no coordinator of ours either.
             return self.on_disclaimer(teller, self.epoch());
         }
@@ -450,56 +463,59 @@ impl Group {
         }
     }
 
-    /// Whether this member's roster can never have a majority again, or is known to have been replaced. Most likely the
-    /// group has gone on without it. If not, this replica is among the last copies of a frozen cell.
+    /// Whether this member's configuration can never have a majority again, or is known to have been replaced. Most
+    /// likely the group has gone on without it. If not, this replica is among the last copies of a frozen cell.
     pub fn is_defunct(&self) -> bool {
-        let seated = self.roster().members.iter().enumerate().filter(|(place, _)| self.vacated >> place & 1 == 0);
-        let is_replaced = self.dismissed_by.is_some() || self.left_behind_at == self.roster().index;
-        is_replaced || seated.filter(|(_, member)| member.voter).count() < self.roster().majority()
+        let seated = self.config().members.iter().enumerate().filter(|(place, _)| self.vacated >> place & 1 == 0);
+        let is_replaced = self.dismissed_by.is_some() || self.left_behind_at == self.config().index;
+        is_replaced || seated.filter(|(_, member)| member.voter).count() < self.config().majority()
     }
 
     /// One who has joined since says that this member has been removed. That makes it defunct, and erases nothing.
     pub fn note_left_behind(&mut self) {
-        self.left_behind_at = self.roster().index;
+        self.left_behind_at = self.config().index;
     }
 
-    /// A coordinator speaks for two once another voter has the roster, or if there is no other.
+    /// A coordinator speaks for two once another voter has the configuration, or if there is no other.
     pub(crate) fn dismissal(&self) -> Body {
-        let has_roster =
-            |id: MemberId| self.node.progress(id).is_some_and(|progress| progress.committed >= self.roster().index);
-        let mut others = self.roster().voters().filter(|voter| voter.id != self.me).peekable();
+        let has_config =
+            |id: MemberId| self.node.progress(id).is_some_and(|progress| progress.committed >= self.config().index);
+        let mut others = self.config().voters().filter(|voter| voter.id != self.me).peekable();
         let coordinating = self.node.is_leader();
-        Body::Removed { seconded: coordinating && (others.peek().is_none() || others.any(|it| has_roster(it.id))) }
+        Body::Removed { seconded: coordinating && (others.peek().is_none() || others.any(|it| has_config(it.id))) }
     }
 
-    /// Whether a message claims a later roster than ours, and comes from a peer that is not in ours.
-    pub fn is_from_later_roster(&self, sender: PeerId, message: &Message) -> bool {
-        message.to == self.me && message.roster > self.roster().index && self.roster().on_peer(sender).is_none()
+    /// Whether a message claims a later configuration than ours, and comes from a peer that is not in ours.
+    pub fn is_from_later_config(&self, sender: PeerId, message: &Message) -> bool {
+        message.to == self.me && message.config > self.config().index && self.config().on_peer(sender).is_none()
     }
 
-    /// Whether a peer that is not in our roster shows another history.
+    /// Whether a peer that is not in our configuration shows another history.
     pub fn is_forked_by_stranger(&self, sender: PeerId, message: &Message) -> bool {
-        let is_stranger = message.to == self.me && self.roster().on_peer(sender).is_none();
+        let is_stranger = message.to == self.me && self.config().on_peer(sender).is_none();
         is_stranger && message.is_sound() && self.relation_to(message) == Relation::Forked
     }
 
     /// False if [`step`](Self::step) will turn the sender away, whatever it has sent.
     pub fn may_listen_to(&self, sender: PeerId, message: &Message) -> bool {
-        let member = self.roster().get(message.from);
-        member.map_or(message.roster > self.roster().index, |member| member.contact.id == sender)
+        let member = self.config().get(message.from);
+        member.map_or(message.config > self.config().index, |member| member.contact.id == sender)
     }
 
     /// Turns away removed members. A member that we have not heard of yet is let in: it knows our
     /// member id, which only the group does.
     fn admits(&mut self, sender: Contact, message: &Message) -> bool {
-        if self.roster().get(message.from).is_some() {
+        if self.config().get(message.from).is_some() {
             return true;
         }
-        if message.roster <= self.roster().index {
+        if message.config <= self.config().index {
             // Not an append, which may be of another history for all that its anchor shows. A heartbeat will follow.
             if matches!(
                 message.body,
-                Body::Canvass { .. } | Body::Hail { .. } | Body::Confirm { .. } | Body::Heartbeat { .. }
+                Body::RequestVote { .. }
+                    | Body::ProbeCoordinator { .. }
+                    | Body::Confirm { .. }
+                    | Body::Heartbeat { .. }
             ) {
                 self.outbox.push((sender, self.envelope(message.from, self.epoch(), self.dismissal())));
                 self.note(Notable::RemovedMemberReturned);
@@ -522,20 +538,20 @@ impl Group {
                 if message.epoch < self.epoch() && self.planted.has(Bug::AcceptDeposedCoordinator) =>
             {
                 let body = Body::Appended { index: Index(after.index.0 + entries.len() as u64), committed: Index(0) };
-                let answer = Message { anchor: Anchor::None, ..self.envelope(from, message.epoch, body) };
+                let answer = Message { anchor: LogAnchor::None, ..self.envelope(from, message.epoch, body) };
                 self.outbox.extend(self.contact(from).map(|to| (to, answer)));
                 return;
             }
             // One with a shorter log cannot have our vote.
-            Body::Canvass { tip, .. } if *tip >= self.tip() => self.give_way(now),
+            Body::RequestVote { tip, .. } if *tip >= self.tip() => self.give_way(now),
             _ => {}
         }
-        let is_canvass = matches!(message.body, Body::Canvass { trial: false, .. });
+        let is_vote_request = matches!(message.body, Body::RequestVote { pre_vote: false, .. });
         // The other of two has polled, or has not been away.
-        self.awaits_poll &= !self.roster().get(from).is_some_and(|member| member.voter);
+        self.awaits_poll &= !self.config().get(from).is_some_and(|member| member.voter);
         self.node.step(message);
-        if is_canvass && self.vote() == Some(from) {
-            // If it wins, its first entry has to pass its uplink's queue as the canvass did.
+        if is_vote_request && self.vote() == Some(from) {
+            // If it wins, its first entry has to pass its uplink's queue as the vote request did.
             self.await_winner(now);
         }
         self.track_role(now);

@@ -40,7 +40,7 @@ impl Group {
             for member in self.others() {
                 // The first may have been lost, or have overtaken entries that made this member the coordinator again.
                 self.tell(member, Body::Vacant);
-                self.tell(member, Body::Hail { committed });
+                self.tell(member, Body::ProbeCoordinator { committed });
             }
         }
     }

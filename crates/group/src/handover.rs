@@ -3,7 +3,7 @@
 //! A coordinator often hands over because its uplink has a long queue that drops packets. So a handover takes one message
 //! from it, and is never called off. It stops proposing, and tells every voter whom it has chosen and which entry is its last.
 //!
-//! - The successor stands as soon as it has that entry, without a trial.
+//! - The successor stands as soon as it has that entry, without a pre-vote.
 //! - The other voters treat the coordinator as gone, and stand in their turns if the successor does not.
 //! - The coordinator goes on replicating until it is deposed. If that is long in coming, it resigns.
 //!
@@ -51,11 +51,11 @@ impl Group {
     /// Not while a change may yet have to be undone: a successor that stood in vain would depose the only one who can do
     /// that. Of two voters, the successor is all that the group needs.
     pub(crate) fn tell_of_handover(&mut self) {
-        let must_wait = self.may_have_to_undo() && self.roster().voters().count() > 2;
+        let must_wait = self.may_have_to_undo() && self.config().voters().count() > 2;
         let Phase::Coordinating(reign) = &mut self.phase else { return };
         let Some(successor) = reign.untold.take_if(|_| !must_wait) else { return };
         let order = Body::HandOver { successor, last: self.tip().index, committed: self.committed() };
-        let voters: Vec<_> = self.roster().voters().map(|voter| voter.id).filter(|&id| id != self.me).collect();
+        let voters: Vec<_> = self.config().voters().map(|voter| voter.id).filter(|&id| id != self.me).collect();
         voters.into_iter().for_each(|voter| self.tell_at_once(voter, order.clone()));
     }
 
@@ -92,12 +92,12 @@ impl Group {
             return;
         }
         // A sole voter wins at once, and Raft insists that a winner's log is on disk.
-        if self.roster().voters().count() == 1 && !self.node.is_all_written() {
+        if self.config().voters().count() == 1 && !self.node.is_all_written() {
             return;
         }
-        let roster = self.roster().clone();
-        self.node.count_by(&roster);
-        // Raft refuses until it has applied every change of the roster, such as this voter's own promotion.
+        let config = self.config().clone();
+        self.node.count_by(&config);
+        // Raft refuses until it has applied every change of the configuration, such as this voter's own promotion.
         self.node.campaign_at_once();
         if let Phase::Member(candidacy) = &mut self.phase
             && !self.node.is_follower()

@@ -2,36 +2,36 @@
 //!
 //! Raft takes two logs that have the same epoch at the same index to be the same up to there. After the rollback of a
 //! whole disk that is false, and it would splice one history onto the other, or overwrite the shorter. So each entry has
-//! a [`Chain`], a hash of all entries up to it, and every message has an [`Anchor`] in its sender's log. A message whose
-//! anchor contradicts the receiver's log is not looked at any further.
+//! a [`LogHash`], a hash of all entries up to it, and every message has a [`LogAnchor`] in its sender's log. A message
+//! whose anchor contradicts the receiver's log is not looked at any further.
 //!
 //! Entries are soon forgotten, so a checkpoint also keeps the chain of the entry that opened each epoch. A second
 //! history begins with an election, and an opening is drawn at random, so this shows whether a position from long ago
 //! lies on the way here. Of two members, only the one that is further on can tell. But it hears from the other before
-//! it sends it an image or a dismissal, and an image is checked by its receiver too.
+//! it sends it a snapshot or a dismissal, and a snapshot is checked by its receiver too.
 
 use serde::{Deserialize, Serialize};
 use wire::{Bug, Bytes, Epoch, Hash, Index, PeerId, encode};
 
 use crate::log::Log;
 use crate::message::Body;
-use crate::{Entry, Era, Group, Image, Message, Payload};
+use crate::{Entry, Era, Group, LogSnapshot, Message, Payload};
 
-/// Epochs whose openings a checkpoint lists in full. Earlier ones are in its [`Annals`].
+/// Epochs whose openings a checkpoint lists in full. Earlier ones are in its [`EpochHistory`].
 pub(crate) const OPENINGS_KEPT: usize = 32;
 
 /// Where each earlier epoch began, and the brief of its opening, oldest first. Any election may begin a second history, so
 /// no summary of a fixed size could stand in for this. It is kept encoded, as it goes into every checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Annals(pub(crate) Bytes);
+pub struct EpochHistory(pub(crate) Bytes);
 
-impl Annals {
+impl EpochHistory {
     /// Five bytes of an index, and a brief.
     const LINE: usize = 9;
     /// Five years of an election every half hour.
     const MAX_LINES: usize = 100_000;
     pub(crate) const MAX_BYTES: usize = Self::MAX_LINES * Self::LINE;
-    /// An image must fit a message, so beside a state that nearly fills one they keep only this much.
+    /// A snapshot must fit a message, so beside a state that nearly fills one they keep only this much.
     pub const BESIDE_A_FULL_STATE: usize = 16_000 * Self::LINE;
     const FULL_STATE: usize = 14 << 20;
 
@@ -39,7 +39,7 @@ impl Annals {
         self.0.len()
     }
 
-    pub fn extend(&mut self, openings: &[(Index, Chain)]) {
+    pub fn extend(&mut self, openings: &[(Index, LogHash)]) {
         if openings.is_empty() {
             return;
         }
@@ -58,7 +58,7 @@ impl Annals {
     }
 
     /// Whether they show that the entry at `index` was of the epoch that had this opening.
-    pub fn confirm(&self, index: Index, opening: Chain) -> bool {
+    pub fn confirm(&self, index: Index, opening: LogHash) -> bool {
         let (lines, _) = self.0.as_chunks::<{ Self::LINE }>();
         let begun = lines.partition_point(|line| line[..5] <= index.0.to_be_bytes()[3..]);
         lines[..begun].last().is_some_and(|line| line[5..] == opening.brief())
@@ -67,9 +67,9 @@ impl Annals {
 
 /// A hash of a log up to some entry. It guards against accidents, not against liars, so it is short.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Chain([u8; 8]);
+pub struct LogHash([u8; 8]);
 
-impl Chain {
+impl LogHash {
     pub(crate) fn then(self, entry: &Entry) -> Self {
         let head = |kind: u8| (self, entry.epoch, kind);
         let hash = match &entry.payload {
@@ -90,9 +90,9 @@ impl Chain {
 pub struct Position {
     pub index: Index,
     pub epoch: Epoch,
-    chain: Chain,
+    chain: LogHash,
     /// The chain of the entry that opened `epoch`.
-    opening: Chain,
+    opening: LogHash,
 }
 
 impl Position {
@@ -107,7 +107,7 @@ impl Position {
 
 /// Ties a message to its sender's history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Anchor {
+pub(crate) enum LogAnchor {
     /// The sender has no log.
     None,
     /// Its entry at the index that an append follows, or that an answer acknowledges.
@@ -118,7 +118,7 @@ pub(crate) enum Anchor {
     SecondhandCommitted(Position),
 }
 
-impl Anchor {
+impl LogAnchor {
     pub(crate) fn plain(self) -> Self {
         match self {
             Self::SecondhandEntry(epoch, brief) => Self::Entry(epoch, brief),
@@ -129,7 +129,7 @@ impl Anchor {
 
     /// It lies in no history.
     pub(crate) fn forged() -> Self {
-        Self::Committed(Position { index: Index(1), epoch: Epoch(1), chain: Chain([1; 8]), opening: Chain([1; 8]) })
+        Self::Committed(Position { index: Index(1), epoch: Epoch(1), chain: LogHash([1; 8]), opening: LogHash([1; 8]) })
     }
 }
 
@@ -150,14 +150,14 @@ impl Log {
     }
 
     fn contradicts(&self, position: &Position) -> bool {
-        let differs = |ours: Option<Chain>, theirs| ours.is_some_and(|ours| ours != theirs);
+        let differs = |ours: Option<LogHash>, theirs| ours.is_some_and(|ours| ours != theirs);
         let link = self.link(position.index);
         if position.index <= self.applied {
             differs(link.map(|(_, chain)| chain), position.chain)
                 || match self.opening_of(position.index) {
                     Some(ours) => ours != position.opening,
-                    // One from before the annals cannot be checked. Better a false alarm than to overwrite it.
-                    None => !self.checkpoint.annals.confirm(position.index, position.opening),
+                    // One from before the epoch history cannot be checked. Better a false alarm than to overwrite it.
+                    None => !self.checkpoint.epoch_history.confirm(position.index, position.opening),
                 }
         } else {
             link.is_some_and(|(epoch, chain)| epoch == position.epoch && chain != position.chain)
@@ -204,10 +204,10 @@ impl Group {
         self.node.set_opening(self.rng.u64(..).to_le_bytes());
     }
 
-    pub(crate) fn anchor_for(&self, body: &Body) -> Anchor {
+    pub(crate) fn anchor_for(&self, body: &Body) -> LogAnchor {
         match body.anchored_at().and_then(|index| self.link(index)) {
-            Some((epoch, chain)) => Anchor::Entry(epoch, chain.brief()),
-            None => Anchor::Committed(self.position()),
+            Some((epoch, chain)) => LogAnchor::Entry(epoch, chain.brief()),
+            None => LogAnchor::Committed(self.position()),
         }
     }
 
@@ -216,11 +216,11 @@ impl Group {
             return Relation::Compatible;
         }
         let anchor_differs = match message.anchor {
-            Anchor::None => false,
-            Anchor::Committed(position) | Anchor::SecondhandCommitted(position) => {
+            LogAnchor::None => false,
+            LogAnchor::Committed(position) | LogAnchor::SecondhandCommitted(position) => {
                 self.contradicts(&position) || self.has_given_up(message, &position)
             }
-            Anchor::Entry(epoch, brief) | Anchor::SecondhandEntry(epoch, brief) => {
+            LogAnchor::Entry(epoch, brief) | LogAnchor::SecondhandEntry(epoch, brief) => {
                 match message.body.anchored_at().and_then(|index| self.link(index)) {
                     Some((ours, chain)) if ours == epoch => chain.brief() != brief,
                     Some(_) if matches!(message.body, Body::Appended { .. }) => return Relation::Irrelevant,
@@ -235,21 +235,21 @@ impl Group {
                     self.entry(index).is_some_and(|ours| ours.epoch == entry.epoch && ours != *entry)
                 })
             }
-            Body::Install(image) | Body::Fetched(image) => self.is_not_in(image),
+            Body::Install(snapshot) | Body::Fetched(snapshot) => self.is_not_in(snapshot),
             _ => false,
         };
         if anchor_differs || body_differs { Relation::Forked } else { Relation::Compatible }
     }
 
-    pub(crate) fn is_not_in(&self, image: &Image) -> bool {
-        let (log, ours) = (Log::new(image.clone(), Epoch(0), None), self.position());
+    pub(crate) fn is_not_in(&self, snapshot: &LogSnapshot) -> bool {
+        let (log, ours) = (Log::new(snapshot.clone(), Epoch(0), None), self.position());
         // A log that has reached a later era has all that its history committed before, whatever it knows to be committed.
-        let is_due = Era::of(ours.epoch) < Era::of(image.tip().epoch) && ours.index > image.committed;
+        let is_due = Era::of(ours.epoch) < Era::of(snapshot.tip().epoch) && ours.index > snapshot.committed;
         log.contradicts(&ours) || is_due && log.link(ours.index) != Some((ours.epoch, ours.chain))
     }
 
     /// The epoch and the chain of an entry, which may be waiting for the next flush.
-    pub(crate) fn link(&self, index: Index) -> Option<(Epoch, Chain)> {
+    pub(crate) fn link(&self, index: Index) -> Option<(Epoch, LogHash)> {
         let (log, (first, unstored)) = (self.node.store(), self.node.unstored());
         let Some(last) = index.0.checked_sub(first.0) else { return log.link(index) };
         if last >= unstored.len() as u64 {
@@ -283,15 +283,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn annals_that_are_full_confirm_nothing_from_before_their_first_line() {
-        let opening = |n: u64| (Index(3 * n), Chain(Hash::of(&n.to_le_bytes()).short().to_be_bytes()));
-        let mut annals = Annals::default();
-        annals.extend(&Vec::from_iter((1..=Annals::MAX_LINES as u64 + 1).map(opening)));
-        annals.trim(0);
-        assert_eq!(annals.size(), Annals::MAX_BYTES);
-        let confirm = |index, epoch| annals.confirm(Index(index), opening(epoch).1);
+    fn a_full_epoch_history_confirms_nothing_from_before_its_first_line() {
+        let opening = |n: u64| (Index(3 * n), LogHash(Hash::of(&n.to_le_bytes()).short().to_be_bytes()));
+        let mut epoch_history = EpochHistory::default();
+        epoch_history.extend(&Vec::from_iter((1..=EpochHistory::MAX_LINES as u64 + 1).map(opening)));
+        epoch_history.trim(0);
+        assert_eq!(epoch_history.size(), EpochHistory::MAX_BYTES);
+        let confirm = |index, epoch| epoch_history.confirm(Index(index), opening(epoch).1);
         assert_eq!([confirm(5, 1), confirm(6, 2), confirm(8, 2), confirm(9, 2)], [false, true, true, false]);
-        annals.trim(Annals::FULL_STATE);
-        assert_eq!(annals.size(), Annals::BESIDE_A_FULL_STATE);
+        epoch_history.trim(EpochHistory::FULL_STATE);
+        assert_eq!(epoch_history.size(), EpochHistory::BESIDE_A_FULL_STATE);
     }
 }

@@ -9,7 +9,7 @@ use wire::{Index, MemberId, PeerId, Time};
 
 use crate::message::Body;
 use crate::restart::DiskClaim;
-use crate::{Group, Member, Message, Roster};
+use crate::{Configuration, Group, Member, Message};
 
 /// A member that is unconfirmed or suspended says so more often than this.
 const REPEATED: Duration = Duration::from_secs(11);
@@ -77,19 +77,19 @@ impl Group {
             Body::Vacant => Fitness::Vacant,
             Body::Suspended | Body::Renounce => Fitness::Suspended,
             Body::Confirm { disk } => disk.into(),
-            // The halted and the suspended hail too.
-            Body::Hail { .. } if matches!(known, Some(Fitness::Vacant | Fitness::Suspended)) => return,
+            // The halted and the suspended probe the coordinator too.
+            Body::ProbeCoordinator { .. } if matches!(known, Some(Fitness::Vacant | Fitness::Suspended)) => return,
             Body::NotCoordinating | Body::Vouch { .. } | Body::Fetch | Body::Fetched(_) => return,
             Body::Removed { .. } | Body::Reclaim | Body::Unfilled => return,
             _ if known.is_none() => return,
             _ => Fitness::Fit,
         };
-        let (roster, applied) = (&self.node.store().roster, self.applied());
-        self.excuses.0.retain(|it| it.member != member && roster.get(it.member).is_some());
+        let (config, applied) = (&self.node.store().config, self.applied());
+        self.excuses.0.retain(|it| it.member != member && config.get(it.member).is_some());
         self.excuses.0.extend((fitness != Fitness::Fit).then_some(Excuse { member, fitness, at: now, applied }));
     }
 
-    fn fitness(&self, now: Time, roster: &Roster, voter: &Member, presence: Presence) -> Fitness {
+    fn fitness(&self, now: Time, config: &Configuration, voter: &Member, presence: Presence) -> Fitness {
         // A majority that has committed since would have confirmed it.
         let stands = |it: &&Excuse| {
             it.fitness == Fitness::Vacant
@@ -101,17 +101,17 @@ impl Group {
             _ if voter.id == self.me && self.is_suspended => Fitness::Suspended,
             _ if voter.id == self.me => self.disk_claim().map_or(Fitness::Fit, Fitness::from),
             // It will take its seat back.
-            Some(Fitness::Vacant) if roster.depends_on(voter.id) => Fitness::Doubted,
+            Some(Fitness::Vacant) if config.depends_on(voter.id) => Fitness::Doubted,
             fitness => fitness.unwrap_or(Fitness::Fit),
         }
     }
 
-    /// Those of every roster that may be in force, but for any that are known to have lost their replicas.
+    /// Those of every configuration that may be in force, but for any that are known to have lost their replicas.
     pub fn absent_voters(&self, now: Time, presence: impl Fn(PeerId) -> Presence) -> Vec<PeerId> {
         let mut absent = Vec::new();
-        for roster in self.rosters() {
-            let is_seated = |it: &&Member| self.fitness(now, &roster, it, Presence::Absent) != Fitness::Vacant;
-            let seated = roster.voters().filter(is_seated).map(|it| it.contact.id);
+        for config in self.configs() {
+            let is_seated = |it: &&Member| self.fitness(now, &config, it, Presence::Absent) != Fitness::Vacant;
+            let seated = config.voters().filter(is_seated).map(|it| it.contact.id);
             absent.extend(seated.filter(|&peer| presence(peer) == Presence::Absent));
         }
         absent.sort();
@@ -122,11 +122,11 @@ impl Group {
     /// `None` if those who are online ought to do. Whoever comes is taken to be as it was when it left.
     pub fn lack(&self, now: Time, presence: impl Fn(PeerId) -> Presence) -> Option<Lack> {
         let absent = self.absent_voters(now, &presence).len();
-        let lack_of = |roster: &Roster| {
-            let voters = roster.voters().map(|it| (it, presence(it.contact.id)));
+        let lack_of = |config: &Configuration| {
+            let voters = config.voters().map(|it| (it, presence(it.contact.id)));
             let (mut here, mut away) = (Vec::new(), Vec::new());
             for (voter, presence) in voters {
-                match (presence, self.fitness(now, roster, voter, presence)) {
+                match (presence, self.fitness(now, config, voter, presence)) {
                     (Presence::Absent, Fitness::Vacant) => {}
                     (Presence::Absent, fitness) => away.push((fitness, voter.id)),
                     (_, fitness) => here.push((fitness, voter.id)),
@@ -135,11 +135,11 @@ impl Group {
             away.sort();
             let (online, all) = (here.len(), [here, away].concat());
             let has = |wanted| all.iter().any(|(fitness, _)| *fitness == wanted);
-            match (online..=all.len()).position(|count| can_commit(roster, &all[..count])) {
+            match (online..=all.len()).position(|count| can_commit(config, &all[..count])) {
                 Some(0) => None,
-                // Those who are absent from other rosters alone may be the first to come.
+                // Those who are absent from other configurations alone may be the first to come.
                 Some(needed) => Some(Lack::Voters(needed + absent - (all.len() - online))),
-                None if all.iter().filter(|it| it.0 != Fitness::Vacant).count() < roster.majority() => {
+                None if all.iter().filter(|it| it.0 != Fitness::Vacant).count() < config.majority() => {
                     Some(Lack::Replicas)
                 }
                 None if has(Fitness::Sick) => Some(Lack::Disk),
@@ -147,11 +147,11 @@ impl Group {
                 None => Some(Lack::Word),
             }
         };
-        let lacks: Vec<_> = self.rosters().iter().map(lack_of).collect();
+        let lacks: Vec<_> = self.configs().iter().map(lack_of).collect();
         let needed = |lack: &Lack| if let Lack::Voters(needed) = lack { *needed } else { absent };
         match &lacks[0] {
             // The change that ruined it may be undone.
-            Some(Lack::Replicas) if self.roster_ahead().is_some() => lacks[1].clone(),
+            Some(Lack::Replicas) if self.config_ahead().is_some() => lacks[1].clone(),
             Some(Lack::Voters(_)) | None => {
                 lacks.iter().flatten().map(needed).max().filter(|&it| it > 0).map(Lack::Voters)
             }
@@ -167,14 +167,14 @@ impl Group {
 }
 
 /// Whether a majority of these could vote, once they had confirmed whom they can by the [restart rule](crate::restart).
-fn can_commit(roster: &Roster, voters: &[(Fitness, MemberId)]) -> bool {
+fn can_commit(config: &Configuration, voters: &[(Fitness, MemberId)]) -> bool {
     let count = |wanted| voters.iter().filter(|(fitness, _)| *fitness == wanted).count();
-    let others = roster.voters().count() - 1;
-    let (enough, unproven) = (roster.majority().min(others), count(Fitness::Unproven));
+    let others = config.voters().count() - 1;
+    let (enough, unproven) = (config.majority().min(others), count(Fitness::Unproven));
     let witnesses = count(Fitness::Fit) + count(Fitness::Suspended) + unproven;
     let is_cleared = |(fitness, id): &&(Fitness, MemberId)| {
-        *fitness == Fitness::Doubted && witnesses >= enough && others > 0 && !roster.is_unsettled_for(*id)
+        *fitness == Fitness::Doubted && witnesses >= enough && others > 0 && !config.is_unsettled_for(*id)
     };
     let cleared = voters.iter().filter(is_cleared).count();
-    count(Fitness::Fit) + cleared + if witnesses + cleared > enough { unproven } else { 0 } >= roster.majority()
+    count(Fitness::Fit) + cleared + if witnesses + cleared > enough { unproven } else { 0 } >= config.majority()
 }

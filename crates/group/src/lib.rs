@@ -12,8 +12,8 @@
 //!   until the others have vouched for it ([`restart`]).
 //! * **Two histories are never merged.** The log is chained by hash, and every message is checked against it ([`history`]).
 //! * **A group that cannot meet may be given a successor,** from the logs of members that have promised to stop ([`succession`]).
-//! * **A snapshot is an [`Image`]:** the last checkpoint and the entries since. The checkpoint only names its bulk
-//!   chunks. The owner must have them on disk before it passes an image to [`Group::step`].
+//! * **A snapshot is a [`LogSnapshot`]:** the last checkpoint and the entries since. The checkpoint only names its bulk
+//!   chunks. The owner must have them on disk before it passes a snapshot to [`Group::step`].
 //!
 //! Left out: joint consensus, leases and read indexes (a fresh read is an entry), and defence against voters that lie.
 //!
@@ -47,12 +47,12 @@ mod succession;
 mod thrift;
 
 pub use checkpoint::{Checkpoint, ChunkList};
-pub use configuration::{Change, Member, Roster};
+pub use configuration::{Change, Configuration, Member};
 pub use era::Era;
 pub use group::{Group, Role};
-pub use history::{Annals, Chain, Position};
+pub use history::{EpochHistory, LogHash, Position};
 pub use lack::{Lack, Presence};
-pub use log::{Entry, Image, Payload};
+pub use log::{Entry, LogSnapshot, Payload};
 pub use message::Message;
 pub use restart::Doubt;
 pub use succession::Rank;
@@ -73,7 +73,7 @@ pub trait Liveness {
     fn queue(&self) -> std::time::Duration {
         std::time::Duration::ZERO
     }
-    /// Whether something as long as an image still waits for this peer's own uplink, on its way to `peer`.
+    /// Whether something as long as a snapshot still waits for this peer's own uplink, on its way to `peer`.
     fn is_copying_to(&self, _peer: PeerId) -> bool {
         false
     }
@@ -95,9 +95,9 @@ pub enum Output {
     Erase(std::ops::Range<u64>),
     /// The next entry of the cell's one history.
     Committed(Index, Entry),
-    /// The log was replaced by an image. Start again from [`Group::checkpoint`] and [`Group::history`].
+    /// The log was replaced by a snapshot. Start again from [`Group::checkpoint`] and [`Group::history`].
     Reset,
-    RosterChanged,
+    ConfigurationChanged,
     Elected {
         epoch: Epoch,
         handover: bool,
@@ -119,6 +119,6 @@ pub enum Notable {
     OldDiskRefuted,
     Confirmed,
     Resigned,
-    LaggardSentImage,
+    LaggardSentSnapshot,
     RemovedMemberReturned,
 }

@@ -7,7 +7,7 @@ use wire::{Bytes, Epoch, Index, MemberId, encode};
 
 use crate::checkpoint::borrow_tail;
 use crate::history::OPENINGS_KEPT;
-use crate::{Annals, Chain, Change, Checkpoint, ChunkList, Era, Roster};
+use crate::{Change, Checkpoint, ChunkList, Configuration, EpochHistory, Era, LogHash};
 
 /// No message may name an index or an epoch this high, so counting on from one cannot overflow.
 pub(crate) const NUMBER_LIMIT: u64 = u64::MAX / 4;
@@ -30,13 +30,13 @@ pub enum Payload {
 
 /// A whole replica but for its chunks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Image {
+pub struct LogSnapshot {
     pub checkpoint: Checkpoint,
     /// All that follow the checkpoint, committed or not.
     pub entries: Vec<Entry>,
     pub committed: Index,
     /// As of `committed`.
-    pub roster: Roster,
+    pub config: Configuration,
 }
 
 /// The end of a log. Of two logs, the one with the greater tip is the more up to date.
@@ -46,28 +46,28 @@ pub(crate) struct Tip {
     pub index: Index,
 }
 
-impl Image {
+impl LogSnapshot {
     /// What a liar can make of a log: its chain as far as that is committed, with any state.
     pub fn forged_at_its_end(self, state: Bytes, chunks: ChunkList) -> Self {
         let (committed, mut log) = (self.committed, Log::new(self, Epoch(0), None));
         log.set_checkpoint(committed, state, chunks);
-        log.image()
+        log.snapshot()
     }
 
     /// The first state of a new group. Every founding voter must start from the same one.
-    pub fn first(roster: Roster, state: Bytes, chunks: ChunkList) -> Self {
-        Self::first_in(Era::default(), roster, state, chunks)
+    pub fn first(config: Configuration, state: Bytes, chunks: ChunkList) -> Self {
+        Self::first_in(Era::default(), config, state, chunks)
     }
 
     /// The same, of a group that is founded in a history which has given up an end.
-    pub fn first_in(era: Era, roster: Roster, state: Bytes, chunks: ChunkList) -> Self {
+    pub fn first_in(era: Era, config: Configuration, state: Bytes, chunks: ChunkList) -> Self {
         // A cell that is born twice has other founders the second time.
-        let founders: Vec<_> = roster.members.iter().map(|member| member.id).collect();
+        let founders: Vec<_> = config.members.iter().map(|member| member.id).collect();
         let epoch = era.founding_epoch();
-        let chain = Chain::default().then(&Entry { epoch, payload: Payload::Data(encode(&founders)) });
+        let chain = LogHash::default().then(&Entry { epoch, payload: Payload::Data(encode(&founders)) });
         let (index, openings) = (Index(1), vec![(Index(1), chain)]);
-        let checkpoint = Checkpoint { index, epoch, chain, openings, annals: Default::default(), state, chunks };
-        Self { checkpoint, entries: Vec::new(), committed: Index(1), roster }
+        let checkpoint = Checkpoint { index, epoch, chain, openings, epoch_history: Default::default(), state, chunks };
+        Self { checkpoint, entries: Vec::new(), committed: Index(1), config }
     }
 
     pub(crate) fn tip(&self) -> Tip {
@@ -95,10 +95,10 @@ impl Image {
         (1..u64::MAX / 2).contains(&self.checkpoint.index.0)
             && epochs_rise(self.checkpoint.epoch, &self.entries, Epoch(u64::MAX / 2))
             && (self.checkpoint.index..=self.tip().index).contains(&self.committed)
-            && self.roster.index <= self.committed
-            && self.roster.is_sound()
+            && self.config.index <= self.committed
+            && self.config.is_sound()
             && self.checkpoint.openings.len() <= OPENINGS_KEPT
-            && self.checkpoint.annals.size() <= Annals::MAX_BYTES
+            && self.checkpoint.epoch_history.size() <= EpochHistory::MAX_BYTES
     }
 
     /// The committed entries that follow the checkpoint.
@@ -137,10 +137,10 @@ pub(crate) struct Log {
     pub checkpoint: Checkpoint,
     /// The entry just before `entries`. It may lie before the checkpoint: see [`Log::forget_through`].
     base: Tip,
-    base_chain: Chain,
-    entries: VecDeque<(Entry, Chain)>,
+    base_chain: LogHash,
+    entries: VecDeque<(Entry, LogHash)>,
     /// As of `applied`.
-    pub roster: Roster,
+    pub config: Configuration,
     /// The last entry handed to the owner.
     pub applied: Index,
     /// What Raft starts from. It keeps its own copies from then on.
@@ -149,8 +149,8 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn new(image: Image, epoch: Epoch, vote: Option<MemberId>) -> Self {
-        let Image { checkpoint, entries, committed, roster } = image;
+    pub fn new(snapshot: LogSnapshot, epoch: Epoch, vote: Option<MemberId>) -> Self {
+        let LogSnapshot { checkpoint, entries, committed, config } = snapshot;
         let base = Tip { epoch: checkpoint.epoch, index: checkpoint.index };
         let (base_chain, mut chain) = (checkpoint.chain, checkpoint.chain);
         let chained = |entry| {
@@ -158,7 +158,7 @@ impl Log {
             (entry, chain)
         };
         let entries = entries.into_iter().map(chained).collect();
-        Self { checkpoint, base, base_chain, entries, roster, applied: committed, epoch, vote }
+        Self { checkpoint, base, base_chain, entries, config, applied: committed, epoch, vote }
     }
 
     pub fn base(&self) -> Tip {
@@ -181,7 +181,7 @@ impl Log {
     }
 
     /// The epoch and the chain at `index`, unless that has been forgotten or lies beyond the end.
-    pub fn link(&self, index: Index) -> Option<(Epoch, Chain)> {
+    pub fn link(&self, index: Index) -> Option<(Epoch, LogHash)> {
         match index.0.checked_sub(self.base.index.0)? {
             0 => Some((self.base.epoch, self.base_chain)),
             offset => self.entries.get(offset as usize - 1).map(|(entry, chain)| (entry.epoch, *chain)),
@@ -189,7 +189,7 @@ impl Log {
     }
 
     /// The chain of the entry that opened the epoch of the one at `index`, unless that was too long ago.
-    pub fn opening_of(&self, index: Index) -> Option<Chain> {
+    pub fn opening_of(&self, index: Index) -> Option<LogHash> {
         match self.link(index).filter(|&(epoch, _)| epoch > self.checkpoint.epoch) {
             Some((epoch, _)) => Some(self.entries[self.entries.partition_point(|(entry, _)| entry.epoch < epoch)].1),
             None => self.checkpoint.openings.iter().rfind(|(first, _)| *first <= index).map(|&(_, chain)| chain),
@@ -205,11 +205,11 @@ impl Log {
             (epoch, chain) = self.link(index).expect("the applied entries are in the log");
             openings.extend((epoch > before).then_some((index, chain)));
         }
-        let mut annals = std::mem::take(&mut self.checkpoint.annals);
-        annals.extend(openings.drain(..openings.len().saturating_sub(OPENINGS_KEPT)).as_slice());
-        annals.trim(state.len());
+        let mut epoch_history = std::mem::take(&mut self.checkpoint.epoch_history);
+        epoch_history.extend(openings.drain(..openings.len().saturating_sub(OPENINGS_KEPT)).as_slice());
+        epoch_history.trim(state.len());
         openings.shrink_to_fit();
-        self.checkpoint = Checkpoint { index: at, epoch, chain, openings, annals, state, chunks };
+        self.checkpoint = Checkpoint { index: at, epoch, chain, openings, epoch_history, state, chunks };
     }
 
     /// Puts `entry` at `index`, in place of everything from there on.
@@ -224,7 +224,7 @@ impl Log {
         self.entries.push_back((entry, chain));
     }
 
-    /// Frees entries that the checkpoint covers. A busy group keeps a few, to spare a slow member an image.
+    /// Frees entries that the checkpoint covers. A busy group keeps a few, to spare a slow member a snapshot.
     pub fn forget_through(&mut self, index: Index) {
         while self.base.index < index.min(self.checkpoint.index) {
             let (entry, chain) = self.entries.pop_front().expect("the checkpoint lies within the log");
@@ -235,16 +235,16 @@ impl Log {
     }
 
     pub fn anticipate(&self) {
-        wire::prefetch(self.roster.members.as_slice());
+        wire::prefetch(self.config.members.as_slice());
         self.entries.back().map(wire::prefetch);
     }
 
-    pub fn image(&self) -> Image {
-        Image {
+    pub fn snapshot(&self) -> LogSnapshot {
+        LogSnapshot {
             checkpoint: self.checkpoint.clone(),
             entries: self.after(self.checkpoint.index).map(|(_, entry)| entry.clone()).collect(),
             committed: self.applied,
-            roster: self.roster.clone(),
+            config: self.config.clone(),
         }
     }
 }

@@ -3,20 +3,20 @@
 use serde::{Deserialize, Serialize};
 use wire::{Contact, Epoch, Index, MemberId, PeerId};
 
-use crate::history::Anchor;
+use crate::history::LogAnchor;
 use crate::log::{NUMBER_LIMIT, Tip, epochs_rise};
-use crate::restart::{DiskClaim, Lives};
-use crate::{Change, Entry, Image, Payload};
+use crate::restart::{DiskClaim, Incarnations};
+use crate::{Change, Entry, LogSnapshot, Payload};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
     pub(crate) from: MemberId,
     pub(crate) to: MemberId,
     pub(crate) epoch: Epoch,
-    /// The index of the sender's roster, by which a removed member is told from a new one.
-    pub(crate) roster: Index,
-    pub(crate) lives: Lives,
-    pub(crate) anchor: Anchor,
+    /// The index of the sender's configuration, by which a removed member is told from a new one.
+    pub(crate) config: Index,
+    pub(crate) incarnations: Incarnations,
+    pub(crate) anchor: LogAnchor,
     pub(crate) body: Body,
 }
 
@@ -43,17 +43,17 @@ pub(crate) enum Body {
     HeartbeatReply {
         committed: Index,
     },
-    Canvass {
-        trial: bool,
+    RequestVote {
+        pre_vote: bool,
         tip: Tip,
         committed: Tip,
     },
     Ballot {
-        trial: bool,
+        pre_vote: bool,
         granted: bool,
         committed: Tip,
     },
-    Install(Box<Image>),
+    Install(Box<LogSnapshot>),
 
     /// The coordinator proposes nothing after `last`, and `successor` is to stand at once.
     HandOver {
@@ -62,17 +62,17 @@ pub(crate) enum Body {
         committed: Tip,
     },
     /// Do you coordinate? Answered by a heartbeat or by `NotCoordinating`.
-    Hail {
+    ProbeCoordinator {
         committed: Tip,
     },
     NotCoordinating,
-    /// Your seat is not in the roster that this message names. It is `seconded` if one teller's word will do.
+    /// Your seat is not in the configuration that this message names. It is `seconded` if one teller's word will do.
     Removed {
         seconded: bool,
     },
     /// This peer has no such seat, and never will again, or its replica has halted.
     Vacant,
-    /// This peer keeps the seat, and waits for an image.
+    /// This peer keeps the seat, and waits for a snapshot.
     Unfilled,
 
     // The restart rule.
@@ -86,7 +86,7 @@ pub(crate) enum Body {
         is_witness: bool,
     },
     Fetch,
-    Fetched(Box<Image>),
+    Fetched(Box<LogSnapshot>),
     /// This peer may have lost its replica. Answered by `Fetched`, if the group cannot go on without it.
     Reclaim,
 
@@ -94,9 +94,9 @@ pub(crate) enum Body {
     Suspended,
     /// It would take that promise back. Answered by `Unbound`, if the receiver has given none and is confirmed.
     Renounce,
-    /// With the last roster that the sender has applied, or a later one in its log that has other voters.
+    /// With the last configuration that the sender has applied, or a later one in its log that has other voters.
     Unbound {
-        roster: Index,
+        config: Index,
     },
 }
 
@@ -110,15 +110,15 @@ impl Message {
         self.epoch
     }
 
-    /// The index of the sender's roster.
-    pub fn roster(&self) -> Index {
-        self.roster
+    /// The index of the sender's configuration.
+    pub fn config(&self) -> Index {
+        self.config
     }
 
-    /// The image in this message. Its chunks must be on disk before the message is stepped.
-    pub fn image(&self) -> Option<&Image> {
+    /// The snapshot in this message. Its chunks must be on disk before the message is stepped.
+    pub fn snapshot(&self) -> Option<&LogSnapshot> {
         match &self.body {
-            Body::Install(image) | Body::Fetched(image) => Some(image),
+            Body::Install(snapshot) | Body::Fetched(snapshot) => Some(snapshot),
             _ => None,
         }
     }
@@ -132,10 +132,11 @@ impl Message {
     pub fn passes_for_another(&self, sender: PeerId) -> bool {
         let is_other = |id, contact: &Contact| id == self.from && contact.id != sender;
         let admits_other = |entry: &Entry| matches!(&entry.payload, Payload::Change(change) if matches!(&**change, Change::Admit(id, it) if is_other(*id, it)));
-        let names_other = |image: &Image| {
-            image.roster.members.iter().any(|it| is_other(it.id, &it.contact)) || image.entries.iter().any(admits_other)
+        let names_other = |snapshot: &LogSnapshot| {
+            snapshot.config.members.iter().any(|it| is_other(it.id, &it.contact))
+                || snapshot.entries.iter().any(admits_other)
         };
-        self.entries().iter().any(admits_other) || self.image().is_some_and(names_other)
+        self.entries().iter().any(admits_other) || self.snapshot().is_some_and(names_other)
     }
 
     /// Whether the sender has left a log that it shared with the addressee on a stranger's word. That is for their owners to weigh.
@@ -146,8 +147,8 @@ impl Message {
     /// The mark is in the anchor's tag, so that it costs other messages nothing.
     pub fn mark_as_secondhand(&mut self) {
         self.anchor = match self.anchor {
-            Anchor::Entry(epoch, brief) => Anchor::SecondhandEntry(epoch, brief),
-            Anchor::Committed(position) => Anchor::SecondhandCommitted(position),
+            LogAnchor::Entry(epoch, brief) => LogAnchor::SecondhandEntry(epoch, brief),
+            LogAnchor::Committed(position) => LogAnchor::SecondhandCommitted(position),
             other => other,
         }
     }
@@ -156,14 +157,14 @@ impl Message {
         matches!(self.body, Body::Removed { .. })
     }
 
-    /// Whether it may replace the addressee's state, or change its roster.
+    /// Whether it may replace the addressee's state, or change its configuration.
     pub fn may_reshape(&self) -> bool {
-        self.image().is_some() || self.entries().iter().any(|entry| matches!(entry.payload, Payload::Change(_)))
+        self.snapshot().is_some() || self.entries().iter().any(|entry| matches!(entry.payload, Payload::Change(_)))
     }
 
-    /// Whether it has an image or entries.
+    /// Whether it has a snapshot or entries.
     pub fn has_log(&self) -> bool {
-        self.image().is_some() || !self.entries().is_empty()
+        self.snapshot().is_some() || !self.entries().is_empty()
     }
 
     /// Those of its entries that an earlier coordinator failed to commit. The sender cannot give them up, and commits
@@ -185,12 +186,12 @@ impl Message {
     /// Whether it belongs to an election, and so should never wait behind entries.
     pub fn is_urgent(&self) -> bool {
         !matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::Removed { .. })
-            && self.image().is_none()
+            && self.snapshot().is_none()
     }
 
     /// Whether its sender has no coordinator, or is not sure of it.
     pub fn seeks_coordinator(&self) -> bool {
-        matches!(self.body, Body::Canvass { .. } | Body::Hail { .. } | Body::Confirm { .. })
+        matches!(self.body, Body::RequestVote { .. } | Body::ProbeCoordinator { .. } | Body::Confirm { .. })
     }
 
     /// Whether the whole cell waits for it, and nothing follows it that would show its loss.
@@ -210,10 +211,11 @@ impl Message {
     pub fn bounce(&self, seat: bool) -> Option<Self> {
         let body = match (&self.body, seat) {
             (Body::Append { .. } | Body::Heartbeat { .. }, true) => Body::Unfilled,
-            (Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_) | Body::Hail { .. }, false) => {
-                Body::Vacant
-            }
-            (Body::Canvass { .. } | Body::Confirm { .. }, false) => Body::Vacant,
+            (
+                Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_) | Body::ProbeCoordinator { .. },
+                false,
+            ) => Body::Vacant,
+            (Body::RequestVote { .. } | Body::Confirm { .. }, false) => Body::Vacant,
             _ => return None,
         };
         Some(self.answer(body))
@@ -227,26 +229,26 @@ impl Message {
             from: MemberId(1),
             to,
             epoch: Epoch(1 << 40),
-            roster: Index(1 << 40),
-            lives: Lives::default(),
-            anchor: Anchor::None,
+            config: Index(1 << 40),
+            incarnations: Incarnations::default(),
+            anchor: LogAnchor::None,
             body,
         }
     }
 
-    /// The same liar's image, with or without the claim of a later roster.
-    pub fn forged_image(to: MemberId, image: Image, is_later: bool) -> Self {
+    /// The same liar's snapshot, with or without the claim of a later configuration.
+    pub fn forged_snapshot(to: MemberId, snapshot: LogSnapshot, is_later: bool) -> Self {
         let heartbeat = Self::forged(to, false);
         Self {
-            roster: if is_later { heartbeat.roster } else { Index(0) },
-            body: Body::Install(Box::new(image)),
+            config: if is_later { heartbeat.config } else { Index(0) },
+            body: Body::Install(Box::new(snapshot)),
             ..heartbeat
         }
     }
 
     /// The same, as if it had been asked for to fill a lost seat.
-    pub fn forged_return(to: MemberId, image: Image) -> Self {
-        Self { body: Body::Fetched(Box::new(image)), ..Self::forged(to, false) }
+    pub fn forged_return(to: MemberId, snapshot: LogSnapshot) -> Self {
+        Self { body: Body::Fetched(Box::new(snapshot)), ..Self::forged(to, false) }
     }
 
     /// The same liar's entry, which follows nothing and is of too early an epoch to be taken.
@@ -267,17 +269,17 @@ impl Message {
         Self { from, epoch, ..self }
     }
 
-    /// The same liar's claim of another history, without that of a later roster.
+    /// The same liar's claim of another history, without that of a later configuration.
     pub fn forged_fork(to: MemberId) -> Self {
-        Self { roster: Index(0), anchor: Anchor::forged(), ..Self::forged(to, false) }
+        Self { config: Index(0), anchor: LogAnchor::forged(), ..Self::forged(to, false) }
     }
 
     /// What a peer would answer if it took an empty disk for a member's. Only for the planted bug.
     pub fn answer_from_nothing(&self) -> Option<Self> {
         let nothing = Tip { epoch: Epoch(0), index: Index(0) };
         match &self.body {
-            &Body::Canvass { trial, .. } => {
-                Some(self.answer(Body::Ballot { trial, granted: true, committed: nothing }))
+            &Body::RequestVote { pre_vote, .. } => {
+                Some(self.answer(Body::Ballot { pre_vote, granted: true, committed: nothing }))
             }
             _ => self.bounce(true),
         }
@@ -288,9 +290,9 @@ impl Message {
             from: self.to,
             to: self.from,
             epoch: self.epoch,
-            roster: self.roster,
-            lives: self.lives.clone(),
-            anchor: Anchor::None,
+            config: self.config,
+            incarnations: self.incarnations.clone(),
+            anchor: LogAnchor::None,
             body,
         }
     }
@@ -301,7 +303,9 @@ impl Message {
             Body::Append { after, entries, .. } => {
                 after.index.0 < NUMBER_LIMIT && epochs_rise(after.epoch, entries, self.epoch)
             }
-            Body::Install(image) | Body::Fetched(image) => image.is_sound() && image.tip().epoch <= self.epoch,
+            Body::Install(snapshot) | Body::Fetched(snapshot) => {
+                snapshot.is_sound() && snapshot.tip().epoch <= self.epoch
+            }
             _ => true,
         };
         sound_body && (1..NUMBER_LIMIT).contains(&self.epoch.0)

@@ -7,8 +7,8 @@ use wire::{Bug, Contact, Index, MemberId, Time, encode};
 
 use crate::message::Body;
 use crate::node::Outgoing;
-use crate::records::{self, Pledges};
-use crate::{Entry, Group, Message, Notable, Output, Payload, Roster};
+use crate::records::{self, HardState};
+use crate::{Configuration, Entry, Group, Message, Notable, Output, Payload};
 
 /// What waits for one write.
 pub(crate) struct Held {
@@ -17,7 +17,8 @@ pub(crate) struct Held {
     pub ready: Option<u64>,
     /// The same for the entries that it seals.
     pub seals: Option<u64>,
-    /// It changed the epoch, the vote or the lives, or left one voter, so not even a coordinator may speak before it is durable.
+    /// It changed the epoch, the vote or the incarnations, or left one voter, so not even a coordinator may speak
+    /// before it is durable.
     solemn: bool,
     pub messages: Vec<(Contact, Message)>,
 }
@@ -26,15 +27,15 @@ impl Group {
     /// Whether there is anything to [`flush`](Self::flush).
     pub fn has_news(&self) -> bool {
         let is_ready =
-            || self.node.has_ready() && self.unrecorded_roster().is_none_or(|it| self.pledged.committed < it.index);
+            || self.node.has_ready() && self.unrecorded_config().is_none_or(|it| self.persisted.committed < it.index);
         let has_output = !self.outputs.is_empty() || !self.outbox.is_empty();
-        has_output || self.unsealed.is_some() || is_ready() || self.has_new_pledges()
+        has_output || self.unsealed.is_some() || is_ready() || self.has_new_hard_state()
     }
 
     /// A higher commit index alone is not worth an fsync.
-    fn has_new_pledges(&self) -> bool {
-        let Pledges { epoch, vote, committed: _, lives, repute } = &self.pledged;
-        (*epoch, *vote, lives, *repute) != (self.epoch(), self.vote(), &self.lives, self.repute())
+    fn has_new_hard_state(&self) -> bool {
+        let HardState { epoch, vote, committed: _, incarnations, repute } = &self.persisted;
+        (*epoch, *vote, incarnations, *repute) != (self.epoch(), self.vote(), &self.incarnations, self.repute())
     }
 
     /// Appends all outputs so far to `outputs`. The puts and erasures among them become the owner's write number
@@ -43,23 +44,23 @@ impl Group {
         let mut prompt = Vec::new();
         let mut ready = None;
         while self.node.has_ready() {
-            if let Some(roster) = self.unrecorded_roster() {
-                let record = Output::Put(records::ROSTER, records::roster_record(self.me, &roster));
-                self.outputs.extend((self.pledged.committed < roster.index).then_some(record));
+            if let Some(config) = self.unrecorded_config() {
+                let record = Output::Put(records::CONFIGURATION, records::config_record(self.me, &config));
+                self.outputs.extend((self.persisted.committed < config.index).then_some(record));
                 break;
             }
             ready = Some(self.take_ready(now, &mut prompt));
         }
 
         // The other of two leaves once it hears that we vote alone, and without it we could never learn that again.
-        let is_left_alone =
-            self.outputs.iter().any(|out| matches!(out, Output::RosterChanged)) && self.roster().has_only(self.me);
-        let (solemn, seals) = (self.has_new_pledges() || is_left_alone, self.unsealed.take());
+        let is_left_alone = self.outputs.iter().any(|out| matches!(out, Output::ConfigurationChanged))
+            && self.config().has_only(self.me);
+        let (solemn, seals) = (self.has_new_hard_state() || is_left_alone, self.unsealed.take());
         let edits = self.outputs.iter().any(|out| matches!(out, Output::Put(..) | Output::Erase(_)));
         let writes = solemn || edits || seals.is_some();
         if writes {
-            self.pledged = self.pledges();
-            self.outputs.push(Output::Put(records::PLEDGES, encode(&self.pledged)));
+            self.persisted = self.hard_state();
+            self.outputs.push(Output::Put(records::HARD_STATE, encode(&self.persisted)));
             self.held.push_back(Held { write, ready: None, seals, solemn, messages: Vec::new() });
         }
 
@@ -86,7 +87,7 @@ impl Group {
 
     /// Sends a coordinator's word that vouches for no write of its own, and so need not wait for a slow disk.
     pub(crate) fn tell_at_once(&mut self, to: MemberId, body: Body) {
-        if self.has_new_pledges() || self.held.iter().any(|held| held.solemn) {
+        if self.has_new_hard_state() || self.held.iter().any(|held| held.solemn) {
             self.tell(to, body);
         } else if let Some(contact) = self.contact(to) {
             self.outputs.push(Output::Send(contact, self.envelope(to, self.epoch(), body)));
@@ -111,16 +112,16 @@ impl Group {
 
     /// Whether it may commit an entry that none of those has who would confirm it after a reboot.
     fn may_be_sole_witness(&self) -> bool {
-        let has_too_few = |roster: &Roster| roster.voters().count() == 1 || roster.unsettled;
-        self.node.is_leader() && self.roster().voters().count() <= 3 && self.rosters().iter().any(has_too_few)
+        let has_too_few = |config: &Configuration| config.voters().count() == 1 || config.unsettled;
+        self.node.is_leader() && self.config().voters().count() <= 3 && self.configs().iter().any(has_too_few)
     }
 
-    pub(crate) fn pledges(&self) -> Pledges {
-        Pledges {
+    pub(crate) fn hard_state(&self) -> HardState {
+        HardState {
             epoch: self.epoch(),
             vote: self.vote(),
             committed: self.node.commit_index(),
-            lives: self.lives.clone(),
+            incarnations: self.incarnations.clone(),
             repute: self.repute(),
         }
     }
@@ -162,8 +163,8 @@ impl Group {
             // We may have been deposed since Raft asked, and then our log is no longer that epoch's.
             None if !self.node.is_leader() || epoch != self.epoch() => return None,
             None => {
-                self.note(Notable::LaggardSentImage);
-                self.image_for(now, to)
+                self.note(Notable::LaggardSentSnapshot);
+                self.snapshot_for(now, to)
             }
         };
         Some((self.contact(to)?, self.envelope(to, epoch, body)))

@@ -8,9 +8,9 @@ use wire::{MemberId, PeerId, Planted, Rng, Time};
 
 use crate::history::Relation;
 use crate::message::Body;
-use crate::{Doubt, Group, Image, Message, Roster};
+use crate::{Configuration, Doubt, Group, LogSnapshot, Message};
 
-impl Roster {
+impl Configuration {
     /// Whether the others are no majority without this member.
     pub fn depends_on(&self, member: MemberId) -> bool {
         self.voters().count() <= 2 && self.get(member).is_some_and(|it| it.voter)
@@ -23,35 +23,35 @@ impl Message {
         self.bounce(false).map(|vacant| Self { body: Body::Reclaim, ..vacant })
     }
 
-    /// The image in the answer to that, if the seat is `peer`'s and is one that may be taken back.
-    pub fn reclaimed_by(&self, peer: PeerId) -> Option<&Image> {
-        let Body::Fetched(image) = &self.body else { return None };
-        let is_ours = image.roster.on_peer(peer).is_some_and(|member| member.id == self.to);
-        (is_ours && image.roster.depends_on(self.to)).then_some(image)
+    /// The snapshot in the answer to that, if the seat is `peer`'s and is one that may be taken back.
+    pub fn reclaimed_by(&self, peer: PeerId) -> Option<&LogSnapshot> {
+        let Body::Fetched(snapshot) = &self.body else { return None };
+        let is_ours = snapshot.config.on_peer(peer).is_some_and(|member| member.id == self.to);
+        (is_ours && snapshot.config.depends_on(self.to)).then_some(snapshot)
     }
 }
 
 impl Group {
     /// Fills a seat that may have been filled before.
-    pub fn reclaim(now: Time, me: MemberId, image: Image, rng: Rng, planted: Planted) -> Option<Self> {
-        let mut group = Self::fill(now, me, image, false, rng, planted)?;
+    pub fn reclaim(now: Time, me: MemberId, snapshot: LogSnapshot, rng: Rng, planted: Planted) -> Option<Self> {
+        let mut group = Self::fill(now, me, snapshot, false, rng, planted)?;
         group.doubt_disk(Doubt::Outdated);
         Some(group)
     }
 
-    /// Whether `message` may show that this member's peer has had a later seat: it is for another member, of a later roster
-    /// in the same history.
+    /// Whether `message` may show that this member's peer has had a later seat: it is for another member, of a later
+    /// configuration in the same history.
     pub fn may_be_followed_by(&self, message: &Message) -> bool {
         message.is_sound()
             && message.to != self.me
-            && message.roster > self.roster().index
-            && message.image().is_none_or(|image| image.roster.index > self.applied())
+            && message.config > self.config().index
+            && message.snapshot().is_none_or(|snapshot| snapshot.config.index > self.applied())
             && self.relation_to(message) != Relation::Forked
     }
 
     pub(crate) fn on_reclaim(&mut self, member: MemberId) {
-        if self.roster().depends_on(member) {
-            self.tell(member, Body::Fetched(Box::new(self.image())));
+        if self.config().depends_on(member) {
+            self.tell(member, Body::Fetched(Box::new(self.snapshot())));
         }
     }
 }
@@ -67,14 +67,14 @@ mod tests {
     #[test]
     fn an_append_that_no_member_could_send_shows_no_later_seat() {
         let (me, peer) = (MemberId(1), Identity::from_secret([1; 32]).id());
-        let roster = Roster::of_voters(&[(me, Contact::new(peer, ([127, 0, 0, 1], 1).into()))]);
-        let image = Image::first(roster, Bytes::new(), ChunkList::default());
-        let group = Group::fill(Time(0), me, image, true, Rng::with_seed(1), Planted::default()).unwrap();
+        let config = Configuration::of_voters(&[(me, Contact::new(peer, ([127, 0, 0, 1], 1).into()))]);
+        let snapshot = LogSnapshot::first(config, Bytes::new(), ChunkList::default());
+        let group = Group::fill(Time(0), me, snapshot, true, Rng::with_seed(1), Planted::default()).unwrap();
         let entries = vec![Entry { epoch: Epoch(1), payload: Payload::Data(Bytes::new()) }];
         let after = Tip { epoch: Epoch(1), index: Index(u64::MAX - 1) };
         let append = Body::Append { after, entries, committed: Index(1) };
         assert!(
-            !group.may_be_followed_by(&Message { roster: Index(2), ..group.envelope(MemberId(2), Epoch(1), append) })
+            !group.may_be_followed_by(&Message { config: Index(2), ..group.envelope(MemberId(2), Epoch(1), append) })
         );
     }
 }

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, Epoch, Index, MemberId, decode, encode};
 
 use crate::log::NUMBER_LIMIT;
-use crate::restart::{Doubt, Lives};
-use crate::{Checkpoint, Entry, Image, Payload, Roster};
+use crate::restart::{Doubt, Incarnations};
+use crate::{Checkpoint, Configuration, Entry, LogSnapshot, Payload};
 
-pub(crate) const PLEDGES: u64 = 0;
-/// Whose replica this is, and the roster. Put again whenever that changes.
-pub const ROSTER: u64 = 1;
+pub(crate) const HARD_STATE: u64 = 0;
+/// Whose replica this is, and the configuration. Put again whenever that changes.
+pub const CONFIGURATION: u64 = 1;
 pub(crate) const CHECKPOINT: u64 = 2;
 /// Slots that a group never uses, for its owner.
 pub const SPARE: Range<u64> = 8..16;
@@ -21,14 +21,14 @@ pub(crate) fn entry_slot(index: Index) -> u64 {
     SPARE.end + index.0
 }
 
-/// What this member must not forget having said. It is written with every entry, since a roster takes effect when
-/// committed, and a member must not come back two rosters behind its log.
+/// What this member must not forget having said. It is written with every entry, since a configuration takes effect
+/// when committed, and a member must not come back two configurations behind its log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Pledges {
+pub(crate) struct HardState {
     pub epoch: Epoch,
     pub vote: Option<MemberId>,
     pub committed: Index,
-    pub lives: Lives,
+    pub incarnations: Incarnations,
     pub repute: Repute,
 }
 
@@ -44,32 +44,38 @@ pub(crate) enum Repute {
 /// A replica as read from its slots.
 pub struct Stored {
     pub me: MemberId,
-    pub image: Image,
-    pub(crate) pledges: Pledges,
-    /// The last change that the [`ROSTER`] slot includes. A crash can leave it behind the committed entries.
-    pub(crate) roster_written: Index,
+    pub snapshot: LogSnapshot,
+    pub(crate) hard_state: HardState,
+    /// The last change that the [`CONFIGURATION`] slot includes. A crash can leave it behind the committed entries.
+    pub(crate) config_written: Index,
 }
 
 impl Stored {
     /// A replica that has promised nothing yet.
-    pub fn fresh(me: MemberId, image: Image) -> Self {
-        let (epoch, committed) = (image.tip().epoch, image.committed);
-        let pledges = Pledges { epoch, vote: None, committed, lives: Lives::default(), repute: Repute::Confirmed };
-        Self { me, roster_written: image.roster.index, image, pledges }
+    pub fn fresh(me: MemberId, snapshot: LogSnapshot) -> Self {
+        let (epoch, committed) = (snapshot.tip().epoch, snapshot.committed);
+        let hard_state = HardState {
+            epoch,
+            vote: None,
+            committed,
+            incarnations: Incarnations::default(),
+            repute: Repute::Confirmed,
+        };
+        Self { me, config_written: snapshot.config.index, snapshot, hard_state }
     }
 
     /// What was known against its disk, unless it had been confirmed.
     pub fn doubt(&self) -> Option<Doubt> {
-        if let Repute::Unconfirmed(doubt) = self.pledges.repute { Some(doubt) } else { None }
+        if let Repute::Unconfirmed(doubt) = self.hard_state.repute { Some(doubt) } else { None }
     }
 
     /// `None` unless the slots, given in order, hold one whole replica.
     pub fn read<'a>(slots: impl IntoIterator<Item = (u64, &'a Bytes)>) -> Option<Self> {
         let mut slots = slots.into_iter().filter(|(slot, _)| !SPARE.contains(slot));
         let mut take = |wanted| slots.next().filter(|&(slot, _)| slot == wanted).map(|(_, value)| value);
-        let pledges: Pledges = decode(take(PLEDGES)?).ok()?;
-        let (me, mut roster) = read_roster(take(ROSTER)?)?;
-        let roster_written = roster.index;
+        let hard_state: HardState = decode(take(HARD_STATE)?).ok()?;
+        let (me, mut config) = read_config(take(CONFIGURATION)?)?;
+        let config_written = config.index;
         let checkpoint = Checkpoint::read(take(CHECKPOINT)?)?;
 
         let mut entries = Vec::new();
@@ -77,31 +83,36 @@ impl Stored {
             let index = Index(checkpoint.index.0.checked_add(offset).filter(|&index| index < u64::MAX / 2)?);
             let entry: Entry = decode(value).ok().filter(|_| slot == entry_slot(index))?;
             if let Payload::Change(change) = &entry.payload
-                && (roster.index.next()..=pledges.committed).contains(&index)
+                && (config.index.next()..=hard_state.committed).contains(&index)
             {
-                roster = roster.after(index, **change).unwrap_or(roster);
+                config = config.after(index, **change).unwrap_or(config);
             }
             entries.push(entry);
         }
-        let image = Image { checkpoint, entries, committed: pledges.committed, roster };
-        (image.is_sound() && pledges.epoch.0 < NUMBER_LIMIT).then_some(Self { me, image, pledges, roster_written })
+        let snapshot = LogSnapshot { checkpoint, entries, committed: hard_state.committed, config };
+        (snapshot.is_sound() && hard_state.epoch.0 < NUMBER_LIMIT).then_some(Self {
+            me,
+            snapshot,
+            hard_state,
+            config_written,
+        })
     }
 
     /// The slots that [`read`](Self::read) would make this of.
     pub fn slots(&mut self) -> Vec<(u64, Bytes)> {
-        let Image { checkpoint, entries, roster, .. } = &mut self.image;
+        let LogSnapshot { checkpoint, entries, config, .. } = &mut self.snapshot;
         let fixed = [
-            (PLEDGES, encode(&self.pledges)),
-            (ROSTER, roster_record(self.me, roster)),
+            (HARD_STATE, encode(&self.hard_state)),
+            (CONFIGURATION, config_record(self.me, config)),
             (CHECKPOINT, checkpoint.record()),
         ];
         fixed.into_iter().chain((entry_slot(checkpoint.index.next())..).zip(entries.iter().map(encode))).collect()
     }
 
-    /// The slots of another member that starts from the same image. They share their bulk with `slots`.
-    pub fn slots_for(slots: &[(u64, Bytes)], me: MemberId, roster: &Roster) -> Vec<(u64, Bytes)> {
+    /// The slots of another member that starts from the same snapshot. They share their bulk with `slots`.
+    pub fn slots_for(slots: &[(u64, Bytes)], me: MemberId, config: &Configuration) -> Vec<(u64, Bytes)> {
         let own = |(slot, value): &(u64, Bytes)| match *slot {
-            ROSTER => (ROSTER, roster_record(me, roster)),
+            CONFIGURATION => (CONFIGURATION, config_record(me, config)),
             _ => (*slot, value.clone()),
         };
         slots.iter().map(own).collect()
@@ -126,7 +137,7 @@ impl Fragments {
             before = (*run, entry.epoch);
             entries.push(entry);
         }
-        let committed = self.pledges().filter(|(run, _)| *run == before.0).map_or(0, |(_, it)| it.committed.0);
+        let committed = self.hard_state().filter(|(run, _)| *run == before.0).map_or(0, |(_, it)| it.committed.0);
         let committed = entries.len().min(committed.saturating_sub(checkpoint.index.0) as usize);
         Some((checkpoint, entries, committed))
     }
@@ -134,20 +145,20 @@ impl Fragments {
     /// The last entry of which there is a trace.
     pub fn reached(&self) -> Option<Index> {
         let last = self.0.keys().next_back().and_then(|slot| slot.checked_sub(SPARE.end)).map(Index);
-        last.max(self.pledges().map(|(_, pledges)| pledges.committed))
+        last.max(self.hard_state().map(|(_, hard_state)| hard_state.committed))
     }
 
-    fn pledges(&self) -> Option<(usize, Pledges)> {
-        self.0.get(&PLEDGES).and_then(|(run, pledges)| Some((*run, decode(pledges).ok()?)))
+    fn hard_state(&self) -> Option<(usize, HardState)> {
+        self.0.get(&HARD_STATE).and_then(|(run, hard_state)| Some((*run, decode(hard_state).ok()?)))
     }
 }
 
-pub(crate) fn roster_record(me: MemberId, roster: &Roster) -> Bytes {
-    encode(&(me, roster))
+pub(crate) fn config_record(me: MemberId, config: &Configuration) -> Bytes {
+    encode(&(me, config))
 }
 
-/// Reads the [`ROSTER`] slot: whose replica it is, and the roster.
-pub fn read_roster(value: &[u8]) -> Option<(MemberId, Roster)> {
+/// Reads the [`CONFIGURATION`] slot: whose replica it is, and the configuration.
+pub fn read_config(value: &[u8]) -> Option<(MemberId, Configuration)> {
     decode(value).ok().filter(|(me, _): &(MemberId, _)| me.0 != 0)
 }
 
@@ -158,17 +169,17 @@ mod tests {
     #[test]
     fn the_formats_of_records_change_only_with_their_version() {
         let schema = formats::Schema::default()
-            .with::<Pledges>()
-            .with::<(MemberId, Roster)>()
+            .with::<HardState>()
+            .with::<(MemberId, Configuration)>()
             .with::<Checkpoint>()
             .with::<Entry>();
-        let slots = [PLEDGES, ROSTER, CHECKPOINT, entry_slot(Index(0))];
+        let slots = [HARD_STATE, CONFIGURATION, CHECKPOINT, entry_slot(Index(0))];
         formats::check!("records", wire::DISK_VERSION, format!("{schema}\nslots {slots:?}\n"));
     }
 
     #[test]
     fn entries_are_joined_across_a_hole_only_within_one_epoch() {
-        let first = Image::first(Roster::of_voters(&[]), Bytes::new(), Default::default()).checkpoint;
+        let first = LogSnapshot::first(Configuration::of_voters(&[]), Bytes::new(), Default::default()).checkpoint;
         let kept = |entries: &[(u64, usize, u64)]| {
             let entry = |&(after, run, epoch): &(u64, usize, u64)| {
                 let entry = Entry { epoch: Epoch(epoch), payload: Payload::Data(Bytes::new()) };
@@ -184,7 +195,7 @@ mod tests {
 
     #[test]
     fn a_record_that_gives_us_the_id_of_nobody_is_unreadable() {
-        let read = |id| read_roster(&roster_record(MemberId(id), &Roster::of_voters(&[]))).is_some();
+        let read = |id| read_config(&config_record(MemberId(id), &Configuration::of_voters(&[]))).is_some();
         assert_eq!([0, 1].map(read), [false, true]);
     }
 }

@@ -7,7 +7,7 @@
 //!
 //! Half of these voters need not meet the thaw of other voters. So no answer counts from one who knows of a change that the
 //! asker has not applied, and whoever learns of a later change hears of the renunciation with it. Against the voters before,
-//! the custodian also demands a quorum of the latest roster that any promise has shown.
+//! the custodian also demands a quorum of the latest configuration that any promise has shown.
 //!
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
@@ -44,9 +44,11 @@ impl Group {
         let renunciation = self.renunciation.get_or_insert_default();
         if !renunciation.is_declared {
             **renunciation = Renunciation { is_declared: has_enough, witnesses: Vec::new() };
-            has_enough.then(|| self.lives.note_renounced(self.me, self.lives.renounced_by(self.me).saturating_add(1)));
+            has_enough.then(|| {
+                self.incarnations.note_renounced(self.me, self.incarnations.renounced_by(self.me).saturating_add(1))
+            });
         }
-        let others = self.roster().voters().map(|voter| voter.id).filter(|&voter| voter != self.me);
+        let others = self.config().voters().map(|voter| voter.id).filter(|&voter| voter != self.me);
         Vec::from_iter(others).into_iter().for_each(|voter| self.tell(voter, Body::Renounce));
     }
 
@@ -62,21 +64,21 @@ impl Group {
 
     /// How often each member is known to have renounced, if at all. It is to go with a promise.
     pub fn renounced(&self) -> Vec<(MemberId, u32)> {
-        self.lives.renounced().filter(|&(member, _)| self.roster().get(member).is_some()).collect()
+        self.incarnations.renounced().filter(|&(member, _)| self.config().get(member).is_some()).collect()
     }
 
     /// The suspended do not get here. A custodian may still hold a promise that this member has renounced, but counts it in no quorum.
     pub(crate) fn on_renounce(&mut self, asker: MemberId) {
-        if self.roster().get(asker).is_some() {
-            let rosters = self.rosters();
-            let last_of_others = rosters.iter().rfind(|it| !it.has_voters_of(&rosters[0]));
-            self.tell(asker, Body::Unbound { roster: last_of_others.unwrap_or(&rosters[0]).index });
+        if self.config().get(asker).is_some() {
+            let configs = self.configs();
+            let last_of_others = configs.iter().rfind(|it| !it.has_voters_of(&configs[0]));
+            self.tell(asker, Body::Unbound { config: last_of_others.unwrap_or(&configs[0]).index });
         }
     }
 
-    pub(crate) fn on_unbound(&mut self, message: &Message, roster: Index) {
-        let has_heard = message.lives.renounced_by(self.me) >= self.lives.renounced_by(self.me);
-        let counts = has_heard && roster <= self.roster().index && self.roster().get(message.from).is_some();
+    pub(crate) fn on_unbound(&mut self, message: &Message, config: Index) {
+        let has_heard = message.incarnations.renounced_by(self.me) >= self.incarnations.renounced_by(self.me);
+        let counts = has_heard && config <= self.config().index && self.config().get(message.from).is_some();
         if let Some(renunciation) = self.renunciation.as_mut().filter(|_| counts) {
             renunciation.discard(message.from);
             renunciation.witnesses.push(message.from);
@@ -85,15 +87,15 @@ impl Group {
 
     /// `None` unless they are even, this member is one, and its log would not change them.
     fn half_of_the_voters(&self) -> Option<usize> {
-        let (roster, voters) = (self.roster(), self.roster().voters().count());
-        let is_steady = self.rosters().iter().all(|it| it.has_voters_of(roster));
-        (is_steady && voters % 2 == 0 && roster.get(self.me).is_some_and(|me| me.voter)).then_some(voters / 2)
+        let (config, voters) = (self.config(), self.config().voters().count());
+        let is_steady = self.configs().iter().all(|it| it.has_voters_of(config));
+        (is_steady && voters % 2 == 0 && config.get(self.me).is_some_and(|me| me.voter)).then_some(voters / 2)
     }
 
     fn has_enough_witnesses(&self) -> bool {
         let Some((renunciation, half)) = self.renunciation.as_ref().zip(self.half_of_the_voters()) else {
             return false;
         };
-        self.roster().voters().filter(|voter| renunciation.witnesses.contains(&voter.id)).count() >= half
+        self.config().voters().filter(|voter| renunciation.witnesses.contains(&voter.id)).count() >= half
     }
 }

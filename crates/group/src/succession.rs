@@ -13,20 +13,22 @@ use wire::{Contact, Epoch, Hash, Index, MemberId, PeerId, Time, encode};
 use crate::log::{NUMBER_LIMIT, Tip};
 use crate::message::Body;
 use crate::restart::DiskClaim;
-use crate::{Entry, Group, Image, Message, Payload, Roster};
+use crate::{Configuration, Entry, Group, LogSnapshot, Message, Payload};
 
 /// Longer than the pause between two campaigns.
 const SUMMONS: Duration = Duration::from_secs(10);
 
-/// How up to date a replica is. Of two with the same log, the one that has applied the later roster is the better.
+/// How up to date a replica is. Of two with the same log, the one that has applied the later configuration is the
+/// better.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rank {
     tip: Tip,
-    pub roster: Index,
+    pub config: Index,
 }
 
 impl Rank {
-    /// The index of the first roster of a group that succeeds this replica. Every roster of the old group is earlier.
+    /// The index of the first configuration of a group that succeeds this replica. Every configuration of the old group
+    /// is earlier.
     pub fn successor(self) -> Index {
         Index(self.tip.index.0.saturating_add(1))
     }
@@ -59,31 +61,33 @@ impl Group {
         (self.is_suspended, self.renunciation) = (false, None);
     }
 
-    /// Whether a successor that starts from this image has all that this member knows to be committed.
-    pub fn is_succeeded_by(&self, first: &Image) -> bool {
+    /// Whether a successor that starts from this snapshot has all that this member knows to be committed.
+    pub fn is_succeeded_by(&self, first: &LogSnapshot) -> bool {
         self.applied() < first.committed && !self.is_not_in(first)
     }
 
     /// Whether the voters that are online could go on by themselves. A bare majority can unless one of it is unconfirmed.
     pub fn can_resume(&self, now: Time, is_online: impl Fn(PeerId) -> bool) -> bool {
         let is_marked = |bits: u32, id| {
-            self.roster().members.iter().position(|member| member.id == id).is_some_and(|place| bits >> place & 1 == 1)
+            self.config().members.iter().position(|member| member.id == id).is_some_and(|place| bits >> place & 1 == 1)
         };
         let is_confirmed = |id| match id == self.me {
             true => self.doubt().is_none() || self.has_owners_word(),
             false => !is_marked(self.unconfirmed, id),
         };
-        let suffices = |roster: &Roster| {
-            let online = || roster.voters().filter(|it| !is_marked(self.vacated, it.id) && is_online(it.contact.id));
-            online().count() > roster.majority()
-                || online().filter(|it| is_confirmed(it.id)).count() == roster.majority()
+        let suffices = |config: &Configuration| {
+            let online = || config.voters().filter(|it| !is_marked(self.vacated, it.id) && is_online(it.contact.id));
+            online().count() > config.majority()
+                || online().filter(|it| is_confirmed(it.id)).count() == config.majority()
         };
-        now < self.summoned_until || suffices(self.roster()) || self.roster_ahead().is_some_and(|it| suffices(&it))
+        now < self.summoned_until || suffices(self.config()) || self.config_ahead().is_some_and(|it| suffices(&it))
     }
 
-    /// Only a member that has a majority in reach stands or coordinates. If its roster is later, it knows better than we do.
+    /// Only a member that has a majority in reach stands or coordinates. If its configuration is later, it knows better
+    /// than we do.
     pub(crate) fn note_summons(&mut self, now: Time, message: &Message) {
-        if message.roster > self.roster().index && matches!(message.body, Body::Canvass { .. } | Body::Heartbeat { .. })
+        if message.config > self.config().index
+            && matches!(message.body, Body::RequestVote { .. } | Body::Heartbeat { .. })
         {
             self.summoned_until = now + SUMMONS;
         }
@@ -92,34 +96,35 @@ impl Group {
     /// Whether this member coordinates, and every voter has told it that it has this entry. None of them was suspended then.
     pub fn all_voters_have(&self, index: Index) -> bool {
         let has = |id| self.node.progress(id).is_some_and(|progress| progress.matched >= index);
-        self.node.is_leader() && self.roster().voters().all(|voter| has(voter.id))
+        self.node.is_leader() && self.config().voters().all(|voter| has(voter.id))
     }
 
     pub(crate) fn note_repute(&mut self, message: &Message) {
         let is_unconfirmed = match message.body {
             Body::Confirm { disk } => disk != DiskClaim::OwnersWord,
-            Body::Hail { .. } | Body::Canvass { .. } | Body::Heartbeat { .. } => false,
+            Body::ProbeCoordinator { .. } | Body::RequestVote { .. } | Body::Heartbeat { .. } => false,
             _ => return,
         };
-        if let Some(place) = self.roster().members.iter().position(|member| member.id == message.from) {
+        if let Some(place) = self.config().members.iter().position(|member| member.id == message.from) {
             self.unconfirmed = self.unconfirmed & !(1 << place) | u32::from(is_unconfirmed) << place;
         }
     }
 }
 
-impl Image {
+impl LogSnapshot {
     pub fn rank(&self) -> Rank {
-        Rank { tip: self.tip(), roster: self.roster.index }
+        Rank { tip: self.tip(), config: self.config.index }
     }
 
     /// What every founder of a successor starts from: this whole log, committed by an entry of an epoch after `last`.
-    /// `None` if the image is not one that a member could have had.
+    /// `None` if the snapshot is not one that a member could have had.
     pub fn succeeded_by(mut self, founders: &[(MemberId, Contact)], last: Epoch) -> Option<Self> {
         let index = self.is_sound().then(|| self.rank().successor())?;
         let epoch = Epoch(last.max(self.tip().epoch).0.saturating_add(1));
         let opening = Hash::of(&encode(founders)).short().to_le_bytes();
         self.entries.push(Entry { epoch, payload: Payload::Opening(opening) });
-        let first = Self { committed: index, roster: Roster { index, ..Roster::of_voters(founders) }, ..self };
+        let first =
+            Self { committed: index, config: Configuration { index, ..Configuration::of_voters(founders) }, ..self };
         (first.is_sound() && epoch.0.max(index.0) < NUMBER_LIMIT).then_some(first)
     }
 }

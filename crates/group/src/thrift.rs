@@ -81,7 +81,7 @@ impl Group {
                 None
             }
             None if is_new => batch.replace(append),
-            // A change of the roster, or a repair, which must not pass the batch.
+            // A change of the configuration, or a repair, which must not pass the batch.
             _ => {
                 self.stop_batching();
                 Some(append)
@@ -136,20 +136,20 @@ impl Group {
     fn judge_race(&mut self, now: Time, peers: &impl Liveness) {
         let Phase::Coordinating(reign) = &mut self.phase else { return };
         let Thrift::Racing { entry, began, finishers } = &mut reign.thrift else { return };
-        let (roster, me) = (&self.node.store().roster, self.me);
-        let followers = || roster.voters().filter(move |voter| voter.id != me);
+        let (config, me) = (&self.node.store().config, self.me);
+        let followers = || config.voters().filter(move |voter| voter.id != me);
         for follower in followers().filter(|it| self.node.progress(it.id).is_some_and(|it| it.matched >= *entry)) {
             if !finishers.contains(&follower.id) {
                 finishers.push(follower.id);
             }
         }
-        if roster.voters().count() < LEAST_VOTERS {
+        if config.voters().count() < LEAST_VOTERS {
             reign.thrift = Thrift::Off;
-        } else if finishers.len() >= roster.majority() {
+        } else if finishers.len() >= config.majority() {
             let up = followers().filter(|voter| peers.standing(voter.contact.id) == Standing::Up);
             let standby = up.min_by_key(|voter| (peers.cost(voter.contact.id), voter.id)).map(|voter| voter.id);
-            let mut prompt = finishers[..roster.majority() - 1].to_vec();
-            prompt.push(standby.filter(|it| !prompt.contains(it)).unwrap_or(finishers[roster.majority() - 1]));
+            let mut prompt = finishers[..config.majority() - 1].to_vec();
+            prompt.push(standby.filter(|it| !prompt.contains(it)).unwrap_or(finishers[config.majority() - 1]));
             let batches = followers().filter(|it| !prompt.contains(&it.id)).map(|it| (it.id, None)).collect();
             let patience = (now - *began) * 3 / 2;
             reign.thrift = Thrift::On(Box::new(Batching { prompt, patience, batches, since: now, last_entry: now }));

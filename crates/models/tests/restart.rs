@@ -145,7 +145,7 @@ fn a_group_that_grows_keeps_one_history() {
 }
 
 #[test]
-fn candidates_that_go_by_different_rosters_keep_one_history() {
+fn candidates_that_go_by_different_configurations_keep_one_history() {
     verify(FOUR_SHED_EITHER);
     verify(THREE_GAIN_TWO);
 }
@@ -232,7 +232,7 @@ fn a_candidate_may_go_ahead_only_if_changes_are_kept_apart() {
 }
 
 #[test]
-fn half_of_a_logged_roster_cannot_confirm_a_member() {
+fn half_of_a_logged_configuration_cannot_confirm_a_member() {
     needs(Guard::FullMajorityAhead, FIVE_SHED_ONE, ONE_COORDINATOR);
 }
 

@@ -132,7 +132,7 @@ fn too_few_promises_lose_a_saved_entry() {
 #[test]
 fn the_best_log_says_what_was_saved_and_who_votes() {
     needs(Guard::BestLog, FIVE_VOTERS, NOTHING_LOST);
-    needs(Guard::RosterOfBestLog, FIVE_SHED_THREE, NOTHING_LOST);
+    needs(Guard::ConfigOfBestLog, FIVE_SHED_THREE, NOTHING_LOST);
 }
 
 #[test]
@@ -179,7 +179,7 @@ fn a_voter_of_an_even_group_may_renounce_its_promise_once_half_have_heard_of_tha
 #[test]
 fn so_it_may_where_the_voters_have_just_changed() {
     [FOUR_THAT_WERE_FIVE, FOUR_THAT_WERE_THREE, FOUR_AND_A_COORDINATOR_BEHIND].into_iter().for_each(verify);
-    needs(Guard::LatestRoster, FOUR_AND_A_COORDINATOR_BEHIND, NOT_RELIED_ON);
+    needs(Guard::LatestConfig, FOUR_AND_A_COORDINATOR_BEHIND, NOT_RELIED_ON);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Hash, PeerId, Planted, Secret
 use crate::chunks::Chunks;
 use crate::disk::{Disk, Record};
 use crate::feed::Feeds;
-use crate::message::Petition;
+use crate::message::CellRequest;
 use crate::net::Net;
 use crate::routes::Routes;
 
@@ -46,11 +46,11 @@ impl Env {
     }
 
     /// Sends to whoever is thought to coordinate `cell`. If nobody is, it looks, and `Signal::Routed` will follow.
-    pub fn petition(&mut self, cell: CellId, petition: Petition) -> bool {
-        self.routes.petition(&mut self.net, cell, petition)
+    pub fn request(&mut self, cell: CellId, request: CellRequest) -> bool {
+        self.routes.request(&mut self.net, cell, request)
     }
 
-    /// A petition to `cell` has gone unanswered.
+    /// A request to `cell` has gone unanswered.
     pub fn doubt(&mut self, cell: CellId) {
         self.routes.doubt(&mut self.net, cell);
     }

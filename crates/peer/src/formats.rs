@@ -10,14 +10,14 @@ use crate::cell::{
     Whereabouts, signed_form,
 };
 use crate::disk::Stamp;
-use crate::feed::Batch;
+use crate::feed::EventBatch;
 use crate::host::{Aside, FormerCells, Mandate, Prepared};
 use crate::message::{Message, Referrals};
 
 #[test]
 fn messages_change_only_with_their_version() {
     // A batch travels as bytes inside a message.
-    let schema = Schema::default().with::<Message>().with::<Batch>();
+    let schema = Schema::default().with::<Message>().with::<EventBatch>();
     formats::check!("messages", wire::WIRE_VERSION, schema);
 }
 
@@ -77,7 +77,7 @@ fn random_command(
     let (here, player, other) = (&cells[at], who.id(), &cells[usize::from(rng.u8(..3))]);
     let (contact, login) =
         (Contact::new(player, NOWHERE), Login { number: step as u32 / 300, nonce: [rng.u8(..2); 8] });
-    let badge = here.passport(player).map(|(badge, _)| badge);
+    let token = here.session(player).map(|(token, _)| token);
     // Some ids come twice, or out of order.
     let (id, sail) = (ActionId(step / 8 + rng.u64(..4)), encode(&Action::Sail { cell: other.id() }));
     let key = RequestKey::new(id, None, &sail);
@@ -89,28 +89,28 @@ fn random_command(
             start: Start { name: "Ada".into(), cell: other.id(), beside: None },
         },
         1 => Command::Login { player: contact, login, asked: 1 },
-        2 => Command::Logout(badge?),
+        2 => Command::Logout(token?),
         3 => Command::Reserve { player, from: other.id(), id },
-        4 => Command::Depart { badge: badge?, key, action: sail },
-        5 => Command::Abort { badge: badge?, key, why: Refusal::DestinationFull },
+        4 => Command::Depart { token: token?, key, action: sail },
+        5 => Command::Abort { token: token?, key, why: Refusal::DestinationFull },
         6..=8 => {
             let (&number, _) = other.border.outbound.iter().find(|(_, (to, _))| *to == here.id())?;
             Command::Arrive(other.id(), Box::new(Delivery { floor: number, ..other.border.delivery(number)?.1 }))
         }
         9 => {
-            let has_landed = |player| cells.iter().any(|cell| cell.passport(player).is_some());
+            let has_landed = |player| cells.iter().any(|cell| cell.session(player).is_some());
             Command::Forget(*here.border.outbound.iter().find(|(_, (_, it))| has_landed(it.player))?.0)
         }
         10 => Command::Moved { player, to: Whereabouts { cell: other.id(), crossings }, teller: other.id() },
         11 => Command::Untrail(player, crossings),
         12 if rng.bool() => Command::Settle(other.id()),
-        12 => Command::Beget(other.id(), vec![(MemberId(step), contact)]),
+        12 => Command::CreateChild(other.id(), vec![(MemberId(step), contact)]),
         _ => {
             let private: rules::Private = wire::decode(&here.game.cell().private(here.contact(player)?.id)).ok()?;
             let item = private.satchel.items.first().map(|item| item.id).filter(|_| rng.bool());
             let action = encode(&item.map_or(Action::Gather { node: None }, |item| Action::Drop { item }));
             let signature = rng.bool().then(|| who.sign(SIGNED_ACTION, &signed_form(world, id, &action)));
-            Command::Act { badge: badge?, key: RequestKey::new(id, None, &action), action, signature }
+            Command::Act { token: token?, key: RequestKey::new(id, None, &action), action, signature }
         }
     })
 }

@@ -2,11 +2,11 @@
 
 use game::Game;
 use group::records::Stored;
-use group::{Image, Roster};
+use group::{Configuration, LogSnapshot};
 use wire::{Bytes, CellId, Contact, Hash, MemberId, PlayerId, Rng, Tick, World, encode};
 
 pub use crate::cell::tree::{home_of, parent};
-use crate::cell::{Instance, Login, MAX_TRACKED, NOWHERE, Passport, State, Whereabouts, tree};
+use crate::cell::{Instance, Login, MAX_TRACKED, NOWHERE, SessionRecord, State, Whereabouts, tree};
 use crate::disk::{Record, Stamp};
 pub use crate::sizes::{GROUP_SIZE, LARGE_CROWD, NEIGHBOURHOOD, SHED_FLOOR};
 use crate::{Key, Mark};
@@ -14,7 +14,7 @@ use crate::{Key, Mark};
 /// One cell of a world in which all cells have been born.
 pub struct SeededCell {
     cell: CellId,
-    roster: Roster,
+    config: Configuration,
     slots: Vec<(u64, Bytes)>,
 }
 
@@ -31,20 +31,20 @@ impl SeededCell {
         voters: &[(MemberId, Contact)],
     ) -> Self {
         let mut state = State::new(Instance::resume(rules, cell, contents, Tick(0), []));
-        residents.iter().for_each(|&player| state.issue_badge(player, Passport::new(Login::default(), NOWHERE)));
+        residents.iter().for_each(|&player| state.issue_token(player, SessionRecord::new(Login::default(), NOWHERE)));
         state.homed = homed.iter().map(|&(player, cell)| (player, Whereabouts { cell, crossings: 0 })).collect();
         state.children = tree::children(world, state.id()).map(|child| (CellId(child), Default::default())).collect();
         // In a world that has been played in, every cell has heard of all others.
         state.border.past.departures.take_if(|_| world.cells as usize > MAX_TRACKED);
-        let roster = Roster::of_voters(voters);
+        let config = Configuration::of_voters(voters);
         let (encoded, chunks) = state.checkpoint();
-        let image = Image::first(roster.clone(), encoded, chunks);
-        Self { cell: state.id(), roster, slots: Stored::fresh(voters[0].0, image).slots() }
+        let snapshot = LogSnapshot::first(config.clone(), encoded, chunks);
+        Self { cell: state.id(), config, slots: Stored::fresh(voters[0].0, snapshot).slots() }
     }
 
     /// The records of one voter. Those of different voters share their bytes.
     pub fn records(&self, member: MemberId) -> Vec<(Key, Bytes)> {
-        let slots = Stored::slots_for(&self.slots, member, &self.roster);
+        let slots = Stored::slots_for(&self.slots, member, &self.config);
         slots.into_iter().map(|(slot, value)| (Key { shelf: self.cell.0, slot }, value)).collect()
     }
 }

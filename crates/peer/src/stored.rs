@@ -1,8 +1,8 @@
 //! Reading a peer's records from outside, without taking the peer's word for anything.
 
 use game::Game;
-use group::records::{ROSTER, Stored, read_roster};
-use group::{Doubt, Payload, Roster};
+use group::records::{CONFIGURATION, Stored, read_config};
+use group::{Configuration, Doubt, Payload};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index, MemberId, PeerId, Planted, PlayerId, World};
 
 use crate::cell::{Applied, Bond, State, Whereabouts};
@@ -33,10 +33,10 @@ pub fn cells_that_depend_on(records: &[(Key, Bytes)]) -> usize {
 
 /// The record that is put whenever a replica learns of a change to its group, and erased with the replica.
 pub fn group_key(cell: CellId) -> Key {
-    Key { shelf: cell.0, slot: ROSTER }
+    Key { shelf: cell.0, slot: CONFIGURATION }
 }
 
-/// The record that is put once the peer's player has been welcomed.
+/// The record that is put once the peer's player has had a session reply.
 pub fn whereabouts_key() -> Key {
     Record::Whereabouts.key()
 }
@@ -76,20 +76,20 @@ pub fn mark(records: &[(Key, Bytes)], kept: Mark) -> Option<Mark> {
 
 /// Reads a record, if it is a [`group_key`]'s: whose replica this is, and its group.
 pub fn group(key: Key, value: &[u8]) -> Option<(MemberId, Group)> {
-    let (me, roster) = roster(key, value)?;
-    Some((me, Group::of(CellId(key.shelf), &roster)))
+    let (me, config) = config(key, value)?;
+    Some((me, Group::of(CellId(key.shelf), &config)))
 }
 
 impl Group {
-    fn of(cell: CellId, roster: &Roster) -> Self {
+    fn of(cell: CellId, config: &Configuration) -> Self {
         let members =
-            |voter| roster.members.iter().filter(|m| m.voter == voter).map(|m| (m.id, m.contact.id)).collect();
-        Self { cell, index: roster.index, voters: members(true), learners: members(false) }
+            |voter| config.members.iter().filter(|m| m.voter == voter).map(|m| (m.id, m.contact.id)).collect();
+        Self { cell, index: config.index, voters: members(true), learners: members(false) }
     }
 }
 
-pub(crate) fn roster(key: Key, value: &[u8]) -> Option<(MemberId, Roster)> {
-    (key.slot == ROSTER && key.shelf != PEER_SHELF).then(|| read_roster(value))?
+pub(crate) fn config(key: Key, value: &[u8]) -> Option<(MemberId, Configuration)> {
+    (key.slot == CONFIGURATION && key.shelf != PEER_SHELF).then(|| read_config(value))?
 }
 
 /// The member whose replica was last set aside on this shelf, to make way for another.
@@ -106,13 +106,14 @@ pub fn all_set_aside(shelf: &[(Key, Bytes)]) -> Vec<MemberId> {
 
 /// The group as it will be if all that is in a replica's log is committed.
 pub fn logged_group(shelf: &[(Key, Bytes)]) -> Option<Group> {
-    let image = read(shelf)?.image;
-    let pending = (image.checkpoint.index.0 + 1..).map(Index).zip(&image.entries).skip(image.history().count());
-    let roster = pending.fold(image.roster.clone(), |roster, (index, entry)| match &entry.payload {
-        Payload::Change(change) => roster.after(index, **change).unwrap_or(roster),
-        _ => roster,
+    let snapshot = read(shelf)?.snapshot;
+    let pending =
+        (snapshot.checkpoint.index.0 + 1..).map(Index).zip(&snapshot.entries).skip(snapshot.history().count());
+    let config = pending.fold(snapshot.config.clone(), |config, (index, entry)| match &entry.payload {
+        Payload::Change(change) => config.after(index, **change).unwrap_or(config),
+        _ => config,
     });
-    Some(Group::of(CellId(shelf.first()?.0.shelf), &roster))
+    Some(Group::of(CellId(shelf.first()?.0.shelf), &config))
 }
 
 /// The custodian that holds a replica's promise, if it has given one.
@@ -123,17 +124,17 @@ pub fn custodian(shelf: &[(Key, Bytes)]) -> Option<CellId> {
 
 /// Whether a replica knows of two voters who have committed an entry by themselves.
 pub fn is_settled_pair(shelf: &[(Key, Bytes)]) -> bool {
-    read(shelf).is_some_and(|stored| stored.image.roster.voters().count() == 2 && !stored.image.roster.unsettled)
+    read(shelf).is_some_and(|stored| stored.snapshot.config.voters().count() == 2 && !stored.snapshot.config.unsettled)
 }
 
 /// Whose vote was taken to leave the two voters that a replica knows of, unless they have settled.
 pub fn demoted(shelf: &[(Key, Bytes)]) -> Option<PeerId> {
-    Some(read(shelf)?.image.roster.demoted()?.contact.id)
+    Some(read(shelf)?.snapshot.config.demoted()?.contact.id)
 }
 
 /// The chunks that a replica needs, given the records on its shelf.
 pub fn chunks(shelf: &[(Key, Bytes)]) -> Option<Vec<ChunkRef>> {
-    Some(read(shelf)?.image.checkpoint.chunks.to_vec())
+    Some(read(shelf)?.snapshot.checkpoint.chunks.to_vec())
 }
 
 /// A replica's contents, as far as it knows its log to be committed, and how far that is.
@@ -147,10 +148,10 @@ pub fn logged_audit(
     world: &World,
     shelf: &[(Key, Bytes)],
 ) -> Option<((Epoch, Index), protocol::Audit)> {
-    let image = read(shelf)?.image;
-    let (entries, applied) = (image.entries.iter(), &mut Applied::default());
-    let state = State::replay(rules, world, Planted::default(), &image.checkpoint, entries, applied)?;
-    Some((image.end(), state.audit()))
+    let snapshot = read(shelf)?.snapshot;
+    let (entries, applied) = (snapshot.entries.iter(), &mut Applied::default());
+    let state = State::replay(rules, world, Planted::default(), &snapshot.checkpoint, entries, applied)?;
+    Some((snapshot.end(), state.audit()))
 }
 
 /// Whether a replica is known to be old, or was made anew for a lost seat, and has yet to be confirmed.
@@ -171,7 +172,7 @@ pub fn leads(
     shelf: &[(Key, Bytes)],
 ) -> Option<(Index, impl Fn(PlayerId) -> Option<CellId> + use<>)> {
     let (committed, state) = replay(rules, world, shelf)?;
-    let lead = move |player| match state.passport(player) {
+    let lead = move |player| match state.session(player) {
         Some(_) => Some(state.id()),
         None => state.lead_to(player).map(|lead| lead.cell),
     };
@@ -185,10 +186,16 @@ pub fn wards(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) ->
 }
 
 fn replay(rules: &'static dyn Game, world: &World, shelf: &[(Key, Bytes)]) -> Option<(Index, State)> {
-    let image = read(shelf)?.image;
-    let state =
-        State::replay(rules, world, Planted::default(), &image.checkpoint, image.history(), &mut Applied::default())?;
-    Some((image.committed, state))
+    let snapshot = read(shelf)?.snapshot;
+    let state = State::replay(
+        rules,
+        world,
+        Planted::default(),
+        &snapshot.checkpoint,
+        snapshot.history(),
+        &mut Applied::default(),
+    )?;
+    Some((snapshot.committed, state))
 }
 
 fn read(shelf: &[(Key, Bytes)]) -> Option<Stored> {

@@ -14,7 +14,7 @@ pub(crate) use self::parking::{MAX_IN_FLIGHT, Node};
 use self::translation::raft_id;
 use crate::log::{Log, Tip};
 use crate::message::Body;
-use crate::{Change, Entry, Message, Roster};
+use crate::{Change, Configuration, Entry, Message};
 
 /// What a coordinator knows of a member.
 #[derive(Clone, Copy)]
@@ -24,8 +24,8 @@ pub(crate) struct Progress {
     pub committed: Index,
     /// It is sent entries as they come, and has room for more.
     pub is_streaming: bool,
-    /// The checkpoint of an image that it has been sent, and has not answered.
-    pub image: Option<Index>,
+    /// The checkpoint of a snapshot that it has been sent, and has not answered.
+    pub snapshot: Option<Index>,
 }
 
 /// Raft's progress since it was last asked.
@@ -44,7 +44,7 @@ pub(crate) struct Ready {
 pub(crate) struct Outgoing {
     pub to: MemberId,
     pub epoch: Epoch,
-    /// `None` asks for an image.
+    /// `None` asks for a snapshot.
     pub body: Option<Body>,
 }
 
@@ -96,7 +96,7 @@ impl Node {
             matched: Index(it.matched),
             committed: Index(it.committed_index),
             is_streaming: it.state == ProgressState::Replicate && !it.ins.full(),
-            image: (it.state == ProgressState::Snapshot).then_some(Index(it.pending_snapshot)),
+            snapshot: (it.state == ProgressState::Snapshot).then_some(Index(it.pending_snapshot)),
         })
     }
 }
@@ -120,14 +120,15 @@ impl Node {
         self.raw_mut().propose_conf_change(encode(&change).into(), ConfChange::default()).is_ok()
     }
 
-    /// Has Raft count by this roster. It matters only to candidates and coordinators, so a follower may keep any.
-    pub fn count_by(&mut self, roster: &Roster) {
+    /// Has Raft count by this configuration. It matters only to candidates and coordinators, so a follower may keep
+    /// any.
+    pub fn count_by(&mut self, config: &Configuration) {
         let tracker = self.raw().raft.prs();
         let counted = |id: u64| tracker.get(id).map(|_| tracker.conf().voters().contains(id));
-        let amiss = roster.members.iter().filter(|member| counted(member.id.0) != Some(member.voter));
+        let amiss = config.members.iter().filter(|member| counted(member.id.0) != Some(member.voter));
         let kind = |voter| if voter { ConfChangeType::AddNode } else { ConfChangeType::AddLearnerNode };
         let mut steps: Vec<_> = amiss.map(|member| (kind(member.voter), member.id.0)).collect();
-        let gone = tracker.iter().filter(|(id, _)| roster.get(MemberId(**id)).is_none());
+        let gone = tracker.iter().filter(|(id, _)| config.get(MemberId(**id)).is_none());
         steps.extend(gone.map(|(id, _)| (ConfChangeType::RemoveNode, *id)));
         // Additions come first, so that there is always a voter.
         steps.sort_by_key(|&(kind, id)| (kind != ConfChangeType::AddNode, id));
@@ -141,7 +142,7 @@ impl Node {
         self.raw_mut().campaign().expect("a campaign can always be begun");
     }
 
-    /// The same without a trial.
+    /// The same without a pre-vote.
     pub fn campaign_at_once(&mut self) {
         let raft = &self.raw().raft;
         let (to, term, msg_type) = (raft.id, raft.term, MessageType::MsgTimeoutNow);
@@ -165,15 +166,15 @@ impl Node {
         }
     }
 
-    pub fn give_up_image(&mut self, member: MemberId) {
+    pub fn give_up_snapshot(&mut self, member: MemberId) {
         self.raw_mut().report_snapshot(member.0, SnapshotStatus::Failure);
     }
 
     pub fn take_ready(&mut self) -> Ready {
         let entries = |all: &[eraftpb::Entry]| all.iter().map(|it| (Index(it.index), Entry::from_raft(it))).collect();
         let outgoing = |message: eraftpb::Message| {
-            let is_image = message.msg_type == MessageType::MsgSnapshot;
-            let body = if is_image { None } else { Some(Body::from_raft(&message)?) };
+            let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
+            let body = if is_snapshot { None } else { Some(Body::from_raft(&message)?) };
             Some(Outgoing { to: MemberId(message.to), epoch: Epoch(message.term), body })
         };
         let mut raw = self.raw_mut().ready();
@@ -250,8 +251,8 @@ impl Node {
         self.with_progress(member, |progress| progress.committed_index = 0);
     }
 
-    /// Sends `member` nothing until it has answered an image. Returns whether it is a member.
-    pub fn await_image(&mut self, member: MemberId) -> bool {
+    /// Sends `member` nothing until it has answered a snapshot. Returns whether it is a member.
+    pub fn await_snapshot(&mut self, member: MemberId) -> bool {
         let checkpoint = self.store().checkpoint.index;
         self.with_progress(member, |progress| progress.become_snapshot(checkpoint.0))
     }

@@ -12,7 +12,7 @@ use raft::{Config, RawNode, StateRole};
 use wire::{Epoch, MemberId};
 
 use super::translation::{member, raft_id};
-use crate::Image;
+use crate::LogSnapshot;
 use crate::log::Log;
 
 /// Appends in flight to one member: a crowd's fifty entries a second, over a bad round trip.
@@ -33,8 +33,8 @@ pub(crate) struct Parked {
 }
 
 impl Node {
-    pub fn new(me: MemberId, image: Image, epoch: Epoch, vote: Option<MemberId>) -> Self {
-        let log = Log::new(image, epoch, vote);
+    pub fn new(me: MemberId, snapshot: LogSnapshot, epoch: Epoch, vote: Option<MemberId>) -> Self {
+        let log = Log::new(snapshot, epoch, vote);
         Self::Running(Parked { me, log, leader: None }.start())
     }
 

@@ -1,6 +1,6 @@
 //! Our entries, messages and log, in the `raft` crate's types. None of those is ever sent or stored.
 
-use raft::eraftpb::{self, ConfState, EntryType, HardState, MessageType, Snapshot};
+use raft::eraftpb::{self, ConfState, EntryType, MessageType, Snapshot};
 use raft::{GetEntriesContext, INVALID_ID, RaftState, Storage, StorageError};
 use wire::{Epoch, Index, MemberId, decode, encode};
 
@@ -65,14 +65,14 @@ impl Message {
                 m.commit = committed.0;
                 MessageType::MsgHeartbeatResponse
             }
-            Body::Canvass { trial, tip, committed } => {
+            Body::RequestVote { pre_vote, tip, committed } => {
                 (m.index, m.log_term) = (tip.index.0, tip.epoch.0);
                 (m.commit, m.commit_term) = (committed.index.0, committed.epoch.0);
-                if trial { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
+                if pre_vote { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote }
             }
-            Body::Ballot { trial, granted, committed } => {
+            Body::Ballot { pre_vote, granted, committed } => {
                 (m.reject, m.commit, m.commit_term) = (!granted, committed.index.0, committed.epoch.0);
-                if trial { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
+                if pre_vote { MessageType::MsgRequestPreVoteResponse } else { MessageType::MsgRequestVoteResponse }
             }
             _ => return None,
         };
@@ -97,13 +97,13 @@ impl Body {
             MessageType::MsgAppendResponse => Self::Appended { index, committed },
             MessageType::MsgHeartbeat => Self::Heartbeat { committed },
             MessageType::MsgHeartbeatResponse => Self::HeartbeatReply { committed },
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => Self::Canvass {
-                trial: m.msg_type == MessageType::MsgRequestPreVote,
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => Self::RequestVote {
+                pre_vote: m.msg_type == MessageType::MsgRequestPreVote,
                 tip: tip(m.index, m.log_term),
                 committed: tip(m.commit, m.commit_term),
             },
             MessageType::MsgRequestPreVoteResponse | MessageType::MsgRequestVoteResponse => Self::Ballot {
-                trial: m.msg_type == MessageType::MsgRequestPreVoteResponse,
+                pre_vote: m.msg_type == MessageType::MsgRequestPreVoteResponse,
                 granted: !m.reject,
                 committed: tip(m.commit, m.commit_term),
             },
@@ -114,9 +114,9 @@ impl Body {
 
 impl Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let ids = |voter| self.roster.members.iter().filter(move |m| m.voter == voter).map(|m| m.id.0);
+        let ids = |voter| self.config.members.iter().filter(move |m| m.voter == voter).map(|m| m.id.0);
         let (term, vote) = (self.epoch.0, raft_id(self.vote));
-        let start = HardState { term, vote, commit: self.applied.0, ..Default::default() };
+        let start = eraftpb::HardState { term, vote, commit: self.applied.0, ..Default::default() };
         Ok(RaftState::new(start, ConfState::from((ids(true), ids(false)))))
     }
 
@@ -156,7 +156,7 @@ impl Storage for Log {
         Ok(self.last().0)
     }
 
-    /// Only a token: an [`Image`] is sent in its place.
+    /// Only a token: a [`LogSnapshot`] is sent in its place.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         let mut snapshot = Snapshot::default();
         snapshot.mut_metadata().index = self.checkpoint.index.0;

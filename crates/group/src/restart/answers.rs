@@ -9,11 +9,11 @@ use crate::election::Candidacy;
 use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;
-use crate::{Group, Image, Liveness, Message, Notable, Roster, Standing};
+use crate::{Configuration, Group, Liveness, LogSnapshot, Message, Notable, Standing};
 
 /// Between rounds of asking. A voter that comes back is asked at once.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
-/// A voter that has answered is asked again after this long: the roster may have changed since.
+/// A voter that has answered is asked again after this long: the configuration may have changed since.
 const ANSWER_LASTS: Duration = Duration::from_secs(8);
 /// How long a better log may take to arrive, chunks and all, before its holder's answer is set aside.
 const FETCH_PATIENCE: Duration = Duration::from_secs(10);
@@ -42,7 +42,7 @@ impl Group {
     }
 
     pub(crate) fn seek_confirmation(&mut self, now: Time, peers: &impl Liveness) {
-        let (rosters, me) = (self.rosters(), self.me);
+        let (configs, me) = (self.configs(), self.me);
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         if now < confirmation.wake {
             return;
@@ -52,9 +52,9 @@ impl Group {
             confirmation.answers.retain(|answer| answer.member != holder);
         }
         // A learner confirms nothing, but may hold all that is left of what an old disk lacks, or of a lone voter's last write.
-        let may_lack = |it: &Roster| confirmation.doubt > Doubt::Unproven || it.voters().count() == 1;
-        let asks_learners = rosters.iter().any(|it| it.depends_on(me) && may_lack(it));
-        let members = rosters.iter().flat_map(|roster| &roster.members);
+        let may_lack = |it: &Configuration| confirmation.doubt > Doubt::Unproven || it.voters().count() == 1;
+        let asks_learners = configs.iter().any(|it| it.depends_on(me) && may_lack(it));
+        let members = configs.iter().flat_map(|config| &config.members);
         let mut unanswered: Vec<_> = members.filter(|it| it.voter || asks_learners).copied().collect();
         let still_counts = |answer: &Answer| answer.is_witness && now - answer.at < ANSWER_LASTS;
         unanswered.sort_by_key(|voter| voter.id);
@@ -70,9 +70,9 @@ impl Group {
         self.weigh_answers(now, false);
     }
 
-    /// Every voter that we know of may have left since, so whoever calls with a later roster is asked too.
+    /// Every voter that we know of may have left since, so whoever calls with a later configuration is asked too.
     pub(crate) fn ask_caller(&mut self, message: &Message) {
-        if self.doubt().is_some() && message.roster > self.roster().index {
+        if self.doubt().is_some() && message.config > self.config().index {
             self.tell(message.from, self.confirm());
         }
     }
@@ -80,10 +80,10 @@ impl Group {
     /// That one of a settled pair lacks a change shows it not to be in force, and the other may need that to be confirmed.
     /// So while nothing is known against its disk, it takes uncommitted entries only from a voter who is a witness.
     pub(crate) fn is_better_unheard(&self, member: MemberId, tip: Tip, committed: Tip, is_witness: bool) -> bool {
-        let rosters = self.rosters();
-        let known = rosters.iter().rfind(|roster| roster.index <= committed.index).unwrap_or(&rosters[0]);
+        let configs = self.configs();
+        let known = configs.iter().rfind(|config| config.index <= committed.index).unwrap_or(&configs[0]);
         let is_pair = known.voters().count() == 2 && known.depends_on(self.me) && !known.unsettled;
-        let counts = is_witness && rosters.iter().any(|roster| roster.get(member).is_some_and(|it| it.voter));
+        let counts = is_witness && configs.iter().any(|config| config.get(member).is_some_and(|it| it.voter));
         let adds_only_uncommitted =
             tip > self.tip() && (committed.index <= self.applied() || self.node.has_entry(committed));
         is_pair && !counts && adds_only_uncommitted && self.doubt() == Some(Doubt::Unproven)
@@ -95,19 +95,19 @@ impl Group {
         let (epoch, is_witness) = if is_apart { (self.epoch(), false) } else { (message.epoch, is_witness) };
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.answers.retain(|answer| answer.member != message.from);
-        confirmation.answers.truncate(2 * Roster::MAX);
+        confirmation.answers.truncate(2 * Configuration::MAX);
         confirmation.answers.push(Answer { member: message.from, epoch, tip, is_witness, at: now });
         self.weigh_answers(now, false);
     }
 
-    pub(crate) fn on_fetched(&mut self, now: Time, holder: MemberId, epoch: Epoch, image: Image) {
+    pub(crate) fn on_fetched(&mut self, now: Time, holder: MemberId, epoch: Epoch, snapshot: LogSnapshot) {
         // A deposed coordinator's leavings can end in a later epoch than an entry that was committed after them.
         let committed = self.committed();
-        let better = image.tip() > self.tip() && image.has(committed.index, committed.epoch);
+        let better = snapshot.tip() > self.tip() && snapshot.has(committed.index, committed.epoch);
         let tip = self.tip();
-        let is_alone = self.rosters().iter().all(|roster| roster.has_only(self.me));
-        let lacks_committed = image.committed > committed.index && !self.node.has_entry(image.last_committed());
-        let is_old = lacks_committed && (is_alone || image.roster.has_needed(self.me));
+        let is_alone = self.configs().iter().all(|config| config.has_only(self.me));
+        let lacks_committed = snapshot.committed > committed.index && !self.node.has_entry(snapshot.last_committed());
+        let is_old = lacks_committed && (is_alone || snapshot.config.has_needed(self.me));
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.fetching = None;
         // Once it has caught up, no poll could show that any more.
@@ -117,28 +117,28 @@ impl Group {
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         if !better {
             confirmation.answers.retain(|answer| answer.member != holder || answer.tip <= tip);
-        } else if image.roster.get(self.me).is_none() && image.roster.index > self.node.store().roster.index {
+        } else if snapshot.config.get(self.me).is_none() && snapshot.config.index > self.node.store().config.index {
             self.on_removed(holder, false);
         } else {
-            // The roster may have changed, and with it whom to ask.
+            // The configuration may have changed, and with it whom to ask.
             confirmation.hurry();
             self.note(Notable::OldDiskRefuted);
-            let image = self.keeping_what_is_committed(image);
-            self.adopt(image, epoch.max(self.epoch()), Some(self.me));
+            let snapshot = self.keeping_what_is_committed(snapshot);
+            self.adopt(snapshot, epoch.max(self.epoch()), Some(self.me));
             self.weigh_answers(now, false);
         }
     }
 
-    /// The image has all our committed entries, but its holder may not know that they are.
-    pub(crate) fn keeping_what_is_committed(&self, mut image: Image) -> Image {
-        if (image.committed..=image.tip().index).contains(&self.applied()) {
-            (image.committed, image.roster) = (self.applied(), self.roster().clone());
+    /// The snapshot has all our committed entries, but its holder may not know that they are.
+    pub(crate) fn keeping_what_is_committed(&self, mut snapshot: LogSnapshot) -> LogSnapshot {
+        if (snapshot.committed..=snapshot.tip().index).contains(&self.applied()) {
+            (snapshot.committed, snapshot.config) = (self.applied(), self.config().clone());
         }
-        image
+        snapshot
     }
 
     pub(super) fn weigh_answers(&mut self, now: Time, polled: bool) {
-        let (rosters, ahead, tip, me) = (self.rosters(), self.roster_ahead(), self.tip(), self.me);
+        let (configs, ahead, tip, me) = (self.configs(), self.config_ahead(), self.tip(), self.me);
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.needs_poll = false;
         confirmation.mark.iter_mut().for_each(|mark| mark.is_level = false);
@@ -152,8 +152,8 @@ impl Group {
         let said_current = confirmation.is_said_current();
         let witnesses: Vec<_> = confirmation.answers.iter().copied().filter(|answer| answer.is_witness).collect();
         let may_go_on = match (
-            weigh(me, said_current, &witnesses, &rosters, ahead.as_ref()),
-            weigh(me, said_current, &confirmation.answers, &rosters, ahead.as_ref()),
+            weigh(me, said_current, &witnesses, &configs, ahead.as_ref()),
+            weigh(me, said_current, &confirmation.answers, &configs, ahead.as_ref()),
         ) {
             (Weight::Enough, _) => true,
             (Weight::TooFewVoters, _) => {
@@ -166,7 +166,7 @@ impl Group {
                 false
             }
             (Weight::Short, _) => confirmation.mark.as_mut().is_some_and(|mark| {
-                mark.is_level = !matches!(weigh(me, true, &witnesses, &rosters, ahead.as_ref()), Weight::Short);
+                mark.is_level = !matches!(weigh(me, true, &witnesses, &configs, ahead.as_ref()), Weight::Short);
                 polled && mark.is_level
             }),
         };
@@ -181,32 +181,39 @@ impl Group {
     }
 }
 
-fn weigh(me: MemberId, said_current: bool, answers: &[Answer], rosters: &[Roster], ahead: Option<&Roster>) -> Weight {
+fn weigh(
+    me: MemberId,
+    said_current: bool,
+    answers: &[Answer],
+    configs: &[Configuration],
+    ahead: Option<&Configuration>,
+) -> Weight {
     let counts = |id| id != me || said_current;
     let has_answered = |id| id == me || answers.iter().any(|answer| answer.member == id);
-    let answered = |roster: &Roster| roster.voters().filter(|it| counts(it.id) && has_answered(it.id)).count();
-    let vouched = |(place, roster): (usize, &Roster)| {
-        // Half of the voters meet every majority. The applied roster needs a whole one, which also meets those of
-        // the roster before it, whom we no longer know.
-        let needed = if place == 0 { roster.majority() } else { roster.voters().count().div_ceil(2) };
-        answered(roster) >= needed.min(roster.voters().filter(|voter| counts(voter.id)).count())
+    let answered = |config: &Configuration| config.voters().filter(|it| counts(it.id) && has_answered(it.id)).count();
+    let vouched = |(place, config): (usize, &Configuration)| {
+        // Half of the voters meet every majority. The applied configuration needs a whole one, which also meets those
+        // of the configuration before it, whom we no longer know.
+        let needed = if place == 0 { config.majority() } else { config.voters().count().div_ceil(2) };
+        answered(config) >= needed.min(config.voters().filter(|voter| counts(voter.id)).count())
     };
-    // A whole majority of the logged roster meets those of the applied one, and any before that is out of use.
+    // A whole majority of the logged configuration meets those of the applied one, and any before that is out of use.
     let vouched_ahead = ahead.is_some_and(|ahead| answered(ahead) >= ahead.majority());
     // Two voters commit nothing without each other, so a change that the other lacks has not come into force.
-    let pair = rosters[0].voters().count() == 2 && rosters[0].get(me).is_some_and(|me| me.voter);
-    let other = answers.iter().find(|it| rosters[0].get(it.member).is_some_and(|it| it.voter));
-    let may_be_in_force = |&(place, roster): &(usize, &Roster)| {
-        place == 0 || !pair || other.is_none_or(|other| other.tip.index >= roster.index)
+    let pair = configs[0].voters().count() == 2 && configs[0].get(me).is_some_and(|me| me.voter);
+    let other = answers.iter().find(|it| configs[0].get(it.member).is_some_and(|it| it.voter));
+    let may_be_in_force = |&(place, config): &(usize, &Configuration)| {
+        place == 0 || !pair || other.is_none_or(|other| other.tip.index >= config.index)
     };
-    let mut in_force = rosters.iter().enumerate().filter(may_be_in_force);
+    let mut in_force = configs.iter().enumerate().filter(may_be_in_force);
     if !vouched_ahead && !in_force.clone().all(vouched) {
         return Weight::Short;
     }
     // A pair that is only logged follows three voters, whose other two have both answered. So may one that is applied.
-    let may_lack = |pair: &Roster| pair.is_unsettled_for(me) && pair.demoted().is_none_or(|it| !has_answered(it.id));
-    let are_too_few = in_force.any(|(place, roster)| {
-        roster.get(me).is_some_and(|it| it.voter) && (roster.voters().count() == 1 || place == 0 && may_lack(roster))
+    let may_lack =
+        |pair: &Configuration| pair.is_unsettled_for(me) && pair.demoted().is_none_or(|it| !has_answered(it.id));
+    let are_too_few = in_force.any(|(place, config)| {
+        config.get(me).is_some_and(|it| it.voter) && (config.voters().count() == 1 || place == 0 && may_lack(config))
     });
     if are_too_few { Weight::TooFewVoters } else { Weight::Enough }
 }

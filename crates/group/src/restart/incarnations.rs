@@ -8,22 +8,23 @@ use wire::{MemberId, Rng, Time};
 use super::Doubt;
 use crate::group::Phase;
 use crate::message::Body;
-use crate::{Group, Message, Roster};
+use crate::{Configuration, Group, Message};
 
 /// A member that a twin has superseded waits this long before it takes the seat back.
 const TWIN_TRUCE: Duration = Duration::from_secs(5);
 
 /// Counts a member's unproven restarts. Its random part makes it a nonce too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Life(u32, [u8; 6]);
+pub(crate) struct Incarnation(u32, [u8; 6]);
 
-impl Life {
+impl Incarnation {
     fn next(self, rng: &mut Rng) -> Self {
         Self(self.0.saturating_add(1), std::array::from_fn(|_| rng.u8(..)))
     }
 }
 
-/// How far a life is known to have got. It tells a lone voter what to make of a life that another of its disks has begun.
+/// How far an incarnation is known to have got. It tells a lone voter what to make of an incarnation that another of
+/// its disks has begun.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Stage {
     Begun,
@@ -32,20 +33,20 @@ enum Stage {
     Confirmed,
 }
 
-/// The latest known life of each member that has had more than one, or has [renounced](crate::renunciation) a promise, and
-/// how often it has done that. Usually empty.
+/// The latest known incarnation of each member that has had more than one, or has [renounced](crate::renunciation) a
+/// promise, and how often it has done that. Usually empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Lives(Vec<(MemberId, Life, Stage, u32)>);
+pub(crate) struct Incarnations(Vec<(MemberId, Incarnation, Stage, u32)>);
 
-impl Lives {
-    fn of(&self, member: MemberId) -> Life {
-        self.0.iter().find(|(id, ..)| *id == member).map_or(Life::default(), |&(_, life, ..)| life)
+impl Incarnations {
+    fn of(&self, member: MemberId) -> Incarnation {
+        self.0.iter().find(|(id, ..)| *id == member).map_or(Incarnation::default(), |&(_, incarnation, ..)| incarnation)
     }
 
-    fn set(&mut self, member: MemberId, life: Life, stage: Stage) {
+    fn set(&mut self, member: MemberId, incarnation: Incarnation, stage: Stage) {
         let renounced = self.renounced_by(member);
         self.forget(|id| id == member);
-        self.0.push((member, life, stage, renounced));
+        self.0.push((member, incarnation, stage, renounced));
     }
 
     pub fn renounced(&self) -> impl Iterator<Item = (MemberId, u32)> {
@@ -59,12 +60,12 @@ impl Lives {
     pub fn note_renounced(&mut self, member: MemberId, times: u32) {
         match self.0.iter_mut().find(|known| known.0 == member) {
             Some(known) => known.3 = known.3.max(times),
-            None => self.0.push((member, Life::default(), Stage::Begun, times)),
+            None => self.0.push((member, Incarnation::default(), Stage::Begun, times)),
         }
     }
 
-    fn advance(&mut self, member: MemberId, life: Life, stage: Stage) {
-        let known = self.0.iter_mut().filter(|known| (known.0, known.1) == (member, life));
+    fn advance(&mut self, member: MemberId, incarnation: Incarnation, stage: Stage) {
+        let known = self.0.iter_mut().filter(|known| (known.0, known.1) == (member, incarnation));
         known.for_each(|known| known.2 = known.2.max(stage));
     }
 
@@ -74,58 +75,60 @@ impl Lives {
 }
 
 impl Group {
-    pub(super) fn begin_life(&mut self) {
-        self.lives.set(self.me, self.lives.of(self.me).next(&mut self.rng), Stage::Begun);
+    pub(super) fn begin_incarnation(&mut self) {
+        self.incarnations.set(self.me, self.incarnations.of(self.me).next(&mut self.rng), Stage::Begun);
     }
 
-    /// The lives that a message is to carry.
-    pub(crate) fn lives_now(&self) -> Lives {
+    /// The incarnations that a message is to carry.
+    pub(crate) fn incarnations_now(&self) -> Incarnations {
         let stage = match self.doubt() {
             None => Stage::Confirmed,
             Some(Doubt::Outdated) => Stage::Refuted,
             Some(_) => Stage::Begun,
         };
-        let mut lives = self.lives.clone();
-        lives.advance(self.me, self.lives.of(self.me), stage);
-        lives
+        let mut incarnations = self.incarnations.clone();
+        incarnations.advance(self.me, self.incarnations.of(self.me), stage);
+        incarnations
     }
 
-    /// Learns the lives that a message carries, and says whether it passed between the current lives of both ends.
-    pub(crate) fn reconcile_lives(&mut self, now: Time, message: &Message) -> bool {
-        for &(member, life, stage, renounced) in message.lives.0.iter().take(2 * Roster::MAX) {
+    /// Learns the incarnations that a message carries, and says whether it passed between the current incarnations of
+    /// both ends.
+    pub(crate) fn reconcile_incarnations(&mut self, now: Time, message: &Message) -> bool {
+        for &(member, incarnation, stage, renounced) in message.incarnations.0.iter().take(2 * Configuration::MAX) {
             // We may be too far behind to know the sender, but its answer must still be on record.
-            let relevant = member == message.from || self.roster().get(member).is_some();
-            // The same message may bring us to a roster that has the member.
-            let may_be_relevant = message.roster > self.roster().index && self.lives.0.len() < Roster::MAX;
+            let relevant = member == message.from || self.config().get(member).is_some();
+            // The same message may bring us to a configuration that has the member.
+            let may_be_relevant =
+                message.config > self.config().index && self.incarnations.0.len() < Configuration::MAX;
             if (relevant || may_be_relevant) && renounced > 0 && member != self.me {
-                self.lives.note_renounced(member, renounced);
+                self.incarnations.note_renounced(member, renounced);
             }
-            if relevant && life > self.lives.of(member) {
-                self.lives.set(member, life, stage);
+            if relevant && incarnation > self.incarnations.of(member) {
+                self.incarnations.set(member, incarnation, stage);
                 if member == self.me { self.on_superseded(now, stage) } else { self.disown(member) }
             } else if member != self.me {
-                self.lives.advance(member, life, stage);
+                self.incarnations.advance(member, incarnation, stage);
             }
         }
-        let current = |member| message.lives.of(member) == self.lives.of(member);
+        let current = |member| message.incarnations.of(member) == self.incarnations.of(member);
         if current(message.from)
             && (current(self.me) || matches!(message.body, Body::Confirm { .. } | Body::Removed { .. }))
         {
             return true;
         }
-        // Any answer brings the sender's lives up to date.
+        // Any answer brings the sender's incarnations up to date.
         if message.body != Body::NotCoordinating {
-            self.on_hail(message.from);
+            self.on_probe(message.from);
         }
         false
     }
 
-    /// Another disk of ours has begun a later life. Among several voters that is cheap to take for the worst, since they
-    /// confirm us again. Nobody can confirm a lone voter, so it goes by what became of that life.
+    /// Another disk of ours has begun a later incarnation. Among several voters that is cheap to take for the worst,
+    /// since they confirm us again. Nobody can confirm a lone voter, so it goes by what became of that incarnation.
     fn on_superseded(&mut self, now: Time, stage: Stage) {
-        let is_alone = self.rosters().iter().all(|roster| roster.has_only(self.me));
+        let is_alone = self.configs().iter().all(|config| config.has_only(self.me));
         let doubt = match stage {
-            Stage::Refuted if is_alone => return self.begin_life(),
+            Stage::Refuted if is_alone => return self.begin_incarnation(),
             Stage::Begun if is_alone => Doubt::Copied,
             _ => Doubt::Outdated,
         };
@@ -137,7 +140,7 @@ impl Group {
         }
     }
 
-    /// Discards what the former life of `member` has said.
+    /// Discards what the former incarnation of `member` has said.
     fn disown(&mut self, member: MemberId) {
         self.renunciation.iter_mut().for_each(|it| it.discard(member));
         if self.node.is_leader() {

@@ -1,13 +1,14 @@
 //! The restart rule: a disk cannot show that it is not an old backup, so the other voters must.
 //!
-//! An unconfirmed member neither votes nor acknowledges. It draws a new *life* and asks the others for the tips of
-//! their logs. Whatever it once helped to commit or elect is known to a majority, hence to one of any majority made up
-//! of *other* voters. Once those have answered, it adopts the best log and the highest epoch among them.
+//! An unconfirmed member neither votes nor acknowledges. It draws a new *incarnation* and asks the others for the tips
+//! of their logs. Whatever it once helped to commit or elect is known to a majority, hence to one of any majority made
+//! up of *other* voters. Once those have answered, it adopts the best log and the highest epoch among them.
 //!
-//! That leaves what was in flight. An acknowledgment from its former life may sit at a coordinator, waiting for a
-//! majority that none of the answers could know of yet. So each answerer records the new life first, and every message
-//! carries the lives that its sender knows. That majority would include an answerer, so the coordinator hears of the
-//! new life in time, and discards what the old one said. The same fences off a twin that runs under the same key.
+//! That leaves what was in flight. An acknowledgment from its former incarnation may sit at a coordinator, waiting for
+//! a majority that none of the answers could know of yet. So each answerer records the new incarnation first, and every
+//! message carries the incarnations that its sender knows. That majority would include an answerer, so the coordinator
+//! hears of the new incarnation in time, and discards what the old one said. The same fences off a twin that runs under
+//! the same key.
 //!
 //! That holds only if the others remember. One whose own disk is known to be a copy gives its log, but is no *witness*
 //! until it has been confirmed itself.
@@ -15,17 +16,18 @@
 //! A bare majority has too few others for that. There the disk's owner may give their word that it is no old copy, and the
 //! member then counts itself among those who have answered. A true word is as good as a mark, and nothing can check it.
 //!
-//! A lone voter has no others at all, and the one other of an [unsettled](Roster::unsettled) pair may not know enough, unless
-//! the third voter that they had answers too. Such a member waits until its peer has *polled* everybody whom it remembers. It
-//! then goes on only if nothing casts [`Doubt`] on its disk. Meanwhile it takes any later log that a learner has.
+//! A lone voter has no others at all, and the one other of an [unsettled](Configuration::unsettled) pair may not know
+//! enough, unless the third voter that they had answers too. Such a member waits until its peer has *polled* everybody
+//! whom it remembers. It then goes on only if nothing casts [`Doubt`] on its disk. Meanwhile it takes any later log
+//! that a learner has.
 //!
 //! A mark shows that a disk is as its machine left it, not that no copy has run elsewhere. Among three voters the others'
-//! lives tell. One or two may all be such originals, so they poll before they stand even with a mark. Without
+//! incarnations tell. One or two may all be such originals, so they poll before they stand even with a mark. Without
 //! one, either of two also polls before it is a witness for the other.
 //!
 //! A later entry shows nothing against a mark where the others could have committed it by themselves. The member then
-//! *catches up*: it takes their log as an unconfirmed one does, but in the life that it had, so that any copy's is still the
-//! later. If a poll then finds nothing beyond that log, it counts itself. If one does, the mark is lost.
+//! *catches up*: it takes their log as an unconfirmed one does, but in the incarnation that it had, so that any copy's
+//! is still the later. If a poll then finds nothing beyond that log, it counts itself. If one does, the mark is lost.
 //!
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
@@ -36,11 +38,11 @@ use serde::{Deserialize, Serialize};
 use wire::{MemberId, PeerId, Time};
 
 use self::answers::Answer;
-pub(crate) use self::incarnations::Lives;
+pub(crate) use self::incarnations::Incarnations;
 use crate::group::Phase;
 use crate::message::Body;
 use crate::records::Repute;
-use crate::{Group, Roster};
+use crate::{Configuration, Group};
 
 pub(crate) struct Confirmation {
     pub since: Time,
@@ -54,12 +56,12 @@ pub(crate) struct Confirmation {
     /// The other voters have answered, and are too few, or too few of them are witnesses.
     needs_poll: bool,
     /// Only while nothing is known against the disk.
-    mark: Option<Mark>,
+    mark: Option<CatchUp>,
 }
 
 /// Of a member that is catching up.
 #[derive(Clone, Copy)]
-struct Mark {
+struct CatchUp {
     /// It has the best log of a majority that includes itself.
     is_level: bool,
     /// The poll that is under way has shown an entry that it lacked.
@@ -98,23 +100,23 @@ impl Confirmation {
 }
 
 impl Group {
-    /// Stops acting as a member, and begins a new life.
+    /// Stops acting as a member, and begins a new incarnation.
     pub(crate) fn unconfirm(&mut self, now: Time) {
         self.withdraw(now, None);
-        self.begin_life();
+        self.begin_incarnation();
     }
 
-    /// The same for one that has a mark, and so keeps its life.
+    /// The same for one that has a mark, and so keeps its incarnation.
     pub(crate) fn catch_up(&mut self, now: Time) {
-        self.withdraw(now, Some(Mark { is_level: false, was_behind: false }));
+        self.withdraw(now, Some(CatchUp { is_level: false, was_behind: false }));
     }
 
-    fn withdraw(&mut self, now: Time, mark: Option<Mark>) {
+    fn withdraw(&mut self, now: Time, mark: Option<CatchUp>) {
         self.awaits_poll = false;
         self.renunciation.iter_mut().for_each(|it| it.begin_anew());
         self.step_down();
         self.node.set_leader(None);
-        // What Raft has yet to say would go out under the new life.
+        // What Raft has yet to say would go out under the new incarnation.
         self.node.drop_unsent();
         self.track_role(now);
         let since = self.adrift_since().unwrap_or(now);
@@ -162,10 +164,10 @@ impl Group {
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.doubt = confirmation.doubt.max(doubt);
         if doubt > Doubt::Unproven && confirmation.mark.take().is_some() {
-            // Those who have answered have yet to record the new life.
+            // Those who have answered have yet to record the new incarnation.
             confirmation.answers.clear();
             confirmation.hurry();
-            self.begin_life();
+            self.begin_incarnation();
         }
     }
 
@@ -182,11 +184,11 @@ impl Group {
 
     /// For a replica that has just been read from disk. It has no effect where the others could go on without it.
     pub fn await_poll(&mut self) {
-        let (rosters, is_needed) = (self.rosters(), |roster: &Roster| roster.depends_on(self.me));
+        let (configs, is_needed) = (self.configs(), |config: &Configuration| config.depends_on(self.me));
         self.awaits_poll = match self.doubt() {
-            None => rosters.iter().any(is_needed),
+            None => configs.iter().any(is_needed),
             // A lone voter, or one of an unsettled pair, polls once it has its answers.
-            Some(_) => rosters[0].voters().count() == 2 && rosters.iter().all(|it| is_needed(it) && !it.unsettled),
+            Some(_) => configs[0].voters().count() == 2 && configs.iter().all(|it| is_needed(it) && !it.unsettled),
         };
     }
 
@@ -195,7 +197,7 @@ impl Group {
     pub fn on_later_entry(&mut self, now: Time) -> bool {
         let is_catching_up = matches!(&self.phase, Phase::Unconfirmed(it) if it.mark.is_some() && !it.needs_poll);
         let has_yet_to_hear = self.awaits_poll || is_catching_up;
-        let is_old = self.rosters().iter().all(|it| it.depends_on(self.me) && !(it.unsettled && has_yet_to_hear));
+        let is_old = self.configs().iter().all(|it| it.depends_on(self.me) && !(it.unsettled && has_yet_to_hear));
         if !is_old && self.awaits_poll && self.doubt().is_none() {
             self.catch_up(now);
         }
@@ -230,8 +232,8 @@ impl Group {
 
     /// `peer` is polling, with a log that is behind ours. If it is a member, this shows it whom to catch up from.
     pub fn call_back(&mut self, peer: PeerId) {
-        if let Some(member) = self.roster().on_peer(peer) {
-            self.tell(member.id, Body::Hail { committed: self.committed() });
+        if let Some(member) = self.config().on_peer(peer) {
+            self.tell(member.id, Body::ProbeCoordinator { committed: self.committed() });
         }
     }
 

@@ -21,7 +21,7 @@ fn a_coordinator_that_restarts_unnoticed_with_a_shorter_log_is_replaced() {
     let mut crew = Crew::of("ABC");
     // It sends entries while it writes them, so the others have one that it loses.
     crew.propose('A', "sent but not written");
-    crew.hold(|letter| letter.is("Hail"));
+    crew.hold(|letter| letter.is("ProbeCoordinator"));
     crew.crash("A");
     crew.restart("A");
     crew.until("the others follow it again", |crew| crew.group('C').backlog() == 1);
@@ -160,7 +160,7 @@ fn only_the_coordinator_can_hand_over() {
 }
 
 #[test]
-fn a_majority_resumes_though_an_image_takes_longer_than_an_epoch_lasts() {
+fn a_majority_resumes_though_a_snapshot_takes_longer_than_an_epoch_lasts() {
     let mut crew = Crew::of("ABC");
     crew.crash("C");
     crew.save("A", "news");

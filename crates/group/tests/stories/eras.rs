@@ -16,19 +16,21 @@ const LATER: Epoch = Epoch(1_800_000_000_000_001);
 fn rolled_back(all: &str, restored: &str, voters: Option<&str>) -> Crew {
     let mut crew = Crew::of(all);
     crew.deceived = true;
-    let mut image = crew.group('A').image();
+    let mut snapshot = crew.group('A').snapshot();
     if let Some(voters) = voters {
-        let keeper = voters.chars().last().unwrap();
-        crew.hand_over('A', keeper);
-        crew.coordinator_among(&keeper.to_string());
-        all.chars().filter(|it| !voters.contains(*it)).for_each(|it| crew.change(keeper, Change::Demote(seat(it))));
+        let coordinator = voters.chars().last().unwrap();
+        crew.hand_over('A', coordinator);
+        crew.coordinator_among(&coordinator.to_string());
+        all.chars()
+            .filter(|it| !voters.contains(*it))
+            .for_each(|it| crew.change(coordinator, Change::Demote(seat(it))));
         crew.save(voters, "given up");
         crew.rest();
     }
     crew.crash(all);
-    image.entries.push(Entry { epoch: LATER, payload: Payload::Opening([7; 8]) });
+    snapshot.entries.push(Entry { epoch: LATER, payload: Payload::Opening([7; 8]) });
     for name in restored.chars() {
-        crew.home(name).disk = Stored::fresh(seat(name), image.clone()).slots().into_iter().collect();
+        crew.home(name).disk = Stored::fresh(seat(name), snapshot.clone()).slots().into_iter().collect();
     }
     crew.history.clear();
     crew.restart(restored);

@@ -29,10 +29,11 @@ fn live(crew: &mut Crew, names: &str, (epochs, entries, checkpoint): (u32, u32, 
 
 #[test]
 fn a_lone_voter_that_was_rolled_back_and_its_former_group_stay_apart_whichever_is_further_on() {
-    let lives = [1, 4]
+    let incarnations = [1, 4]
         .into_iter()
         .flat_map(|epochs| [(epochs, 1, false), (epochs, 1, true), (epochs, 20, false), (epochs, 20, true)]);
-    for (of_group, of_loner) in lives.clone().flat_map(|one| lives.clone().map(move |other| (one, other))) {
+    for (of_group, of_loner) in incarnations.clone().flat_map(|one| incarnations.clone().map(move |other| (one, other)))
+    {
         let mut crew = Crew::of("A");
         crew.deceived = true;
         let yesterday = crew.backup('A');
@@ -155,10 +156,10 @@ fn a_member_that_is_thousands_of_elections_behind_catches_up() {
     assert!(crew.forks.is_empty());
 }
 
-/// Beside a state that nearly fills an image, the annals reach back 16,000 elections.
+/// Beside a state that nearly fills a snapshot, the epoch history reaches back 16,000 elections.
 #[test]
 #[should_panic(expected = "known issue 254: it is taken for another history")]
-fn so_does_one_from_before_the_annals() {
+fn so_does_one_from_before_the_epoch_history() {
     let mut crew = Crew::of("ABC");
     crew.assert_agreed("ABC");
     crew.split("C");

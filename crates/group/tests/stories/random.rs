@@ -1,5 +1,5 @@
 //! Faults at random: loss, reordering, crashes that lose unsynced writes, partitions and one old disk, while the
-//! roster changes. There must be one history throughout, and a working group once the faults end.
+//! configuration changes. There must be one history throughout, and a working group once the faults end.
 
 use std::time::Duration;
 
@@ -16,10 +16,10 @@ const DEEDS: usize = 150;
 /// An old disk is not survived by a group that is shrinking below this.
 const FEWEST_VOTERS: usize = 3;
 
-fn reconfigure(crew: &mut Crew, keeper: char, peer: char) {
-    let group = crew.group(keeper);
-    let spare = group.roster().voters().count() > FEWEST_VOTERS;
-    let change = match group.roster().members.iter().find(|member| name(member.contact.id) == peer).copied() {
+fn reconfigure(crew: &mut Crew, coordinator: char, peer: char) {
+    let group = crew.group(coordinator);
+    let spare = group.config().voters().count() > FEWEST_VOTERS;
+    let change = match group.config().members.iter().find(|member| name(member.contact.id) == peer).copied() {
         Some(member) if !member.voter && group.keeps_up(crew.now, member.id) => Change::Promote(member.id),
         Some(member) if spare || !member.voter => Change::Remove(member.id),
         None if crew.homes[&peer].running && crew.group_of(peer).is_none() => {
@@ -28,7 +28,7 @@ fn reconfigure(crew: &mut Crew, keeper: char, peer: char) {
         }
         _ => return,
     };
-    crew.with_group(keeper, |group| group.change(change));
+    crew.with_group(coordinator, |group| group.change(change));
 }
 
 fn start(crew: &mut Crew, peer: char) {
@@ -89,15 +89,15 @@ fn run(seed: u64) -> Crew {
 }
 
 pub fn seat_on(disk: &Disk) -> Option<MemberId> {
-    use driftmoor_group::records::{ROSTER, read_roster};
-    read_roster(disk.get(&ROSTER)?).map(|(me, _)| me)
+    use driftmoor_group::records::{CONFIGURATION, read_config};
+    read_config(disk.get(&CONFIGURATION)?).map(|(me, _)| me)
 }
 
 #[test]
 fn there_is_one_history_and_the_group_recovers() {
     use Notable::*;
     let mut unreached =
-        vec![ChangeRolledBack, OldDiskRefuted, Confirmed, Resigned, LaggardSentImage, RemovedMemberReturned];
+        vec![ChangeRolledBack, OldDiskRefuted, Confirmed, Resigned, LaggardSentSnapshot, RemovedMemberReturned];
     let mut failed = Vec::new();
     for seed in (0..SEEDS).chain(HARD_SEEDS) {
         match std::panic::catch_unwind(|| run(seed)) {

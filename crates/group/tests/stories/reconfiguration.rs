@@ -1,21 +1,22 @@
-//! Changes of roster that are cut short, rolled back, or missed by those whom they concern.
+//! Changes of configuration that are cut short, rolled back, or missed by those whom they concern.
 
 use std::time::Duration;
 
-use driftmoor_group::records::{ROSTER, read_roster};
+use driftmoor_group::records::{CONFIGURATION, read_config};
 use driftmoor_group::{Change, Group, Notable, Payload, Role};
 use wire::{MemberId, Time};
 
 use crate::crew::{Crew, name, seat};
 
-/// What a keeper would do next to put F in the place of `leaver`, whoever coordinates. False once that is done.
+/// What a membership controller would do next to put F in the place of `leaver`, whoever coordinates. False once that
+/// is done.
 fn replace(crew: &mut Crew, leaver: char) -> bool {
-    let Some(keeper) = ('A'..='F').find(|it| crew.group_of(*it).is_some_and(|group| group.can_change())) else {
+    let Some(coordinator) = ('A'..='F').find(|it| crew.group_of(*it).is_some_and(|group| group.can_change())) else {
         return true;
     };
-    let group = crew.group(keeper);
-    let change = match group.roster().members.iter().find(|member| name(member.contact.id) == 'F').copied() {
-        _ if group.roster().get(seat(leaver)).is_some() => Change::Remove(seat(leaver)),
+    let group = crew.group(coordinator);
+    let change = match group.config().members.iter().find(|member| name(member.contact.id) == 'F').copied() {
+        _ if group.config().get(seat(leaver)).is_some() => Change::Remove(seat(leaver)),
         Some(recruit) if group.is_vacant(recruit.id) => Change::Remove(recruit.id),
         Some(recruit) if recruit.voter => return false,
         Some(recruit) if group.keeps_up(crew.now, recruit.id) => Change::Promote(recruit.id),
@@ -25,7 +26,7 @@ fn replace(crew: &mut Crew, leaver: char) -> bool {
         }
         _ => return true,
     };
-    crew.with_group(keeper, |group| group.change(change));
+    crew.with_group(coordinator, |group| group.change(change));
     true
 }
 
@@ -81,7 +82,7 @@ fn a_removed_member_does_not_go_on_following_a_coordinator_that_it_never_knew_as
     crew.run_for(Duration::from_secs(1));
     crew.release();
     crew.hold(|letter| letter.to == 'C' && letter.from != 'D');
-    crew.with_group('C', Group::hail);
+    crew.with_group('C', Group::probe_coordinator);
     crew.until("C knows better", |crew| crew.group_of('C').is_none_or(|it| it.coordinator().is_none()));
 }
 
@@ -158,7 +159,7 @@ fn a_removed_member_that_remembers_only_one_who_is_left_takes_its_word() {
 }
 
 #[test]
-fn removed_members_that_come_back_together_cannot_revive_their_old_roster() {
+fn removed_members_that_come_back_together_cannot_revive_their_old_configuration() {
     let mut crew = Crew::of("ABCDE");
     for leaver in ['E', 'D', 'C'] {
         crew.crash(&leaver.to_string());
@@ -190,7 +191,7 @@ fn a_member_that_slept_through_changes_follows_a_coordinator_it_never_heard_of()
 
     crew.restart("C");
     crew.assert_agreed("ABCD");
-    assert!(crew.has_noted('D', Notable::LaggardSentImage));
+    assert!(crew.has_noted('D', Notable::LaggardSentSnapshot));
 }
 
 #[test]
@@ -198,7 +199,7 @@ fn a_goodbye_just_before_a_power_cut_strands_nobody() {
     let mut crew = Crew::of("ABC");
     assert!(crew.with_group('A', |group| group.change(Change::Remove(seat('C')))));
     crew.until("A has written that C is gone", |crew| {
-        crew.homes[&'A'].stored().is_some_and(|stored| stored.image.roster.members.len() == 2)
+        crew.homes[&'A'].stored().is_some_and(|stored| stored.snapshot.config.members.len() == 2)
     });
     assert_eq!(crew.voters('B'), "ABC");
     crew.crash("ABC");
@@ -219,7 +220,7 @@ fn a_removed_member_keeps_its_replica_until_another_has_its_removal_on_disk() {
 }
 
 #[test]
-fn a_coordinator_that_inherits_a_change_saves_nothing_under_the_roster_before_it() {
+fn a_coordinator_that_inherits_a_change_saves_nothing_under_the_configuration_before_it() {
     let mut crew = Crew::of("ABCDE");
     crew.save("ABCDE", "before");
     // All have E's removal, but only A and B learn that it is committed. C and D are no majority of those who remain.
@@ -232,11 +233,12 @@ fn a_coordinator_that_inherits_a_change_saves_nothing_under_the_roster_before_it
     assert_eq!((crew.voters('A'), crew.voters('C')), ("ABCD".into(), "ABCDE".into()));
     crew.split("AB");
 
-    let heir = |crew: &Crew| "CDE".chars().find(|name| crew.role(*name) == Role::Coordinator);
-    // The heir's first appends are lost, so the next would carry a proposal along with the entry that opens its epoch.
+    let successor = |crew: &Crew| "CDE".chars().find(|name| crew.role(*name) == Role::Coordinator);
+    // The successor's first appends are lost, so the next would carry a proposal along with the entry that opens its
+    // epoch.
     crew.hold(|letter| letter.is("Append"));
-    crew.until("the roster before elects", |crew| heir(crew).is_some());
-    crew.propose(heir(&crew).unwrap(), "on two disks of four");
+    crew.until("the configuration before elects", |crew| successor(crew).is_some());
+    crew.propose(successor(&crew).unwrap(), "on two disks of four");
     crew.release();
     crew.run_for(Duration::from_secs(10));
     assert!(!crew.is_saved("on two disks of four"));
@@ -245,7 +247,7 @@ fn a_coordinator_that_inherits_a_change_saves_nothing_under_the_roster_before_it
 }
 
 #[test]
-fn a_coordinator_whose_disk_lags_behind_a_change_saves_nothing_under_the_roster_before_it() {
+fn a_coordinator_whose_disk_lags_behind_a_change_saves_nothing_under_the_configuration_before_it() {
     let mut crew = Crew::of("ABCDE");
     crew.save("ABCDE", "before");
     crew.rest();
@@ -279,14 +281,14 @@ fn log(crew: &mut Crew, change: Change) {
 /// A commits this change, and goes for good before anybody has heard so.
 fn die_having_committed(crew: &mut Crew, change: Change) {
     crew.rest();
-    let before = crew.group('A').roster().index;
+    let before = crew.group('A').config().index;
     log(crew, change);
     crew.hold(|letter| letter.from == 'A');
-    crew.until("A has applied it", |crew| crew.group('A').roster().index > before);
+    crew.until("A has applied it", |crew| crew.group('A').config().index > before);
     crew.run_for(Duration::from_millis(100));
     crew.crash("A");
     crew.release();
-    assert_eq!(crew.group('B').roster().index, before);
+    assert_eq!(crew.group('B').config().index, before);
 }
 
 #[test]
@@ -310,7 +312,7 @@ fn a_learner_whose_promotion_only_the_dead_knew_of_counts() {
 }
 
 #[test]
-fn rebooted_voters_confirm_each_other_by_a_roster_that_only_the_dead_knew_of() {
+fn rebooted_voters_confirm_each_other_by_a_configuration_that_only_the_dead_knew_of() {
     let mut crew = Crew::of("ABCDEF");
     crew.crash("F");
     die_having_committed(&mut crew, Change::Remove(seat('F')));
@@ -368,7 +370,7 @@ fn half_of_a_group_finishes_a_logged_removal_and_says_nothing_until_that_is_on_d
     crew.run_for(Duration::from_millis(100));
     crew.crash("CD");
     crew.until("it is saved", |crew| crew.is_saved("by two of three"));
-    let voters_on_disk = |name| read_roster(&crew.backup(name)[&ROSTER]).unwrap().1.voters().count();
+    let voters_on_disk = |name| read_config(&crew.backup(name)[&CONFIGURATION]).unwrap().1.voters().count();
     assert!(['A', 'B'].map(voters_on_disk).contains(&3));
     crew.assert_agreed("AB");
 }
@@ -400,7 +402,7 @@ fn a_log_that_is_fetched_while_it_is_being_written_comes_with_all_that_its_holde
 
     // A and B have the second removal, and are two of three. C must not take C, D and E for three of five.
     let fetched = crew.release().into_iter().find(|letter| letter.is("Fetched")).expect("D has sent its log");
-    crew.hold(|letter| letter.is("Hail") || letter.is("Removed"));
+    crew.hold(|letter| letter.is("ProbeCoordinator") || letter.is("Removed"));
     crew.split("AB");
     crew.deliver(fetched);
     crew.run_for(Duration::from_secs(10));

@@ -59,9 +59,9 @@ fn an_old_disk_does_not_help_a_deposed_coordinator_on_the_small_side() {
 }
 
 #[test]
-fn in_an_even_roster_half_of_the_voters_are_too_few_to_vouch() {
+fn in_an_even_configuration_half_of_the_voters_are_too_few_to_vouch() {
     let mut crew = Crew::of("ABCDE");
-    // Only A and B learn that D has been shed, so C, D and E go on to commit under the roster before.
+    // Only A and B learn that D has been shed, so C, D and E go on to commit under the configuration before.
     crew.hold(|letter| letter.to >= 'D');
     crew.log('A', Change::Remove(seat('D')));
     crew.until("C has the entry", |crew| crew.group('C').backlog() == 1);
@@ -81,7 +81,7 @@ fn in_an_even_roster_half_of_the_voters_are_too_few_to_vouch() {
 }
 
 #[test]
-fn an_acknowledgment_from_a_former_life_does_not_count() {
+fn an_acknowledgment_from_a_former_incarnation_does_not_count() {
     let mut crew = Crew::of("ABCDE");
     let yesterday = crew.backup('E');
     crew.hold(|letter| letter.from == 'A' && letter.to != 'E');
@@ -204,7 +204,7 @@ fn a_bare_majority_resumes_once_each_rebooted_member_has_its_owners_word() {
     crew.assert_agreed("ABC");
 }
 
-/// So that the others know a later life of it than any that an earlier copy of its disk could begin.
+/// So that the others know a later incarnation of it than any that an earlier copy of its disk could begin.
 fn reboot_twice(crew: &mut Crew, member: &str) {
     for _ in 0..2 {
         crew.crash(member);
@@ -220,7 +220,7 @@ fn an_owners_word_is_not_taken_for_a_disk_that_the_others_know_to_be_old() {
     reboot_twice(&mut crew, "C");
     crew.crash("CAB");
     crew.restore('C', yesterday);
-    // The word comes before the others have told it of the lives that it has forgotten, and again after.
+    // The word comes before the others have told it of the incarnations that it has forgotten, and again after.
     assert!(crew.with_group('C', |it| it.take_owners_word()));
     crew.run_for(A_WHILE);
     assert!(!crew.with_group('C', |it| it.take_owners_word()));

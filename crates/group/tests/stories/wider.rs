@@ -43,7 +43,7 @@ impl Run {
             // A lone voter elects itself before its disk knows, and has told nobody if it crashes then.
             let written = self.crew.homes[&peer]
                 .stored()
-                .map(|it| it.image.entries.last().map_or(it.image.checkpoint.epoch, |it| it.epoch));
+                .map(|it| it.snapshot.entries.last().map_or(it.snapshot.checkpoint.epoch, |it| it.epoch));
             self.crew.elected.retain(|&epoch, &mut by| by != peer || Some(epoch) <= written);
             start(&mut self.crew, &peer.to_string());
         }
@@ -63,8 +63,8 @@ impl Run {
     fn reconfigure(&mut self, coordinator: char, peer: char) {
         let (coin, crew) = (self.crew.rng.u8(..8), &mut self.crew);
         let group = crew.group(coordinator);
-        let has_spare = group.roster().voters().count() > self.fewest_voters;
-        let change = match group.roster().members.iter().find(|it| name(it.contact.id) == peer).copied() {
+        let has_spare = group.config().voters().count() > self.fewest_voters;
+        let change = match group.config().members.iter().find(|it| name(it.contact.id) == peer).copied() {
             Some(it) if coin == 0 => Change::Readdress(it.id, it.contact.addr),
             Some(it) if !it.voter && group.keeps_up(crew.now, it.id) => Change::Promote(it.id),
             Some(it) if it.voter && has_spare && coin < 5 => Change::Demote(it.id),
@@ -110,8 +110,9 @@ impl Run {
             }
             (6..16, Some(coordinator)) => self.reconfigure(coordinator, peer),
             (16..21, Some(coordinator)) if coordinator != peer => {
-                let heir = crew.group(coordinator).roster().voters().find(|it| name(it.contact.id) == peer).copied();
-                heir.inspect(|heir| crew.with_group(coordinator, |group| group.hand_over(now, heir.id)));
+                let successor =
+                    crew.group(coordinator).config().voters().find(|it| name(it.contact.id) == peer).copied();
+                successor.inspect(|successor| crew.with_group(coordinator, |group| group.hand_over(now, successor.id)));
             }
             (21 | 22, _) if crew.group_of(peer).is_some() => crew.checkpoint(peer, deed as u64 % 3),
             (23, Some(coordinator)) => crew.crash(&coordinator.to_string()),
@@ -124,7 +125,9 @@ impl Run {
             (28, _) => crew.hold(move |letter| letter.from == peer && (is_seldom || letter.to == other)),
             (29, _) => crew.hold(move |letter| letter.to == peer),
             (30..33, _) => self.deliver_late(),
-            (33, _) => self.if_hosted(peer, if is_seldom { Group::hail } else { Group::disown_coordinator }),
+            (33, _) => {
+                self.if_hosted(peer, if is_seldom { Group::probe_coordinator } else { Group::disown_coordinator })
+            }
             (34, _) if peer != other => {
                 crew.home(peer).peers.down.push(other);
                 crew.drive(peer);
@@ -151,7 +154,8 @@ impl Run {
         }
     }
 
-    /// Ends the faults, and leaves a majority of the latest roster running. Where there are reboots it has one to spare.
+    /// Ends the faults, and leaves a majority of the latest configuration running. Where there are reboots it has one
+    /// to spare.
     fn leave_a_majority(&mut self) {
         self.crew.loss = 0.0;
         self.crew.release();
@@ -161,11 +165,11 @@ impl Run {
                 self.crew.crash(&peer.to_string());
             }
         }
-        let rosters = self.crew.homes.values().filter_map(|home| home.stored()).map(|it| it.image.roster);
-        let roster = rosters.max_by_key(|it| it.index).unwrap();
-        let mut staying: Vec<_> = roster.voters().map(|it| name(it.contact.id)).collect();
+        let configs = self.crew.homes.values().filter_map(|home| home.stored()).map(|it| it.snapshot.config);
+        let config = configs.max_by_key(|it| it.index).unwrap();
+        let mut staying: Vec<_> = config.voters().map(|it| name(it.contact.id)).collect();
         self.crew.rng.shuffle(&mut staying);
-        staying.truncate(roster.majority() + usize::from(self.has_reboots));
+        staying.truncate(config.majority() + usize::from(self.has_reboots));
         self.crew.crash(&self.peers.iter().filter(|it| !staying.contains(it)).collect::<String>());
         self.crew.heal();
         staying.into_iter().for_each(|peer| self.start(peer));
@@ -173,8 +177,8 @@ impl Run {
 
     fn assert_agreed(&mut self, coordinator: char) {
         let group = self.crew.group(coordinator);
-        assert!(group.can_change(), "its roster is stuck:\n{}", self.crew.describe());
-        let seated = group.roster().voters().filter(|it| !group.is_vacant(it.id)).map(|it| name(it.contact.id));
+        assert!(group.can_change(), "its configuration is stuck:\n{}", self.crew.describe());
+        let seated = group.config().voters().filter(|it| !group.is_vacant(it.id)).map(|it| name(it.contact.id));
         let running: String = seated.filter(|it| self.crew.homes[it].running).collect();
         self.crew.assert_agreed(&running);
     }
@@ -195,7 +199,7 @@ fn run(seed: u64) {
     let is_unconfirmed = |it: &Group| it.role() == Role::Unconfirmed;
     let awaits_one_more = run.peers.iter().any(|&peer| run.crew.group_of(peer).is_some_and(is_unconfirmed));
     for coordinator in run.coordinators().into_iter().filter(|_| !awaits_one_more) {
-        assert!(run.crew.group(coordinator).can_change(), "its roster is stuck:\n{}", run.crew.describe());
+        assert!(run.crew.group(coordinator).can_change(), "its configuration is stuck:\n{}", run.crew.describe());
     }
 
     run.peers.clone().into_iter().for_each(|peer| run.start(peer));

@@ -55,7 +55,7 @@ pub struct Judge {
     tally: Tally,
     marks: Vec<Mark>,
     unreadable: Vec<(At, CellId)>,
-    /// Frozen by promises, which the disks' rosters do not show.
+    /// Frozen by promises, which the disks' configurations do not show.
     promised: Vec<CellId>,
     pages_read: u64,
     /// What the other machines' judges need to hear, if there are any.

@@ -315,7 +315,7 @@ fn two_histories_that_meet_are_never_merged_and_all_say_so() {
         peers.map(|peer| (has(peer, "first"), has(peer, "second"))) == [(false, true), (true, false), (true, false)]
     };
     let mut merged = false;
-    // In the last, the friends have gone on for so long that they can only send an image.
+    // In the last, the friends have gone on for so long that they can only send a snapshot.
     for (lines, elections, friends_lines) in [(1, 1, 0), (1, 4, 0), (60, 1, 0), (60, 4, 0), (1, 4, 200)] {
         let (mut sim, peers) = roll_back_a_disk(Planted::default(), lines, elections, friends_lines);
         assert!(are_apart(&sim, peers));

@@ -30,7 +30,8 @@ const BOUNDS: [(&str, f64); 8] = [
     ("packets_per_s.mean", 0.10),
     ("uplink_share.mean", 0.15),
 ];
-/// For the mean repair of all seeds, and of each but the first. A run has some thirty, and an image that is sent again adds 8 s to one.
+/// For the mean repair of all seeds, and of each but the first. A run has some thirty, and a snapshot that is sent
+/// again adds 8 s to one.
 const REPAIR_BOUNDS: (f64, f64) = (0.10, 0.20);
 
 fn play(seed: u64, model_quic: bool) -> Report {

@@ -273,7 +273,7 @@ impl Blows {
             let loses_disk = same_absence.any(Blow::takes_disk);
             let is_last = self.started.get(&blow.peer).copied() == blow.started;
             if (loses_disk || is_last) && !self.should_have_handed_on(sim, blow, cell) {
-                let seats = blow.rosters(cell).flatten().filter(|(_, peer)| *peer == blow.id);
+                let seats = blow.configs(cell).flatten().filter(|(_, peer)| *peer == blow.id);
                 let serves = |seat: &Seat| serving.contains(&blow.peer) && sim.seat(cell, blow.peer) == Some(seat.0);
                 lost.extend(seats.filter(|seat| !serves(seat)).map(|seat| (*seat, blow)));
             }
@@ -286,7 +286,8 @@ impl Blows {
     pub fn left_too_few_witnesses(&self, sim: &Sim, cell: CellId, witnesses: &[PeerNo], copies: &[PeerNo]) -> bool {
         let mut losses = self.losses(sim, cell, witnesses);
         losses.lost.retain(|(seat, blow)| self.mended_at.get(&(cell, seat.0)).is_none_or(|at| *at <= blow.at));
-        // One who has left the roster, as by a goodbye that handed its vote on, took nothing from the group that waits.
+        // One who has left the configuration, as by a goodbye that handed its vote on, took nothing from the group that
+        // waits.
         let voters = sim.voters(cell);
         losses.lost.retain(|(_, blow)| voters.contains(&blow.peer));
         let is_of_copy =
@@ -315,7 +316,7 @@ impl Blow {
 
     /// The cell's voters when it struck, before and after a change that was all but committed, and with its victim if that was about to be one of them.
     /// A change that a lost disk had written down counts too, if its acknowledgment was on the way and committed it.
-    fn rosters(&self, cell: CellId) -> impl Iterator<Item = &Voters> {
+    fn configs(&self, cell: CellId) -> impl Iterator<Item = &Voters> {
         let joining = self.joining.iter().filter(move |(joined, _)| *joined == cell).map(|(_, voters)| voters);
         let read = self.groups.get(&cell).into_iter().flat_map(|it| [&it.committed.voters, it.voters()]);
         read.chain(joining).chain(self.acknowledged.get(&cell))
@@ -336,7 +337,7 @@ impl Losses<'_> {
 
     /// The same, if this voter's disk met such a fate. That may have been the last blow.
     pub fn ever_left_with(&self, voter: PeerNo, fate: fn(DiskFate) -> bool, is_few: fn(usize, usize) -> bool) -> bool {
-        let had_vote = |blow: &Blow| blow.rosters(self.cell).flatten().any(|(_, peer)| *peer == blow.id);
+        let had_vote = |blow: &Blow| blow.configs(self.cell).flatten().any(|(_, peer)| *peer == blow.id);
         let mut struck = self.blows.iter().filter(|blow| blow.peer == voter && fate(blow.disk) && had_vote(blow));
         struck.any(|blow| self.left(blow, is_few) || self.ever_left(is_few))
     }
@@ -347,6 +348,6 @@ impl Losses<'_> {
 
     fn left(&self, blow: &Blow, is_few: impl Fn(usize, usize) -> bool) -> bool {
         let is_left = |seat: &&Seat| !self.lost.iter().any(|(lost, by)| lost == *seat && by.at <= blow.at);
-        blow.rosters(self.cell).any(|voters| is_few(voters.iter().filter(is_left).count(), voters.len()))
+        blow.configs(self.cell).any(|voters| is_few(voters.iter().filter(is_left).count(), voters.len()))
     }
 }

@@ -272,7 +272,8 @@ fn rightly_withholds_votes(sim: &Sim, cell: CellId, seats: usize) -> bool {
     voters.len() >= 5 && seated(sim, cell) >= seats && !could_grow(&voters, &others, seats)
 }
 
-/// How many running peers have a replica that fills a seat of the latest roster. A folder from an earlier seat does not.
+/// How many running peers have a replica that fills a seat of the latest configuration. A folder from an earlier seat
+/// does not.
 fn seated(sim: &Sim, cell: CellId) -> usize {
     let replica = |peer| sim.shelf(peer, cell).iter().find_map(|(key, value)| stored::group(*key, value));
     let latest = sim.peers().filter_map(replica).map(|(_, group)| group).max_by_key(|group| group.index);

@@ -1,7 +1,8 @@
 //! What cannot be asked to recover: cells that the faults have put beyond help, and the players who depend on them.
 //!
-//! A cell is judged by its group as it was when each fault struck ([`Blows`]), so it is not excused by a roster that its
-//! peers went on to make. All is read from the peers' disks, so a player is not excused by its own failure to find the way.
+//! A cell is judged by its group as it was when each fault struck ([`Blows`]), so it is not excused by a configuration
+//! that its peers went on to make. All is read from the peers' disks, so a player is not excused by its own failure to
+//! find the way.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -58,8 +58,8 @@ impl Restarts {
     }
 
     fn is_member(&self, process: &Process, member: MemberId) -> bool {
-        let rosters = if self.demotes { self.configurations.to_vec() } else { self.configurations_of(process) };
-        rosters.iter().any(|voters| voters.contains(member))
+        let configs = if self.demotes { self.configurations.to_vec() } else { self.configurations_of(process) };
+        configs.iter().any(|voters| voters.contains(member))
     }
 
     /// The logged configuration, if it may go by that.

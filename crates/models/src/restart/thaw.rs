@@ -30,7 +30,7 @@ pub enum Guard {
     /// The successor starts from the most up-to-date log.
     BestLog,
     /// The voters are those that this log has applied, and not those that the custodian first knew.
-    RosterOfBestLog,
+    ConfigOfBestLog,
     /// A voter that has promised takes no further part.
     Silence,
     /// It promises nothing to a second custodian.
@@ -62,7 +62,7 @@ pub enum Guard {
     /// A custodian does not count a promise that another tells it to be renounced.
     Renounced,
     /// It needs a quorum of the latest voters that any promise has shown, too.
-    LatestRoster,
+    LatestConfig,
 }
 
 #[derive(Clone, Copy)]
@@ -362,7 +362,7 @@ impl Thaws {
 
     fn hold(&self, custodian: &mut Custodian, member: MemberId, copy: Replica, news: News) {
         (custodian.held[member], custodian.heard[member]) = (true, news);
-        if self.renunciations > 0 && self.has(Guard::LatestRoster) {
+        if self.renunciations > 0 && self.has(Guard::LatestConfig) {
             custodian.latest = custodian.latest.max(copy.0.at(copy.1).configuration);
         }
         custodian.copies[member] = self.loses_logs.then_some(copy);
@@ -383,7 +383,7 @@ impl Thaws {
         let void: [_; MAX_RENUNCIATIONS] = std::array::from_fn(|nth| self.void_at(state, custodian, nth));
         let custodian = &mut state.custodians[custodian];
         let (log, commit) = custodian.best?;
-        let applied = if self.has(Guard::RosterOfBestLog) { log.at(commit).configuration } else { 0 };
+        let applied = if self.has(Guard::ConfigOfBestLog) { log.at(commit).configuration } else { 0 };
         let needed = |voters: Members| match self.without {
             Some(Guard::Majority) => voters.len() / 2,
             Some(Guard::OneToSpare) => voters.len() / 2 + 1,
@@ -395,12 +395,12 @@ impl Thaws {
                 && !void.contains(&Some(voter))
                 && !(had_better(voter) && self.has(Guard::NoneHadBetter))
         };
-        let rosters = [applied, applied.max(custodian.latest)].map(|it| self.group.configurations[usize::from(it)]);
-        require(rosters.into_iter().all(|voters| voters.count(counts) >= needed(voters)))?;
+        let configs = [applied, applied.max(custodian.latest)].map(|it| self.group.configurations[usize::from(it)]);
+        require(configs.into_iter().all(|voters| voters.count(counts) >= needed(voters)))?;
         for (set, has_relied) in state.has_relied.iter_mut().enumerate() {
             let is_in_set =
                 |voter| (0..MAX_RENUNCIATIONS).any(|nth| set >> nth & 1 == 1 && renounced[nth] == Some(voter));
-            *has_relied |= rosters[1].count(|voter| counts(voter) && !is_in_set(voter)) < needed(rosters[1]);
+            *has_relied |= configs[1].count(|voter| counts(voter) && !is_in_set(voter)) < needed(configs[1]);
         }
         custodian.close();
         (custodian.round, custodian.has_thawed) = (custodian.round + 1, true);

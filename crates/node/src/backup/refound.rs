@@ -221,7 +221,9 @@ mod tests {
     fn a_longer_copy_of_an_earlier_epoch_does_not_hide_what_a_damaged_log_has_lost() {
         let cell = wire::CellId(7);
         let copy = |epoch, index| -> Snapshot {
-            let first = group::Image::first(group::Roster::of_voters(&[]), Bytes::new(), Default::default()).checkpoint;
+            let first =
+                group::LogSnapshot::first(group::Configuration::of_voters(&[]), Bytes::new(), Default::default())
+                    .checkpoint;
             let checkpoint = group::Checkpoint { epoch: wire::Epoch(epoch), index: wire::Index(index), ..first };
             wire::decode(&wire::encode(&(cell, checkpoint, Vec::<group::Entry>::new(), 0usize, None::<()>))).unwrap()
         };

@@ -48,7 +48,7 @@ async fn a_letter_reaches_every_friends_copies_though_nobody_is_in_the_cell_of_i
 
 /// The copy with 1,000 more entries, and all of an earlier epoch than the cell's. They are committed if they were given up.
 fn with_a_dead_end(copy: &Snapshot, was_given_up: bool) -> Snapshot {
-    type Parts = (CellId, Checkpoint, Vec<Entry>, usize, Option<Vec<(Index, group::Chain)>>);
+    type Parts = (CellId, Checkpoint, Vec<Entry>, usize, Option<Vec<(Index, group::LogHash)>>);
     let (cell, mut checkpoint, mut entries, committed, openings): Parts = wire::decode(&wire::encode(copy)).unwrap();
     entries.extend(vec![Entry { epoch: Epoch(0), payload: Payload::Data(Bytes::new()) }; 1000]);
     entries.iter_mut().for_each(|entry| entry.epoch = Epoch(0));

@@ -10,7 +10,7 @@ use wire::{CellId, Chain, Code, Invite, Lineage, Stub, Time};
 
 use crate::cell::{MAX_LABEL, tree};
 use crate::env::Env;
-use crate::message::{Application, Petition};
+use crate::message::{Application, CellRequest};
 use crate::net::Net;
 
 /// Longer than a handshake and a commit take.
@@ -48,7 +48,7 @@ impl Applicant {
     }
 
     pub fn tend(&mut self, env: &mut Env) {
-        env.petition(self.cell, Petition::Apply(Box::new(self.application.clone())));
+        env.request(self.cell, CellRequest::Apply(Box::new(self.application.clone())));
         if std::mem::replace(&mut self.is_unanswered, true) {
             env.doubt(self.cell);
         }

@@ -111,14 +111,14 @@ impl Walk {
     pub fn forecast(&self, lineages: &Lineages) -> Forecast {
         let followed = self.followed(lineages);
         let targets = [&self.targets[..], &followed].concat();
-        let (mut losers, mut keepers) = (Vec::new(), BTreeSet::new());
+        let (mut losers, mut controllers) = (Vec::new(), BTreeSet::new());
         for (maker, invite) in &self.invites {
             let is_maker_taken = takes_lineage(&targets, maker);
             for guest in &invite.guests {
                 if is_maker_taken || takes(&targets, invite.id, guest.peer) {
                     losers.push(guest);
                 } else if guest.expelled_by.is_none() {
-                    keepers.insert(guest.peer);
+                    controllers.insert(guest.peer);
                 }
             }
         }
@@ -134,7 +134,7 @@ impl Walk {
             let is_founder =
                 own.is_some_and(|own| own.ancestry().any(|it| it.inviter().is_none() && it.peer() == peer));
             let is_known = self.shown.contains(&peer) || own.is_some_and(|own| own.peer() == peer);
-            let has_another = is_last_shown_left || keepers.contains(&peer);
+            let has_another = is_last_shown_left || controllers.contains(&peer);
             let name_in = |list: &mut Vec<Guest>| {
                 if list.iter().all(|it| it.peer != peer) {
                     list.push(guest.clone());

@@ -35,7 +35,7 @@ mod tests;
 use std::collections::BTreeMap;
 
 use group::records::Stored;
-use group::{Chain, Checkpoint, Entry, Era, Group, Image};
+use group::{Checkpoint, Entry, Era, Group, LogHash, LogSnapshot};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index};
 
@@ -63,7 +63,7 @@ pub struct Snapshot {
     /// How many of `entries` are known to be committed.
     committed: usize,
     /// If it is redacted, how the log's epochs opened. Its own entries no longer hash to that.
-    openings: Option<Vec<(Index, Chain)>>,
+    openings: Option<Vec<(Index, LogHash)>>,
 }
 
 impl Snapshot {
@@ -74,8 +74,8 @@ impl Snapshot {
             let cell = CellId(shelf[0].0.shelf);
             // One that was outvoted about its state is no copy of the cell.
             shelf.iter().all(|(key, _)| *key != crate::io::diverged_key(cell)).then_some(())?;
-            let image = Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)))?.image;
-            let (committed, Image { checkpoint, entries, .. }) = (image.history().count(), image);
+            let snapshot = Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)))?.snapshot;
+            let (committed, LogSnapshot { checkpoint, entries, .. }) = (snapshot.history().count(), snapshot);
             Some(Self { cell, checkpoint, entries, committed, openings: None })
         })
     }
@@ -119,7 +119,8 @@ impl Snapshot {
         let opening = theirs.iter().rfind(|&&(index, _)| index <= sure);
         self.tip() >= older.tip()
             && self.end() >= sure
-            && (first[0] <= sure || opening.is_none_or(|&(_, chain)| self.checkpoint.annals.confirm(sure, chain)))
+            && (first[0] <= sure
+                || opening.is_none_or(|&(_, chain)| self.checkpoint.epoch_history.confirm(sure, chain)))
             && ours.into_iter().filter(shared).eq(theirs.into_iter().filter(shared))
     }
 

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use game::{Arrival, Effects, Game, Loss};
 use group::records::Stored;
-use group::{Image, Roster};
+use group::{Configuration, LogSnapshot};
 use wire::{Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, PlayerId, Secrets, World};
 
 use super::survey::{Newest, Survey, latest};
 use crate::Key;
-use crate::cell::{Instance, Login, NOWHERE, Passport, State, Traveller, Whereabouts, tree};
+use crate::cell::{Instance, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, tree};
 
 /// A world that has yet to be given to its founder.
 pub struct NewWorld {
@@ -65,8 +65,8 @@ struct Body {
 }
 
 impl Body {
-    fn of(Traveller { player, avatar, passport, .. }: &Traveller, to: CellId) -> Self {
-        Self { player: *player, avatar: avatar.clone(), at: Whereabouts { cell: to, crossings: passport.crossings } }
+    fn of(Traveller { player, avatar, session, .. }: &Traveller, to: CellId) -> Self {
+        Self { player: *player, avatar: avatar.clone(), at: Whereabouts { cell: to, crossings: session.crossings } }
     }
 
     fn enter(&self, game: &mut Instance, effects: &mut Effects) -> Result<(), Malformed> {
@@ -200,7 +200,7 @@ fn with_records(
 ) -> BTreeMap<CellId, State> {
     let mut cells: BTreeMap<_, _> = games.into_iter().map(|(cell, game)| (cell, State::new(game))).collect();
     for (&player, &cell) in avatars {
-        cells.entry(cell).and_modify(|it| it.issue_badge(player, Passport::new(Login::default(), NOWHERE)));
+        cells.entry(cell).and_modify(|it| it.issue_token(player, SessionRecord::new(Login::default(), NOWHERE)));
         let home = cells.entry(tree::home_of(world, player));
         home.and_modify(|home| _ = home.homed.insert(player, Whereabouts { cell, crossings: 0 }));
     }
@@ -265,8 +265,8 @@ impl NewWorld {
         for (cell, state) in &mut self.cells {
             let (member, (state, chunks)) = (MemberId::draw(secrets), state.checkpoint());
             all_chunks.extend(chunks.to_vec());
-            let image = Image::first(Roster::of_voters(&[(member, founder)]), state, chunks);
-            let slots = Stored::fresh(member, image).slots();
+            let snapshot = LogSnapshot::first(Configuration::of_voters(&[(member, founder)]), state, chunks);
+            let slots = Stored::fresh(member, snapshot).slots();
             records.extend(slots.into_iter().map(|(slot, value)| (Key { shelf: cell.0, slot }, value)));
         }
         (records, all_chunks)

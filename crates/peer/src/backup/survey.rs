@@ -180,7 +180,7 @@ impl Survey {
         for state in self.states() {
             for (&number, &(cell, ref traveller)) in &state.border.outbound {
                 if self.cells.get(&cell).is_none_or(|to| !to.state().border.has_taken(state.id(), number, traveller)) {
-                    bodies.push((traveller.player, Whereabouts { cell, crossings: traveller.passport.crossings }));
+                    bodies.push((traveller.player, Whereabouts { cell, crossings: traveller.session.crossings }));
                 }
             }
         }

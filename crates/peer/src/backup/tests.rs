@@ -46,7 +46,7 @@ impl History {
             state.border.past.departures.take_if(|_| !vector_clocks);
             state.children.extend(tree::children(&world, state.id()).map(|child| (CellId(child), Default::default())));
             let (bytes, chunks) = state.checkpoint();
-            let checkpoint = Image::first(group::Roster::of_voters(&[]), bytes, chunks).checkpoint;
+            let checkpoint = LogSnapshot::first(group::Configuration::of_voters(&[]), bytes, chunks).checkpoint;
             let latest = Snapshot { cell: state.id(), checkpoint, entries: Vec::new(), committed: 0, openings: None };
             Log { state, epoch: Epoch(1), copies: vec![latest.clone()], latest }
         };
@@ -102,13 +102,13 @@ impl History {
         }
         let (who, id) = (&players[rng.usize(..players.len())], ActionId(*step));
         let key = RequestKey::new(id, None, &[]);
-        let badge = here.passport(who.id()).map(|(badge, _)| badge);
+        let token = here.session(who.id()).map(|(token, _)| token);
         let command = match rng.u8(..12) {
             0 if !here.homed.contains_key(&who.id()) && tree::home_of(world, who.id()) == here.id() => {
                 let start = Start { name: "Ada".into(), cell: other.id(), beside: None };
                 Command::Register { player: Contact::new(who.id(), NOWHERE), login: Login::default(), start }
             }
-            1 => Command::Depart { badge: badge?, key, action: encode(&Action::Sail { cell: other.id() }) },
+            1 => Command::Depart { token: token?, key, action: encode(&Action::Sail { cell: other.id() }) },
             2..=5 => {
                 let (&number, _) = rng.choice(&other.border.outbound).filter(|(_, (to, _))| *to == here.id())?;
                 Command::Arrive(other.id(), Box::new(other.border.delivery(number)?.1))
@@ -122,9 +122,9 @@ impl History {
                     .then_some(Command::Forget(number))?
             }
             _ => {
-                let (badge, action) = (badge?, encode(&some_action(here, rng)?));
+                let (token, action) = (token?, encode(&some_action(here, rng)?));
                 let signature = Some(who.sign(SIGNED_ACTION, &signed_form(world, id, &action)));
-                Command::Act { badge, key, action, signature }
+                Command::Act { token, key, action, signature }
             }
         };
         let data = encode(&Proposal { tick: Tick(*step * 10), commands: vec![command] });
@@ -228,7 +228,7 @@ fn judge(history: &History, copies: &[Snapshot], new: &NewWorld) -> Result<usize
     }
     for (&player, &cell) in &new.avatars {
         let lead = new.cells[&tree::home_of(&new.world, player)].lead_to(player).map(|lead| lead.cell);
-        if lead != Some(cell) || new.cells[&cell].passport(player).is_none() {
+        if lead != Some(cell) || new.cells[&cell].session(player).is_none() {
             return Err(format!("{player:?} cannot be found in cell {cell}"));
         }
     }
@@ -411,8 +411,8 @@ fn a_copy_of_another_history_continues_no_older_one_however_many_elections_lie_b
         Snapshot { entries, committed: 1, ..first.clone() }
     };
     let mut late = first.clone();
-    late.checkpoint.annals.extend(&first.checkpoint.openings_with(&elected(1).entries));
+    late.checkpoint.epoch_history.extend(&first.checkpoint.openings_with(&elected(1).entries));
     (late.checkpoint.epoch, late.checkpoint.index) = (Epoch(50), Index(500));
-    late.checkpoint.openings = vec![(Index(400), Chain::default())];
+    late.checkpoint.openings = vec![(Index(400), LogHash::default())];
     assert_eq!([1, 2].map(|drawn| late.continues(&elected(drawn))), [true, false]);
 }

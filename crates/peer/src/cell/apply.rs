@@ -7,8 +7,9 @@ use wire::{ActionId, Bug, CellId, Contact, Malformed, Planted, PlayerId, Signatu
 
 use super::digest::DIGEST_EVERY;
 use super::{
-    Applied, Badge, Child, Command, Delivery, Departure, Digest, Fact, Instance, Login, Passport, Proposal, Recall,
-    Receipt, RequestKey, SIGNED_ACTION, Setting, Start, State, Traveller, Whereabouts, lodging, signed_form, tree,
+    Applied, Child, Command, Delivery, Departure, Digest, Fact, FencingToken, Instance, Login, Proposal, Recall,
+    Receipt, RequestKey, SIGNED_ACTION, SessionRecord, Setting, Start, State, Traveller, Whereabouts, lodging,
+    signed_form, tree,
 };
 
 impl State {
@@ -38,35 +39,35 @@ impl State {
 
     pub(super) fn obey(&mut self, setting: &mut Setting, command: Command) {
         match command {
-            Command::Act { badge, key, mut action, signature } => {
+            Command::Act { token, key, mut action, signature } => {
                 if setting.planted.has(Bug::MisapplyEntries) {
                     action = action.to_ascii_uppercase().into();
                 }
-                self.decide(setting, badge, key, |cell, setting, player| {
+                self.decide(setting, token, key, |cell, setting, player| {
                     cell.act(setting, player, key.id, &action, signature)
                 })
             }
-            Command::Depart { badge, key, action } => {
-                self.decide(setting, badge, key, |cell, setting, player| cell.depart(setting, player, key, &action));
+            Command::Depart { token, key, action } => {
+                self.decide(setting, token, key, |cell, setting, player| cell.depart(setting, player, key, &action));
             }
-            Command::Abort { badge, key, why } => {
-                self.decide(setting, badge, key, |_, setting, _| {
+            Command::Abort { token, key, why } => {
+                self.decide(setting, token, key, |_, setting, _| {
                     setting.out.facts.extend((why != Refusal::LeftTheCell).then_some(Fact::Aborted));
                     Some(Outcome::Refused { why })
                 });
             }
             Command::Login { player, login, asked } => {
                 self.login(setting, player, login);
-                setting.out.facts.push(Fact::Knocked { player, login, asked });
+                setting.out.facts.push(Fact::SessionOpened { player, login, asked });
             }
-            Command::Logout(badge) => {
-                if let Some(&player) = self.badges.get(&badge) {
+            Command::Logout(token) => {
+                if let Some(&player) = self.tokens.get(&token) {
                     self.play(setting, None, |game, effects| game.set_present(player, false, effects));
                 }
             }
             Command::Register { player, login, start } => {
                 self.register(setting, player, login, start);
-                setting.out.facts.push(Fact::Knocked { player, login, asked: 0 });
+                setting.out.facts.push(Fact::SessionOpened { player, login, asked: 0 });
             }
             Command::Reserve { player, from, id } => {
                 let room = self.border.reserve(&self.game, player);
@@ -101,10 +102,10 @@ impl State {
             Command::Untrail(player, crossings) => self.border.untrail(player, crossings),
             Command::Date(player, era) => self.date(setting, player, era),
             Command::EndSearch(finding) => self.end_search(setting, *finding),
-            Command::Beget(child, founders) => {
+            Command::CreateChild(child, founders) => {
                 if tree::parent(child) == Some(self.id()) && !self.children.contains_key(&child) {
                     self.children.insert(child, Child { era: Era::of(setting.epoch), founders });
-                    setting.out.facts.push(Fact::Begot(child));
+                    setting.out.facts.push(Fact::ChildCreated(child));
                 }
             }
             Command::Adopt(child) => {
@@ -154,28 +155,28 @@ impl State {
     fn decide(
         &mut self,
         setting: &mut Setting,
-        badge: Badge,
+        token: FencingToken,
         key: RequestKey,
         first_time: impl FnOnce(&mut Self, &mut Setting, PlayerId) -> Option<Outcome>,
     ) {
-        let player = self.badges.get(&badge).and_then(|&player| self.contact(player));
+        let player = self.tokens.get(&token).and_then(|&player| self.contact(player));
         let (mut outcome, mut evident) = (None, false);
         if let Some(Contact { id: player, .. }) = player {
-            outcome = match self.passports[&player].1.recall(key) {
+            outcome = match self.sessions[&player].1.recall(key) {
                 Recall::Known(outcome) => Some(outcome),
                 Recall::New => {
                     self.play(setting, None, |game, effects| game.set_present(player, true, effects));
                     let before = self.version;
                     let outcome = first_time(self, setting, player);
-                    if let Some((outcome, (_, passport))) = outcome.zip(self.passports.get_mut(&player)) {
-                        passport.record(key, outcome);
+                    if let Some((outcome, (_, session))) = outcome.zip(self.sessions.get_mut(&player)) {
+                        session.record(key, outcome);
                     }
-                    evident = self.version > before && self.passports.contains_key(&player);
+                    evident = self.version > before && self.sessions.contains_key(&player);
                     outcome
                 }
             };
         }
-        setting.out.facts.push(Fact::Acted { badge, player, key, outcome, evident });
+        setting.out.facts.push(Fact::Acted { token, player, key, outcome, evident });
     }
 
     fn act(
@@ -226,56 +227,56 @@ impl State {
         to: CellId,
         by: Option<RequestKey>,
     ) -> Option<()> {
-        let (badge, mut passport) = self.passports.remove(&player)?;
+        let (token, mut session) = self.sessions.remove(&player)?;
         let avatar = self.play(setting, by.map(|key| key.id), |game, effects| game.depart(player, to, effects));
-        self.badges.remove(&badge);
-        by.inspect(|&key| passport.record(key, self.saved()));
-        passport.crossings = passport.crossings.saturating_add(1);
+        self.tokens.remove(&token);
+        by.inspect(|&key| session.record(key, self.saved()));
+        session.crossings = session.crossings.saturating_add(1);
         if setting.planted.has(Bug::ForgetActionsAtBorder) {
-            passport.forget_actions();
+            session.forget_actions();
         }
 
-        let trail = Whereabouts { cell: to, crossings: passport.crossings };
+        let trail = Whereabouts { cell: to, crossings: session.crossings };
         if !self.note_at_home(player, trail) {
             self.border.trails.insert(player, trail);
         }
-        let number = self.border.send(to, Traveller { player, avatar, passport, beside: None, epoch: setting.epoch });
+        let number = self.border.send(to, Traveller { player, avatar, session, beside: None, epoch: setting.epoch });
         setting.out.facts.push(Fact::Departed { player, number });
         Some(())
     }
 
     fn admit(&mut self, setting: &mut Setting, from: CellId, traveller: Traveller) -> Result<(), Malformed> {
-        let Traveller { player, avatar, mut passport, beside, .. } = traveller;
+        let Traveller { player, avatar, mut session, beside, .. } = traveller;
         // After a loss it may meet a copy of itself, which its home may name.
-        passport.crossings = passport.crossings.max(self.passport(player).map_or(0, |(_, copy)| copy.crossings));
+        session.crossings = session.crossings.max(self.session(player).map_or(0, |(_, copy)| copy.crossings));
         self.play(setting, None, |game, effects| {
             game.arrive(Arrival { player, avatar: &avatar, from, beside }, effects)
         })?;
         self.border.end_journey(player);
-        self.note_at_home(player, Whereabouts { cell: self.id(), crossings: passport.crossings });
-        self.issue_badge(player, passport);
+        self.note_at_home(player, Whereabouts { cell: self.id(), crossings: session.crossings });
+        self.issue_token(player, session);
         setting.out.facts.push(Fact::Arrived(player));
         Ok(())
     }
 
-    /// Gives an avatar a badge that no command has named yet. Commands that name its old one no longer count.
-    pub fn issue_badge(&mut self, player: PlayerId, passport: Passport) {
-        let badge = self.next_badge.advance();
-        self.badges.insert(badge, player);
-        if let Some((old, _)) = self.passports.insert(player, (badge, passport)) {
-            self.badges.remove(&old);
+    /// Gives an avatar a fencing token that no command has named yet. Commands that name its old one no longer count.
+    pub fn issue_token(&mut self, player: PlayerId, session: SessionRecord) {
+        let token = self.next_token.advance();
+        self.tokens.insert(token, player);
+        if let Some((old, _)) = self.sessions.insert(player, (token, session)) {
+            self.tokens.remove(&old);
         }
     }
 
     fn login(&mut self, setting: &mut Setting, player: Contact, login: Login) {
-        let Some((_, passport)) = self.passports.get_mut(&player.id) else { return };
-        if passport.login.fences(login) {
+        let Some((_, session)) = self.sessions.get_mut(&player.id) else { return };
+        if session.login.fences(login) {
             return;
         }
-        (passport.addr, passport.via) = (player.addr, player.via);
-        if passport.login != login {
-            let passport = Passport { login, ..passport.clone() };
-            self.issue_badge(player.id, passport);
+        (session.addr, session.via) = (player.addr, player.via);
+        if session.login != login {
+            let session = SessionRecord { login, ..session.clone() };
+            self.issue_token(player.id, session);
         }
         self.play(setting, None, |game, effects| game.set_present(player.id, true, effects));
     }
@@ -304,8 +305,8 @@ impl State {
         crossings: u64,
     ) {
         let avatar = self.game.rules().avatar(player.id, &start.name);
-        let passport = Passport { via: player.via, crossings, ..Passport::new(login, player.addr) };
-        let traveller = Traveller { player: player.id, avatar, passport, beside: start.beside, epoch: setting.epoch };
+        let session = SessionRecord { via: player.via, crossings, ..SessionRecord::new(login, player.addr) };
+        let traveller = Traveller { player: player.id, avatar, session, beside: start.beside, epoch: setting.epoch };
         if start.cell == self.id() {
             self.admit(setting, start.cell, traveller).expect("a game reads the avatars that it makes");
             self.make_room(setting);

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Epoch, PlayerId, Tick};
 
 use super::lodging::MAX_PRESENT;
-use super::{Departure, Instance, Passport, Past, Traces};
+use super::{Departure, Instance, Past, SessionRecord, Traces};
 
 /// How long a place is held: well past the time after which a source gives up.
 const RESERVATION_TICKS: u64 = 10 * Tick::PER_SECOND;
@@ -53,7 +53,7 @@ pub(crate) struct Whereabouts {
 pub(crate) struct Traveller {
     pub player: PlayerId,
     pub avatar: Bytes,
-    pub passport: Passport,
+    pub session: SessionRecord,
     pub beside: Option<PlayerId>,
     /// Of the entry in which it departed.
     pub epoch: Epoch,
@@ -196,8 +196,8 @@ mod tests {
     /// Takes the delivery if it is new.
     fn deliver(border: &mut Border, number: u64, floor: u64, epoch: u64, player: u8) -> Receipt {
         let (number, epoch, player) = (TransferNumber(number), Epoch(epoch), wire::PeerId([player; 32]));
-        let passport = Passport::new(Default::default(), crate::cell::NOWHERE);
-        let traveller = Traveller { player, avatar: Bytes::new(), passport, beside: None, epoch };
+        let session = SessionRecord::new(Default::default(), crate::cell::NOWHERE);
+        let traveller = Traveller { player, avatar: Bytes::new(), session, beside: None, epoch };
         let receipt = border.receipt(FROM, number, &traveller);
         if receipt == Receipt::New {
             border.take(FROM, Departure { number, epoch }, player, TransferNumber(floor));

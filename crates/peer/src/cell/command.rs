@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, ChunkRef, Contact, Malformed, MemberId, PlayerId, Signature, Tick, decode};
 
 use super::{
-    Badge, Delivery, Departure, Digest, Finding, InviteChange, Login, Mail, Receipt, RequestKey, ThawCommand,
+    Delivery, Departure, Digest, FencingToken, Finding, InviteChange, Login, Mail, Receipt, RequestKey, ThawCommand,
     TransferNumber, Whereabouts,
 };
 
@@ -38,7 +38,7 @@ impl Proposal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     Act {
-        badge: Badge,
+        token: FencingToken,
         key: RequestKey,
         action: Bytes,
         signature: Option<Signature>,
@@ -48,7 +48,7 @@ pub(crate) enum Command {
         login: Login,
         asked: u32,
     },
-    Logout(Badge),
+    Logout(FencingToken),
     /// At its home: make this player's avatar, unless it was ever made.
     Register {
         player: Contact,
@@ -64,12 +64,12 @@ pub(crate) enum Command {
     },
     /// At the source. Of this and `Abort`, only the first for an action has any effect.
     Depart {
-        badge: Badge,
+        token: FencingToken,
         key: RequestKey,
         action: Bytes,
     },
     Abort {
-        badge: Badge,
+        token: FencingToken,
         key: RequestKey,
         why: Refusal,
     },
@@ -84,7 +84,7 @@ pub(crate) enum Command {
     /// Its home knows of this many crossings, so the trail here is no longer needed.
     Untrail(PlayerId, u64),
 
-    Beget(CellId, Vec<(MemberId, Contact)>),
+    CreateChild(CellId, Vec<(MemberId, Contact)>),
     /// The child's founders have woken.
     Settle(CellId),
 
@@ -127,14 +127,14 @@ pub(crate) struct Start {
 pub(crate) enum Fact {
     /// `outcome` is `None` if the action was not considered, and `evident` if an event tells of it.
     Acted {
-        badge: Badge,
+        token: FencingToken,
         player: Option<Contact>,
         key: RequestKey,
         outcome: Option<Outcome>,
         evident: bool,
     },
     /// The player may or may not have got in: the state says.
-    Knocked {
+    SessionOpened {
         player: Contact,
         login: Login,
         asked: u32,
@@ -168,7 +168,7 @@ pub(crate) enum Fact {
         crossings: u64,
         teller: CellId,
     },
-    Begot(CellId),
+    ChildCreated(CellId),
     Posted(Contact, protocol::Tag, Option<game::Breach>),
     /// The thaw of this ward may have changed.
     Thaw(CellId),

@@ -19,14 +19,14 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use group::{Rank, Roster};
+use group::{Configuration, Rank};
 use serde::{Deserialize, Serialize};
 use wire::{Bug, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Index, MemberId, PeerId, Planted, encode};
 
 /// Twice a parent's children. A voter that finds no room turns to the next custodian.
 const MAX_THAWS: usize = 1024;
 /// Promises in one thaw. Those of a ward's former members count for nothing, but must be held too.
-const MAX_PROMISES: usize = 2 * Roster::MAX;
+const MAX_PROMISES: usize = 2 * Configuration::MAX;
 /// Of one ward's promises, ever. A voter whose promise was ceded may come at any time, and must be told where it went.
 const MAX_MOVES: usize = 4 * MAX_PROMISES;
 /// In bytes, which the longest chain of referrals does not fill.
@@ -80,10 +80,11 @@ pub(crate) struct Thaw {
     pub claim: Option<Box<Claim>>,
 }
 
-/// The latest roster that any promiser had applied. The best log may be one change behind it, and then both need a quorum.
+/// The latest configuration that any promiser had applied. The best log may be one change behind it, and then both need
+/// a quorum.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Electorate {
-    roster: Index,
+    config: Index,
     voters: Vec<(MemberId, PeerId)>,
 }
 
@@ -132,8 +133,8 @@ pub(crate) struct Manifest {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Contents {
-    /// The encoded image, in order.
-    pub image: Vec<ChunkRef>,
+    /// The encoded snapshot, in order.
+    pub snapshot: Vec<ChunkRef>,
     /// Those that its checkpoint names or its entries make, but for the `gaps`. A better log's checkpoint may name the latter.
     pub chunks: Vec<ChunkRef>,
     /// Those that nobody who has promised has. A successor starts without them, and goes on asking for them.
@@ -150,7 +151,7 @@ pub(crate) struct Promise {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Successor {
-    pub roster: Index,
+    pub config: Index,
     /// Until the founders have woken.
     pub founding: Option<Founding>,
     /// That of the best log, for as long.
@@ -159,7 +160,7 @@ pub(crate) struct Successor {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Founding {
-    pub roster: Index,
+    pub config: Index,
     pub contents: Contents,
     pub after: Epoch,
     pub founders: Vec<(MemberId, Contact)>,
@@ -188,12 +189,12 @@ pub(crate) enum ThawCommand {
         voter: (MemberId, PeerId),
     },
     CallOff(Round),
-    /// These founders hold this image, and have prepared their seats.
+    /// These founders hold this snapshot, and have prepared their seats.
     Decide {
-        image: Vec<ChunkRef>,
+        snapshot: Vec<ChunkRef>,
         founders: Vec<(MemberId, Contact)>,
     },
-    /// The founders of this roster have woken.
+    /// The founders of this configuration have woken.
     Settle(Index),
     /// It changes nothing. Whoever acknowledges it is not bound by a promise of its own.
     Muster,
@@ -212,7 +213,7 @@ pub(crate) enum ThawCommand {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     pub round: Round,
-    /// Members of earlier rosters than this have been superseded.
+    /// Members of earlier configurations than this have been superseded.
     pub successor: Index,
     pub thaw: Option<Progress>,
     /// Whose claim is kept.
@@ -240,7 +241,7 @@ fn times_renounced(known: &[(MemberId, u32)], member: MemberId) -> u32 {
 
 impl Contents {
     pub fn all(&self) -> Vec<ChunkRef> {
-        [&self.image[..], &self.chunks].concat()
+        [&self.snapshot[..], &self.chunks].concat()
     }
 
     /// These contents, with each gap filled that `other` has the chunk for.
@@ -261,7 +262,8 @@ impl Manifest {
     /// A voter that is named twice would count twice.
     fn is_sound(&self) -> bool {
         let peers = BTreeSet::from_iter(self.voters.iter().map(|&(_, peer)| peer));
-        let is_small = self.voters.len().max(self.renounced.len()) <= Roster::MAX && self.mandate.len() <= MAX_MANDATE;
+        let is_small =
+            self.voters.len().max(self.renounced.len()) <= Configuration::MAX && self.mandate.len() <= MAX_MANDATE;
         is_small && peers.len() == self.voters.len()
     }
 
@@ -354,7 +356,7 @@ impl Thaw {
             (awaited, needed)
         };
         match among(&log.voters) {
-            (_, 0) if self.latest.roster > log.rank.roster => among(&self.latest.voters),
+            (_, 0) if self.latest.config > log.rank.config => among(&self.latest.voters),
             by_the_log => by_the_log,
         }
     }
@@ -371,12 +373,12 @@ impl Thaw {
 
     fn accept(&mut self, voter: PeerId, Promise { member, epoch, manifest, .. }: &Promise) {
         self.epoch = self.epoch.max(*epoch);
-        self.hear_of(Electorate { roster: manifest.rank.roster, voters: manifest.voters.clone() });
+        self.hear_of(Electorate { config: manifest.rank.config, voters: manifest.voters.clone() });
         self.hold(Promiser { voter: (*member, voter), rank: manifest.rank, renounced: manifest.renounced.clone() });
     }
 
     fn hear_of(&mut self, electorate: Electorate) {
-        if electorate.roster > self.latest.roster && electorate.voters.len() <= Roster::MAX {
+        if electorate.config > self.latest.config && electorate.voters.len() <= Configuration::MAX {
             self.latest = electorate;
         }
     }
@@ -434,7 +436,7 @@ impl Custody {
     }
 
     fn successor(&self, ward: CellId) -> Index {
-        self.successors.get(&ward).map_or(Index(0), |successor| successor.roster)
+        self.successors.get(&ward).map_or(Index(0), |successor| successor.config)
     }
 
     pub(super) fn obey(&mut self, ward: CellId, command: ThawCommand, planted: Planted) {
@@ -448,7 +450,7 @@ impl Custody {
             (ThawCommand::Begin, Some(thaw)) => thaw.is_begun = true,
             (ThawCommand::Open, None) if has_room_to_spare => _ = self.thaws.insert(ward, Thaw::new(fresh, false)),
             (ThawCommand::Claim(claim), Some(thaw))
-                if thaw.would_keep(&claim) && claim.promise.manifest.rank.roster >= superseded =>
+                if thaw.would_keep(&claim) && claim.promise.manifest.rank.config >= superseded =>
             {
                 thaw.claim = Some(claim);
             }
@@ -459,7 +461,7 @@ impl Custody {
             }
             (ThawCommand::Discard(voter), Some(thaw)) => _ = thaw.take_claim(voter),
             (ThawCommand::Promise { voter, promise, is_deposited }, Some(thaw))
-                if thaw.takes(voter, &promise) && promise.manifest.rank.roster >= superseded =>
+                if thaw.takes(voter, &promise) && promise.manifest.rank.config >= superseded =>
             {
                 let (rank, best) = (promise.manifest.rank, thaw.best.as_ref().map(|best| best.rank));
                 if is_deposited && Some(rank) >= best {
@@ -473,7 +475,7 @@ impl Custody {
                 best.contents = best.contents.filled_from(&contents)
             }
             (ThawCommand::FallBack(log), Some(thaw))
-                if log.is_sound() && log.rank.roster >= superseded && thaw.is_enough_for(&log, planted) =>
+                if log.is_sound() && log.rank.config >= superseded && thaw.is_enough_for(&log, planted) =>
             {
                 thaw.best = Some(*log);
             }
@@ -481,10 +483,10 @@ impl Custody {
             (ThawCommand::Adopt(parcel), Some(thaw))
                 if parcel.to.round == thaw.round
                     && parcel.best.is_sound()
-                    && parcel.best.rank.roster >= superseded
+                    && parcel.best.rank.config >= superseded
                     && parcel.promised.len() <= MAX_PROMISES =>
             {
-                for promiser in parcel.promised.into_iter().filter(|it| it.rank.roster >= superseded) {
+                for promiser in parcel.promised.into_iter().filter(|it| it.rank.config >= superseded) {
                     if thaw.promised.len() < MAX_PROMISES {
                         thaw.hold(promiser);
                     }
@@ -506,14 +508,14 @@ impl Custody {
                 }
             }
             (ThawCommand::CallOff(round), Some(thaw)) if round == thaw.round => _ = self.thaws.remove(&ward),
-            (ThawCommand::Decide { image, founders }, Some(thaw)) => {
-                let Some(best) = thaw.winner(planted).filter(|best| best.contents.image == image) else { return };
-                let (roster, contents, mandate) = (best.rank.successor(), best.contents.clone(), best.mandate.clone());
-                let founding = Some(Founding { roster, contents, after: thaw.epoch, founders });
-                self.successors.insert(ward, Successor { roster, founding, mandate });
+            (ThawCommand::Decide { snapshot, founders }, Some(thaw)) => {
+                let Some(best) = thaw.winner(planted).filter(|best| best.contents.snapshot == snapshot) else { return };
+                let (config, contents, mandate) = (best.rank.successor(), best.contents.clone(), best.mandate.clone());
+                let founding = Some(Founding { config, contents, after: thaw.epoch, founders });
+                self.successors.insert(ward, Successor { config, founding, mandate });
                 self.thaws.remove(&ward);
             }
-            (ThawCommand::Settle(roster), _) if roster == superseded => {
+            (ThawCommand::Settle(config), _) if config == superseded => {
                 self.successors.entry(ward).and_modify(|it| (it.founding, it.mandate) = Default::default());
             }
             _ => {}
@@ -522,10 +524,10 @@ impl Custody {
 }
 
 impl Report {
-    /// Whether a member of `roster` that promised in `round` may take part in its group again.
-    pub fn frees(&self, (member, peer): (MemberId, PeerId), roster: Index, round: Round) -> bool {
+    /// Whether a member of `config` that promised in `round` may take part in its group again.
+    pub fn frees(&self, (member, peer): (MemberId, PeerId), config: Index, round: Round) -> bool {
         let is_held = self.holds(member) || self.claimant == Some(peer);
-        self.round > round && !is_held && roster >= self.successor && self.moved(member, round).is_none()
+        self.round > round && !is_held && config >= self.successor && self.moved(member, round).is_none()
     }
 
     /// Where that promise has gone, if it has been ceded.

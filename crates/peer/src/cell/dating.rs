@@ -6,7 +6,7 @@
 use group::Era;
 use wire::PlayerId;
 
-use super::{Fact, Login, Passport, Setting, State, Whereabouts};
+use super::{Fact, Login, SessionRecord, Setting, State, Whereabouts};
 
 /// Room for a crossing a second for 30 years. The rest holds any era that a date gives.
 const COUNT_BITS: u32 = 30;
@@ -25,22 +25,22 @@ impl Whereabouts {
 
 impl State {
     /// That of a resident, unless this is its home and has heard of a dated copy elsewhere.
-    pub fn sought_passport(&self, player: PlayerId, login: Login) -> Option<&Passport> {
-        let (_, passport) = self.passport(player)?;
+    pub fn sought_session(&self, player: PlayerId, login: Login) -> Option<&SessionRecord> {
+        let (_, session) = self.session(player)?;
         let dated = self.homed.get(&player).filter(|it| it.era() > Era::default() && it.cell != self.id());
-        let is_outranked = passport.login != login && dated.is_some_and(|it| it.crossings > passport.crossings);
-        (!is_outranked).then_some(passport)
+        let is_outranked = session.login != login && dated.is_some_and(|it| it.crossings > session.crossings);
+        (!is_outranked).then_some(session)
     }
 
     /// Where a resident would be once dated, if that changes anything.
     fn dated(&self, player: PlayerId, era: Era) -> Option<Whereabouts> {
-        let here = Whereabouts { cell: self.id(), crossings: self.passport(player)?.1.crossings };
+        let here = Whereabouts { cell: self.id(), crossings: self.session(player)?.1.crossings };
         Some(here.dated(era)).filter(|&dated| dated != here)
     }
 
     pub(super) fn date(&mut self, setting: &mut Setting, player: PlayerId, era: Era) {
         let Some(here) = self.dated(player, era) else { return };
-        self.passports.entry(player).and_modify(|(_, passport)| passport.crossings = here.crossings);
+        self.sessions.entry(player).and_modify(|(_, session)| session.crossings = here.crossings);
         if !self.note_at_home(player, here) {
             self.border.trails.insert(player, here);
             setting.out.facts.push(Fact::Dated(player));

@@ -2,15 +2,15 @@
 //!
 //! A follower shows its state to nobody, and a loaded state is several times the size of its checkpoint. So while a
 //! cell has only a few players, a follower keeps just the log, and applies it in one go when a checkpoint is due or
-//! when it is elected. Two things cannot wait so long: a crowd that forms, and a chunk that is sealed. A [`Skim`] looks
-//! through each entry for what might lead to either.
+//! when it is elected. Two things cannot wait so long: a crowd that forms, and a chunk that is sealed. A
+//! [`DeferredApply`] looks through each entry for what might lead to either.
 
 use game::{Game, Intent};
 use wire::{Malformed, Tick};
 
 use super::{Command, Proposal, State};
 
-pub(crate) struct Skim {
+pub(crate) struct DeferredApply {
     pub tick: Tick,
     /// Those who were present, and all who may have come since.
     pub crowd: usize,
@@ -18,7 +18,7 @@ pub(crate) struct Skim {
     room: Option<usize>,
 }
 
-impl Skim {
+impl DeferredApply {
     pub fn of(State { game, .. }: &State) -> Self {
         Self { tick: game.tick(), crowd: game.present_count(), room: Some(game.cell().room()) }
     }

@@ -1,7 +1,7 @@
 //! How a cell's record of avatars stays bounded, though no avatar is ever deleted.
 //!
 //! An avatar stays where its player left it, so a popular cell would fill with them, and so could a stranger with many
-//! keys. Its image would outgrow a message, and its group could never again take in a recruit. So a full cell sends
+//! keys. Its snapshot would outgrow a message, and its group could never again take in a recruit. So a full cell sends
 //! those that have lain there longest to their homes, by an ordinary transfer, and a home takes only so many.
 
 use super::{Setting, State, tree};
@@ -10,15 +10,16 @@ use super::{Setting, State, tree};
 pub(super) const MAX_PRESENT: usize = 4096;
 /// Avatars that a cell keeps, present or not: well over the largest crowd that it lets in.
 const MAX_LODGED: usize = 6_000;
-/// Avatars whose home it is. It cannot send these away, so it may hold both kinds in full, and that must fit an image.
+/// Avatars whose home it is. It cannot send these away, so it may hold both kinds in full, and that must fit a
+/// snapshot.
 pub(super) const MAX_HOMED: usize = 4_400;
 
 impl State {
     /// For each arrival. Two at a time, since while all were present or at home nobody could be sent.
     pub(super) fn make_room(&mut self, setting: &mut Setting) {
-        for _ in 0..self.passports.len().saturating_sub(MAX_LODGED).min(2) {
-            // Badges are issued on arrival and at each login.
-            let mut longest_here = self.badges.values().copied();
+        for _ in 0..self.sessions.len().saturating_sub(MAX_LODGED).min(2) {
+            // Fencing tokens are issued on arrival and at each login.
+            let mut longest_here = self.tokens.values().copied();
             let Some(player) = longest_here.find(|it| !self.homed.contains_key(it) && !self.game.is_present(*it))
             else {
                 return;
@@ -63,21 +64,21 @@ mod tests {
         obey(state, Command::Register { player: Contact::new(player, NOWHERE), login: Login::default(), start });
     }
 
-    /// As big as an avatar and its passport get.
+    /// As big as an avatar and its session record get.
     fn laden(player: PlayerId) -> Traveller {
         let (far, late) = (CellId(1 << 20), 1 << 52);
         let item = |n| Item { id: ItemId { cell: far, serial: late + n }, kind: wire::decode::<Kind>(&[0]).unwrap() };
-        let mut passport = Passport::new(Login::default(), "[2001:db8::1]:7470".parse().unwrap());
+        let mut session = SessionRecord::new(Login::default(), "[2001:db8::1]:7470".parse().unwrap());
         for id in 0..RECORDED_ACTIONS as u64 {
             let saved = Outcome::Saved { cell: far, version: Version(1 << 34) };
             let sail = wire::encode(&Action::Sail { cell: far });
-            passport.record(RequestKey::new(ActionId((1 << 50) + id), None, &sail), saved);
+            session.record(RequestKey::new(ActionId((1 << 50) + id), None, &sail), saved);
         }
         let items: Vec<_> = (0..MAX_CARRIED as u64).map(item).collect();
         let (claims, digests) = (vec![(far, 1u64 << 32, [0u8; 4]); MAX_CLAIMS], vec![[0u8; 4]; MAX_REMEMBERED]);
         let past = (claims, &digests, u32::MAX, &digests);
         let avatar = wire::encode(&("a".repeat(MAX_NAME), rules::Satchel { items, ..Default::default() }, past));
-        Traveller { player, avatar, passport, beside: None, epoch: Epoch(1) }
+        Traveller { player, avatar, session, beside: None, epoch: Epoch(1) }
     }
 
     /// The avatar arrives, and its player goes offline.
@@ -86,7 +87,7 @@ mod tests {
         let (_, delivery) = elsewhere.delivery(number).unwrap();
         elsewhere.outbound.clear();
         let facts = obey(state, Command::Arrive(CellId(1), Box::new(delivery)));
-        obey(state, Command::Logout(state.passport(player).unwrap().0));
+        obey(state, Command::Logout(state.session(player).unwrap().0));
         facts
     }
 
@@ -163,16 +164,16 @@ mod tests {
         for player in players(true).take(MAX_HOMED + 50) {
             register(&mut state, player);
             state
-                .passport(player)
-                .map(|(badge, _)| badge)
-                .inspect(|&badge| _ = obey(&mut state, Command::Logout(badge)));
+                .session(player)
+                .map(|(token, _)| token)
+                .inspect(|&token| _ = obey(&mut state, Command::Logout(token)));
         }
         players(false).take(MAX_LODGED - MAX_HOMED + 50).for_each(|guest| _ = lodge(&mut state, &mut elsewhere, guest));
-        assert_eq!((state.homed.len(), state.passports.len()), (MAX_HOMED, MAX_LODGED));
+        assert_eq!((state.homed.len(), state.sessions.len()), (MAX_HOMED, MAX_LODGED));
 
         let each = wire::encoded_len(&laden(players(false).next().unwrap())) + 3 * size_of::<PlayerId>();
         assert!(
-            (MAX_HOMED + MAX_LODGED) * each + group::Annals::BESIDE_A_FULL_STATE < link::MAX_MESSAGE,
+            (MAX_HOMED + MAX_LODGED) * each + group::EpochHistory::BESIDE_A_FULL_STATE < link::MAX_MESSAGE,
             "{each} bytes each"
         );
     }

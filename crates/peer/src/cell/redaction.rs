@@ -6,11 +6,11 @@
 use group::{Checkpoint, Entry, Payload};
 use wire::{Bytes, CellId, Tick, decode, encode};
 
-use super::{Badge, Command, Custody, Proposal, State};
+use super::{Command, Custody, FencingToken, Proposal, State};
 
 /// `None` if it cannot be read.
 pub(crate) fn redact_checkpoint(checkpoint: &Checkpoint) -> Option<Checkpoint> {
-    let mut parts: (State<()>, CellId, Tick, Vec<Badge>, Bytes) = decode(&checkpoint.state).ok()?;
+    let mut parts: (State<()>, CellId, Tick, Vec<FencingToken>, Bytes) = decode(&checkpoint.state).ok()?;
     parts.0.custody = Custody::default();
     parts.0.children.values_mut().for_each(|child| child.founders.clear());
     Some(Checkpoint { state: encode(&parts), ..checkpoint.clone() })
@@ -22,7 +22,7 @@ pub(crate) fn redact_entry(entry: &Entry) -> Option<Entry> {
         Payload::Data(data) if !data.is_empty() => {
             let mut proposal: Proposal = decode(data).ok()?;
             proposal.commands.retain_mut(|command| {
-                if let Command::Beget(_, founders) = command {
+                if let Command::CreateChild(_, founders) = command {
                     founders.clear();
                 }
                 !matches!(command, Command::Thaw(..))

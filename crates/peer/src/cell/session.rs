@@ -20,9 +20,9 @@ pub(crate) fn signed_form(world: &World, id: ActionId, action: &[u8]) -> Bytes {
 
 /// Stands for one login of one avatar during one stay in a cell. It is a tenth the size of a key, and it fences.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Badge(u64);
+pub(crate) struct FencingToken(u64);
 
-impl Badge {
+impl FencingToken {
     pub fn advance(&mut self) -> Self {
         self.0 = self.0.wrapping_add(1);
         *self
@@ -44,7 +44,7 @@ impl Login {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Passport {
+pub(crate) struct SessionRecord {
     pub login: Login,
     /// Where a coordinator can reach the player, even one that the player has never heard of.
     pub addr: SocketAddr,
@@ -69,7 +69,7 @@ pub(crate) enum Recall {
     Known(Outcome),
 }
 
-impl Passport {
+impl SessionRecord {
     pub fn new(login: Login, addr: SocketAddr) -> Self {
         Self { login, addr, via: None, crossings: 0, recent: Vec::new(), forgotten: None }
     }
@@ -119,23 +119,23 @@ mod tests {
 
     #[test]
     fn a_retry_gets_the_first_outcome_whatever_the_order_of_ids() {
-        let mut passport = Passport::new(Login::default(), NOWHERE);
-        passport.record(say(5, "five"), saved(1));
-        assert_eq!(passport.recall(say(3, "three")), Recall::New);
-        passport.record(say(3, "three"), saved(2));
+        let mut session = SessionRecord::new(Login::default(), NOWHERE);
+        session.record(say(5, "five"), saved(1));
+        assert_eq!(session.recall(say(3, "three")), Recall::New);
+        session.record(say(3, "three"), saved(2));
 
-        assert_eq!(passport.recall(say(5, "five")), Recall::Known(saved(1)));
-        assert_eq!(passport.recall(say(3, "three")), Recall::Known(saved(2)));
-        assert_eq!(passport.recall(say(3, "other")), Recall::Known(Outcome::Refused { why: Refusal::IdTaken }));
+        assert_eq!(session.recall(say(5, "five")), Recall::Known(saved(1)));
+        assert_eq!(session.recall(say(3, "three")), Recall::Known(saved(2)));
+        assert_eq!(session.recall(say(3, "other")), Recall::Known(Outcome::Refused { why: Refusal::IdTaken }));
     }
 
     #[test]
     fn an_action_too_old_to_remember_is_unknown_and_never_new() {
-        let mut passport = Passport::new(Login::default(), NOWHERE);
+        let mut session = SessionRecord::new(Login::default(), NOWHERE);
         for id in 0..=RECORDED_ACTIONS as u64 {
-            passport.record(say(id, "hello"), saved(id));
+            session.record(say(id, "hello"), saved(id));
         }
-        assert_eq!(passport.recall(say(0, "hello")), Recall::Known(Outcome::Unknown));
-        assert_eq!(passport.recall(say(1, "hello")), Recall::Known(saved(1)));
+        assert_eq!(session.recall(say(0, "hello")), Recall::Known(Outcome::Unknown));
+        assert_eq!(session.recall(say(1, "hello")), Recall::Known(saved(1)));
     }
 }

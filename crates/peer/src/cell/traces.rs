@@ -54,7 +54,7 @@ impl State {
         }
         self.border.traces.note_stay(player.id, at.cell);
         self.homed.insert(player.id, now);
-        if let Some(start) = anew.filter(|_| self.passport(player.id).is_none()) {
+        if let Some(start) = anew.filter(|_| self.session(player.id).is_none()) {
             self.make_avatar(setting, player, login, Start { cell: now.cell, ..start }, now.crossings);
         }
     }

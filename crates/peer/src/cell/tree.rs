@@ -1,4 +1,4 @@
-//! The fixed relations between cells and players: who begets whom, who thaws whom, and where an avatar is at home.
+//! The fixed relations between cells and players: who creates whom, who thaws whom, and where an avatar is at home.
 
 use std::ops::Range;
 

@@ -76,7 +76,7 @@ pub(crate) enum Reader {
     Peer(Contact, Class),
     Attachment(CellId),
     /// A founder of this cell's successor.
-    Image(CellId),
+    LogSnapshot(CellId),
     /// It is read only to see that it is whole.
     Nobody,
 }
@@ -351,8 +351,10 @@ impl Chunks {
                 }
                 (Reader::Peer(to, _), None) => net.send(&to, Message::Chunk(hash, ChunkTalk::Lack)),
                 (Reader::Attachment(cell), _) => attachments.push(cell),
-                (Reader::Image(cell), Some(blob)) => net.signals.push_back(Signal::ImageRead(cell, hash, blob.clone())),
-                (Reader::Image(_) | Reader::Nobody, _) => {}
+                (Reader::LogSnapshot(cell), Some(blob)) => {
+                    net.signals.push_back(Signal::SnapshotRead(cell, hash, blob.clone()))
+                }
+                (Reader::LogSnapshot(_) | Reader::Nobody, _) => {}
             }
         }
         attachments

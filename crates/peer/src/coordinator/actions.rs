@@ -20,16 +20,15 @@ impl Coordinator {
         signature: Option<Signature>,
     ) {
         let (net, cell) = (&mut desk.env.net, self.cell);
-        let Some((badge, passport)) =
-            desk.state.passport(player.id).filter(|(_, passport)| passport.login.number == login)
+        let Some((token, session)) = desk.state.session(player.id).filter(|(_, session)| session.login.number == login)
         else {
-            return match desk.state.passport(player.id) {
-                Some((_, passport)) => net.answer(&player, cell, Answer::Fenced(passport.login)),
+            return match desk.state.session(player.id) {
+                Some((_, session)) => net.answer(&player, cell, Answer::Fenced(session.login)),
                 None => self.redirect(desk, player),
             };
         };
         self.audience.hear(net, player);
-        match passport.recall(key) {
+        match session.recall(key) {
             Recall::Known(_) if net.is_backed_up() => return,
             Recall::Known(outcome) => {
                 net.rare(cell, Rare::RetryAnsweredFromRecord);
@@ -43,7 +42,7 @@ impl Coordinator {
         let crowded = CROWDED_QUEUE + 2 * self.audience.len();
         let allowance = [RECORDED_ACTIONS, 2, 0]
             [usize::from(self.queue.len() >= crowded.min(FULL_QUEUE)) + usize::from(self.queue.len() >= FULL_QUEUE)];
-        let undecided = self.undecided.get(&badge).map_or(&[][..], Vec::as_slice);
+        let undecided = self.undecided.get(&token).map_or(&[][..], Vec::as_slice);
         if undecided.contains(&key) {
             return;
         }
@@ -52,17 +51,17 @@ impl Coordinator {
         }
         let Some(action) = action else {
             // Another copy may be on its way, so only the log can say that none will be saved.
-            self.undecided.entry(badge).or_default().push(key);
-            return self.submit(net.now, Command::Abort { badge, key, why: Refusal::LeftTheCell });
+            self.undecided.entry(token).or_default().push(key);
+            return self.submit(net.now, Command::Abort { token, key, why: Refusal::LeftTheCell });
         };
         if let Some(Ok(to)) = desk.state.game.destination(player.id, &action) {
-            return self.begin_crossing(desk, player, badge, key, action, to);
+            return self.begin_crossing(desk, player, token, key, action, to);
         }
-        let members = desk.group.roster().members.len() - 1;
+        let members = desk.group.config().members.len() - 1;
         if self.audience.len() > 1 && !self.budget.admits(net, player.id, action.len(), members) {
             return net.answer(&player, cell, Answer::NotYet(key));
         }
-        self.undecided.entry(badge).or_default().push(key);
-        self.submit(net.now, Command::Act { badge, key, action, signature });
+        self.undecided.entry(token).or_default().push(key);
+        self.submit(net.now, Command::Act { token, key, action, signature });
     }
 }

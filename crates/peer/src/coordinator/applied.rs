@@ -3,23 +3,23 @@
 use protocol::Outcome;
 use wire::{Index, Version};
 
-use super::outbox::Errand;
+use super::outbox::OutboxItem;
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::Rare;
 use crate::backup::Snapshot;
 use crate::cell::{Applied, Fact};
 use crate::env::Env;
-use crate::feed::Batch;
-use crate::message::{Answer, Word};
+use crate::feed::EventBatch;
+use crate::message::{Answer, CellMessage};
 
 impl Coordinator {
     /// Passes on what has just been applied. The cell's version was `before` until then.
     pub fn on_applied(&mut self, desk: &mut Desk, before: Version, Applied { events, facts, .. }: Applied) {
         if !self.audience.is_empty() {
-            let batch = Batch::new(self.epoch, before, desk.state.game.tick(), events);
+            let batch = EventBatch::new(self.epoch, before, desk.state.game.tick(), events);
             let Env { net, chunks, feeds, .. } = &mut *desk.env;
             let view = self.audience.needs_signatures().then(|| desk.state.game.cell().view());
-            // If the root's mirror is not at `before`, it starts afresh from the state after the batch.
+            // If the root's replicated view is not at `before`, it starts afresh from the state after the batch.
             let bytes = feeds.publish(net, chunks, self.cell, batch, view.as_deref());
             let bytes = self.audience.count_published(net.now, bytes);
             self.budget.charge(net, bytes * self.audience.direct());
@@ -42,14 +42,16 @@ impl Coordinator {
                         desk.env.net.answer(&asker, self.cell, Answer::Snapshot(tag, Box::new(snapshot)))
                     }
                 }
-                Question::Knock { login, asked, roster } => self.welcome(desk, asker, login, asked, roster),
+                Question::SessionRequest { login, asked, config } => {
+                    self.send_session_reply(desk, asker, login, asked, config)
+                }
                 Question::Invites { serial, maker } => self.list_invites(desk, asker, serial, maker),
                 Question::Admission(maker, code) => self.answer_application(desk, asker, maker, code),
             }
         }
     }
 
-    /// Entries are about to be applied, whose events must follow on from the root's mirror.
+    /// Entries are about to be applied, whose events must follow on from the root's replicated view.
     pub fn before_applying(&self, desk: &mut Desk) {
         if !self.audience.is_empty() {
             self.root_feed(desk);
@@ -60,15 +62,15 @@ impl Coordinator {
         let now = desk.env.net.now;
         match fact {
             Fact::Posted(from, serial, breach) => desk.env.net.answer(&from, self.cell, Answer::Posted(serial, breach)),
-            Fact::Acted { badge, player, key, outcome, evident } => {
-                if let Some(undecided) = self.undecided.get_mut(&badge) {
+            Fact::Acted { token, player, key, outcome, evident } => {
+                if let Some(undecided) = self.undecided.get_mut(&token) {
                     undecided.retain(|&other| other != key);
                     if undecided.is_empty() {
-                        self.undecided.remove(&badge);
+                        self.undecided.remove(&token);
                     }
                 }
                 let Some((player, outcome)) = player.zip(outcome) else { return };
-                let departed = matches!(outcome, Outcome::Saved { .. }) && desk.state.passport(player.id).is_none();
+                let departed = matches!(outcome, Outcome::Saved { .. }) && desk.state.session(player.id).is_none();
                 if !departed {
                     self.audience.hear(&mut desk.env.net, player);
                 }
@@ -76,21 +78,23 @@ impl Coordinator {
                     desk.env.net.answer(&player, self.cell, Answer::Outcome(key, outcome));
                 }
             }
-            Fact::Knocked { player, login, asked } => self.welcome(desk, player, login, asked, Index(0)),
+            Fact::SessionOpened { player, login, asked } => {
+                self.send_session_reply(desk, player, login, asked, Index(0))
+            }
             Fact::Arrived(player) => {
-                if let Some((contact, (_, passport))) = desk.state.contact(player).zip(desk.state.passport(player)) {
-                    self.welcome(desk, contact, passport.login, 0, Index(0));
+                if let Some((contact, (_, session))) = desk.state.contact(player).zip(desk.state.session(player)) {
+                    self.send_session_reply(desk, contact, session.login, 0, Index(0));
                 }
             }
             Fact::Reserved { player, from, id, room } => {
                 self.under_way.remove(&Repeatable::Reservation(player));
-                self.send_word(desk, from, Word::Reserved { player, id, room });
+                self.send_to_cell(desk, from, CellMessage::Reserved { player, id, room });
             }
-            Fact::Dated(player) => self.errands.add(now, Errand::TellHome(player)),
+            Fact::Dated(player) => self.outbox.add(now, OutboxItem::TellHome(player)),
             Fact::Aborted => desk.env.net.rare(self.cell, Rare::TransferAborted),
             Fact::Departed { player, number } => {
                 self.audience.release(player);
-                self.errands.add(now, Errand::Deliver(number));
+                self.outbox.add(now, OutboxItem::Deliver(number));
             }
             Fact::Delivered { from, departure, receipt } => {
                 self.under_way.remove(&Repeatable::Arrival(from, departure.number));
@@ -105,9 +109,9 @@ impl Coordinator {
                 );
             }
             Fact::Noted { player, crossings, teller } => {
-                self.send_word(desk, teller, Word::Noted(player, crossings));
+                self.send_to_cell(desk, teller, CellMessage::Noted(player, crossings));
             }
-            Fact::Begot(child) => self.on_begot(desk, child),
+            Fact::ChildCreated(child) => self.on_child_created(desk, child),
             Fact::Thaw(ward) => self.custodian.on_applied(desk, ward),
         }
     }

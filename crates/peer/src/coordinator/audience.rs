@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use group::Roster;
+use group::Configuration;
 use link::{Class, Vitals};
 use wire::{CellId, Contact, Epoch, Map, PeerId, Time};
 
@@ -189,12 +189,12 @@ impl Audience {
         }
     }
 
-    pub fn enrol(&mut self, net: &mut Net, contact: Contact, vitals: Vitals, welcome_bytes: usize, perch: Parent) {
+    pub fn enrol(&mut self, net: &mut Net, contact: Contact, vitals: Vitals, view_bytes: usize, perch: Parent) {
         self.watchers.insert(contact.id, Watcher { contact, until: net.now + WATCH_LEASE, vitals: Some(vitals) });
-        // Our own player reads the root's mirror.
+        // Our own player reads the root's replicated view.
         if contact.id != net.me.id {
             self.tree.note_root_backlog(net.now, net.links.backlog(Class::View));
-            self.tree.join(net.now, contact.id, vitals, welcome_bytes, perch);
+            self.tree.join(net.now, contact.id, vitals, view_bytes, perch);
             self.tree.changed.push(contact.id);
             self.announce(net);
         }
@@ -246,7 +246,7 @@ impl Audience {
     }
 
     /// If it is time to, returns the watchers whose leases have run out.
-    pub fn review(&mut self, net: &mut Net, roster: &Roster) -> Option<Vec<PeerId>> {
+    pub fn review(&mut self, net: &mut Net, config: &Configuration) -> Option<Vec<PeerId>> {
         let span = net.now - self.reviewed;
         if span < REVIEW {
             return None;
@@ -266,7 +266,7 @@ impl Audience {
         self.growth = (self.len(), self.growth_now());
         // Until the roll has been called, the relays look idle. And a cell that has been slowed down looks cheap.
         if self.roll.is_empty() {
-            roster.members.iter().for_each(|member| self.tree.excuse(member.contact.id));
+            config.members.iter().for_each(|member| self.tree.excuse(member.contact.id));
             // One quiet second moves nobody.
             let stream_kbit = self.stream_kbit.max(mean).max(least_stream_kbit(self.len()));
             self.tree.rebalance(net.now, net.links.own_vitals().uplink_kbit, stream_kbit);

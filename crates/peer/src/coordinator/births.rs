@@ -13,7 +13,7 @@ use group::Standing;
 use link::Condition;
 use wire::{CellId, Contact, MemberId, PeerId, Time};
 
-use super::outbox::Errand;
+use super::outbox::OutboxItem;
 use super::{Coordinator, Desk};
 use crate::cell::{Child, Command, tree};
 use crate::message::{Answer, Hint, Message, RouteTalk, SeatTalk};
@@ -97,7 +97,7 @@ fn candidates(desk: &Desk, child: CellId, mut found: Vec<Contact>) -> Option<Vec
     // Among few, the table has all who have been admitted. Others answer lookups too.
     let is_in = |peer| !is_few || net.lineages.is_admitted(peer) || known.iter().any(|known| known.id == peer);
     found.retain(|it| is_in(it.id) && may_host(net, it.id));
-    let voters = desk.group.roster().voters().map(|voter| net.freshen(voter.contact));
+    let voters = desk.group.config().voters().map(|voter| net.freshen(voter.contact));
     let others = known.iter().copied().chain(voters).filter(|_| is_few);
     for peer in [net.me].into_iter().chain(others).filter(|it| may_host(net, it.id)) {
         if found.iter().all(|it| it.id != peer.id)
@@ -116,7 +116,7 @@ fn candidates(desk: &Desk, child: CellId, mut found: Vec<Contact>) -> Option<Vec
 }
 
 impl Coordinator {
-    pub(super) fn on_beget(&mut self, desk: &mut Desk, asker: Contact, child: CellId) {
+    pub(super) fn on_create_child(&mut self, desk: &mut Desk, asker: Contact, child: CellId) {
         let net = &mut desk.env.net;
         if tree::parent(child) != Some(self.cell) || !net.world.contains(child) {
             return;
@@ -199,7 +199,7 @@ impl Coordinator {
                     // They are recruited later, as learners.
                     let withheld = net.withheld(founders, |(_, founder)| founder.id);
                     founders.retain(|founder| !withheld.contains(founder));
-                    ready.push(Command::Beget(child, std::mem::take(founders)));
+                    ready.push(Command::CreateChild(child, std::mem::take(founders)));
                     (birth.stage, birth.until) = (Stage::Proposed, now + PATIENCE);
                 }
                 Stage::Preparing(call) => {
@@ -218,8 +218,8 @@ impl Coordinator {
         wake
     }
 
-    pub(super) fn on_begot(&mut self, desk: &mut Desk, child: CellId) {
-        self.errands.add(desk.env.net.now, Errand::WakeFounders(child));
+    pub(super) fn on_child_created(&mut self, desk: &mut Desk, child: CellId) {
+        self.outbox.add(desk.env.net.now, OutboxItem::WakeFounders(child));
     }
 
     pub(super) fn wake_founders(&mut self, desk: &mut Desk, child: CellId, tries: u32) {
@@ -251,7 +251,7 @@ impl Coordinator {
         if founders.iter().any(|(_, founder)| founder.id == from) && !woken.contains(&from) {
             woken.push(from);
         }
-        // A majority elects a coordinator, who sends the others an image. All are awaited, to leave some slack.
+        // A majority elects a coordinator, who sends the others a snapshot. All are awaited, to leave some slack.
         if woken.len() > founders.len() / 2 {
             introduce(desk, child, founders, &std::mem::take(askers));
         }
@@ -262,7 +262,7 @@ impl Coordinator {
 
     fn settle(&mut self, now: Time, child: CellId) {
         self.births.remove(&child);
-        if self.errands.finish(Errand::WakeFounders(child)) {
+        if self.outbox.finish(OutboxItem::WakeFounders(child)) {
             self.submit_casually(now, Command::Settle(child));
         }
     }

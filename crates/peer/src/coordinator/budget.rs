@@ -21,10 +21,10 @@ const BULKY: usize = 512;
 const BULKY_SHARE: u64 = 15;
 /// IP, UDP and QUIC headers and our own framing, on each packet.
 pub(super) const PACKET_OVERHEAD: usize = 90;
-/// What a newcomer costs beside its view: lookups, handshakes, the transfer and the welcome.
+/// What a newcomer costs beside its view: lookups, handshakes, the transfer and the session reply.
 pub(super) const ARRIVAL_BYTES: usize = 6 << 10;
-/// What a knock costs: the assignment and the welcome.
-pub(super) const KNOCK_BYTES: usize = 400;
+/// What a session request costs: the assignment and the session reply.
+pub(super) const SESSION_BYTES: usize = 400;
 /// The share of the uplink that calling the roll may take, in percent, and how much of that may go at once.
 const ROLL_SHARE: u64 = 45;
 const ROLL_BURST: Duration = Duration::from_millis(100);
@@ -73,10 +73,10 @@ impl Budget {
         net.now + wait.max(if net.is_backed_up() { CONGESTED } else { Duration::ZERO })
     }
 
-    /// The call brings a knock, and the actions that have piled up.
+    /// The call brings a session request, and the actions that have piled up.
     pub fn charge_call(&mut self, net: &Net, player: PeerId) {
         let handshake = if net.links.is_warm(net.now, player) { 0 } else { HANDSHAKE_BYTES };
-        self.called_by = self.called_by.max(net.now) + time_to_send(net, handshake + KNOCK_BYTES, ROLL_SHARE);
+        self.called_by = self.called_by.max(net.now) + time_to_send(net, handshake + SESSION_BYTES, ROLL_SHARE);
         self.charge(net, handshake + PACKET_OVERHEAD);
     }
 

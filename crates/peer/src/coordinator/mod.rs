@@ -1,7 +1,7 @@
-//! What the coordinator of a cell that is awake does: it turns petitions into commands, proposes them, and passes on
+//! What the coordinator of a cell that is awake does: it turns requests into commands, proposes them, and passes on
 //! what they come to once they are committed.
 //!
-//! Nothing here needs to survive. A new coordinator rebuilds its errands from the cell's state, and everybody who was
+//! Nothing here needs to survive. A new coordinator rebuilds its outbox from the cell's state, and everybody who was
 //! waiting for the old one asks again. Nothing is ever said on the strength of a proposal, only of an applied entry, so
 //! a coordinator that has been deposed without knowing it can be slow but not wrong.
 
@@ -30,14 +30,14 @@ use wire::{CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Tick, Time
 use self::audience::Audience;
 use self::births::Birth;
 use self::budget::Budget;
-use self::outbox::Errands;
+use self::outbox::CellOutbox;
 use self::thaw::Custodian;
 pub(crate) use self::thaw::VISIT_EVERY;
 use self::transfers::Crossing;
-use crate::cell::{Badge, Clock, Command, Login, RequestKey, State, TransferNumber};
+use crate::cell::{Clock, Command, FencingToken, Login, RequestKey, State, TransferNumber};
 use crate::env::Env;
-use crate::feed::Batch;
-use crate::message::{Hint, Petition, ThawTalk, Word};
+use crate::feed::EventBatch;
+use crate::message::{CellMessage, CellRequest, Hint, ThawTalk};
 
 /// Commands waiting to be proposed. Past the first figure a player may have two actions in, and past the second none.
 const CROWDED_QUEUE: usize = 512;
@@ -56,7 +56,7 @@ pub(crate) struct Desk<'a> {
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Repeatable {
-    Knock(PlayerId, u32),
+    SessionRequest(PlayerId, u32),
     Reservation(PlayerId),
     Arrival(CellId, TransferNumber),
 }
@@ -66,7 +66,7 @@ enum Repeatable {
 enum Question {
     Audit(Tag),
     Snapshot(Tag),
-    Knock { login: Login, asked: u32, roster: Index },
+    SessionRequest { login: Login, asked: u32, config: Index },
     Invites { serial: u32, maker: PeerId },
     Admission(PeerId, wire::CodeId),
 }
@@ -89,12 +89,12 @@ pub(crate) struct Coordinator {
     budget: Budget,
     /// The tick of the last proposal.
     stamped: Tick,
-    /// Knocks, reservations and arrivals that are queued or proposed, so that their repeats are not.
+    /// Session requests, reservations and arrivals that are queued or proposed, so that their repeats are not.
     under_way: Set<Repeatable>,
     /// The same for actions.
-    undecided: Map<Badge, Vec<RequestKey>>,
+    undecided: Map<FencingToken, Vec<RequestKey>>,
     crossings: Map<PlayerId, Crossing>,
-    errands: Errands,
+    outbox: CellOutbox,
     births: Map<CellId, Birth>,
     pub custodian: Custodian,
     questions: Vec<(Contact, Question, Awaited)>,
@@ -105,7 +105,7 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     /// `recent` are the last batches that this member applied, oldest first, which some watchers may have missed.
-    pub fn new(desk: &mut Desk, recent: VecDeque<Batch>) -> Self {
+    pub fn new(desk: &mut Desk, recent: VecDeque<EventBatch>) -> Self {
         let (now, cell, epoch) = (desk.env.net.now, desk.state.id(), desk.group.epoch());
         let coordinator = Self {
             cell,
@@ -118,7 +118,7 @@ impl Coordinator {
             under_way: Set::default(),
             undecided: Map::default(),
             crossings: Map::default(),
-            errands: Errands::left_in(now, desk.state),
+            outbox: CellOutbox::left_in(now, desk.state),
             births: Map::default(),
             custodian: Custodian::left_in(desk),
             questions: Vec::new(),
@@ -165,21 +165,21 @@ impl Coordinator {
     pub fn is_idle(&self) -> bool {
         self.audience.is_empty()
             && self.queue.is_empty()
-            && self.errands.is_empty()
+            && self.outbox.is_empty()
             && self.births.is_empty()
             && self.custodian.is_idle()
             && self.questions.is_empty()
     }
 
-    pub fn on_petition(&mut self, desk: &mut Desk, from: Contact, petition: Petition) {
+    pub fn on_request(&mut self, desk: &mut Desk, from: Contact, request: CellRequest) {
         let now = desk.env.net.now;
-        match petition {
+        match request {
             // Only a peer with altered code sends these.
-            Petition::Act { action, .. } if desk.env.game.check_length(&action, false).is_err() => {}
-            Petition::Mail(_, mail) if desk.env.game.check_length(&mail.action, true).is_err() => {}
-            Petition::Act { login, key, action, is_astray, signature, waited_ms, way } => {
+            CellRequest::Act { action, .. } if desk.env.game.check_length(&action, false).is_err() => {}
+            CellRequest::Mail(_, mail) if desk.env.game.check_length(&mail.action, true).is_err() => {}
+            CellRequest::Act { login, key, action, is_astray, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
-                if let Some(way) = way.filter(|_| fresh && desk.state.passport(from.id).is_some())
+                if let Some(way) = way.filter(|_| fresh && desk.state.session(from.id).is_some())
                     && let Some(Ok(to)) = desk.state.game.destination(from.id, &action)
                     && desk.env.routes.vouched(now, to).is_none()
                 {
@@ -190,33 +190,33 @@ impl Coordinator {
                     crossing.count_in(now, Duration::from_millis(waited_ms.into()));
                 }
             }
-            Petition::Goodbye => {
+            CellRequest::Goodbye => {
                 self.audience.on_goodbye(&mut desk.env.net, from.id);
                 self.log_out(desk, from.id);
             }
-            Petition::Stay if desk.state.passport(from.id).is_none() => self.redirect(desk, from),
-            Petition::Stay => self.audience.hear(&mut desk.env.net, from),
-            Petition::Enter(_) | Petition::Starved(_) if desk.env.net.is_backed_up() => {
+            CellRequest::Stay if desk.state.session(from.id).is_none() => self.redirect(desk, from),
+            CellRequest::Stay => self.audience.hear(&mut desk.env.net, from),
+            CellRequest::Enter(_) | CellRequest::Starved(_) if desk.env.net.is_backed_up() => {
                 if desk.state.game.is_present(from.id) {
                     self.audience.touch(now, from);
                 }
             }
-            Petition::Starved(relay) => self.audience.on_starved(&mut desk.env.net, from.id, relay),
-            Petition::Gauged(vitals) => self.audience.on_gauged(from.id, vitals),
+            CellRequest::Starved(relay) => self.audience.on_starved(&mut desk.env.net, from.id, relay),
+            CellRequest::Gauged(vitals) => self.audience.on_gauged(from.id, vitals),
             // All the rest are repeated by those who need them.
             _ if self.queue.len() + self.questions.len() >= 2 * FULL_QUEUE => {}
-            Petition::Enter(entrance) => self.on_enter(desk, from, *entrance),
-            Petition::Audit(_) | Petition::Snapshot(_)
+            CellRequest::Enter(entrance) => self.on_enter(desk, from, *entrance),
+            CellRequest::Audit(_) | CellRequest::Snapshot(_)
                 if self
                     .questions
                     .iter()
                     .filter(|(_, it, _)| matches!(it, Question::Audit(_) | Question::Snapshot(_)))
                     .count()
                     >= MAX_AUDITS => {}
-            Petition::Audit(tag) => self.ask(now, from, Question::Audit(tag)),
-            Petition::Snapshot(tag) => self.ask(now, from, Question::Snapshot(tag)),
-            Petition::Mail(serial, mail) => {
-                let members = desk.group.roster().members.len() - 1;
+            CellRequest::Audit(tag) => self.ask(now, from, Question::Audit(tag)),
+            CellRequest::Snapshot(tag) => self.ask(now, from, Question::Snapshot(tag)),
+            CellRequest::Mail(serial, mail) => {
+                let members = desk.group.config().members.len() - 1;
                 if desk.state.lead_to(mail.to).is_some()
                     && (self.audience.len() <= 1
                         || self.budget.admits(&desk.env.net, from.id, mail.action.len(), members))
@@ -224,38 +224,38 @@ impl Coordinator {
                     self.submit(now, Command::Mail(from, serial, mail));
                 }
             }
-            Petition::Thaw(ward, ThawTalk::Ask) if ward == self.cell => {
-                if desk.group.roster().on_peer(from.id).is_some() {
+            CellRequest::Thaw(ward, ThawTalk::Ask) if ward == self.cell => {
+                if desk.group.config().on_peer(from.id).is_some() {
                     self.propose_by = now;
                 }
             }
-            Petition::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
-            Petition::Apply(application) => self.on_application(desk, from, *application),
-            Petition::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),
-            Petition::IsBorn(child) => births::tell_if_born(desk, from, self.cell, child),
-            Petition::Beget(child) => self.on_beget(desk, from, child),
-            Petition::Word { from: cell, hint, word } if desk.env.net.world.contains(cell) => {
+            CellRequest::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
+            CellRequest::Apply(application) => self.on_application(desk, from, *application),
+            CellRequest::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),
+            CellRequest::IsBorn(child) => births::tell_if_born(desk, from, self.cell, child),
+            CellRequest::CreateChild(child) => self.on_create_child(desk, from, child),
+            CellRequest::FromCell { from: cell, hint, body } if desk.env.net.world.contains(cell) => {
                 desk.env.routes.learn(&mut desk.env.net, cell, from, hint);
-                self.on_word(desk, cell, word);
+                self.on_cell_message(desk, cell, body);
             }
-            Petition::Word { .. } => {}
+            CellRequest::FromCell { .. } => {}
         }
     }
 
-    fn send_word(&self, desk: &mut Desk, to: CellId, word: Word) -> bool {
+    fn send_to_cell(&self, desk: &mut Desk, to: CellId, body: CellMessage) -> bool {
         let net = &desk.env.net;
-        let hint = match &word {
-            Word::Offer { .. } | Word::Moved(..) => net.hint_of(desk.group),
+        let hint = match &body {
+            CellMessage::Offer { .. } | CellMessage::Moved(..) => net.hint_of(desk.group),
             // A new avatar comes without an offer.
-            Word::Deliver(delivery) if delivery.traveller.passport.crossings == 0 => net.hint_of(desk.group),
+            CellMessage::Deliver(delivery) if delivery.traveller.session.crossings == 0 => net.hint_of(desk.group),
             _ => Hint::of_coordinator(self.epoch, net.me),
         };
-        desk.env.petition(to, Petition::Word { from: self.cell, hint, word })
+        desk.env.request(to, CellRequest::FromCell { from: self.cell, hint, body })
     }
 
     /// Does what is due, and returns when more will be.
     pub fn tend(&mut self, desk: &mut Desk) -> Time {
-        if let Some(lapsed) = self.audience.review(&mut desk.env.net, desk.group.roster()) {
+        if let Some(lapsed) = self.audience.review(&mut desk.env.net, desk.group.config()) {
             lapsed.into_iter().for_each(|player| self.log_out(desk, player));
             let crew = self.audience.crew();
             if crew != desk.state.crew && self.queue.len() < CROWDED_QUEUE {
@@ -264,7 +264,7 @@ impl Coordinator {
         }
         let roll = self.audience.call_roll(&mut desk.env.net, &mut self.budget);
         let crossings = self.tend_crossings(desk);
-        let errands = self.run_errands(desk);
+        let outbox = self.send_outbox(desk);
         let births = self.tend_births(desk);
         let thaws = self.custodian.tend(desk);
         std::mem::take(&mut self.custodian.commands).into_iter().for_each(|it| self.submit(desk.env.net.now, it));
@@ -275,6 +275,6 @@ impl Coordinator {
                 desk.env.routes.warm(&mut desk.env.net, neighbour);
             }
         }
-        self.propose(desk).min(self.audience.wake()).min(roll).min(crossings).min(errands).min(births).min(thaws)
+        self.propose(desk).min(self.audience.wake()).min(roll).min(crossings).min(outbox).min(births).min(thaws)
     }
 }

@@ -25,7 +25,7 @@ impl Coordinator {
         let ahead = match question {
             // The answer tells what came of commands that were submitted for it, or for an earlier copy of it.
             Question::Invites { .. } | Question::Admission(..) => self.queue.len(),
-            Question::Audit(_) | Question::Snapshot(_) | Question::Knock { .. } => 0,
+            Question::Audit(_) | Question::Snapshot(_) | Question::SessionRequest { .. } => 0,
         };
         self.questions.push((asker, question, Awaited::Commands(ahead)));
         self.propose_by = now;
@@ -77,7 +77,7 @@ impl Coordinator {
         let proposal = Proposal { tick: desk.clock.tick_at(now), commands: self.queue.drain(..count).collect() };
         let data = encode(&proposal);
 
-        let members = desk.group.roster().members.len() - 1;
+        let members = desk.group.config().members.len() - 1;
         self.budget.charge_entry(&desk.env.net, data.len(), members, self.audience.direct(), self.audience.len());
         self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };

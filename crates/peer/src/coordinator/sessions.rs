@@ -3,39 +3,39 @@
 use link::Vitals;
 use wire::{Bug, Contact, Index, PeerId, PlayerId};
 
-use super::budget::{ARRIVAL_BYTES, KNOCK_BYTES};
+use super::budget::{ARRIVAL_BYTES, SESSION_BYTES};
 use super::{Coordinator, Desk, Question, Repeatable};
 use crate::cell::{Command, Login, tree as family};
 use crate::env::Env;
-use crate::message::{Answer, Entrance, Welcome};
+use crate::message::{Answer, Entrance, SessionReply};
 
 /// About how big a view is: in itself, and for each avatar in it.
 const VIEW_BYTES: (usize, usize) = (4_000, 75);
 
 impl Coordinator {
     pub(super) fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
-        let (now, Entrance { login, asked, vitals, perch, roster, start, seen }) = (desk.env.net.now, entrance);
+        let (now, Entrance { login, asked, vitals, perch, config, start, seen }) = (desk.env.net.now, entrance);
         if seen.is_some_and(|seen| desk.group.lacks(&seen)) {
             desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
             return desk.env.net.answer(&player, self.cell, Answer::Forked);
         }
-        if let Some(passport) = desk.state.sought_passport(player.id, login) {
-            if passport.login.fences(login) {
-                return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
+        if let Some(session) = desk.state.sought_session(player.id, login) {
+            if session.login.fences(login) {
+                return desk.env.net.answer(&player, self.cell, Answer::Fenced(session.login));
             }
-            if !self.under_way.insert(Repeatable::Knock(player.id, asked)) {
+            if !self.under_way.insert(Repeatable::SessionRequest(player.id, asked)) {
                 self.audience.touch(now, player);
                 return;
             }
             self.enrol(desk, player, vitals, perch);
-            if desk.env.planted.has(Bug::ServeLaggingView) && passport.login == login {
-                return self.welcome(desk, player, login, asked, roster);
+            if desk.env.planted.has(Bug::ServeLaggingView) && session.login == login {
+                return self.send_session_reply(desk, player, login, asked, config);
             }
-            let is_in = passport.login == login
+            let is_in = session.login == login
                 && desk.state.contact(player.id) == Some(player)
                 && desk.state.game.is_present(player.id);
             return match is_in {
-                true => self.ask(now, player, Question::Knock { login, asked, roster }),
+                true => self.ask(now, player, Question::SessionRequest { login, asked, config }),
                 false => self.submit(now, Command::Login { player, login, asked }),
             };
         }
@@ -53,15 +53,15 @@ impl Coordinator {
 
     pub(super) fn enrol(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals, perch: Option<PeerId>) {
         self.root_feed(desk);
-        let attachment = desk.env.feeds.mirror(self.cell).and_then(|mirror| mirror.view.attachment());
-        let welcome_bytes =
+        let attachment = desk.env.feeds.replicated_view(self.cell).and_then(|replicated| replicated.view.attachment());
+        let view_bytes =
             VIEW_BYTES.0 + VIEW_BYTES.1 * desk.state.game.present_count() + attachment.map_or(0, |it| it.len as usize);
         let newcomer = !desk.state.game.is_present(player.id);
-        self.audience.enrol(&mut desk.env.net, player, vitals, if newcomer { welcome_bytes } else { 0 }, perch);
+        self.audience.enrol(&mut desk.env.net, player, vitals, if newcomer { view_bytes } else { 0 }, perch);
         if newcomer && self.audience.len() > 1 {
             self.budget.charge(&desk.env.net, ARRIVAL_BYTES);
         } else {
-            self.budget.charge(&desk.env.net, KNOCK_BYTES);
+            self.budget.charge(&desk.env.net, SESSION_BYTES);
         }
     }
 
@@ -78,37 +78,44 @@ impl Coordinator {
         desk.env.net.answer(&player, self.cell, Answer::Elsewhere(lead));
     }
 
-    /// The player knows the voters of `roster`.
-    pub(super) fn welcome(&mut self, desk: &mut Desk, player: Contact, login: Login, asked: u32, roster: Index) {
-        self.under_way.remove(&Repeatable::Knock(player.id, asked));
+    /// The player knows the voters of `config`.
+    pub(super) fn send_session_reply(
+        &mut self,
+        desk: &mut Desk,
+        player: Contact,
+        login: Login,
+        asked: u32,
+        config: Index,
+    ) {
+        self.under_way.remove(&Repeatable::SessionRequest(player.id, asked));
         let state = desk.state;
-        let Some((_, passport)) = state.passport(player.id) else {
+        let Some((_, session)) = state.session(player.id) else {
             return self.redirect(desk, player);
         };
-        if passport.login != login {
-            return desk.env.net.answer(&player, self.cell, Answer::Fenced(passport.login));
+        if session.login != login {
+            return desk.env.net.answer(&player, self.cell, Answer::Fenced(session.login));
         }
         if !self.audience.touch(desk.env.net.now, player) {
             self.enrol(desk, player, Vitals::default(), None);
         }
-        let welcome = Welcome {
+        let reply = SessionReply {
             login,
             asked,
-            crossings: passport.crossings,
+            crossings: session.crossings,
             position: desk.group.position(),
             version: state.version,
             tick: state.game.tick(),
             present: state.game.is_present(player.id),
             private: state.game.cell().private(player.id),
-            last_action: passport.last_action(),
-            hint: desk.env.net.hint_of(desk.group).beyond(roster),
+            last_action: session.last_action(),
+            hint: desk.env.net.hint_of(desk.group).beyond(config),
         };
-        desk.env.net.answer(&player, self.cell, Answer::Welcome(Box::new(welcome)));
+        desk.env.net.answer(&player, self.cell, Answer::SessionReply(Box::new(reply)));
     }
 
     pub(super) fn log_out(&mut self, desk: &mut Desk, player: PlayerId) {
-        if let Some((badge, _)) = desk.state.passport(player).filter(|_| desk.state.game.is_present(player)) {
-            self.submit_casually(desk.env.net.now, Command::Logout(badge));
+        if let Some((token, _)) = desk.state.session(player).filter(|_| desk.state.game.is_present(player)) {
+            self.submit_casually(desk.env.net.now, Command::Logout(token));
         }
     }
 }

@@ -6,11 +6,11 @@ use group::Era;
 use protocol::{Refusal, Trouble};
 use wire::{Bytes, CellId, Contact, PlayerId, Time};
 
-use super::outbox::Errand;
+use super::outbox::OutboxItem;
 use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
-use crate::cell::{Badge, Command, Departure, Receipt, RequestKey};
-use crate::message::{Answer, Hint, Message, Petition, Word};
+use crate::cell::{Command, Departure, FencingToken, Receipt, RequestKey};
+use crate::message::{Answer, CellMessage, CellRequest, Hint, Message};
 
 /// The source gives up after this long, so the player is back in play within five seconds.
 const GIVE_UP: Duration = Duration::from_secs(4);
@@ -26,7 +26,7 @@ const KBIT_EACH_UNTIL_RELIEVED: u32 = 40;
 /// A crossing that has been offered. Nothing of it is in the log yet.
 pub(super) struct Crossing {
     player: Contact,
-    badge: Badge,
+    token: FencingToken,
     key: RequestKey,
     action: Bytes,
     to: CellId,
@@ -51,7 +51,7 @@ impl Coordinator {
         &mut self,
         desk: &mut Desk,
         player: Contact,
-        badge: Badge,
+        token: FencingToken,
         key: RequestKey,
         action: Bytes,
         to: CellId,
@@ -61,7 +61,7 @@ impl Coordinator {
         if !self.crossings.contains_key(&player.id) {
             let crossing = Crossing {
                 player,
-                badge,
+                token,
                 key,
                 action,
                 to,
@@ -76,8 +76,12 @@ impl Coordinator {
 
     fn offer(&self, desk: &mut Desk, crossing: &Crossing) {
         let vitals = self.audience.vitals(crossing.player.id);
-        self.send_word(desk, crossing.to, Word::Offer { player: crossing.player, id: crossing.key.id, vitals });
-        // Without this the player would have to ask around before believing the destination's welcome.
+        self.send_to_cell(
+            desk,
+            crossing.to,
+            CellMessage::Offer { player: crossing.player, id: crossing.key.id, vitals },
+        );
+        // Without this the player would have to ask around before believing the destination's session reply.
         if let Some(hint) = desk.env.routes.vouched(desk.env.net.now, crossing.to) {
             desk.env.net.answer(&crossing.player, self.cell, Answer::Ahead(crossing.to, hint.clone()));
         }
@@ -85,13 +89,13 @@ impl Coordinator {
 
     /// Commits how a crossing ends, which is the only way in which it does.
     fn conclude(&mut self, now: Time, player: PlayerId, refusal: Option<Refusal>) {
-        let Some(Crossing { badge, key, action, .. }) = self.crossings.remove(&player) else { return };
-        self.undecided.entry(badge).or_default().push(key);
+        let Some(Crossing { token, key, action, .. }) = self.crossings.remove(&player) else { return };
+        self.undecided.entry(token).or_default().push(key);
         self.submit(
             now,
             match refusal {
-                None => Command::Depart { badge, key, action },
-                Some(why) => Command::Abort { badge, key, why },
+                None => Command::Depart { token, key, action },
+                Some(why) => Command::Abort { token, key, why },
             },
         );
     }
@@ -124,19 +128,19 @@ impl Coordinator {
         for crossing in self.crossings.values().filter(|crossing| crossing.to == cell) {
             self.offer(desk, crossing);
         }
-        self.hurry_errands(desk, cell);
+        self.hurry_outbox(desk, cell);
     }
 
-    pub(super) fn on_word(&mut self, desk: &mut Desk, from: CellId, word: Word) {
+    pub(super) fn on_cell_message(&mut self, desk: &mut Desk, from: CellId, body: CellMessage) {
         let now = desk.env.net.now;
-        match word {
-            Word::Later { player, wait_ms } => {
+        match body {
+            CellMessage::Later { player, wait_ms } => {
                 if let Some(crossing) = self.crossings.get_mut(&player).filter(|it| it.to == from) {
                     crossing.unanswered = 0;
                     crossing.offer_at = crossing.offer_at.max(now + Duration::from_millis(wait_ms.into()));
                 }
             }
-            Word::Offer { player, id, vitals } => {
+            CellMessage::Offer { player, id, vitals } => {
                 // The view, the attachment and both handshakes then overlap the commits that follow.
                 if !self.audience.is_enrolled(player.id) {
                     self.enrol(desk, player, vitals, None);
@@ -147,12 +151,12 @@ impl Coordinator {
                     Command::Reserve { player: player.id, from, id },
                 );
             }
-            Word::Reserved { player, id, room } => {
+            CellMessage::Reserved { player, id, room } => {
                 if self.crossings.get(&player).is_some_and(|crossing| crossing.key.id == id && crossing.to == from) {
                     self.conclude(now, player, (!room).then_some(Refusal::DestinationFull));
                 }
             }
-            Word::Deliver(delivery) => {
+            CellMessage::Deliver(delivery) => {
                 let (number, epoch) = (delivery.number, delivery.traveller.epoch);
                 match desk.state.border.receipt(from, number, &delivery.traveller) {
                     Receipt::New => {
@@ -161,28 +165,28 @@ impl Coordinator {
                     receipt => self.answer_delivery(desk, from, Departure { number, epoch }, receipt),
                 }
             }
-            Word::Delivered(number) => {
+            CellMessage::Delivered(number) => {
                 if let Some((_, traveller)) = desk.state.border.outbound.get(&number).filter(|(to, _)| *to == from)
-                    && self.errands.finish(Errand::Deliver(number))
+                    && self.outbox.finish(OutboxItem::Deliver(number))
                 {
-                    self.errands.add(now, Errand::TellHome(traveller.player));
+                    self.outbox.add(now, OutboxItem::TellHome(traveller.player));
                     self.submit_casually(now, Command::Forget(number));
                 }
             }
-            Word::Moved(player, to)
+            CellMessage::Moved(player, to)
                 if desk.state.homed.get(&player).is_some_and(|known| known.crossings >= to.crossings) =>
             {
-                self.send_word(desk, from, Word::Noted(player, to.crossings));
+                self.send_to_cell(desk, from, CellMessage::Noted(player, to.crossings));
             }
-            Word::Moved(player, to)
+            CellMessage::Moved(player, to)
                 if desk.state.homed.contains_key(&player) && desk.env.net.world.contains(to.cell) =>
             {
                 self.submit(now, Command::Moved { player, to, teller: from });
             }
-            Word::Moved(..) => {}
-            Word::Noted(player, crossings) => {
+            CellMessage::Moved(..) => {}
+            CellMessage::Noted(player, crossings) => {
                 let covered = desk.state.border.trails.get(&player).is_some_and(|trail| trail.crossings <= crossings);
-                if covered && self.errands.finish(Errand::TellHome(player)) {
+                if covered && self.outbox.finish(OutboxItem::TellHome(player)) {
                     self.submit_casually(now, Command::Untrail(player, crossings));
                 }
             }
@@ -197,8 +201,8 @@ impl Coordinator {
         if put_off {
             let hint = Hint::of_coordinator(self.epoch, desk.env.net.me);
             let wait_ms = self.budget.next_turn(&desk.env.net, GIVE_UP).as_millis() as u16;
-            let later = Petition::Word { from: self.cell, hint, word: Word::Later { player, wait_ms } };
-            desk.env.net.send(&teller, Message::Petition(source, later));
+            let later = CellRequest::FromCell { from: self.cell, hint, body: CellMessage::Later { player, wait_ms } };
+            desk.env.net.send(&teller, Message::Request(source, later));
         }
         put_off
     }
@@ -220,7 +224,7 @@ impl Coordinator {
         match receipt {
             Receipt::Forked => desk.env.raise(source, Trouble::Forked, None),
             Receipt::Finished if !desk.env.routes.hint(source).is_some_and(has_accepted_a_loss) => {}
-            _ => _ = self.send_word(desk, source, Word::Delivered(departure.number)),
+            _ => _ = self.send_to_cell(desk, source, CellMessage::Delivered(departure.number)),
         }
     }
 }

@@ -18,7 +18,7 @@ use wire::{Map, PeerId, Time};
 const RELAY_SHARE: u32 = 55;
 const ROOT_SHARE: u32 = 70;
 /// And the share that newcomers' views and attachments may take.
-const WELCOME_SHARE: u64 = 25;
+const NEWCOMER_SHARE: u64 = 25;
 const TRICKLE_SHARE: u64 = 8;
 /// A parent with this much of those still to send is passed over.
 const BUSY: Duration = Duration::from_millis(200);
@@ -136,8 +136,8 @@ impl Tree {
         }
     }
 
-    /// Its parent will have to send it `welcome_bytes` of view and attachment. If `perch` is a relay, that is its parent.
-    pub fn join(&mut self, now: Time, peer: PeerId, vitals: Vitals, welcome_bytes: usize, perch: Parent) {
+    /// Its parent will have to send it `view_bytes` of view and attachment. If `perch` is a relay, that is its parent.
+    pub fn join(&mut self, now: Time, peer: PeerId, vitals: Vitals, view_bytes: usize, perch: Parent) {
         self.now = now;
         if let Some(node) = self.nodes.get_mut(&peer) {
             node.watching = true;
@@ -153,8 +153,8 @@ impl Tree {
             Some(relay) => (relay.vitals.uplink_kbit, &mut relay.busy_until),
             None => (self.root_kbit, &mut self.root_busy_until),
         };
-        *busy_until = now.max(*busy_until) + time_to_send(welcome_bytes, kbit, WELCOME_SHARE);
-        let settled = if welcome_bytes == 0 { now } else { *busy_until + SETTLED };
+        *busy_until = now.max(*busy_until) + time_to_send(view_bytes, kbit, NEWCOMER_SHARE);
+        let settled = if view_bytes == 0 { now } else { *busy_until + SETTLED };
         self.nodes.entry(peer).and_modify(|node| node.settled = settled);
     }
 

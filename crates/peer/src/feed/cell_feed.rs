@@ -9,8 +9,8 @@ use link::Class;
 use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Signature, Tick, Time, Version, decode, encode};
 
 use super::replicated_view::Reach;
-use super::{Batch, Mirror};
-use crate::message::{FeedTalk, Message, Sealed};
+use super::{EventBatch, ReplicatedView};
+use crate::message::{FeedTalk, Message, SealedBatch};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -18,8 +18,8 @@ const SIGNED_BATCH: &str = "driftmoor events";
 const SIGNED_PASS: &str = "driftmoor place in a feed";
 /// How long a child is fed, and a feed is kept, without a word. Both are renewed three times as often.
 pub(super) const LEASE: Duration = Duration::from_secs(12);
-/// Between taps that ask for the same thing.
-const TAP_AGAIN: Duration = Duration::from_millis(700);
+/// Between subscriptions that ask for the same thing.
+const SUBSCRIBE_AGAIN: Duration = Duration::from_millis(700);
 /// A relay is given up after five times its usual gap, within these bounds. A relay gives up on its own parent
 /// sooner than its children do on it.
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(250), Duration::from_millis(450));
@@ -45,7 +45,7 @@ const MAX_UNCHECKED_BYTES: usize = 1 << 20;
 
 pub(super) struct Feed {
     pub cell: CellId,
-    pub mirror: Option<Mirror>,
+    pub replicated: Option<ReplicatedView>,
     /// `None` at the root.
     pub parent: Option<Contact>,
     /// A former parent, kept until the new one has been heard.
@@ -60,10 +60,10 @@ pub(super) struct Feed {
     signers: VecDeque<(Epoch, PeerId)>,
     /// Relays first, since their children wait on them.
     pub children: Vec<Child>,
-    early: Vec<(Batch, Sealed)>,
+    early: Vec<(EventBatch, SealedBatch)>,
     /// Batches of a coordinator that has yet to call us, and who passed each on.
-    unvouched: Vec<(Contact, Sealed)>,
-    pub tapped: Time,
+    unvouched: Vec<(Contact, SealedBatch)>,
+    pub subscribed: Time,
     /// When to go on with children that are behind.
     pub pour_at: Time,
     /// When a changed attachment may next be sent to the children.
@@ -85,9 +85,9 @@ pub(super) struct Child {
     served_until: Time,
 }
 
-pub(super) fn seal(net: &Net, cell: CellId, batch: &Batch, signed: bool) -> Sealed {
+pub(super) fn seal(net: &Net, cell: CellId, batch: &EventBatch, signed: bool) -> SealedBatch {
     let batch = encode(batch);
-    Sealed { signature: signed.then(|| net.identity.sign(SIGNED_BATCH, &signed_form(net, cell, &batch))), batch }
+    SealedBatch { signature: signed.then(|| net.identity.sign(SIGNED_BATCH, &signed_form(net, cell, &batch))), batch }
 }
 
 fn signed_form(net: &Net, cell: CellId, batch: &Bytes) -> Bytes {
@@ -103,7 +103,7 @@ impl Feed {
         let now = net.now;
         Self {
             cell,
-            mirror: None,
+            replicated: None,
             parent: None,
             outgoing: None,
             relay: false,
@@ -114,7 +114,7 @@ impl Feed {
             children: Vec::new(),
             early: Vec::new(),
             unvouched: Vec::new(),
-            tapped: now,
+            subscribed: now,
             pour_at: Time::NEVER,
             reattach_at: now,
             heard: now,
@@ -124,15 +124,16 @@ impl Feed {
 
     /// The attachment that the view names, whether or not it is at hand.
     pub fn attachment(&self) -> Option<Hash> {
-        Some(self.mirror.as_ref()?.view.attachment()?.hash)
+        Some(self.replicated.as_ref()?.view.attachment()?.hash)
     }
 
     pub fn is_in_a_crowd(&self) -> bool {
-        self.parent.is_some() && self.mirror.as_ref().is_some_and(|mirror| mirror.view.population() >= CROWD)
+        self.parent.is_some()
+            && self.replicated.as_ref().is_some_and(|replicated| replicated.view.population() >= CROWD)
     }
 
     pub fn due(&self) -> Time {
-        let renewal = if self.parent.is_some() { self.tapped + LEASE / 3 } else { Time::NEVER };
+        let renewal = if self.parent.is_some() { self.subscribed + LEASE / 3 } else { Time::NEVER };
         self.starves_at().min(renewal).min(self.pour_at)
     }
 
@@ -173,7 +174,7 @@ impl Feed {
     pub fn recognise(&mut self, net: &mut Net, epoch: Epoch, coordinator: PeerId, attachment: Option<Hash>) {
         if self.signers.front().is_none_or(|&(latest, _)| latest < epoch) {
             // Its versions are given out again in a later era.
-            self.mirror.take_if(|mirror| Era::of(mirror.epoch) < Era::of(epoch));
+            self.replicated.take_if(|replicated| Era::of(replicated.epoch) < Era::of(epoch));
             self.signers.truncate(2);
             self.signers.push_front((epoch, coordinator));
             // The silence was not our parent's fault.
@@ -203,49 +204,52 @@ impl Feed {
             if let Some(dropped) =
                 std::mem::replace(&mut self.outgoing, former).filter(|dropped| dropped.id != parent.id)
             {
-                net.send(&dropped, Message::Feed(self.cell, FeedTalk::Untap));
+                net.send(&dropped, Message::Feed(self.cell, FeedTalk::Unsubscribe));
             }
             // The new parent needs a handshake and a round trip before it can be heard.
             self.heard = net.now + PATIENCE.1;
         } else if relay && net.now - self.heard < PATIENCE.0 {
             return;
-        } else if self.outgoing.is_some() && net.now < self.tapped + TAP_AGAIN {
-            // Each late complaint is answered with the same assignment. A second tap would have all that we lack sent twice.
+        } else if self.outgoing.is_some() && net.now < self.subscribed + SUBSCRIBE_AGAIN {
+            // Each late complaint is answered with the same assignment. A second subscription would have all that we
+            // lack sent twice.
             return;
         }
-        self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), attachment);
+        self.subscribe(net, self.replicated.as_ref().map(|replicated| replicated.version), attachment);
     }
 
-    /// Taps a new coordinator without waiting to be assigned to it, if its predecessor fed us itself. That saves a round trip.
-    pub fn tap_ahead(&self, net: &mut Net, coordinator: Contact, attachment: Option<Hash>) {
+    /// Subscribes to a new coordinator without waiting to be assigned to it, if its predecessor fed us itself. That
+    /// saves a round trip.
+    pub fn subscribe_ahead(&self, net: &mut Net, coordinator: Contact, attachment: Option<Hash>) {
         let was_direct = |parent: Contact| self.signers.iter().any(|&(_, signer)| signer == parent.id);
-        if let Some(mirror) = &self.mirror
+        if let Some(replicated) = &self.replicated
             && self.parent.is_some_and(|parent| parent.id != coordinator.id && was_direct(parent))
             && coordinator.id != net.me.id
         {
-            let tap = FeedTalk::Tap { have: Some(mirror.version), attachment, relay: self.relay, pass: None };
-            net.send(&coordinator, Message::Feed(self.cell, tap));
+            let subscribe =
+                FeedTalk::Subscribe { have: Some(replicated.version), attachment, relay: self.relay, pass: None };
+            net.send(&coordinator, Message::Feed(self.cell, subscribe));
         }
     }
 
-    fn tap(&mut self, net: &mut Net, have: Option<Version>, attachment: Option<Hash>) {
+    fn subscribe(&mut self, net: &mut Net, have: Option<Version>, attachment: Option<Hash>) {
         if let Some(parent) = self.parent {
-            self.tapped = net.now;
-            let tap = FeedTalk::Tap { have, attachment, relay: self.relay, pass: self.pass.clone() };
-            net.send(&parent, Message::Feed(self.cell, tap));
+            self.subscribed = net.now;
+            let subscribe = FeedTalk::Subscribe { have, attachment, relay: self.relay, pass: self.pass.clone() };
+            net.send(&parent, Message::Feed(self.cell, subscribe));
         }
     }
 
     pub fn renew(&mut self, net: &mut Net, parent: Contact, has_attachment: bool, attachment: Option<Hash>) {
-        if has_attachment && self.mirror.is_some() && net.now - self.heard < LEASE / 3 {
-            self.tapped = net.now;
+        if has_attachment && self.replicated.is_some() && net.now - self.heard < LEASE / 3 {
+            self.subscribed = net.now;
             net.send(&parent, Message::Feed(self.cell, FeedTalk::Renew));
         } else {
-            self.tap(net, self.mirror.as_ref().map(|mirror| mirror.version), attachment);
+            self.subscribe(net, self.replicated.as_ref().map(|replicated| replicated.version), attachment);
         }
     }
 
-    pub fn on_tap(
+    pub fn on_subscribe(
         &mut self,
         net: &mut Net,
         from: Contact,
@@ -254,10 +258,13 @@ impl Feed {
         relay: bool,
     ) {
         let root = self.parent.is_none();
-        let can_follow = |&(mirror, have): &(&Mirror, Version)| {
-            mirror.since(have).is_some_and(|mut missed| root || missed.all(|recent| recent.sealed.signature.is_some()))
+        let can_follow = |&(replicated, have): &(&ReplicatedView, Version)| {
+            replicated
+                .since(have)
+                .is_some_and(|mut missed| root || missed.all(|recent| recent.sealed.signature.is_some()))
         };
-        let sent = self.mirror.as_ref().zip(have).filter(can_follow).map(|(mirror, have)| (have, mirror.tick));
+        let sent =
+            self.replicated.as_ref().zip(have).filter(can_follow).map(|(replicated, have)| (have, replicated.tick));
         let known = self.children.iter().position(|child| child.contact.id == from.id);
         // One that waits for a snapshot, or has one on the way, keeps its turn.
         if let Some(child) = known.map(|at| &mut self.children[at]).filter(|_| sent.is_none())
@@ -282,7 +289,7 @@ impl Feed {
         self.children.iter_mut().filter(|child| child.contact.id == from).for_each(|child| child.until = now + LEASE);
     }
 
-    pub fn on_untap(&mut self, from: PeerId) {
+    pub fn on_unsubscribe(&mut self, from: PeerId) {
         self.children.retain(|child| child.contact.id != from);
     }
 
@@ -307,11 +314,11 @@ impl Feed {
     /// Sends the children what they lack, a batch each by turns, for as long as the uplink has room.
     pub fn pour(&mut self, net: &mut Net, twice: bool) {
         self.pour_at = Time::NEVER;
-        let Some(mirror) = &self.mirror else { return };
+        let Some(replicated) = &self.replicated else { return };
         for child in &mut self.children {
-            child.sent.take_if(|(version, _)| *version < mirror.oldest());
+            child.sent.take_if(|(version, _)| *version < replicated.oldest());
         }
-        let next = |child: &Child| mirror.beyond(child.sent?);
+        let next = |child: &Child| replicated.beyond(child.sent?);
         while self.children.iter().any(|child| next(child).is_some()) {
             if net.links.backlog(Class::Event) > MAX_EVENT_BACKLOG {
                 self.pour_at = net.now + POUR_AGAIN;
@@ -324,22 +331,22 @@ impl Feed {
                 level.iter_mut().for_each(|child| child.sent = Some(recent.reach()));
             }
         }
-        let can_show = self.parent.is_none() || mirror.proof().is_some();
+        let can_show = self.parent.is_none() || replicated.proof().is_some();
         for child in self.children.iter_mut().filter(|child| can_show && child.sent.is_none()) {
             if net.links.backlog(Class::View) > MAX_VIEW_BACKLOG {
                 return;
             }
-            (child.sent, child.served_until) = (Some(mirror.reach()), net.now + SERVE_AGAIN);
-            net.send(&child.contact, Message::Feed(self.cell, mirror.snapshot()));
+            (child.sent, child.served_until) = (Some(replicated.reach()), net.now + SERVE_AGAIN);
+            net.send(&child.contact, Message::Feed(self.cell, replicated.snapshot()));
         }
     }
 
     /// Decodes a batch that comes from the coordinator, or that a coordinator signed.
-    fn open(&self, net: &Net, from: PeerId, sealed: &Sealed) -> Option<Batch> {
+    fn open(&self, net: &Net, from: PeerId, sealed: &SealedBatch) -> Option<EventBatch> {
         if sealed.batch.len() > MAX_UNCHECKED_BYTES && !self.is_signer(from) {
             return None;
         }
-        let batch: Batch = decode(&sealed.batch).ok().filter(|batch: &Batch| batch.after.0 < u64::MAX / 2)?;
+        let batch: EventBatch = decode(&sealed.batch).ok().filter(|batch: &EventBatch| batch.after.0 < u64::MAX / 2)?;
         let signer = self.signers.iter().find(|(epoch, _)| *epoch == batch.epoch).map(|&(_, signer)| signer);
         let signed = |(signer, signature): (PeerId, _)| {
             signer.signed(SIGNED_BATCH, &signed_form(net, self.cell, &sealed.batch), &signature)
@@ -348,11 +355,11 @@ impl Feed {
             .then_some(batch)
     }
 
-    pub fn on_batch(&mut self, net: &mut Net, from: Contact, sealed: Sealed, attachment: Option<Hash>) {
+    pub fn on_batch(&mut self, net: &mut Net, from: Contact, sealed: SealedBatch, attachment: Option<Hash>) {
         if !self.is_fed_by(from.id) {
-            return net.send(&from, Message::Feed(self.cell, FeedTalk::Untap));
+            return net.send(&from, Message::Feed(self.cell, FeedTalk::Unsubscribe));
         }
-        let overdue = net.now >= self.tapped + TAP_AGAIN;
+        let overdue = net.now >= self.subscribed + SUBSCRIBE_AGAIN;
         let Some(batch) = self.open(net, from.id, &sealed) else {
             let bytes = self.unvouched.iter().map(|(_, kept)| kept.batch.len()).sum::<usize>() + sealed.batch.len();
             if self.unvouched.len() < MAX_EARLY && bytes <= MAX_UNCHECKED_BYTES && sealed.signature.is_some() {
@@ -360,22 +367,22 @@ impl Feed {
             }
             return;
         };
-        if self.mirror.as_ref().is_none_or(|mirror| batch.after > mirror.version) {
+        if self.replicated.as_ref().is_none_or(|replicated| batch.after > replicated.version) {
             if self.early.len() == MAX_EARLY {
                 self.early.remove(0);
             }
             self.early.push((batch, sealed));
             // A parent sends what we lack first, unless that is a snapshot on its way or cannot be checked.
-            match &self.mirror {
-                Some(mirror) if overdue => {
-                    self.tap(net, Some(mirror.version).filter(|_| self.early.len() == 1), attachment)
+            match &self.replicated {
+                Some(replicated) if overdue => {
+                    self.subscribe(net, Some(replicated.version).filter(|_| self.early.len() == 1), attachment)
                 }
                 Some(_) => {}
                 None => self.hear(net, from.id),
             }
             return;
         }
-        if self.mirror.as_ref().is_some_and(|mirror| mirror.is_next(&batch)) || self.outgoing.is_some() {
+        if self.replicated.as_ref().is_some_and(|replicated| replicated.is_next(&batch)) || self.outgoing.is_some() {
             self.hear(net, from.id);
         }
         self.take(net, batch, sealed);
@@ -386,22 +393,22 @@ impl Feed {
         if self.parent.is_some_and(|parent| parent.id == from) {
             self.gap = (self.gap * 3 + (net.now - self.heard)) / 4;
             self.heard = net.now;
-            self.outgoing.take().inspect(|former| net.send(former, Message::Feed(self.cell, FeedTalk::Untap)));
+            self.outgoing.take().inspect(|former| net.send(former, Message::Feed(self.cell, FeedTalk::Unsubscribe)));
         }
     }
 
-    pub fn take(&mut self, net: &mut Net, batch: Batch, sealed: Sealed) {
-        let Some(mirror) = self.mirror.as_mut().filter(|mirror| mirror.is_next(&batch)) else { return };
-        let twice = batch.version() > batch.after && mirror.view.population() < QUIET_CELL;
-        mirror.take(batch, sealed);
-        mirror.forget_old(!self.children.is_empty());
+    pub fn take(&mut self, net: &mut Net, batch: EventBatch, sealed: SealedBatch) {
+        let Some(replicated) = self.replicated.as_mut().filter(|replicated| replicated.is_next(&batch)) else { return };
+        let twice = batch.version() > batch.after && replicated.view.population() < QUIET_CELL;
+        replicated.take(batch, sealed);
+        replicated.forget_old(!self.children.is_empty());
         self.pour(net, twice);
     }
 
     fn take_early(&mut self, net: &mut Net) {
         self.early.sort_by_key(|(batch, _)| batch.after);
         for (batch, sealed) in std::mem::take(&mut self.early) {
-            if self.mirror.as_ref().is_some_and(|mirror| batch.after <= mirror.version) {
+            if self.replicated.as_ref().is_some_and(|replicated| batch.after <= replicated.version) {
                 self.take(net, batch, sealed);
             } else {
                 self.early.push((batch, sealed));
@@ -416,12 +423,14 @@ impl Feed {
         from: Contact,
         (version, tick): (Version, Tick),
         view: &[u8],
-        proof: Option<Sealed>,
+        proof: Option<SealedBatch>,
     ) {
-        if !self.is_fed_by(from.id) || self.mirror.as_ref().is_some_and(|mirror| mirror.version >= version) {
+        if !self.is_fed_by(from.id) || self.replicated.as_ref().is_some_and(|replicated| replicated.version >= version)
+        {
             return;
         }
-        let proves = |batch: &Batch| batch.version() == version && batch.digest == Some(Batch::digest_of(view));
+        let proves =
+            |batch: &EventBatch| batch.version() == version && batch.digest == Some(EventBatch::digest_of(view));
         let proof = proof.and_then(|sealed| Some((self.open(net, from.id, &sealed).filter(proves)?, sealed)));
         let Some(view) = game.load_view(view).ok() else { return };
         let (tick, epoch) = match (&proof, self.signers.front()) {
@@ -429,9 +438,9 @@ impl Feed {
             (Some((batch, _)), _) => (batch.tick, batch.epoch),
             _ => return,
         };
-        let mirror = self.mirror.insert(Mirror::new(view, version, tick, epoch));
+        let replicated = self.replicated.insert(ReplicatedView::new(view, version, tick, epoch));
         if let Some((batch, sealed)) = proof {
-            mirror.take(batch, sealed);
+            replicated.take(batch, sealed);
         }
         self.hear(net, from.id);
         self.pour(net, false);
@@ -448,7 +457,8 @@ mod tests {
         for len in [60 << 10, link::MAX_MESSAGE - 100] {
             let (mut net, relay) = (Net::of_a_lone_peer(), Contact::new(PeerId([7; 32]), ([10, 0, 0, 7], 7).into()));
             let mut feed = Feed { parent: Some(relay), ..Feed::new(&net, CellId(0)) };
-            let sealed = Sealed { batch: vec![255; len].into(), signature: Some(net.identity.sign("anything", &[])) };
+            let sealed =
+                SealedBatch { batch: vec![255; len].into(), signature: Some(net.identity.sign("anything", &[])) };
             (0..MAX_EARLY).for_each(|_| feed.on_batch(&mut net, relay, sealed.clone(), None));
             let kept: usize = feed.unvouched.iter().map(|(_, sealed)| sealed.batch.len()).sum();
             assert!(kept <= 1 << 20, "it keeps {kept} bytes");

@@ -1,12 +1,13 @@
 //! How committed events reach the watchers.
 //!
-//! Every watcher of a cell has a [`Feed`]: a [`Mirror`], a parent that fills it, and maybe children that it fills. The
-//! coordinator's is the root. In most cells all watchers are the root's children. In a crowd the coordinator makes
-//! some of them relays, and then signs each batch, so that a relay can delay events but not change them.
+//! Every watcher of a cell has a [`Feed`]: a [`ReplicatedView`], a parent that fills it, and maybe children that it
+//! fills. The coordinator's is the root. In most cells all watchers are the root's children. In a crowd the coordinator
+//! makes some of them relays, and then signs each batch, so that a relay can delay events but not change them.
 //!
-//! The coordinator only *assigns* parents. A child *taps* its parent, saying how far it has got, and is sent the rest,
-//! or a snapshot. So any gap, from a lost connection to a new coordinator, is mended in the same way. A parent
-//! feeds only those whom the coordinator has assigned to it, or strangers could take all of its places and its uplink.
+//! The coordinator only *assigns* parents. A child *subscribes* to its parent, saying how far it has got, and is sent
+//! the rest, or a snapshot. So any gap, from a lost connection to a new coordinator, is mended in the same way. A
+//! parent feeds only those whom the coordinator has assigned to it, or strangers could take all of its places and its
+//! uplink.
 
 mod cell_feed;
 mod replicated_view;
@@ -19,9 +20,9 @@ use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, PeerId, Time};
 pub(crate) use self::cell_feed::sign_pass;
 use self::cell_feed::{Feed, LEASE, seal};
 use self::replicated_view::Reach;
-pub(crate) use self::replicated_view::{Batch, Mirror, PARENT_TICKS};
+pub(crate) use self::replicated_view::{EventBatch, PARENT_TICKS, ReplicatedView};
 use crate::chunks::{Chunks, Reader};
-use crate::message::{FeedTalk, Message, Petition};
+use crate::message::{CellRequest, FeedTalk, Message};
 use crate::net::Net;
 use crate::routes::Routes;
 
@@ -47,8 +48,8 @@ impl Feeds {
         Self { game, feeds: BTreeMap::new(), attachments: VecDeque::new(), followed: None, stirred: false, wake: None }
     }
 
-    pub fn mirror(&self, cell: CellId) -> Option<&Mirror> {
-        self.feeds.get(&cell)?.mirror.as_ref()
+    pub fn replicated_view(&self, cell: CellId) -> Option<&ReplicatedView> {
+        self.feeds.get(&cell)?.replicated.as_ref()
     }
 
     pub fn attachment(&self, hash: Hash) -> Option<&Blob> {
@@ -68,7 +69,7 @@ impl Feeds {
         let vitals = net.links.own_vitals();
         for feed in self.feeds.values_mut().filter(|feed| feed.is_in_a_crowd()) {
             if vitals.has_another_uplink_than(feed.told_kbit)
-                && routes.petition(net, feed.cell, Petition::Gauged(vitals))
+                && routes.request(net, feed.cell, CellRequest::Gauged(vitals))
             {
                 feed.told_kbit = vitals.uplink_kbit;
             }
@@ -102,11 +103,11 @@ impl Feeds {
         }
         feed.until = net.now + LEASE;
         if let Some(parent) = feed.parent.take() {
-            net.send(&parent, Message::Feed(cell, FeedTalk::Untap));
+            net.send(&parent, Message::Feed(cell, FeedTalk::Unsubscribe));
         }
-        if feed.mirror.as_ref().is_none_or(|mirror| mirror.version < version) {
+        if feed.replicated.as_ref().is_none_or(|replicated| replicated.version < version) {
             let view = self.game.load_view(&view()).expect("a game can read its own views");
-            feed.mirror = Some(Mirror::new(view, version, tick, epoch));
+            feed.replicated = Some(ReplicatedView::new(view, version, tick, epoch));
             feed.pour_at = net.now;
             self.wake = Some(net.now);
             self.stirred = true;
@@ -121,10 +122,10 @@ impl Feeds {
         net: &mut Net,
         chunks: &mut Chunks,
         cell: CellId,
-        mut batch: Batch,
+        mut batch: EventBatch,
         view: Option<&[u8]>,
     ) -> usize {
-        batch.digest = view.map(Batch::digest_of);
+        batch.digest = view.map(EventBatch::digest_of);
         let sealed = seal(net, cell, &batch, view.is_some());
         let size = wire::encoded_len(&sealed);
         if let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| !feed.has_left_era_of(batch.epoch)) {
@@ -137,18 +138,18 @@ impl Feeds {
     }
 
     /// Gives a new root the batches that led up to its view, oldest first, for children that have missed some.
-    pub fn recall(&mut self, net: &Net, cell: CellId, epoch: Epoch, recent: VecDeque<Batch>) {
-        let Some(mirror) = self.feeds.get_mut(&cell).and_then(|feed| feed.mirror.as_mut()) else { return };
+    pub fn recall(&mut self, net: &Net, cell: CellId, epoch: Epoch, recent: VecDeque<EventBatch>) {
+        let Some(replicated) = self.feeds.get_mut(&cell).and_then(|feed| feed.replicated.as_mut()) else { return };
         for mut batch in recent.into_iter().rev() {
             batch.epoch = epoch;
             let sealed = seal(net, cell, &batch, true);
-            mirror.recall(batch, sealed);
+            replicated.recall(batch, sealed);
         }
     }
 
     /// The parent that has been feeding us this cell.
     pub fn perch(&self, cell: CellId) -> Option<PeerId> {
-        self.feeds.get(&cell).filter(|feed| feed.mirror.is_some())?.parent.map(|parent| parent.id)
+        self.feeds.get(&cell).filter(|feed| feed.replicated.is_some())?.parent.map(|parent| parent.id)
     }
 
     /// `coordinator` has called us. Its batches may have come already, by way of our parent.
@@ -162,8 +163,8 @@ impl Feeds {
     }
 
     /// The player has just asked `coordinator` to let it in.
-    pub fn tap_ahead(&self, net: &mut Net, cell: CellId, coordinator: Contact) {
-        self.feeds.get(&cell).inspect(|feed| feed.tap_ahead(net, coordinator, self.kept_attachment(cell)));
+    pub fn subscribe_ahead(&self, net: &mut Net, cell: CellId, coordinator: Contact) {
+        self.feeds.get(&cell).inspect(|feed| feed.subscribe_ahead(net, coordinator, self.kept_attachment(cell)));
     }
 
     fn kept_attachment(&self, cell: CellId) -> Option<Hash> {
@@ -192,7 +193,7 @@ impl Feeds {
         let kept = self.kept_attachment(cell);
         let Some(feed) = self.feeds.get_mut(&cell) else {
             if matches!(talk, FeedTalk::Batch(_)) {
-                net.send(&from, Message::Feed(cell, FeedTalk::Untap));
+                net.send(&from, Message::Feed(cell, FeedTalk::Unsubscribe));
             }
             return;
         };
@@ -200,9 +201,11 @@ impl Feeds {
             FeedTalk::Assign { epoch, parent, relay, pass } => {
                 feed.on_assign(net, from, epoch, (parent, pass), relay, kept)
             }
-            FeedTalk::Tap { have, attachment, relay, .. } => feed.on_tap(net, from, have, attachment, relay),
+            FeedTalk::Subscribe { have, attachment, relay, .. } => {
+                feed.on_subscribe(net, from, have, attachment, relay)
+            }
             FeedTalk::Renew => feed.on_renew(net.now, from.id),
-            FeedTalk::Untap => feed.on_untap(from.id),
+            FeedTalk::Unsubscribe => feed.on_unsubscribe(from.id),
             FeedTalk::Batch(sealed) => feed.on_batch(net, from, sealed, kept),
             FeedTalk::Snapshot { version, tick, view, proof } => {
                 feed.on_snapshot(self.game, net, from, (version, tick), &view, proof)
@@ -240,7 +243,7 @@ impl Feeds {
 
     /// At the root, reads the attachment from disk if it is not at hand.
     fn mind_attachment(&mut self, net: &mut Net, chunks: &mut Chunks, cell: CellId) {
-        match self.mirror(cell).and_then(|mirror| mirror.view.attachment()) {
+        match self.replicated_view(cell).and_then(|replicated| replicated.view.attachment()) {
             Some(attachment) if self.attachment(attachment.hash).is_none() => {
                 _ = chunks.read(net, attachment.hash, Reader::Attachment(cell))
             }
@@ -265,7 +268,7 @@ impl Feeds {
             feed.drop_silent_children(now);
             let kept = self.followed == Some(cell) || feed.until > now || !feed.children.is_empty();
             for parent in feed.parent.iter().chain(&feed.outgoing).filter(|_| !kept) {
-                net.send(parent, Message::Feed(cell, FeedTalk::Untap));
+                net.send(parent, Message::Feed(cell, FeedTalk::Unsubscribe));
             }
             kept
         });
@@ -276,9 +279,9 @@ impl Feeds {
             let Some(parent) = feed.parent else { continue };
             if now >= feed.starves_at() {
                 feed.heard = now;
-                routes.petition(net, feed.cell, Petition::Starved(parent.id));
+                routes.request(net, feed.cell, CellRequest::Starved(parent.id));
             }
-            if now >= feed.tapped + LEASE / 3 {
+            if now >= feed.subscribed + LEASE / 3 {
                 let wanted = feed.attachment();
                 let kept = wanted.filter(|wanted| self.attachments.iter().any(|(_, kept, _)| kept == wanted));
                 feed.renew(net, parent, kept == wanted, kept);

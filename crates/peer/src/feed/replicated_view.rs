@@ -8,7 +8,7 @@ use protocol::Committed;
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, Epoch, Hash, Tick, Version};
 
-use crate::message::Sealed;
+use crate::message::SealedBatch;
 
 /// Recent batches are kept for a child or a client that has missed some: this many at least, which is a long while
 /// in a quiet cell, and in a busy one those of the last few seconds. A parent keeps more, since a relay that has to be
@@ -22,7 +22,7 @@ pub(crate) type Reach = (Version, Tick);
 
 /// The events of one or more entries, as they go to the watchers.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Batch {
+pub(crate) struct EventBatch {
     pub epoch: Epoch,
     /// The version before the first event.
     pub after: Version,
@@ -41,7 +41,7 @@ enum Cause {
     Earlier(u64, Option<ActionId>),
 }
 
-impl Batch {
+impl EventBatch {
     pub fn new(epoch: Epoch, after: Version, tick: Tick, events: Vec<Committed>) -> Self {
         let cause = |it: &Committed| match tick.0.saturating_sub(it.tick.0) {
             0 => it.action.map_or(Cause::Other, Cause::Action),
@@ -77,7 +77,7 @@ impl Batch {
     }
 }
 
-pub(crate) struct Mirror {
+pub(crate) struct ReplicatedView {
     pub view: Box<dyn View>,
     pub version: Version,
     pub tick: Tick,
@@ -91,21 +91,21 @@ pub(crate) struct Recent {
     after: Version,
     pub tick: Tick,
     pub events: Arc<[Committed]>,
-    pub sealed: Sealed,
+    pub sealed: SealedBatch,
 }
 
-impl Mirror {
+impl ReplicatedView {
     pub fn new(view: Box<dyn View>, version: Version, tick: Tick, epoch: Epoch) -> Self {
         Self { view, version, tick, epoch, recent: VecDeque::new() }
     }
 
     /// Whether a batch can be taken, and tells anything new.
-    pub fn is_next(&self, batch: &Batch) -> bool {
+    pub fn is_next(&self, batch: &EventBatch) -> bool {
         batch.after <= self.version && (batch.version(), batch.tick) > (self.version, self.tick)
     }
 
     /// Applies the events of a batch that the view does not have yet, and remembers those that no earlier one had.
-    pub fn take(&mut self, batch: Batch, sealed: Sealed) {
+    pub fn take(&mut self, batch: EventBatch, sealed: SealedBatch) {
         let after = if self.recent.is_empty() { batch.after } else { self.version };
         (self.tick, self.epoch) = (self.tick.max(batch.tick), self.epoch.max(batch.epoch));
         let events: Arc<[_]> = batch.into_events().filter(|committed| committed.version > after).collect();
@@ -137,7 +137,7 @@ impl Mirror {
     }
 
     /// Remembers a batch that ends where the oldest remembered one begins.
-    pub fn recall(&mut self, batch: Batch, sealed: Sealed) {
+    pub fn recall(&mut self, batch: EventBatch, sealed: SealedBatch) {
         if batch.version() == self.oldest() {
             let (after, tick) = (batch.after, batch.tick);
             self.recent.push_front(Recent { after, tick, events: batch.into_events().collect(), sealed });
@@ -155,7 +155,7 @@ impl Mirror {
     }
 
     /// The signed batch that ends where the view stands.
-    pub fn proof(&self) -> Option<&Sealed> {
+    pub fn proof(&self) -> Option<&SealedBatch> {
         self.recent.back().map(|recent| &recent.sealed).filter(|sealed| sealed.signature.is_some())
     }
 

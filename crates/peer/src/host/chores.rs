@@ -19,7 +19,7 @@ impl Host {
     pub fn do_chores(&mut self, env: &mut Env) {
         self.seats.expire(env);
         self.ask_fellows(env);
-        self.images.expire(env);
+        self.snapshots.expire(env);
         self.deposits.expire(env);
         self.end_trials(env);
         self.tend_promises(env);
@@ -27,9 +27,9 @@ impl Host {
         self.mind_limits(env);
         self.continue_poll(env);
         if env.net.links.own_vitals().is_strained() {
-            self.touch_where(|replica| replica.keeper.is_some(), |_| {});
+            self.touch_where(|replica| replica.controller.is_some(), |_| {});
         }
-        self.welcome_new_peers(&env.net);
+        self.notice_new_peers(&env.net);
         for _ in 0..self.replicas.len().div_ceil(ROUNDS_A_TOUR) {
             let Some(replica) = self.after(self.toured).and_then(|cell| self.touch(cell)) else { break };
             replica.look_in(env);
@@ -44,12 +44,13 @@ impl Host {
     }
 
     /// Groups that are short of voters search again.
-    pub(super) fn welcome_new_peers(&mut self, net: &Net) {
+    pub(super) fn notice_new_peers(&mut self, net: &Net) {
         if std::mem::replace(&mut self.known_peers, net.overlay.len()) < self.known_peers {
-            let short =
-                |replica: &Replica| replica.keeper.is_some() && replica.group.roster().voters().count() < GROUP_SIZE;
+            let short = |replica: &Replica| {
+                replica.controller.is_some() && replica.group.config().voters().count() < GROUP_SIZE
+            };
             self.touch_where(short, |replica| {
-                replica.keeper.iter_mut().for_each(|keeper| keeper.recruiter.hurry(net.now))
+                replica.controller.iter_mut().for_each(|controller| controller.recruiter.hurry(net.now))
             });
         }
     }

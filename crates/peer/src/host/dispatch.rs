@@ -9,14 +9,14 @@ use super::membership::seats::Seat;
 use super::replica::Replica;
 use crate::cell::Clock;
 use crate::env::Env;
-use crate::message::{Answer, Message, Petition, RouteTalk, ThawTalk, Word};
+use crate::message::{Answer, CellMessage, CellRequest, Message, RouteTalk, ThawTalk};
 use crate::net::Net;
 
 impl Host {
-    /// Whether a peer outside the roster claims to have joined since, or to have another history.
+    /// Whether a peer outside the configuration claims to have joined since, or to have another history.
     pub fn is_strangers_claim(&self, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
         let group = self.replicas.get(&cell).map(|replica| &replica.group);
-        group.is_some_and(|it| it.is_from_later_roster(sender, message) || it.is_forked_by_stranger(sender, message))
+        group.is_some_and(|it| it.is_from_later_config(sender, message) || it.is_forked_by_stranger(sender, message))
     }
 
     /// Whether the sender claims to have joined a group that is working well without it. A former member knows enough
@@ -24,14 +24,14 @@ impl Host {
     pub fn is_unheard_of(&self, net: &Net, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
         self.replicas.get(&cell).is_some_and(|replica| {
             let group = &replica.group;
-            group.is_from_later_roster(sender, message)
+            group.is_from_later_config(sender, message)
                 && group.coordinator().is_some_and(|coordinator| net.standing(coordinator.id) == Standing::Up)
         })
     }
 
     /// Whether this is about a thaw of ours that already knows its sender. A frozen cell has no witnesses to spare.
     pub fn knows_promiser(&self, from: PeerId, message: &Message) -> bool {
-        let Message::Petition(custodian, Petition::Thaw(ward, talk)) = message else { return false };
+        let Message::Request(custodian, CellRequest::Thaw(ward, talk)) = message else { return false };
         let state = self.replicas.get(custodian).and_then(|replica| replica.state());
         let thaw = state.and_then(|state| state.custody.thaws.get(ward));
         let Some(thaw) = thaw.filter(|_| message.speaks_for() == Some(*ward)) else { return false };
@@ -50,7 +50,7 @@ impl Host {
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
             Some(replica) if replica.group.me() == member => {
                 // The group would turn it away, so nothing may be fetched for it.
-                if message.image().is_some() && !replica.group.may_listen_to(from.id, &message) {
+                if message.snapshot().is_some() && !replica.group.may_listen_to(from.id, &message) {
                     return;
                 }
                 true
@@ -58,16 +58,16 @@ impl Host {
             _ if self.returned_seat(env, from, cell, &message).is_some() => true,
             _ => {
                 self.seats.renew(env.net.now, cell, member);
-                message.image().is_some()
+                message.snapshot().is_some()
                     && (self.seats.keeps(cell, member) || amnesiac)
                     && self.has_place_for(env, cell)
             }
         };
-        if ours && !self.bequests.admit_image(env, &from, &message) {
+        if ours && !self.bequests.admit_snapshot(env, &from, &message) {
             return;
         }
         if ours {
-            self.images
+            self.snapshots
                 .admit(env, cell, from, message)
                 .into_iter()
                 .for_each(|message| self.step(env, from, cell, message));
@@ -83,19 +83,19 @@ impl Host {
         }
     }
 
-    /// Gives a message to the replica, which its image may first have to make.
+    /// Gives a message to the replica, which its snapshot may first have to make.
     pub(super) fn step(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
         if !self.admits_if_unborn(env, cell, &message) {
             return;
         }
         self.reclaim(env, from, cell, &message);
-        message.image().inspect(|image| self.make_way(env, cell, message.addressee(), image));
-        if let Some(image) = message.image().filter(|_| !self.replicas.contains_key(&cell)) {
+        message.snapshot().inspect(|snapshot| self.make_way(env, cell, message.addressee(), snapshot));
+        if let Some(snapshot) = message.snapshot().filter(|_| !self.replicas.contains_key(&cell)) {
             let (now, member) = (env.net.now, message.addressee());
             let amnesiac =
                 env.planted.has(Bug::VoteFromEmptyDisk).then(|| Seat { doubt: None, clock: Clock::new(now) });
             if let Some(seat) = self.seats.seat(now, cell, member).or(amnesiac) {
-                self.fill(env, cell, member, seat, image.clone());
+                self.fill(env, cell, member, seat, snapshot.clone());
             }
         }
         if let Some(replica) = self.touch(cell) {
@@ -109,16 +109,16 @@ impl Host {
         }
     }
 
-    pub fn on_petition(&mut self, env: &mut Env, from: Contact, cell: CellId, petition: Petition) {
-        if let Petition::Act { key, .. } = petition
-            && self.has_no_room_for_petition(env, cell, &petition)
+    pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, request: CellRequest) {
+        if let CellRequest::Act { key, .. } = request
+            && self.has_no_room_for_request(env, cell, &request)
         {
             return env.net.answer(&from, cell, Answer::Overloaded(key));
         }
         let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
         if replica
             .and_then(|replica| {
-                replica.coordinate(env, |coordinator, desk| coordinator.on_petition(desk, from, petition))
+                replica.coordinate(env, |coordinator, desk| coordinator.on_request(desk, from, request))
             })
             .is_none()
         {
@@ -128,7 +128,8 @@ impl Host {
 
     /// Whether this is the offer of a player for whom there is no room just now, and has been answered so.
     pub fn puts_off(&mut self, env: &mut Env, from: Contact, message: &Message) -> bool {
-        let Message::Petition(cell, Petition::Word { from: source, word: Word::Offer { player, .. }, .. }) = message
+        let Message::Request(cell, CellRequest::FromCell { from: source, body: CellMessage::Offer { player, .. }, .. }) =
+            message
         else {
             return false;
         };
@@ -139,7 +140,7 @@ impl Host {
         replica.and_then(|it| it.coordinate(env, |it, desk| it.puts_off(desk, from, *source, player.id))) == Some(true)
     }
 
-    /// One who knows no roster is looking for witnesses, and believes only those who have been admitted.
+    /// One who knows no configuration is looking for witnesses, and believes only those who have been admitted.
     pub fn offer_to_witness(&self, net: &mut Net, asker: Contact, cell: CellId, known: Index) {
         if known == Index(0) && self.replicas.contains_key(&cell) && !net.is_backed_up() {
             net.show_lineage(Class::Event, &asker);
@@ -163,6 +164,6 @@ impl Host {
     }
 
     pub fn on_peek(&mut self, env: &mut Env, from: Contact, cell: CellId, afar: Option<protocol::Tag>) {
-        self.touch(cell).into_iter().for_each(|replica| replica.glimpse(env, from, afar));
+        self.touch(cell).into_iter().for_each(|replica| replica.stale_read(env, from, afar));
     }
 }

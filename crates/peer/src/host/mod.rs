@@ -12,7 +12,7 @@ mod thaw;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use group::{Doubt, Era, Group, Image, Roster};
+use group::{Configuration, Doubt, Era, Group, LogSnapshot};
 use link::Class;
 use overlay::LookupId;
 use wire::{CellId, Contact, Hash, MemberId, PeerId, Time};
@@ -30,7 +30,7 @@ pub(crate) use self::recovery::referrals::Mandate;
 pub(crate) use self::recovery::referrals::referrals_key;
 use self::replica::{Fate, Replica};
 use self::storage::limits::Allowance;
-use self::storage::snapshots::Images;
+use self::storage::snapshots::PendingSnapshots;
 use self::thaw::deposits::Deposits;
 use self::thaw::promises::Promises;
 pub(crate) use self::thaw::promises::bond_key;
@@ -48,7 +48,7 @@ pub(crate) struct Host {
     asides: BTreeMap<CellId, Aside>,
     seats: Seats,
     called_seats: CalledSeats,
-    images: Images,
+    snapshots: PendingSnapshots,
     bequests: Bequests,
     weight_of_the_unborn: usize,
     promises: Promises,
@@ -67,9 +67,9 @@ pub(crate) struct Host {
 }
 
 /// A cell as it is when born.
-fn newborn(env: &Env, cell: CellId, era: Era, founders: &[(MemberId, Contact)]) -> Image {
+fn newborn(env: &Env, cell: CellId, era: Era, founders: &[(MemberId, Contact)]) -> LogSnapshot {
     let (state, chunks) = State::new(Instance::create(env.game, &env.net.world, cell)).checkpoint();
-    Image::first_in(era, Roster::of_voters(founders), state, chunks)
+    LogSnapshot::first_in(era, Configuration::of_voters(founders), state, chunks)
 }
 
 impl Host {
@@ -86,8 +86,8 @@ impl Host {
     /// Begins a world, as the one voter of its root.
     pub fn found(&mut self, env: &mut Env) {
         let seat = MemberId::draw(&mut env.secrets);
-        let image = newborn(env, tree::ROOT, Era::default(), &[(seat, env.net.me)]);
-        self.fill(env, tree::ROOT, seat, Seat { doubt: None, clock: Clock::new(env.net.now) }, image);
+        let snapshot = newborn(env, tree::ROOT, Era::default(), &[(seat, env.net.me)]);
+        self.fill(env, tree::ROOT, seat, Seat { doubt: None, clock: Clock::new(env.net.now) }, snapshot);
     }
 
     fn insert(&mut self, env: &mut Env, cell: CellId, group: Group, clock: Clock) -> &mut Replica {
@@ -98,9 +98,9 @@ impl Host {
         self.touch(cell).expect("it has just been inserted")
     }
 
-    fn fill(&mut self, env: &mut Env, cell: CellId, member: MemberId, seat: Seat, image: Image) {
+    fn fill(&mut self, env: &mut Env, cell: CellId, member: MemberId, seat: Seat, snapshot: LogSnapshot) {
         let proven = seat.doubt.is_none();
-        if let Some(mut group) = Group::fill(env.net.now, member, image, proven, env.net.rng.fork(), env.planted) {
+        if let Some(mut group) = Group::fill(env.net.now, member, snapshot, proven, env.net.rng.fork(), env.planted) {
             seat.doubt.into_iter().for_each(|doubt| group.doubt_disk(doubt));
             self.insert(env, cell, group, seat.clock).referrals = self.seats.keep_referrals(env, cell, member);
             self.seats.vacate(env, cell);
@@ -156,7 +156,7 @@ impl Host {
 
     /// The other members of all groups that include `with`.
     pub fn partners(&self, net: &Net, with: PeerId) -> Vec<Contact> {
-        let shared = self.replicas.values().filter(|replica| replica.group.roster().on_peer(with).is_some());
+        let shared = self.replicas.values().filter(|replica| replica.group.config().on_peer(with).is_some());
         let mut partners: Vec<_> =
             shared.flat_map(|replica| replica.members()).filter(|m| m.id != with && m.id != net.me.id).collect();
         partners.sort_by_key(|partner| partner.id);
@@ -169,14 +169,14 @@ impl Host {
     }
 
     pub fn has_member(&self, cell: CellId, peer: PeerId) -> bool {
-        self.replicas.get(&cell).is_some_and(|replica| replica.group.roster().on_peer(peer).is_some())
+        self.replicas.get(&cell).is_some_and(|replica| replica.group.config().on_peer(peer).is_some())
     }
 
     pub fn on_peers_found(&mut self, env: &mut Env, lookup: LookupId, quest: Quest, closest: Vec<Contact>) {
         match quest {
             Quest::Recruits(cell) => {
-                if let Some(Replica { keeper: Some(keeper), group, .. }) = self.touch(cell) {
-                    keeper.recruiter.on_found(&mut env.net, group, lookup, &closest);
+                if let Some(Replica { controller: Some(controller), group, .. }) = self.touch(cell) {
+                    controller.recruiter.on_found(&mut env.net, group, lookup, &closest);
                 }
             }
             Quest::Founders { parent, child } => {
@@ -199,8 +199,8 @@ impl Host {
     /// Something has changed about a peer. If it is `back`, it may have missed or lost something.
     pub fn on_peer(&mut self, peer: PeerId, back: bool) {
         let concerned = |replica: &Replica| {
-            replica.group.roster().on_peer(peer).is_some()
-                || replica.keeper.as_ref().is_some_and(|keeper| keeper.recruiter.has_recruit(peer))
+            replica.group.config().on_peer(peer).is_some()
+                || replica.controller.as_ref().is_some_and(|controller| controller.recruiter.has_recruit(peer))
         };
         self.touch_where(concerned, |replica| {
             if back {
@@ -211,7 +211,8 @@ impl Host {
 
     /// A crowd's recruit is most likely its next coordinator, for whom all its players wait. So a follower may fill its line.
     pub fn class_of_copy(&self, net: &Net, chunk: Hash, ahead: usize) -> Class {
-        let mut crowded = self.replicas.values().filter(|replica| replica.keeper.is_none() && replica.is_crowded(net));
+        let mut crowded =
+            self.replicas.values().filter(|replica| replica.controller.is_none() && replica.is_crowded(net));
         match crowded.any(|replica| replica.chunks().iter().any(|it| it.hash == chunk)) {
             true => Class::View,
             false if ahead < ENDANGERED => Class::Rescue,
@@ -222,18 +223,18 @@ impl Host {
     /// This peer's line has become worse, so somebody else may now make a better coordinator.
     pub fn on_strained(&mut self) {
         self.touch_where(Replica::is_coordinating_awake, |replica| {
-            replica.keeper.iter_mut().for_each(|it| it.compare_now())
+            replica.controller.iter_mut().for_each(|it| it.compare_now())
         });
     }
 
     /// This peer's own condition has changed, or it has been out of touch.
-    pub fn stir_all(&mut self, hail: bool) {
+    pub fn stir_all(&mut self, probe: bool) {
         self.touch_where(
             |_| true,
             |replica| {
-                if hail {
+                if probe {
                     replica.pulse.is_in_touch = false;
-                    replica.group.hail()
+                    replica.group.probe_coordinator()
                 }
             },
         );
@@ -268,7 +269,7 @@ impl Host {
     pub fn on_copied(&mut self, env: &mut Env, cell: CellId) {
         self.seats.on_copied(env, cell);
         self.on_deposit_copied(env, cell);
-        if let Some((from, message)) = self.images.release(env, cell) {
+        if let Some((from, message)) = self.snapshots.release(env, cell) {
             self.step(env, from, cell, message);
         }
     }
@@ -289,7 +290,7 @@ impl Host {
     /// Drives every replica that something has happened to, or whose time has come.
     pub fn drive(&mut self, env: &mut Env) {
         if env.net.is_small_world() {
-            self.welcome_new_peers(&env.net);
+            self.notice_new_peers(&env.net);
         }
         self.drive_replicas(env);
         if matches!(self.polling, Polling::Wanted) {

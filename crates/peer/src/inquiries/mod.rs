@@ -1,4 +1,5 @@
-//! A client's questions about any cell: its audit, a snapshot or a glimpse of it, and its chunks. Mail takes the same way.
+//! A client's questions about any cell: its audit, a snapshot or a stale read of it, and its chunks. Mail takes the
+//! same way.
 
 mod changes;
 
@@ -12,7 +13,7 @@ use crate::ClientId;
 use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{Mail, tree};
 use crate::env::Env;
-use crate::message::{ChunkTalk, CopyTalk, Message, Petition, RouteTalk};
+use crate::message::{CellRequest, ChunkTalk, CopyTalk, Message, RouteTalk};
 use crate::net::Net;
 use crate::player::Player;
 
@@ -44,7 +45,7 @@ struct Inquiry {
     subject: Subject,
     serial: Tag,
     tries: usize,
-    /// Glimpses that were older than what has been shown.
+    /// Stale reads that were older than what has been shown.
     behind: usize,
     /// The coordinator, as a follower that was asked for the mailbox has named it.
     named: Option<PeerId>,
@@ -67,7 +68,7 @@ pub(crate) enum Subject {
     /// Of all cells.
     Changes,
     Chunk(Hash),
-    Glimpse,
+    StaleRead,
     Mail(Box<Mail>),
 }
 
@@ -131,7 +132,7 @@ impl Inquiries {
         }
     }
 
-    pub fn on_glimpse(
+    pub fn on_stale_read(
         &mut self,
         net: &mut Net,
         player: &mut Player,
@@ -140,7 +141,8 @@ impl Inquiries {
         proposals: u64,
         mut scene: Box<Scene>,
     ) {
-        let is_answered = |it: &Inquiry| it.subject == Subject::Glimpse && (it.serial, it.cell) == (serial, scene.cell);
+        let is_answered =
+            |it: &Inquiry| it.subject == Subject::StaleRead && (it.serial, it.cell) == (serial, scene.cell);
         let Some(at) = self.open.iter().position(is_answered) else { return };
         let inquiry = &mut self.open[at];
         if let Some(named) = scene.coordinator.filter(|&it| it != from && inquiry.wants_first_hand(net)) {
@@ -202,11 +204,13 @@ impl Inquiries {
             let voters = env.routes.hint(inquiry.cell).map_or(&[][..], |hint| &hint.voters);
             let unknown = voters.is_empty();
             match inquiry.subject {
-                Subject::Audit => _ = env.petition(inquiry.cell, Petition::Audit(inquiry.serial)),
-                Subject::Snapshot => _ = env.petition(inquiry.cell, Petition::Snapshot(inquiry.serial)),
-                Subject::Mail(ref mail) => _ = env.petition(inquiry.cell, Petition::Mail(inquiry.serial, mail.clone())),
+                Subject::Audit => _ = env.request(inquiry.cell, CellRequest::Audit(inquiry.serial)),
+                Subject::Snapshot => _ = env.request(inquiry.cell, CellRequest::Snapshot(inquiry.serial)),
+                Subject::Mail(ref mail) => {
+                    _ = env.request(inquiry.cell, CellRequest::Mail(inquiry.serial, mail.clone()))
+                }
                 // Each asker keeps to a voter of its own, so that a cell at which a whole world looks has nine uplinks.
-                Subject::Glimpse if !unknown => {
+                Subject::StaleRead if !unknown => {
                     let turn = usize::from(env.net.me.id.0[0]) + inquiry.tries;
                     let wants_latest =
                         inquiry.wants_first_hand(&env.net) || inquiry.behind > 0 && inquiry.tries % 3 == 1;
@@ -227,7 +231,7 @@ impl Inquiries {
                     let question = CopyTalk::Want { cell: inquiry.cell, serial: inquiry.serial, have: outline.clone() };
                     env.net.send(&first.unwrap_or(voters[turn % voters.len()]), Message::Copies(question));
                 }
-                Subject::Glimpse | Subject::Copy(_) => {}
+                Subject::StaleRead | Subject::Copy(_) => {}
                 Subject::Chunk(_) if unknown => {}
                 Subject::Chunk(hash) => {
                     let holder = voters[(hash.short() as usize).wrapping_add(inquiry.tries) % voters.len()];
@@ -240,10 +244,10 @@ impl Inquiries {
                 // A late copy says nothing against the coordinator.
                 Subject::Copy(_) => env.routes.search(&mut env.net, inquiry.cell),
                 // Looking at a cell is no reason for it to be born, and one that was not found is sought only once.
-                Subject::Glimpse if inquiry.tries == 0 || inquiry.named.is_some() => {
+                Subject::StaleRead if inquiry.tries == 0 || inquiry.named.is_some() => {
                     env.routes.search(&mut env.net, inquiry.cell)
                 }
-                Subject::Glimpse => env.routes.warm(&mut env.net, inquiry.cell),
+                Subject::StaleRead => env.routes.warm(&mut env.net, inquiry.cell),
                 _ => env.doubt(inquiry.cell),
             }
             let patience = match inquiry.subject {

@@ -12,7 +12,7 @@ use crate::cell::{Login, Maker, Report, RequestKey, Whereabouts};
 /// From a cell to a player.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    Welcome(Box<Welcome>),
+    SessionReply(Box<SessionReply>),
     /// Not sent for a saved action whose event is on its way.
     Outcome(RequestKey, Outcome),
     /// This copy of the action was not proposed, for want of room.
@@ -26,7 +26,7 @@ pub(crate) enum Answer {
     /// Your avatar has this login, which is not yours.
     Fenced(Login),
     /// One member's last committed state.
-    Glimpse {
+    StaleRead {
         crossings: u64,
         scene: Box<protocol::Scene>,
     },
@@ -63,7 +63,7 @@ pub(crate) enum Answer {
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Welcome {
+pub(crate) struct SessionReply {
     pub login: Login,
     /// Zero if it was not asked for, but sent on arrival.
     pub asked: u32,

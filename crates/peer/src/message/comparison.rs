@@ -25,7 +25,7 @@ pub(crate) enum Comparison {
     Forked,
     /// Between members: a stranger has brought my log here. Is that in your history?
     Followed(Position),
-    /// It is, no stranger has changed my log, and this is a hash of the roster and the state there.
+    /// It is, no stranger has changed my log, and this is a hash of the configuration and the state there.
     BorneOut(Position, Hash),
     /// Follows `Compatible`, from a coordinator whose group has gone on without the receiver: this is how I came by my seat.
     Referred(Referrals),

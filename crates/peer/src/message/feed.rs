@@ -14,21 +14,21 @@ pub(crate) enum FeedTalk {
         pass: Option<Box<Signature>>,
     },
     /// Send me what follows this version, or a snapshot, and the attachment unless it is this one.
-    Tap {
+    Subscribe {
         have: Option<Version>,
         attachment: Option<Hash>,
         relay: bool,
         pass: Option<Box<Signature>>,
     },
     Renew,
-    Untap,
-    Batch(Sealed),
+    Unsubscribe,
+    Batch(SealedBatch),
     /// `proof` is the signed batch that ends at `version`. A coordinator needs none.
     Snapshot {
         version: Version,
         tick: Tick,
         view: Bytes,
-        proof: Option<Sealed>,
+        proof: Option<SealedBatch>,
     },
     /// In the body.
     Attachment,
@@ -36,7 +36,7 @@ pub(crate) enum FeedTalk {
 
 /// An encoded batch of events, signed by its coordinator if it may pass through other hands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Sealed {
+pub(crate) struct SealedBatch {
     pub batch: Bytes,
     pub signature: Option<Signature>,
 }

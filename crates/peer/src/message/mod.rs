@@ -21,15 +21,15 @@ use wire::{Bytes, CellId, Hash};
 pub(crate) use self::admission::{
     AdmissionTalk, Application, Expulsion, ExpulsionId, InviteRequest, MAX_EXPULSION_BYTES,
 };
-pub(crate) use self::answer::{Answer, Welcome};
+pub(crate) use self::answer::{Answer, SessionReply};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::Comparison;
 pub(crate) use self::copies::{CopyTalk, Moment};
-pub(crate) use self::feed::{FeedTalk, Sealed};
+pub(crate) use self::feed::{FeedTalk, SealedBatch};
 pub(crate) use self::names::kinds;
 pub(crate) use self::poll::{Known, PollTalk};
 pub(crate) use self::referrals::{Referral, Referrals};
-pub(crate) use self::request::{Entrance, Petition, WATCH_LEASE, Word};
+pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
 pub(crate) use self::route::{Footing, Hint, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
@@ -38,7 +38,7 @@ pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 pub(crate) enum Message {
     Overlay(overlay::Message<Hint>),
     Group(CellId, group::Message),
-    Petition(CellId, Petition),
+    Request(CellId, CellRequest),
     Answer(CellId, Answer),
     Route(CellId, RouteTalk),
     Feed(CellId, FeedTalk),
@@ -98,7 +98,7 @@ impl Message {
             Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
             Self::Group(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
-            Self::Petition(_, petition) => petition.needs(),
+            Self::Request(_, request) => request.needs(),
             Self::Route(_, talk) => match talk {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou => {
                     Needs::Nothing
@@ -107,14 +107,14 @@ impl Message {
             },
             Self::Feed(_, talk) => match talk {
                 FeedTalk::Assign { .. } => Needs::Seat,
-                FeedTalk::Tap { .. } | FeedTalk::Renew => Needs::Admission,
-                FeedTalk::Untap | FeedTalk::Batch(_) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
+                FeedTalk::Subscribe { .. } | FeedTalk::Renew => Needs::Admission,
+                FeedTalk::Unsubscribe | FeedTalk::Batch(_) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
                     Needs::Nothing
                 }
             },
             Self::Seat(_, talk) => match talk {
                 // A group of none but the expelled must be able to hand its cell on.
-                SeatTalk::Canvass { .. } => Needs::Lineage,
+                SeatTalk::PollCandidate { .. } => Needs::Lineage,
                 SeatTalk::Invite { .. } | SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } => Needs::Seat,
             },
             Self::Offer(_, talk) => match talk {
@@ -147,7 +147,7 @@ impl Message {
     pub fn calls_for_lineage(&self) -> bool {
         !matches!(self.needs(), Needs::Nothing | Needs::Seat)
             || matches!(self, Self::Overlay(overlay::Message::Answer { value: Some(_), .. }))
-            || matches!(self, Self::Petition(_, Petition::Word { word: Word::Offer { .. }, .. }))
+            || matches!(self, Self::Request(_, CellRequest::FromCell { body: CellMessage::Offer { .. }, .. }))
     }
 
     /// The cell whose voter the sender must be, if the message is to count. A group checks its own messages, and a feed
@@ -156,16 +156,18 @@ impl Message {
         match *self {
             Self::Answer(_, Answer::Beside(_)) => None,
             Self::Answer(cell, _)
-            | Self::Petition(_, Petition::Word { from: cell, .. })
-            | Self::Petition(
+            | Self::Request(_, CellRequest::FromCell { from: cell, .. })
+            | Self::Request(
                 _,
-                Petition::Thaw(cell, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. }),
+                CellRequest::Thaw(cell, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. }),
             )
-            | Self::Petition(_, Petition::Thaw(_, ThawTalk::Cede(cell, _)))
+            | Self::Request(_, CellRequest::Thaw(_, ThawTalk::Cede(cell, _)))
             | Self::Deposit { custodian: cell, .. }
             | Self::Seat(cell, SeatTalk::Invite { .. })
             | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
-            Self::Petition(..) | Self::Seat(_, SeatTalk::Canvass { .. }) | Self::Offer(..) | Self::Compare(..) => None,
+            Self::Request(..) | Self::Seat(_, SeatTalk::PollCandidate { .. }) | Self::Offer(..) | Self::Compare(..) => {
+                None
+            }
             Self::Poll(..) | Self::Friends { .. } | Self::HostName(_) | Self::Providers(_) | Self::Admission(_) => None,
             Self::Copies(_) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
@@ -175,10 +177,10 @@ impl Message {
     /// The sender's own account of the group that it speaks for, which saves asking for it.
     pub fn account(&self) -> Option<&Hint> {
         match self {
-            Self::Petition(_, Petition::Word { hint, .. } | Petition::Thaw(_, ThawTalk::Begin(hint))) => {
+            Self::Request(_, CellRequest::FromCell { hint, .. } | CellRequest::Thaw(_, ThawTalk::Begin(hint))) => {
                 Some(hint).filter(|hint| !hint.voters.is_empty())
             }
-            Self::Answer(_, Answer::Welcome(welcome)) => Some(&welcome.hint).filter(|hint| !hint.voters.is_empty()),
+            Self::Answer(_, Answer::SessionReply(reply)) => Some(&reply.hint).filter(|hint| !hint.voters.is_empty()),
             _ => None,
         }
     }

@@ -1,6 +1,6 @@
 //! The names of a message's variants, for traces and tests.
 
-use super::{Message, Petition};
+use super::{CellRequest, Message};
 
 pub(crate) fn kinds(message: &Message) -> Vec<String> {
     fn kind(of: &str, text: &str) -> String {
@@ -12,10 +12,10 @@ pub(crate) fn kinds(message: &Message) -> Vec<String> {
     let inner = match message {
         Message::Overlay(it) => vec![kind("Message<peer::Hint>", &format!("{it:?}"))],
         Message::Group(_, it) => vec![kind("Body", format!("{it:?}").split("body: ").nth(1).unwrap_or_default())],
-        Message::Petition(_, it @ Petition::Word { word, .. }) => vec![of(it), of(word)],
-        Message::Petition(_, it @ Petition::Invites(_, request)) => vec![of(it), of(request)],
-        Message::Petition(_, it @ Petition::Thaw(_, talk)) => vec![of(it), of(talk)],
-        Message::Petition(_, it) => vec![of(it)],
+        Message::Request(_, it @ CellRequest::FromCell { body, .. }) => vec![of(it), of(body)],
+        Message::Request(_, it @ CellRequest::Invites(_, request)) => vec![of(it), of(request)],
+        Message::Request(_, it @ CellRequest::Thaw(_, talk)) => vec![of(it), of(talk)],
+        Message::Request(_, it) => vec![of(it)],
         Message::Answer(_, it) => vec![of(it)],
         Message::Route(_, it) => vec![of(it)],
         Message::Feed(_, it) => vec![of(it)],

@@ -12,6 +12,6 @@ pub(crate) struct Referrals(pub Box<[Referral]>);
 pub(crate) struct Referral {
     pub by: PeerId,
     /// The one that its signer had applied.
-    pub roster: (Era, Index),
+    pub config: (Era, Index),
     pub signature: Signature,
 }

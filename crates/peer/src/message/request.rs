@@ -16,8 +16,8 @@ pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
 
 /// To a cell's coordinator. Any other peer answers with what it knows of the group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Petition {
-    /// Log in, or show that a view is current. `asked` comes back in the welcome.
+pub(crate) enum CellRequest {
+    /// Log in, or show that a view is current. `asked` comes back in the session reply.
     Enter(Box<Entrance>),
     Act {
         login: u32,
@@ -38,13 +38,13 @@ pub(crate) enum Petition {
     Starved(PeerId),
     Audit(Tag),
     /// Somebody needs this child of yours, and cannot find it.
-    Beget(CellId),
+    CreateChild(CellId),
     /// From the coordinator of another cell.
-    Word {
+    FromCell {
         from: CellId,
         /// It has the voters only if the receiver may never have heard of the cell.
         hint: Hint,
-        word: Word,
+        body: CellMessage,
     },
     /// From a watcher in a crowd, whose uplink is no longer what it said.
     Gauged(Vitals),
@@ -56,16 +56,16 @@ pub(crate) enum Petition {
     Invites(u32, InviteRequest),
     /// To a custodian, about this ward.
     Thaw(CellId, ThawTalk),
-    /// The same question as `Beget`, from one who does not want that child born.
+    /// The same question as `CreateChild`, from one who does not want that child born.
     IsBorn(CellId),
 }
 
-impl Petition {
+impl CellRequest {
     #[deny(clippy::wildcard_enum_match_arm)]
     pub(super) fn needs(&self) -> Needs {
         match self {
             Self::Apply(_) => Needs::Nothing,
-            Self::Word { .. } => Needs::Seat,
+            Self::FromCell { .. } => Needs::Seat,
             Self::Thaw(_, talk) => match talk {
                 ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,
                 ThawTalk::Cede(..) => Needs::Seat,
@@ -73,7 +73,9 @@ impl Petition {
                 ThawTalk::Running | ThawTalk::Woken | ThawTalk::Claim(..) => Needs::Admission,
             },
             Self::Enter(_) | Self::Act { .. } | Self::Stay | Self::Goodbye | Self::Starved(_) => Needs::Admission,
-            Self::Audit(_) | Self::Beget(_) | Self::IsBorn(_) | Self::Gauged(_) | Self::Snapshot(_) => Needs::Admission,
+            Self::Audit(_) | Self::CreateChild(_) | Self::IsBorn(_) | Self::Gauged(_) | Self::Snapshot(_) => {
+                Needs::Admission
+            }
             Self::Mail(..) | Self::Invites(..) => Needs::Admission,
         }
     }
@@ -86,16 +88,16 @@ pub(crate) struct Entrance {
     pub vitals: Vitals,
     /// The parent that feeds this player already. A new coordinator leaves it there.
     pub perch: Option<PeerId>,
-    /// The voters of this roster need not be repeated.
-    pub roster: Index,
+    /// The voters of this configuration need not be repeated.
+    pub config: Index,
     pub start: Option<Box<(Start, Hint)>>,
-    /// The latest that this cell has welcomed the player at.
+    /// That of this cell's latest session reply to the player.
     pub seen: Option<Position>,
 }
 
 /// Between cells. Each but `Offer` and `Later` reports something committed, and each may be repeated at any time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Word {
+pub(crate) enum CellMessage {
     Offer {
         player: Contact,
         id: ActionId,

@@ -9,20 +9,20 @@ use wire::{Contact, Epoch, Index, PeerId};
 pub(crate) struct Hint {
     pub epoch: Epoch,
     pub coordinator: Option<Contact>,
-    /// The index of the roster that `voters` come from.
-    pub roster: Index,
+    /// The index of the configuration that `voters` come from.
+    pub config: Index,
     pub voters: Vec<Contact>,
     pub footing: Footing,
 }
 
-/// What the teller makes of the roster that it names.
+/// What the teller makes of the configuration that it names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Footing {
     #[default]
     Firm,
     /// It cannot reach a majority of these voters.
     Stranded,
-    /// Nor will it ever, since too many have given up their seats. So it is no witness against a later roster.
+    /// Nor will it ever, since too many have given up their seats. So it is no witness against a later configuration.
     Defunct,
 }
 
@@ -32,9 +32,9 @@ impl Hint {
         Self { epoch, coordinator: Some(coordinator), ..Self::default() }
     }
 
-    /// Without the voters, if they are those of the `known` roster.
+    /// Without the voters, if they are those of the `known` configuration.
     pub fn beyond(mut self, known: Index) -> Self {
-        if self.roster == known {
+        if self.config == known {
             self.voters.clear();
         }
         self
@@ -42,7 +42,7 @@ impl Hint {
 
     /// The same, from somebody who does not claim to host the cell.
     pub fn into_hearsay(self) -> Self {
-        Self { roster: Index(0), ..self }
+        Self { config: Index(0), ..self }
     }
 
     pub fn is_stranded(&self) -> bool {
@@ -60,11 +60,11 @@ impl Hint {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum RouteTalk {
-    /// Who coordinates? With `doubt`, the one that the asker knew does not answer. The voters of `roster` need not be
+    /// Who coordinates? With `doubt`, the one that the asker knew does not answer. The voters of `config` need not be
     /// repeated.
     Where {
         doubt: bool,
-        roster: Index,
+        config: Index,
     },
     Here(Hint),
     NotHere,
@@ -81,8 +81,8 @@ pub(crate) enum RouteTalk {
 /// Why one cell saves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stall {
-    /// The index of the roster that this goes by.
-    pub roster: Index,
+    /// The index of the configuration that this goes by.
+    pub config: Index,
     pub cause: Cause,
     pub needed: u32,
     pub absent: Vec<PeerId>,
@@ -90,11 +90,11 @@ pub(crate) struct Stall {
 
 impl Stall {
     pub fn of(cause: Cause) -> Self {
-        Self { roster: Index(0), cause, needed: 0, absent: Vec::new() }
+        Self { config: Index(0), cause, needed: 0, absent: Vec::new() }
     }
 
     /// Of two accounts of a cell, the greater is the better informed.
     pub fn weight(&self) -> impl Ord + use<> {
-        (self.roster, self.cause != Cause::FormerVoters, self.cause != Cause::Unknown)
+        (self.config, self.cause != Cause::FormerVoters, self.cause != Cause::Unknown)
     }
 }

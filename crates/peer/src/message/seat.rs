@@ -11,12 +11,12 @@ use super::Referrals;
 pub(crate) enum SeatTalk {
     /// Would you? `sample` is one of the cell's chunks, and `ahead` is how many running members and
     /// recruits it has before you. The fewer, the more urgent is your copy.
-    Canvass { sample: Option<Hash>, ahead: usize },
+    PollCandidate { sample: Option<Hash>, ahead: usize },
     /// Copy these from the voters, to whom a small world adds its running learners. Repeated for as long as it stands.
     Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, tick: Tick, referrals: Referrals },
-    /// Keep a seat on disk in a cell that `parent` may beget.
+    /// Keep a seat on disk in a cell that `parent` may create.
     Prepare { parent: CellId },
-    /// The parent has committed this founding roster.
+    /// The parent has committed this founding configuration.
     Wake { parent: CellId, era: Era, voters: Vec<(MemberId, Contact)> },
 }
 

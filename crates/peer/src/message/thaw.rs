@@ -26,14 +26,15 @@ pub(crate) enum ThawTalk {
     // The answers to a [`DepositTalk`].
     Copying,
     Held {
-        image: Vec<ChunkRef>,
+        snapshot: Vec<ChunkRef>,
         seat: Option<MemberId>,
     },
     /// I host the ward, and it has committed an entry since you asked.
     Running,
     Woken,
 
-    /// What a `Begin` or a `Promise` comes to if its sender is not known to be a voter: the roster that it claims, and the promise.
+    /// What a `Begin` or a `Promise` comes to if its sender is not known to be a voter: the configuration that it
+    /// claims, and the promise.
     Claim(Index, Option<Box<Promise>>),
 }
 

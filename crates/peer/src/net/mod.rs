@@ -20,16 +20,16 @@ pub(crate) use self::backlog::Backlog;
 pub(crate) use self::census::Census;
 pub(crate) use self::goodbye::Goodbye;
 pub(crate) use self::providers::Providers;
-pub(crate) use self::rendezvous::GoBetweens;
+pub(crate) use self::rendezvous::RendezvousPeers;
 use crate::lineages::Lineages;
-use crate::message::{AdmissionTalk, Answer, ChunkTalk, Footing, Hint, Message, OfferTalk, Petition, SeatTalk};
+use crate::message::{AdmissionTalk, Answer, CellRequest, ChunkTalk, Footing, Hint, Message, OfferTalk, SeatTalk};
 use crate::sizes::{CROWD, GROUP_SIZE};
 use crate::{ClientId, Effect, Note, Rare};
 
 /// A message longer than this would hold up others on a slow uplink, so it is paced.
 const LONGEST_PROMPT: usize = 6 << 10;
-/// Any entry fits in this, and so does the image of a cell whose crowd is only forming. That image must not wait behind
-/// the crowd's views, for it is on its way to a better coordinator.
+/// Any entry fits in this, and so does the snapshot of a cell whose crowd is only forming. That snapshot must not wait
+/// behind the crowd's views, for it is on its way to a better coordinator.
 const LONGEST_FOR_GROUP: usize = 48 << 10;
 /// Longer than one entry takes to reach a whole group.
 const BACKED_UP: Duration = Duration::from_millis(80);
@@ -52,8 +52,8 @@ pub(crate) enum Signal {
     /// A chunk that is held in memory was asked for.
     ChunkRead(Hash, Blob),
     ChunkLost(Hash),
-    /// A part of this cell's deposited image has been read.
-    ImageRead(CellId, Hash, Blob),
+    /// A part of this cell's deposited snapshot has been read.
+    SnapshotRead(CellId, Hash, Blob),
 }
 
 /// Why a lookup was begun.
@@ -120,15 +120,16 @@ impl Net {
             self.show_lineage(class, to);
         }
         let care = match &message {
-            Message::Petition(_, Petition::Act { .. }) => Care::Twice,
+            Message::Request(_, CellRequest::Act { .. }) => Care::Twice,
             Message::Group(_, message) if message.is_handover() => Care::Twice,
             _ => Care::Reliable,
         };
         self.links.send_with(self.now, to, class, care, head, body);
     }
 
-    /// A crowd's image is a megabyte. It takes only what the players leave over, unless they wait for its receiver to take over.
-    pub fn send_image(&mut self, to: &Contact, message: Message, is_awaited: bool) {
+    /// A crowd's snapshot is a megabyte. It takes only what the players leave over, unless they wait for its receiver
+    /// to take over.
+    pub fn send_snapshot(&mut self, to: &Contact, message: Message, is_awaited: bool) {
         let len = wire::encoded_len(&message);
         if is_awaited && len > LONGEST_FOR_GROUP {
             self.links.hurry_views(len);
@@ -296,12 +297,12 @@ impl Net {
 
     /// What a member tells others of its group.
     pub fn hint_of(&self, group: &Group) -> Hint {
-        let roster = group.roster();
+        let config = group.config();
         Hint {
             epoch: group.epoch(),
             coordinator: group.coordinator().map(|coordinator| self.freshen(coordinator)),
-            roster: roster.index,
-            voters: roster.voters().map(|voter| self.freshen(voter.contact)).collect(),
+            config: config.index,
+            voters: config.voters().map(|voter| self.freshen(voter.contact)).collect(),
             footing: match group.has_majority_up(&Peers { net: self, crowd: 0 }) {
                 _ if group.coordinator().is_none() && group.is_defunct() => Footing::Defunct,
                 true => Footing::Firm,
@@ -325,13 +326,13 @@ fn class_of(message: &Message) -> Class {
         // A voter's ballot must not overtake its word that it is full.
         Message::Offer(_, OfferTalk::Room { .. }) => Class::Vote,
         // A peer that can bear nothing else can still play.
-        Message::Petition(_, Petition::Act { .. } | Petition::Enter(_) | Petition::Stay) => Class::Vote,
-        Message::Group(..) | Message::Petition(_, Petition::Word { .. }) => Class::Commit,
+        Message::Request(_, CellRequest::Act { .. } | CellRequest::Enter(_) | CellRequest::Stay) => Class::Vote,
+        Message::Group(..) | Message::Request(_, CellRequest::FromCell { .. }) => Class::Commit,
         Message::Copies(_) => Class::Lookup,
-        Message::Petition(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
+        Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,
-        Message::Overlay(_) | Message::HostName(_) | Message::Seat(_, SeatTalk::Canvass { .. }) => Class::Lookup,
+        Message::Overlay(_) | Message::HostName(_) | Message::Seat(_, SeatTalk::PollCandidate { .. }) => Class::Lookup,
         // Recruiting is how a coordinator that is overloaded gets relief.
         Message::Seat(..) | Message::Offer(..) => Class::Commit,
         Message::Admission(AdmissionTalk::Who) => Class::Event,

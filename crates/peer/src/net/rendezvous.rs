@@ -14,12 +14,12 @@ use super::Net;
 const HELD: usize = 3;
 
 #[derive(Default)]
-pub(crate) struct GoBetweens {
+pub(crate) struct RendezvousPeers {
     /// Partners all, in the order in which they were chosen.
     held: Vec<PeerId>,
 }
 
-impl GoBetweens {
+impl RendezvousPeers {
     pub fn includes(&self, peer: PeerId) -> bool {
         self.held.contains(&peer)
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use wire::{Map, PeerId, Time};
 
 use crate::message::{
-    AdmissionTalk, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, Petition, PollTalk, RouteTalk, SeatTalk,
+    AdmissionTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, PollTalk, RouteTalk, SeatTalk,
     ThawTalk,
 };
 
@@ -18,10 +18,10 @@ const CREDIT: Duration = Duration::from_secs(3);
 /// As many as a peer can have connections. Those beyond it are served, since they cannot be told from the first.
 const MAX_DEBTORS: usize = 4096;
 
-/// What a petition carries may go into a log. A promise names all the chunks of a cell.
+/// What a request carries may go into a log. A promise names all the chunks of a cell.
 const MAX_PROMISE: usize = 257 << 10;
 /// Several times a traveller with all that it can carry.
-const MAX_PETITION: usize = 16 << 10;
+const MAX_REQUEST: usize = 16 << 10;
 /// What goes with an action: a signature, and the voters of the cell that it leads to.
 const MAX_WRAPPING: usize = 4 << 10;
 
@@ -36,11 +36,11 @@ pub(crate) struct Allowances(Map<PeerId, Time>);
 impl Allowances {
     pub fn admit(&mut self, now: Time, from: PeerId, message: &Message, len: usize) -> bool {
         let longest = match message {
-            Message::Petition(_, Petition::Act { action, .. }) if action.len() > game::MAX_ACTION => return false,
-            Message::Petition(_, Petition::Act { .. } | Petition::Mail(..)) => game::MAX_ACTION + MAX_WRAPPING,
-            Message::Petition(_, Petition::Thaw(_, ThawTalk::Promise(_) | ThawTalk::Cede(..))) => MAX_PROMISE,
-            Message::Admission(AdmissionTalk::Have { .. }) => 2 * MAX_PETITION,
-            Message::Petition(..) | Message::Admission(_) => MAX_PETITION,
+            Message::Request(_, CellRequest::Act { action, .. }) if action.len() > game::MAX_ACTION => return false,
+            Message::Request(_, CellRequest::Act { .. } | CellRequest::Mail(..)) => game::MAX_ACTION + MAX_WRAPPING,
+            Message::Request(_, CellRequest::Thaw(_, ThawTalk::Promise(_) | ThawTalk::Cede(..))) => MAX_PROMISE,
+            Message::Admission(AdmissionTalk::Have { .. }) => 2 * MAX_REQUEST,
+            Message::Request(..) | Message::Admission(_) => MAX_REQUEST,
             _ => link::MAX_MESSAGE,
         };
         let chunks = chunks_named(message);
@@ -69,7 +69,9 @@ impl Allowances {
 /// How many chunks its receiver would keep track of.
 fn chunks_named(message: &Message) -> usize {
     match message {
-        Message::Group(_, message) => message.image().map_or(0, |image| image.checkpoint.chunks.to_vec().len()),
+        Message::Group(_, message) => {
+            message.snapshot().map_or(0, |snapshot| snapshot.checkpoint.chunks.to_vec().len())
+        }
         Message::Seat(_, SeatTalk::Invite { chunks, .. })
         | Message::Compare(_, Comparison::Compatible { lacked: chunks, .. }) => chunks.len(),
         Message::Deposit { talk, .. } => match &**talk {
@@ -85,38 +87,39 @@ fn chunks_named(message: &Message) -> usize {
 fn cost_of(message: &Message) -> Option<Duration> {
     let millis = match message {
         // They answer a custodian, which asks many peers about many wards.
-        Message::Petition(
+        Message::Request(
             _,
-            Petition::Thaw(_, ThawTalk::Copying | ThawTalk::Held { .. } | ThawTalk::Running | ThawTalk::Woken),
+            CellRequest::Thaw(_, ThawTalk::Copying | ThawTalk::Held { .. } | ThawTalk::Running | ThawTalk::Woken),
         ) => return None,
         // A voter may have hundreds of frozen cells with one custodian, and half a minute for all.
-        Message::Petition(_, Petition::Thaw(_, ThawTalk::Ask)) => 5,
-        Message::Petition(
+        Message::Request(_, CellRequest::Thaw(_, ThawTalk::Ask)) => 5,
+        Message::Request(
             _,
-            Petition::Thaw(_, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. }),
+            CellRequest::Thaw(_, ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. }),
         ) => 2,
         // A datagram, or a small command in the log.
         Message::Overlay(overlay::Message::Query { .. } | overlay::Message::Addresses { .. })
         | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou)
-        | Message::Seat(_, SeatTalk::Canvass { .. })
-        | Message::Petition(_, Petition::Thaw(..) | Petition::IsBorn(_))
-        | Message::Petition(_, Petition::Beget(_) | Petition::Starved(_) | Petition::Goodbye | Petition::Gauged(_)) => {
-            20
-        }
-        Message::Petition(_, Petition::Enter(_) | Petition::Audit(_) | Petition::Snapshot(_)) => 50,
+        | Message::Seat(_, SeatTalk::PollCandidate { .. })
+        | Message::Request(_, CellRequest::Thaw(..) | CellRequest::IsBorn(_))
+        | Message::Request(
+            _,
+            CellRequest::CreateChild(_) | CellRequest::Starved(_) | CellRequest::Goodbye | CellRequest::Gauged(_),
+        ) => 20,
+        Message::Request(_, CellRequest::Enter(_) | CellRequest::Audit(_) | CellRequest::Snapshot(_)) => 50,
         // A lineage to send or to check, which for the most part has been checked before.
         Message::Admission(AdmissionTalk::Who | AdmissionTalk::Lineage(..) | AdmissionTalk::Digest(_)) => 20,
-        Message::Admission(_) | Message::Petition(_, Petition::Invites(..)) => 100,
-        Message::Petition(_, Petition::Apply(_)) => 250,
+        Message::Admission(_) | Message::Request(_, CellRequest::Invites(..)) => 100,
+        Message::Request(_, CellRequest::Apply(_)) => 250,
         // A whole view, or many events.
-        Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Tap { .. }) => 250,
+        Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
         // A look at every cell that it names.
         Message::Poll(_, PollTalk::Ask(_)) => 250,
         // Some dozens of signatures to check, at worst.
         Message::Compare(_, Comparison::Referred(_) | Comparison::Unreferred) => 20,
         // A few kilobytes, and a write.
         Message::Friends { .. } => 250,
-        Message::Route(_, RouteTalk::Afar(_)) | Message::Petition(_, Petition::Mail(..)) => 100,
+        Message::Route(_, RouteTalk::Afar(_)) | Message::Request(_, CellRequest::Mail(..)) => 100,
         // A cell to hash. What is sent of it is paced as chunks are.
         Message::Copies(CopyTalk::Want { .. }) => 20,
         // A look at every replica.

@@ -22,7 +22,7 @@ use crate::host::{Host, Revival};
 use crate::inquiries::Inquiries;
 use crate::io::{PEER_SHELF, Unreadable};
 use crate::lineages::Lineages;
-use crate::net::{GoBetweens, Net, Providers};
+use crate::net::{Net, Providers, RendezvousPeers};
 use crate::player::Player;
 use crate::routes::Routes;
 use crate::{Boot, Origin};
@@ -50,10 +50,10 @@ impl Peer {
         let contacts = |list| record(list).and_then(|list| decode::<Vec<Contact>>(list).ok()).unwrap_or_default();
         let mut known = contacts(Record::Contacts);
         known.extend(invite.iter().flat_map(|invite| &invite.contacts));
-        let rosters = cells.iter().filter_map(|(key, value)| crate::stored::roster(*key, value));
+        let configs = cells.iter().filter_map(|(key, value)| crate::stored::config(*key, value));
         known.extend(
-            rosters
-                .flat_map(|(_, roster)| roster.members)
+            configs
+                .flat_map(|(_, config)| config.members)
                 .map(|member| member.contact)
                 .take(if known.len() < FEW_CONTACTS { FEW_CONTACTS } else { 0 }),
         );
@@ -141,7 +141,7 @@ impl Peer {
             listening: addr,
             mapped: None,
             dht: DhtUse::default(),
-            go_betweens: GoBetweens::default(),
+            rendezvous_peers: RendezvousPeers::default(),
             habit,
             chores_at,
             rounds: rng.u32(..ROUNDS_A_SAVE),

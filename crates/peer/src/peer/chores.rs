@@ -30,7 +30,7 @@ impl Peer {
             self.host.check_neighbours(net);
         }
         net.links.set_handicap(disk.handicap());
-        self.go_betweens.tend(net);
+        self.rendezvous_peers.tend(net);
         self.gate.expire(net.now);
         self.gossip.tend(net, disk);
         feeds.report_uplink(net, routes);

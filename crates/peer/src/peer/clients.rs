@@ -70,7 +70,7 @@ impl Peer {
             Request::Changes { tag } => self.inquiries.begin(&mut env.net, client, tag, tree::ROOT, Subject::Changes),
             Request::Peek { tag, cell } => {
                 let cell = cell.unwrap_or(tree::home_of(&env.net.world, env.net.me.id));
-                self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Glimpse)
+                self.inquiries.begin(&mut env.net, client, tag, cell, Subject::StaleRead)
             }
             Request::Post { tag, to, action, nonce } => {
                 if let Err(breach) = env.game.check_length(&action, true) {

@@ -27,7 +27,7 @@ impl Peer {
                     self.applicant.iter_mut().for_each(|applicant| applicant.on_routed(env.net.now, cell));
                 }
                 Signal::Copied(cell) => self.host.on_copied(env, cell),
-                Signal::ImageRead(cell, hash, contents) => self.host.on_image_read(env, cell, hash, contents),
+                Signal::SnapshotRead(cell, hash, contents) => self.host.on_snapshot_read(env, cell, hash, contents),
                 Signal::ChunkRead(hash, contents) => env.on_chunk_read(hash, Some(contents)),
                 Signal::ChunkLost(hash) => self.host.on_chunk_lost(env, hash),
             }
@@ -72,8 +72,8 @@ impl Peer {
                         Health::Down => net.overlay.lost(peer),
                         Health::Up => net.links.contact(peer).into_iter().for_each(|it| admission::heard(net, it)),
                     }
-                    if self.go_betweens.includes(peer) {
-                        self.go_betweens.tend(net);
+                    if self.rendezvous_peers.includes(peer) {
+                        self.rendezvous_peers.tend(net);
                     }
                     self.host.on_peer(peer, health == Health::Up);
                 }
@@ -82,8 +82,8 @@ impl Peer {
                         net.goodbye.iter_mut().for_each(|goodbye| goodbye.overlaps = true);
                         net.overlay.lost(peer);
                     }
-                    if self.go_betweens.includes(peer) {
-                        self.go_betweens.tend(net);
+                    if self.rendezvous_peers.includes(peer) {
+                        self.rendezvous_peers.tend(net);
                     }
                     self.host.on_peer(peer, condition == Condition::Well);
                 }
@@ -156,7 +156,7 @@ impl Peer {
             Message::Providers(Some(table)) => env.take_providers(table),
             Message::Group(cell, message) => host.on_group(env, from, cell, message),
             Message::Compare(cell, comparison) => host.on_comparison(env, from, cell, comparison),
-            Message::Petition(cell, petition) => host.on_petition(env, from, cell, petition),
+            Message::Request(cell, request) => host.on_request(env, from, cell, request),
             Message::Seat(cell, talk) => host.on_seat(env, from, cell, talk),
             Message::Offer(cell, offer) => host.on_offer(env, from, cell, offer),
             Message::Answer(cell, Answer::Audit(serial, epoch, audit)) if audit.cell == cell => {
@@ -167,7 +167,7 @@ impl Peer {
             }
             Message::Answer(cell, Answer::Copy(serial, it)) => self.inquiries.on_copy(&mut env.net, serial, cell, &it),
             Message::Answer(cell, Answer::Afar(serial, proposals, scene)) if scene.cell == cell => {
-                self.inquiries.on_glimpse(&mut env.net, &mut self.player, from.id, serial, proposals, scene)
+                self.inquiries.on_stale_read(&mut env.net, &mut self.player, from.id, serial, proposals, scene)
             }
             Message::Answer(cell, Answer::Posted(serial, breach)) => {
                 self.inquiries.on_posted(&mut env.net, serial, cell, breach)
@@ -179,9 +179,9 @@ impl Peer {
             Message::Answer(cell, _) if !env.net.world.contains(cell) => {}
             Message::Answer(cell, Answer::Unborn(child)) => env.routes.on_unborn(env.net.now, cell, child),
             Message::Answer(cell, answer) => self.player.on_answer(env, from, cell, answer),
-            Message::Route(cell, RouteTalk::Where { doubt, roster }) => {
-                host.offer_to_witness(&mut env.net, from, cell, roster);
-                host.on_where(env, from, cell, doubt, roster)
+            Message::Route(cell, RouteTalk::Where { doubt, config }) => {
+                host.offer_to_witness(&mut env.net, from, cell, config);
+                host.on_where(env, from, cell, doubt, config)
             }
             Message::Copies(talk) => self.on_copy_talk(from, talk),
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
@@ -195,7 +195,7 @@ impl Peer {
                 let cell = self.player.cell().unwrap_or(invited_to);
                 env.net.answer(&from, cell, Answer::Beside(env.routes.hint(cell).cloned().unwrap_or_default()));
             }
-            Message::Feed(cell, FeedTalk::Tap { pass, .. })
+            Message::Feed(cell, FeedTalk::Subscribe { pass, .. })
                 if !host
                     .feeds_directly(cell, from.id)
                     .unwrap_or_else(|| env.feeds.admits(&env.net, cell, from.id, pass.as_deref())) => {}
@@ -204,8 +204,11 @@ impl Peer {
                 env.feeds.on_talk(&mut env.net, from, cell, talk, body, self.player.is_on_the_move())
             }
             Message::Poll(nonce, PollTalk::Ask(cells)) => {
-                let seen =
-                    |cell| self.player.seen(cell).max(env.feeds.mirror(cell).map(|it| (Era::of(it.epoch), it.version)));
+                let seen = |cell| {
+                    self.player
+                        .seen(cell)
+                        .max(env.feeds.replicated_view(cell).map(|it| (Era::of(it.epoch), it.version)))
+                };
                 let answer = host.answer_poll(from.id, &cells, seen);
                 env.net.send(&from, Message::Poll(nonce, PollTalk::Answer(answer)));
             }

@@ -5,22 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use wire::{Contact, Identity, Lineage, Planted, World};
 
 use super::*;
-use crate::message::{Expulsion, Message, Petition};
+use crate::message::{CellRequest, Expulsion, Message};
 use crate::{Boot, Origin};
 
 /// The enums whose variants are kinds of message.
-const TALKS: &str = "Message Petition Answer Word Comparison";
+const TALKS: &str = "Message CellRequest Answer CellMessage Comparison";
 
 /// What gets through from anybody, each for its reason.
 const OPEN: [(&str, &str); 6] = [
     (
         "a newcomer needs them",
-        "Overlay, Petition Apply, Route Where, Route Here, Route NotHere, Route WhereAreYou, Answer Beside, \
+        "Overlay, Request Apply, Route Where, Route Here, Route NotHere, Route WhereAreYou, Answer Beside, \
         Admission Who, Admission Lineage",
     ),
     ("signed or hashed", "Admission Digest, Admission Expulsions, Chunk Have, Providers"),
-    ("only from one whom we asked", "Chunk Lack, Chunk Busy, Feed Untap, Feed Batch, Feed Snapshot, Feed Attachment"),
-    ("only from a member of the roster", "Group, Compare State, Offer Retiring, Offer Room"),
+    (
+        "only from one whom we asked",
+        "Chunk Lack, Chunk Busy, Feed Unsubscribe, Feed Batch, Feed Snapshot, Feed Attachment",
+    ),
+    ("only from a member of the configuration", "Group, Compare State, Offer Retiring, Offer Room"),
     ("silence would mislead", "Poll Ask"),
     ("only from a founder", "Offer Woken"),
 ];
@@ -56,7 +59,7 @@ fn every_kind() -> Vec<(String, Message)> {
                 name.dedup();
                 name.truncate(match message {
                     Message::Group(..) | Message::Overlay(_) => 1,
-                    Message::Petition(_, Petition::Word { .. } | Petition::Thaw(..)) => 3,
+                    Message::Request(_, CellRequest::FromCell { .. } | CellRequest::Thaw(..)) => 3,
                     _ => 2,
                 });
                 kinds.entry((name.join(" "), format!("{:?}", message.needs()).len())).or_insert(message);
@@ -117,9 +120,9 @@ fn named(list: &str) -> BTreeSet<String> {
 fn no_kind_of_message_gets_through_without_the_standing_or_the_seat_that_it_needs() {
     let (kinds, open) = (every_kind(), OPEN.iter().flat_map(|(_, kinds)| named(kinds)).collect());
     assert_eq!(let_through(&kinds, Sender::NeverAdmitted), open);
-    assert_eq!(&let_through(&kinds, Sender::Expelled) - &open, named("Admission Have, Seat Canvass"));
+    assert_eq!(&let_through(&kinds, Sender::Expelled) - &open, named("Admission Have, Seat PollCandidate"));
 
     // Everybody is offered every seat in so small a world, and an offer of a player commits nobody to anything.
     let claims: Vec<_> = kinds.into_iter().filter(|(_, message)| message.speaks_for().is_some()).collect();
-    assert_eq!(let_through(&claims, Sender::Admitted), named("Petition Word Offer, Seat Invite"));
+    assert_eq!(let_through(&claims, Sender::Admitted), named("Request FromCell Offer, Seat Invite"));
 }

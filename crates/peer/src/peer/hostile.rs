@@ -5,14 +5,15 @@ use wire::{ActionId, Bytes, CellId, Contact, Epoch, Index, MemberId, PlayerId, T
 
 pub use crate::cell::RequestKey;
 use crate::cell::{
-    Contents, Delivery, Founding, Instance, Login, Passport, Report, State, TransferNumber, Traveller, Whereabouts,
-    tree,
+    Contents, Delivery, Founding, Instance, Login, Report, SessionRecord, State, TransferNumber, Traveller,
+    Whereabouts, tree,
 };
-use crate::feed::Batch;
+use crate::feed::EventBatch;
 use crate::host::referrals_key;
 use crate::message::{
-    AdmissionTalk, Answer, ChunkTalk, Comparison, DepositTalk, Entrance, FeedTalk, Hint, InviteRequest, Known, Message,
-    OfferTalk, Petition, PollTalk, Referrals, RouteTalk, Sealed, SeatTalk, ThawTalk, Wants, Word, kinds,
+    AdmissionTalk, Answer, CellMessage, CellRequest, ChunkTalk, Comparison, DepositTalk, Entrance, FeedTalk, Hint,
+    InviteRequest, Known, Message, OfferTalk, PollTalk, Referrals, RouteTalk, SealedBatch, SeatTalk, ThawTalk, Wants,
+    kinds,
 };
 use crate::{Key, Peer};
 
@@ -48,10 +49,11 @@ pub enum Lie {
     /// To the member with this id: you have been removed.
     Dismiss(MemberId),
     /// To the member with this id: here is your log, with these chunks. With `is_later`, I have joined since you last heard.
-    Image { to: MemberId, chunks: Vec<wire::ChunkRef>, is_later: bool },
+    Snapshot { to: MemberId, chunks: Vec<wire::ChunkRef>, is_later: bool },
     /// To the member with this id: I was your fellow, and have another history.
     Fork(MemberId),
-    /// To the member whose shelf this is: I have joined since you last heard, and here is your log with a roster of us two.
+    /// To the member whose shelf this is: I have joined since you last heard, and here is your log with a configuration
+    /// of us two.
     Sequel(Vec<(Key, Bytes)>),
     /// To a member: here is the log that is on this shelf, altered.
     Forgery(Vec<(Key, Bytes)>, Forgery),
@@ -87,7 +89,8 @@ pub enum Lie {
     Succeeded(CellId),
     /// To the poll with this nonce: I host far more of it than you do.
     Ahead(u64),
-    /// I host it, and these are its voters, of whom the first coordinates. The number is of the epoch and the roster.
+    /// I host it, and these are its voters, of whom the first coordinates. The number is of the epoch and the
+    /// configuration.
     Hosts(Vec<Contact>, u64),
     /// Take a seat in my group, and copy these.
     Copy(Vec<wire::ChunkRef>),
@@ -97,7 +100,7 @@ pub enum Lie {
     LongLog(Vec<wire::ChunkRef>, usize),
     /// You have lost your seat beside me. Here is the log, with these chunks.
     LostSeat(Vec<wire::ChunkRef>),
-    /// You have lost your seat beside me. Here is the log that is on this shelf, with a later roster of us two.
+    /// You have lost your seat beside me. Here is the log that is on this shelf, with a later configuration of us two.
     LostSeatIn(Vec<(Key, Bytes)>),
     /// To the question with this serial: here is the audit of a newborn, in a later era.
     Audit(protocol::Tag),
@@ -105,7 +108,7 @@ pub enum Lie {
     Lineage(wire::Chain),
 }
 
-/// The log goes on by some entries, under another roster.
+/// The log goes on by some entries, under another configuration.
 #[derive(Clone, Debug)]
 pub struct Forgery {
     /// The member that the liar speaks as.
@@ -130,7 +133,7 @@ pub enum Demand {
         id: ActionId,
         action: Bytes,
     },
-    Knock(u32),
+    SessionRequest(u32),
     Lookup,
     Where,
     Peek,
@@ -171,7 +174,7 @@ pub fn seat_in(head: &[u8]) -> Option<MemberId> {
 
 /// The serial of a request for an audit.
 pub fn audit_in(head: &[u8]) -> Option<protocol::Tag> {
-    if let Message::Petition(_, Petition::Audit(serial)) = message_in(head)? { Some(serial) } else { None }
+    if let Message::Request(_, CellRequest::Audit(serial)) = message_in(head)? { Some(serial) } else { None }
 }
 
 /// What an applicant is given.
@@ -180,7 +183,7 @@ pub fn stub_in(head: &[u8]) -> Option<wire::Stub> {
 }
 
 pub fn is_a_permit(head: &[u8]) -> bool {
-    matches!(message_in(head), Some(Message::Petition(_, Petition::Invites(_, InviteRequest::Record(_)))))
+    matches!(message_in(head), Some(Message::Request(_, CellRequest::Invites(_, InviteRequest::Record(_)))))
 }
 
 pub fn is_of_a_group(head: &[u8]) -> bool {
@@ -195,21 +198,21 @@ pub fn wakes_a_founder(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Seat(_, SeatTalk::Wake { .. })))
 }
 
-pub fn is_a_petition_to(head: &[u8], cell: CellId) -> bool {
-    matches!(message_in(head), Some(Message::Petition(to, _)) if to == cell)
+pub fn is_a_request_to(head: &[u8], cell: CellId) -> bool {
+    matches!(message_in(head), Some(Message::Request(to, _)) if to == cell)
 }
 
 pub fn is_within_the_group(head: &[u8], of: CellId) -> bool {
     matches!(message_in(head), Some(Message::Group(cell, _)) if cell == of)
 }
 
-/// Whether a packet has an image of this cell.
-pub fn brings_an_image(head: &[u8], of: CellId) -> bool {
-    matches!(message_in(head), Some(Message::Group(cell, message)) if cell == of && message.image().is_some())
+/// Whether a packet has a snapshot of this cell.
+pub fn brings_an_snapshot(head: &[u8], of: CellId) -> bool {
+    matches!(message_in(head), Some(Message::Group(cell, message)) if cell == of && message.snapshot().is_some())
 }
 
 pub fn delivers_an_avatar(head: &[u8]) -> bool {
-    matches!(message_in(head), Some(Message::Petition(_, Petition::Word { word: Word::Deliver(_), .. })))
+    matches!(message_in(head), Some(Message::Request(_, CellRequest::FromCell { body: CellMessage::Deliver(_), .. })))
 }
 
 pub fn tells_of_expulsions(head: &[u8]) -> bool {
@@ -234,16 +237,17 @@ impl Peer {
 
     pub fn lie(&mut self, victim: Contact, cell: CellId, lie: Lie) {
         let (me, world, epoch) = (self.env.net.me, self.env.net.world, Epoch(1 << 40));
-        let hint = |voters| Hint { epoch, coordinator: Some(me), roster: Index(1 << 40), voters, ..Hint::default() };
-        let word = |to, word| Message::Petition(to, Petition::Word { from: cell, hint: hint(vec![me]), word });
+        let hint = |voters| Hint { epoch, coordinator: Some(me), config: Index(1 << 40), voters, ..Hint::default() };
+        let from_cell =
+            |to, body| Message::Request(to, CellRequest::FromCell { from: cell, hint: hint(vec![me]), body });
         let (number, far) = (TransferNumber::FIRST, |cell| Whereabouts { cell, crossings: 1 << 40 });
         let read = |shelf: &[(Key, Bytes)]| group::records::Stored::read(shelf.iter().map(|(key, it)| (key.slot, it)));
-        let sequel = |mut image: group::Image, to| {
-            image.entries.push(group::Entry { epoch, payload: group::Payload::Data(Bytes::new()) });
-            image.committed = image.end().1;
-            image.roster = group::Roster::of_voters(&[(MemberId(1), me), (to, victim)]);
-            image.roster.index = image.committed;
-            image
+        let sequel = |mut snapshot: group::LogSnapshot, to| {
+            snapshot.entries.push(group::Entry { epoch, payload: group::Payload::Data(Bytes::new()) });
+            snapshot.committed = snapshot.end().1;
+            snapshot.config = group::Configuration::of_voters(&[(MemberId(1), me), (to, victim)]);
+            snapshot.config.index = snapshot.committed;
+            snapshot
         };
         let invite = |chunks, voters| {
             let referrals = Referrals::default();
@@ -252,17 +256,22 @@ impl Peer {
         let message = match lie {
             Lie::Coordinating { with } => Message::Route(cell, RouteTalk::Here(hint([vec![me], with].concat()))),
             Lie::Deliver { to, player } => {
-                let (avatar, passport) =
-                    (self.env.game.avatar(player, "Impostor"), Passport::new(Login::default(), me.addr));
-                let traveller = Traveller { player, avatar, passport, beside: None, epoch: Epoch(1) };
-                word(
+                let (avatar, session) =
+                    (self.env.game.avatar(player, "Impostor"), SessionRecord::new(Login::default(), me.addr));
+                let traveller = Traveller { player, avatar, session, beside: None, epoch: Epoch(1) };
+                from_cell(
                     to,
-                    Word::Deliver(Box::new(Delivery { number, floor: number, traveller, past: Default::default() })),
+                    CellMessage::Deliver(Box::new(Delivery {
+                        number,
+                        floor: number,
+                        traveller,
+                        past: Default::default(),
+                    })),
                 )
             }
-            Lie::Delivered { to } => word(to, Word::Delivered(number)),
-            Lie::Reserved { to, player, id } => word(to, Word::Reserved { player, id, room: true }),
-            Lie::Moved(player) => word(tree::home_of(&world, player), Word::Moved(player, far(cell))),
+            Lie::Delivered { to } => from_cell(to, CellMessage::Delivered(number)),
+            Lie::Reserved { to, player, id } => from_cell(to, CellMessage::Reserved { player, id, room: true }),
+            Lie::Moved(player) => from_cell(tree::home_of(&world, player), CellMessage::Moved(player, far(cell))),
             Lie::Saved(key) => {
                 Message::Answer(cell, Answer::Outcome(key, Outcome::Saved { cell, version: Version(1) }))
             }
@@ -274,46 +283,51 @@ impl Peer {
             Lie::Feed(after, epoch) => {
                 let assign = FeedTalk::Assign { epoch, parent: me, relay: false, pass: None };
                 self.env.net.shout(&victim, &Message::Feed(cell, assign));
-                let batch = wire::encode(&Batch::new(epoch, after, Tick(1 << 40), Vec::new()));
-                Message::Feed(cell, FeedTalk::Batch(Sealed { batch, signature: None }))
+                let batch = wire::encode(&EventBatch::new(epoch, after, Tick(1 << 40), Vec::new()));
+                Message::Feed(cell, FeedTalk::Batch(SealedBatch { batch, signature: None }))
             }
             Lie::Usurp(member) => Message::Group(cell, group::Message::forged(member, false)),
             Lie::Dismiss(member) => Message::Group(cell, group::Message::forged(member, true)),
-            Lie::Image { to, chunks, is_later } => {
-                let roster = group::Roster::of_voters(&[(MemberId(1), me), (to, victim)]);
-                let image = group::Image::first(roster, Bytes::new(), chunks.into_iter().collect());
-                Message::Group(cell, group::Message::forged_image(to, image, is_later))
+            Lie::Snapshot { to, chunks, is_later } => {
+                let config = group::Configuration::of_voters(&[(MemberId(1), me), (to, victim)]);
+                let snapshot = group::LogSnapshot::first(config, Bytes::new(), chunks.into_iter().collect());
+                Message::Group(cell, group::Message::forged_snapshot(to, snapshot, is_later))
             }
             Lie::Sequel(shelf) => {
-                let Some(group::records::Stored { me: to, image, .. }) = read(&shelf) else { return };
-                let image = sequel(image, to);
-                Message::Group(cell, group::Message::forged_image(to, image, true))
+                let Some(group::records::Stored { me: to, snapshot, .. }) = read(&shelf) else { return };
+                let snapshot = sequel(snapshot, to);
+                Message::Group(cell, group::Message::forged_snapshot(to, snapshot, true))
             }
             Lie::Forgery(shelf, Forgery { from, to, voters, learners, entries, epoch, is_blank, is_returned }) => {
-                let Some(mut image) = read(&shelf).map(|it| it.image) else { return };
+                let Some(mut snapshot) = read(&shelf).map(|it| it.snapshot) else { return };
                 let entry = group::Entry { epoch, payload: group::Payload::Data(Bytes::new()) };
-                image.entries.extend(vec![entry; entries as usize]);
-                image.committed = image.end().1;
-                image.roster = group::Roster { index: image.committed, ..group::Roster::of_voters(&voters) };
+                snapshot.entries.extend(vec![entry; entries as usize]);
+                snapshot.committed = snapshot.end().1;
+                snapshot.config =
+                    group::Configuration { index: snapshot.committed, ..group::Configuration::of_voters(&voters) };
                 let learner = |(id, contact)| group::Member { id, contact, voter: false };
-                image.roster.members.extend(learners.into_iter().map(learner));
+                snapshot.config.members.extend(learners.into_iter().map(learner));
                 if is_blank {
-                    image = self.blanked(cell, image);
+                    snapshot = self.blanked(cell, snapshot);
                 }
                 let message = match is_returned {
-                    true => group::Message::forged_return(to, image),
-                    false => group::Message::forged_image(to, image, true),
+                    true => group::Message::forged_return(to, snapshot),
+                    false => group::Message::forged_snapshot(to, snapshot, true),
                 };
                 Message::Group(cell, message.forged_as(from, epoch))
             }
             Lie::Replay { shelf, to, is_blank, is_seated } => {
-                let Some(mut image) = read(&shelf).map(|it| it.image) else { return };
-                let (from, epoch) = (MemberId(1), image.end().0);
-                image.roster.members.extend(is_seated.then_some(group::Member { id: from, contact: me, voter: false }));
+                let Some(mut snapshot) = read(&shelf).map(|it| it.snapshot) else { return };
+                let (from, epoch) = (MemberId(1), snapshot.end().0);
+                snapshot.config.members.extend(is_seated.then_some(group::Member {
+                    id: from,
+                    contact: me,
+                    voter: false,
+                }));
                 if is_blank {
-                    image = self.blanked(cell, image);
+                    snapshot = self.blanked(cell, snapshot);
                 }
-                Message::Group(cell, group::Message::forged_image(to, image, true).forged_as(from, epoch))
+                Message::Group(cell, group::Message::forged_snapshot(to, snapshot, true).forged_as(from, epoch))
             }
             Lie::DismissAs(from, to) => Message::Group(cell, group::Message::forged(to, true).forged_as(from, epoch)),
             Lie::Junk(member) => Message::Group(cell, group::Message::forged_append(member)),
@@ -336,7 +350,7 @@ impl Peer {
                 Message::Seat(child, SeatTalk::Wake { parent: cell, era: Default::default(), voters })
             }
             Lie::Frozen(custodian) => {
-                Message::Petition(custodian, Petition::Thaw(cell, ThawTalk::Begin(hint(vec![me]))))
+                Message::Request(custodian, CellRequest::Thaw(cell, ThawTalk::Begin(hint(vec![me]))))
             }
             Lie::Succeed(ward) => {
                 let contents = Contents::default();
@@ -345,15 +359,15 @@ impl Peer {
             }
             Lie::Thawed(ward, shelf) => {
                 let log = group::records::Stored::read(shelf.iter().map(|(key, value)| (key.slot, value)));
-                let Some(log) = log.map(|stored| stored.image) else { return };
+                let Some(log) = log.map(|stored| stored.snapshot) else { return };
                 let seat = shelf.iter().find(|(key, _)| key.slot == group::records::SPARE.start);
                 let Some(Ok((seat, _))) = seat.map(|(_, it)| wire::decode::<(MemberId, bool)>(it)) else { return };
-                let image = wire::Blob::Bytes(wire::encode(&log));
-                let contents = Contents { image: vec![image.name()], ..Contents::default() };
-                self.env.chunks.pin(&contents.image);
-                self.env.chunks.store(&mut self.env.net, image.name(), image);
+                let snapshot = wire::Blob::Bytes(wire::encode(&log));
+                let contents = Contents { snapshot: vec![snapshot.name()], ..Contents::default() };
+                self.env.chunks.pin(&contents.snapshot);
+                self.env.chunks.store(&mut self.env.net, snapshot.name(), snapshot);
                 let founding = Founding {
-                    roster: log.rank().successor(),
+                    config: log.rank().successor(),
                     contents,
                     after: Epoch(1),
                     founders: vec![(seat, victim)],
@@ -371,26 +385,26 @@ impl Peer {
             }
             Lie::Ahead(nonce) => Message::Poll(nonce, PollTalk::Answer(vec![(cell, Known::Hosted(Index(1 << 40)))])),
             Lie::Hosts(voters, number) => {
-                let (epoch, roster, coordinator) = (Epoch(number), Index(number), voters.first().copied());
-                Message::Route(cell, RouteTalk::Here(Hint { epoch, coordinator, roster, voters, ..Hint::default() }))
+                let (epoch, config, coordinator) = (Epoch(number), Index(number), voters.first().copied());
+                Message::Route(cell, RouteTalk::Here(Hint { epoch, coordinator, config, voters, ..Hint::default() }))
             }
             Lie::Copy(chunks) => invite(chunks, vec![me]),
             Lie::CopyFrom(chunks, holders) => invite(chunks, holders),
             Lie::LongLog(chunks, entries) => {
-                let roster = group::Roster::of_voters(&[(MemberId(1), me), (MemberId(2), victim)]);
-                let mut image = group::Image::first(roster, Bytes::new(), chunks.into_iter().collect());
-                image.entries =
+                let config = group::Configuration::of_voters(&[(MemberId(1), me), (MemberId(2), victim)]);
+                let mut snapshot = group::LogSnapshot::first(config, Bytes::new(), chunks.into_iter().collect());
+                snapshot.entries =
                     vec![group::Entry { epoch: Epoch(1), payload: group::Payload::Data(Bytes::new()) }; entries];
-                Message::Group(cell, group::Message::forged_return(MemberId(2), image))
+                Message::Group(cell, group::Message::forged_return(MemberId(2), snapshot))
             }
             Lie::LostSeat(chunks) => {
-                let roster = group::Roster::of_voters(&[(MemberId(1), me), (MemberId(2), victim)]);
-                let image = group::Image::first(roster, Bytes::new(), chunks.into_iter().collect());
-                Message::Group(cell, group::Message::forged_return(MemberId(2), image))
+                let config = group::Configuration::of_voters(&[(MemberId(1), me), (MemberId(2), victim)]);
+                let snapshot = group::LogSnapshot::first(config, Bytes::new(), chunks.into_iter().collect());
+                Message::Group(cell, group::Message::forged_return(MemberId(2), snapshot))
             }
             Lie::LostSeatIn(shelf) => {
                 let Some(stored) = read(&shelf) else { return };
-                Message::Group(cell, group::Message::forged_return(MemberId(2), sequel(stored.image, MemberId(2))))
+                Message::Group(cell, group::Message::forged_return(MemberId(2), sequel(stored.snapshot, MemberId(2))))
             }
             Lie::Audit(serial) => {
                 let audit = State::new(Instance::create(self.env.game, &world, cell)).audit();
@@ -402,9 +416,9 @@ impl Peer {
     }
 
     /// The same chain, with the state of a newborn cell.
-    fn blanked(&self, cell: CellId, image: group::Image) -> group::Image {
+    fn blanked(&self, cell: CellId, snapshot: group::LogSnapshot) -> group::LogSnapshot {
         let (state, chunks) = State::new(Instance::create(self.env.game, &self.env.net.world, cell)).checkpoint();
-        image.forged_at_its_end(state, chunks)
+        snapshot.forged_at_its_end(state, chunks)
     }
 
     pub fn demand(&mut self, victim: Contact, cell: CellId, demand: Demand) {
@@ -412,37 +426,38 @@ impl Peer {
         let message = match demand {
             Demand::Act { login, id, action } => {
                 let (key, is_astray) = (RequestKey::new(id, None, &action), false);
-                Message::Petition(
+                Message::Request(
                     cell,
-                    Petition::Act { login, key, action, is_astray, signature: None, waited_ms: 0, way: None },
+                    CellRequest::Act { login, key, action, is_astray, signature: None, waited_ms: 0, way: None },
                 )
             }
-            Demand::Knock(asked) => {
+            Demand::SessionRequest(asked) => {
                 let login = Login { number: 1 << 20, nonce: [0; 8] };
-                Message::Petition(
+                Message::Request(
                     cell,
-                    Petition::Enter(Box::new(Entrance {
+                    CellRequest::Enter(Box::new(Entrance {
                         login,
                         asked,
                         vitals: net.links.own_vitals(),
                         perch: None,
-                        roster: Index(0),
+                        config: Index(0),
                         start: None,
                         seen: None,
                     })),
                 )
             }
             Demand::Lookup => Message::Overlay(overlay::Message::query(net.key(cell), cell)),
-            Demand::Where => Message::Route(cell, RouteTalk::Where { doubt: true, roster: Index(0) }),
+            Demand::Where => Message::Route(cell, RouteTalk::Where { doubt: true, config: Index(0) }),
             Demand::Peek => Message::Route(cell, RouteTalk::Peek),
-            Demand::Audit => Message::Petition(cell, Petition::Audit(0)),
-            Demand::Events => {
-                Message::Feed(cell, FeedTalk::Tap { have: Some(Version(1)), attachment: None, relay: true, pass: None })
-            }
+            Demand::Audit => Message::Request(cell, CellRequest::Audit(0)),
+            Demand::Events => Message::Feed(
+                cell,
+                FeedTalk::Subscribe { have: Some(Version(1)), attachment: None, relay: true, pass: None },
+            ),
             Demand::Poll(times) => Message::Poll(0, PollTalk::Ask(vec![(cell, Default::default(), Index(0)); times])),
             Demand::Chunk(hash) => Message::Chunk(hash, ChunkTalk::Want { ahead: 0 }),
             Demand::Withdraw(maker, code) => {
-                Message::Petition(cell, Petition::Invites(0, InviteRequest::Withdraw(maker, code)))
+                Message::Request(cell, CellRequest::Invites(0, InviteRequest::Withdraw(maker, code)))
             }
         };
         net.shout(&victim, &message);

@@ -18,7 +18,7 @@ use crate::cell::{MAX_LABEL, Maker, Recorded, State, tree};
 use crate::disk::{Record, Waiter};
 use crate::env::Env;
 use crate::friends::Friends;
-use crate::message::{Expulsion, InviteRequest, Petition};
+use crate::message::{CellRequest, Expulsion, InviteRequest};
 use crate::net::Net;
 use crate::{ClientId, Peer};
 
@@ -249,7 +249,7 @@ impl Peer {
             fail(&mut self.env.net, request.asker, &why);
             return false;
         }
-        self.env.petition(cell, Petition::Invites(request.serial, ask));
+        self.env.request(cell, CellRequest::Invites(request.serial, ask));
         if request.tries > 0 {
             self.env.doubt(cell);
         }

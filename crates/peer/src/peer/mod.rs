@@ -35,7 +35,7 @@ use crate::env::Env;
 use crate::friends::Friends;
 use crate::host::Host;
 use crate::inquiries::Inquiries;
-use crate::net::{GoBetweens, Goodbye};
+use crate::net::{Goodbye, RendezvousPeers};
 use crate::player::Player;
 use crate::{Batch, Effect, Input};
 
@@ -61,7 +61,7 @@ pub struct Peer {
     listening: SocketAddr,
     mapped: Option<SocketAddr>,
     dht: DhtUse,
-    go_betweens: GoBetweens,
+    rendezvous_peers: RendezvousPeers,
     habit: Habit,
     chores_at: Time,
     rounds: u32,

@@ -59,9 +59,10 @@ impl Peer {
         self.stall_of_player().inspect(|(cell, _)| self.host.watch_thaw(self.env.net.now, *cell));
     }
 
-    /// Whether the cell is known to have a later roster and a coordinator, so that only our replica is left behind.
+    /// Whether the cell is known to have a later configuration and a coordinator, so that only our replica is left
+    /// behind.
     fn has_gone_on(&self, cell: CellId, stall: &Stall) -> bool {
-        let hint = self.env.routes.hint(cell).filter(|hint| hint.roster > stall.roster);
+        let hint = self.env.routes.hint(cell).filter(|hint| hint.config > stall.config);
         hint.and_then(|hint| hint.coordinator).is_some_and(|it| is_online(&self.env.net, it.id))
     }
 
@@ -96,11 +97,11 @@ impl Peer {
         let (net, routes) = (&self.env.net, &self.env.routes);
         for cell in std::iter::successors(Some(awaited), |&cell| tree::parent(cell)) {
             let (own, hint) = (self.host.hint(net, cell), routes.hint(cell).filter(|hint| !hint.voters.is_empty()));
-            let latest = own.iter().chain(hint).map(|hint| hint.roster).max();
+            let latest = own.iter().chain(hint).map(|hint| hint.config).max();
             let accounts = routes.stall(net.now, cell).cloned().into_iter().chain(self.host.stall(net, cell));
-            let best = accounts.filter(|it| Some(it.roster) >= latest).max_by_key(Stall::weight);
+            let best = accounts.filter(|it| Some(it.config) >= latest).max_by_key(Stall::weight);
             let stall = match hint {
-                _ if best.is_some() || own.is_some_and(|own| Some(own.roster) == latest) => best,
+                _ if best.is_some() || own.is_some_and(|own| Some(own.config) == latest) => best,
                 Some(hint) if hint.coordinator.is_some_and(|it| is_online(net, it.id)) && !hint.is_stranded() => None,
                 Some(hint) => self.guess(hint.voters.iter().map(|voter| voter.id).collect()),
                 // We have no replica, so if we were among them we have given up that seat.

@@ -1,8 +1,8 @@
 //! The player's actions, from a client's request until each has its one outcome.
 //!
-//! An action is sent again and again, to whoever coordinates wherever the avatar is: the avatar's passport sees to it
-//! that it applies once. It is *refused* only if every copy that left was turned away unproposed. Otherwise, when time
-//! runs out, it is *unknown*.
+//! An action is sent again and again, to whoever coordinates wherever the avatar is: the avatar's session record sees
+//! to it that it applies once. It is *refused* only if every copy that left was turned away unproposed. Otherwise, when
+//! time runs out, it is *unknown*.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use super::ids::Ids;
 use crate::ClientId;
 use crate::cell::{RECORDED_ACTIONS, RequestKey, SIGNED_ACTION, signed_form};
 use crate::env::Env;
-use crate::message::Petition;
+use crate::message::CellRequest;
 use crate::net::Net;
 use crate::sizes::OVERDUE as LONG;
 
@@ -28,7 +28,7 @@ const SEND_AGAIN: Duration = Duration::from_secs(1);
 /// Whoever travels far from a crowd looks for the way first, for at most this long. A lookup is some fifteen handshakes, and when
 /// a crowd goes home its coordinator would have dozens to make each second.
 const SEEK_WAY: Duration = Duration::from_secs(1);
-/// Fewer than a passport records, so that none is forgotten while it is open.
+/// Fewer than a session record holds, so that none is forgotten while it is open.
 const MAX_OPEN: usize = RECORDED_ACTIONS * 3 / 4;
 const MAX_ASKERS: usize = 4;
 
@@ -264,7 +264,7 @@ impl Actions {
             if self.ids.is_sole(key) && game.answers(&committed.event, &self.open[&key].action) {
                 self.conclude(net, key, Outcome::Saved { cell, version: committed.version });
             } else {
-                // The passport knows whose it was.
+                // The session record knows whose it was.
                 self.open.entry(key).and_modify(|open| open.sent = None);
             }
         }
@@ -333,8 +333,8 @@ impl Actions {
                 let deadline = most_pressing.filter(|_| crossing).unwrap_or(open.deadline());
                 let waited_ms = (DEADLINE - (deadline - now)).as_millis() as u16;
                 let (action, is_astray) = (open.action.clone(), open.meant_for.is_some_and(|it| it != cell));
-                let act = Petition::Act { login, key, action, is_astray, signature: open.signature, waited_ms, way };
-                let left = env.petition(cell, act);
+                let act = CellRequest::Act { login, key, action, is_astray, signature: open.signature, waited_ms, way };
+                let left = env.request(cell, act);
                 open.patience = if left && open.sent.is_some() && !crossing { open.patience * 2 } else { SEND_AGAIN };
                 (open.sent, open.doubted, open.at_large) = (Some(now), crossing, open.at_large + u32::from(left));
                 if open.put_to[0] != Some(cell) {

@@ -3,10 +3,10 @@
 use protocol::{Refusal, Scene, Staleness, Trouble, Wait};
 use wire::{Bug, CellId, Contact, Time};
 
-use super::{KNOCK_AGAIN, KNOCKS_A_HOME, Knock, Place, Player, TRIMMINGS};
+use super::{Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
 use crate::cell::Whereabouts;
 use crate::env::Env;
-use crate::message::{Answer, Welcome};
+use crate::message::{Answer, SessionReply};
 
 impl Player {
     pub fn on_answer(&mut self, env: &mut Env, from: Contact, cell: CellId, answer: Answer) {
@@ -22,7 +22,7 @@ impl Player {
                 env.routes.learn(&mut env.net, cell, from, hint.clone().into_hearsay());
                 env.routes.warm(&mut env.net, cell);
                 (self.start.0.cell, self.start.1) = (cell, hint);
-                self.knock_at(now);
+                self.request_session_at(now);
             }
             Answer::Outcome(key, outcome) if self.actions.was_put_to(key, cell) => {
                 self.actions.on_outcome(&mut env.net, key, outcome)
@@ -41,38 +41,43 @@ impl Player {
             Answer::Lead(epoch) if self.cell() == Some(cell) => {
                 env.routes.learn_coordinator(&mut env.net, cell, epoch, from);
                 env.feeds.recognise(&mut env.net, cell, epoch, from.id);
-                if self.knock.as_ref().is_none_or(|knock| knock.at > now + KNOCK_AGAIN / 2 || knock.unanswered > 0) {
-                    self.knock_at(now);
+                if self
+                    .session_request
+                    .as_ref()
+                    .is_none_or(|request| request.at > now + REQUEST_AGAIN / 2 || request.unanswered > 0)
+                {
+                    self.request_session_at(now);
                 }
             }
             Answer::Forked if self.seen.position(cell).is_some() => self.stop_at_fork(env, cell, from),
-            Answer::Welcome(welcome)
-                if welcome.login == self.login
-                    && self.seen.rules_out(cell, &welcome)
+            Answer::SessionReply(reply)
+                if reply.login == self.login
+                    && self.seen.rules_out(cell, &reply)
                     && !env.planted.has(Bug::MergeHistories) =>
             {
                 env.report_fork(cell, from);
                 self.stop_at_fork(env, cell, from);
             }
-            Answer::Welcome(welcome)
-                if welcome.login == self.login && self.lead.is_none_or(|lead| welcome.crossings >= lead.crossings) =>
+            Answer::SessionReply(reply)
+                if reply.login == self.login && self.lead.is_none_or(|lead| reply.crossings >= lead.crossings) =>
             {
                 self.logged_in = true;
-                self.seen.on_welcome(cell, &welcome);
-                if welcome.asked == self.asked {
+                self.seen.on_session_reply(cell, &reply);
+                if reply.asked == self.asked {
                     let seen = match &self.place {
                         Place::In(visit) if visit.cell == cell => visit.counted(),
-                        _ => welcome.tick,
+                        _ => reply.tick,
                     };
-                    self.proof.on_welcome(self.asked_at, welcome.tick, seen);
+                    self.proof.on_session_reply(self.asked_at, reply.tick, seen);
                 }
-                self.actions.ids.last = self.actions.ids.last.max(welcome.last_action);
+                self.actions.ids.last = self.actions.ids.last.max(reply.last_action);
                 self.actions.ids.knows_the_avatars = true;
-                env.routes.learn(&mut env.net, cell, from, welcome.hint.clone());
-                let same = |(_, waiting, _): &&(_, Box<Welcome>, _)| waiting.crossings == welcome.crossings;
-                let earlier = self.welcome.as_ref().filter(same).map(|(_, waiting, since)| (waiting.asked, *since));
-                if earlier.is_none_or(|(asked, _)| asked <= welcome.asked) {
-                    self.welcome = Some((cell, welcome, earlier.map_or(now, |(_, since)| since)));
+                env.routes.learn(&mut env.net, cell, from, reply.hint.clone());
+                let same = |(_, waiting, _): &&(_, Box<SessionReply>, _)| waiting.crossings == reply.crossings;
+                let earlier =
+                    self.session_reply.as_ref().filter(same).map(|(_, waiting, since)| (waiting.asked, *since));
+                if earlier.is_none_or(|(asked, _)| asked <= reply.asked) {
+                    self.session_reply = Some((cell, reply, earlier.map_or(now, |(_, since)| since)));
                 }
             }
             Answer::Elsewhere(Some((lead, hint)))
@@ -88,51 +93,55 @@ impl Player {
             }
             // The cell that was remembered has forgotten the avatar, which it does once the home knows better.
             Answer::Elsewhere(None) if self.cell() == Some(cell) && !self.logged_in => {
-                if let Some(knock) = self.knock.as_mut().filter(|knock| knock.unanswered < KNOCKS_A_HOME) {
-                    *knock = Knock { at: now, unanswered: KNOCKS_A_HOME - 1 };
+                if let Some(request) =
+                    self.session_request.as_mut().filter(|request| request.unanswered < REQUESTS_A_HOME)
+                {
+                    *request = SessionRequest { at: now, unanswered: REQUESTS_A_HOME - 1 };
                 }
             }
             Answer::Fenced(login) if concerned && login.fences(self.login) && self.logged_in => {
-                (self.place, self.knock) = (Place::Out(Refusal::PlayingElsewhere, Wait::PlayingElsewhere), None);
+                (self.place, self.session_request) =
+                    (Place::Out(Refusal::PlayingElsewhere, Wait::PlayingElsewhere), None);
                 self.interrupt(now, true);
             }
             Answer::Fenced(login) if concerned && login.fences(self.login) => {
                 self.login.number = login.number.saturating_add(1);
-                self.knock_at(now);
+                self.request_session_at(now);
             }
-            Answer::Glimpse { crossings, scene } if scene.cell == cell => self.on_glimpse(crossings, *scene),
+            Answer::StaleRead { crossings, scene } if scene.cell == cell => self.on_stale_read(crossings, *scene),
             _ => {}
         }
     }
 
-    pub(super) fn on_glimpse(&mut self, crossings: u64, scene: Scene) {
+    pub(super) fn on_stale_read(&mut self, crossings: u64, scene: Scene) {
         // A member that lags may still have the avatar as it was on an earlier stay.
         if self.lead.is_some_and(|lead| lead.cell == scene.cell && crossings >= lead.crossings)
             && !self.is_turned_away()
-            && let Place::Seeking { glimpse, .. } = &mut self.place
-            && glimpse.as_ref().is_none_or(|best| best.version < scene.version)
+            && let Place::Seeking { stale_read, .. } = &mut self.place
+            && stale_read.as_ref().is_none_or(|best| best.version < scene.version)
         {
-            *glimpse = Some(Box::new(Scene { stale: scene.stale.or(Some(Staleness::OutOfTouch)), ..scene }));
+            *stale_read = Some(Box::new(Scene { stale: scene.stale.or(Some(Staleness::OutOfTouch)), ..scene }));
         }
     }
 
     /// Playing on would show the clients one history as if it followed from the other.
     pub(super) fn stop_at_fork(&mut self, env: &mut Env, cell: CellId, other: Contact) {
         env.raise(cell, Trouble::Forked, Some(other.id));
-        (self.place, self.knock, self.welcome) = (Place::Out(Refusal::NotInPlay, Wait::TwoHistories), None, None);
+        (self.place, self.session_request, self.session_reply) =
+            (Place::Out(Refusal::NotInPlay, Wait::TwoHistories), None, None);
         self.interrupt(env.net.now, true);
     }
 
-    pub(super) fn follow_lead(&mut self, env: &mut Env, lead: Whereabouts, knock_at: Time) {
+    pub(super) fn follow_lead(&mut self, env: &mut Env, lead: Whereabouts, request_at: Time) {
         if matches!(self.place, Place::Out(..)) {
             return;
         }
         let left = self.cell().filter(|&cell| cell != lead.cell);
         left.inspect(|&cell| self.actions.on_departure(cell));
         self.interrupt(env.net.now, left.is_some());
-        (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, glimpse: None });
-        self.welcome.take_if(|(_, welcome, _)| welcome.crossings < lead.crossings);
+        (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, stale_read: None });
+        self.session_reply.take_if(|(_, reply, _)| reply.crossings < lead.crossings);
         env.feeds.follow(&mut env.net, lead.cell);
-        self.knock_at(knock_at);
+        self.request_session_at(request_at);
     }
 }

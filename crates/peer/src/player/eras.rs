@@ -18,9 +18,9 @@ impl Player {
             _ if !self.logged_in && self.lead.is_some_and(|lead| lead.cell != cell && lead.era() >= era) => {
                 self.era = era
             }
-            Answer::Welcome(_) | Answer::Elsewhere(_) if !self.logged_in => (self.lead, self.era) = (None, era),
-            Answer::Welcome(welcome) if welcome.crossings >= known => self.era = era,
-            Answer::Welcome(_) => self.stop_at_fork(env, cell, from),
+            Answer::SessionReply(_) | Answer::Elsewhere(_) if !self.logged_in => (self.lead, self.era) = (None, era),
+            Answer::SessionReply(reply) if reply.crossings >= known => self.era = era,
+            Answer::SessionReply(_) => self.stop_at_fork(env, cell, from),
             _ => {}
         }
     }

@@ -55,7 +55,7 @@ impl Player {
             _ if !self.is_wanted => return None,
             _ => None,
         };
-        let is_unanswered = self.knock.as_ref().is_some_and(|knock| knock.unanswered > 1);
+        let is_unanswered = self.session_request.as_ref().is_some_and(|request| request.unanswered > 1);
         let (is_unanswered, is_overdue) = match &self.place {
             _ if barred.is_some() => return Some(Hold { barred, ..hold }),
             Place::In(visit) if visit.stale.is_some() => (true, is_overdue),

@@ -1,7 +1,7 @@
 //! The ids that the player's clients have used lately, and which request each belongs to.
 //!
-//! Only the avatar's passport decides who has an id. What is kept here gives a request its key, turns a second claimant away
-//! early, and says when an event, which names only an id, can be trusted to answer a request.
+//! Only the avatar's session record decides who has an id. What is kept here gives a request its key, turns a second
+//! claimant away early, and says when an event, which names only an id, can be trusted to answer a request.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +12,7 @@ use super::actions::Asked;
 use crate::ClientId;
 use crate::cell::{Fingerprint, RequestKey};
 
-/// Several times what a passport records.
+/// Several times what a session record holds.
 const REMEMBERED: usize = 256;
 
 #[derive(Default)]
@@ -93,7 +93,8 @@ impl Ids {
         self.under(key.id).any(|(other, taken)| taken.may_be_saved && other.fingerprint != key.fingerprint)
     }
 
-    /// Whether an event with this request's id can be no other's. Those of earlier runs came before this run's welcome.
+    /// Whether an event with this request's id can be no other's. Those of earlier runs came before this run's session
+    /// reply.
     pub fn is_sole(&self, key: RequestKey) -> bool {
         Some(key.id) > self.forgotten && !self.has_a_rival(key)
     }

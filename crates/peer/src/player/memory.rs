@@ -27,9 +27,9 @@ impl Player {
 
     /// A change to what the player owns is noted at once. Any other only if `thorough`, since a view is kilobytes long.
     pub fn remember(&mut self, env: &mut Env, thorough: bool) {
-        // The mirror moves as packets come in, and the visit only once the turn is over.
+        // The replicated view moves as packets come in, and the visit only once the turn is over.
         if let Place::In(visit) = &self.place
-            && env.feeds.mirror(visit.cell).is_some_and(|mirror| mirror.version != visit.version)
+            && env.feeds.replicated_view(visit.cell).is_some_and(|replicated| replicated.version != visit.version)
         {
             self.follow_events(env);
             self.wake = env.net.now;
@@ -39,10 +39,10 @@ impl Player {
         }
         let Some(lead) = self.lead else { return };
         let scene = match &self.place {
-            Place::In(visit) if let Some(mirror) = env.feeds.mirror(visit.cell) => {
-                visit.scene(&env.feeds, env.routes.hint(visit.cell), mirror, self.actions.ids.last)
+            Place::In(visit) if let Some(replicated) = env.feeds.replicated_view(visit.cell) => {
+                visit.scene(&env.feeds, env.routes.hint(visit.cell), replicated, self.actions.ids.last)
             }
-            Place::Seeking { glimpse: Some(it), .. }
+            Place::Seeking { stale_read: Some(it), .. }
                 if self.seen(it.cell).is_some_and(|(_, seen)| seen == it.version) =>
             {
                 (**it).clone()
@@ -92,6 +92,6 @@ impl Player {
 
     /// What others see the avatar as, while it is in sight.
     pub fn name(&self, env: &Env) -> Option<String> {
-        env.feeds.mirror(self.cell()?)?.view.name(env.net.me.id)
+        env.feeds.replicated_view(self.cell()?)?.view.name(env.net.me.id)
     }
 }

@@ -1,8 +1,8 @@
 //! When the player's cell is last known to have committed, by the player's own clock.
 //!
-//! That something has arrived shows nothing, for it may have been long on the way. A welcome shows a commit after its
-//! knock was made. Knocks cost an entry each, so between them the cell's ticks carry that time forward, for as long as
-//! they are believable.
+//! That something has arrived shows nothing, for it may have been long on the way. A session reply shows a commit after
+//! its session request was made. Session requests cost an entry each, so between them the cell's ticks carry that time
+//! forward, for as long as they are believable.
 
 use std::time::Duration;
 
@@ -12,18 +12,19 @@ use wire::{Tick, Time};
 const LEAP: Duration = Duration::from_millis(300);
 
 pub(super) struct Proof {
-    knocked: Time,
-    /// No later than the commit of the last tick that the player has seen. `None` from a lapse until the next welcome.
+    requested: Time,
+    /// No later than the commit of the last tick that the player has seen. `None` from a lapse until the next session
+    /// reply.
     ticked: Option<Time>,
 }
 
 impl Proof {
     pub fn new(now: Time) -> Self {
-        Self { knocked: now, ticked: Some(now) }
+        Self { requested: now, ticked: Some(now) }
     }
 
     pub fn committed(&self) -> Time {
-        self.ticked.map_or(self.knocked, |ticked| ticked.max(self.knocked))
+        self.ticked.map_or(self.requested, |ticked| ticked.max(self.requested))
     }
 
     /// The view has become stale. Over a long gap two clocks can part by any amount, and no leap would show it.
@@ -31,17 +32,17 @@ impl Proof {
         self.ticked = None;
     }
 
-    /// A knock made at `knocked` was committed at tick `of`, while the player has only `seen` some tick.
-    pub fn on_welcome(&mut self, knocked: Time, of: Tick, seen: Tick) {
-        self.knocked = self.knocked.max(knocked);
-        // The ticks that lead up to the welcome are still to come, and must not be counted on top of it.
+    /// A session request made at `requested` was committed at tick `of`, while the player has only `seen` some tick.
+    pub fn on_session_reply(&mut self, requested: Time, of: Tick, seen: Tick) {
+        self.requested = self.requested.max(requested);
+        // The ticks that lead up to the session reply are still to come, and must not be counted on top of it.
         let unseen = u64::try_from(between(seen, of).as_micros()).unwrap_or(u64::MAX);
-        self.ticked = self.ticked.max(Some(Time(knocked.0.saturating_sub(unseen))));
+        self.ticked = self.ticked.max(Some(Time(requested.0.saturating_sub(unseen))));
     }
 
     pub fn on_ticks(&mut self, now: Time, from: Tick, to: Tick) {
         let carried = self.ticked.map(|ticked| ticked + between(from, to));
-        self.ticked = carried.map(|carried| if carried - now > LEAP { self.knocked } else { carried.min(now) });
+        self.ticked = carried.map(|carried| if carried - now > LEAP { self.requested } else { carried.min(now) });
     }
 }
 
@@ -58,19 +59,19 @@ mod tests {
     }
 
     #[test]
-    fn ticks_that_a_welcome_has_overtaken_are_not_counted_twice() {
+    fn ticks_that_a_session_reply_has_overtaken_are_not_counted_twice() {
         let mut proof = Proof::new(at(0));
-        proof.on_welcome(at(10), Tick(130), Tick(100));
+        proof.on_session_reply(at(10), Tick(130), Tick(100));
         proof.on_ticks(at(14), Tick(100), Tick(140));
         assert_eq!(proof.committed(), at(11));
     }
 
     #[test]
-    fn after_a_lapse_only_the_ticks_since_a_welcome_count() {
+    fn after_a_lapse_only_the_ticks_since_a_session_reply_count() {
         let mut proof = Proof::new(at(0));
         proof.lapse();
         proof.on_ticks(at(20), Tick(0), Tick(180));
-        proof.on_welcome(at(4), Tick(180), Tick(180));
+        proof.on_session_reply(at(4), Tick(180), Tick(180));
         proof.on_ticks(at(20), Tick(180), Tick(190));
         assert_eq!(proof.committed(), at(5));
     }
@@ -78,7 +79,7 @@ mod tests {
     #[test]
     fn ticks_that_leap_prove_nothing() {
         let mut proof = Proof::new(at(0));
-        proof.on_welcome(at(10), Tick(100), Tick(100));
+        proof.on_session_reply(at(10), Tick(100), Tick(100));
         proof.on_ticks(at(12), Tick(100), Tick(120));
         assert_eq!(proof.committed(), at(12));
         proof.on_ticks(at(14), Tick(120), Tick(900));

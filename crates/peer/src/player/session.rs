@@ -6,29 +6,31 @@ use protocol::{Admission, Scene};
 use wire::{CellId, Index, Time, encode};
 
 use super::visit::{Visit, has_attachment};
-use super::{KNOCK_AGAIN, KNOCKS_A_HOME, Knock, LastSeen, Place, Player, TRIMMINGS};
+use super::{LastSeen, Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
 use crate::cell::Whereabouts;
 use crate::disk::Record;
 use crate::env::Env;
-use crate::message::{Entrance, Message, Petition, RouteTalk, Welcome};
+use crate::message::{CellRequest, Entrance, Message, RouteTalk, SessionReply};
 
-const SLOWEST_KNOCK: Duration = Duration::from_secs(2);
+const SLOWEST_REQUEST: Duration = Duration::from_secs(2);
 
 impl Player {
-    /// Returns the knock whose welcome will be later than anything saved so far. Only the last knock's welcome ends a
-    /// lapse, so one that is under way is answered first, or a client that kept asking would keep the view stale.
+    /// Returns the session request whose reply will be later than anything saved so far. Only the last one's reply ends
+    /// a lapse, so one that is under way is answered first, or a client that kept asking would keep the view stale.
     pub(super) fn ask_for_a_client(&mut self, now: Time) -> u32 {
         self.wake = self.wake.min(now);
-        self.awaited_knock = if self.is_knock_under_way() { self.asked + 1 } else { self.ask(now) };
-        self.awaited_knock
+        self.awaited_request = if self.is_request_under_way() { self.asked + 1 } else { self.ask(now) };
+        self.awaited_request
     }
 
-    pub(super) fn is_knock_under_way(&self) -> bool {
-        let is_unwelcomed = matches!(&self.place, Place::In(visit) if visit.fresh < self.asked);
-        self.knock.as_ref().is_some_and(|knock| self.welcome.is_some() || is_unwelcomed && knock.unanswered > 0)
+    pub(super) fn is_request_under_way(&self) -> bool {
+        let lacks_reply = matches!(&self.place, Place::In(visit) if visit.fresh < self.asked);
+        self.session_request
+            .as_ref()
+            .is_some_and(|request| self.session_reply.is_some() || lacks_reply && request.unanswered > 0)
     }
 
-    /// Knocks anew, so that the welcome is later than anything saved so far.
+    /// Sends a new session request, so that the reply is later than anything saved so far.
     pub(super) fn ask(&mut self, now: Time) -> u32 {
         if !self.is_wanted {
             self.able_at = now;
@@ -36,35 +38,36 @@ impl Player {
         (self.is_wanted, self.asked, self.asked_at) = (true, self.asked + 1, now);
         // The count leads to the avatar's home, so an impatient client must not keep it from rising.
         let is_lost = matches!(self.place, Place::Seeking { .. });
-        let unanswered = self.knock.as_ref().filter(|_| is_lost).map_or(0, |knock| knock.unanswered);
-        (self.knock, self.wake) = (Some(Knock { at: now, unanswered }), self.wake.min(now));
+        let unanswered = self.session_request.as_ref().filter(|_| is_lost).map_or(0, |request| request.unanswered);
+        (self.session_request, self.wake) = (Some(SessionRequest { at: now, unanswered }), self.wake.min(now));
         self.asked
     }
 
-    pub(super) fn knock_at(&mut self, time: Time) {
-        self.knock = Some(Knock { at: time, unanswered: 0 });
+    pub(super) fn request_session_at(&mut self, time: Time) {
+        self.session_request = Some(SessionRequest { at: time, unanswered: 0 });
         self.wake = self.wake.min(time);
     }
 
-    /// Makes use of a welcome once the mirror has caught up with it. Returns when to stop waiting for trimmings.
-    pub(super) fn take_welcome(&mut self, env: &mut Env) -> Time {
+    /// Makes use of a session reply once the replicated view has caught up with it. Returns when to stop waiting for
+    /// trimmings.
+    pub(super) fn take_session_reply(&mut self, env: &mut Env) -> Time {
         let now = env.net.now;
-        let Some((cell, welcome, since)) = &self.welcome else { return Time::NEVER };
+        let Some((cell, reply, since)) = &self.session_reply else { return Time::NEVER };
         let (cell, impatient) = (*cell, *since + TRIMMINGS);
-        let lead = Whereabouts { cell, crossings: welcome.crossings };
+        let lead = Whereabouts { cell, crossings: reply.crossings };
         if self.lead != Some(lead) {
             if matches!(self.place, Place::In(_)) && now < impatient {
                 return impatient;
             }
-            self.follow_lead(env, lead, now + KNOCK_AGAIN);
+            self.follow_lead(env, lead, now + REQUEST_AGAIN);
         }
 
-        let Some((_, welcome, _)) = &self.welcome else { return Time::NEVER };
+        let Some((_, reply, _)) = &self.session_reply else { return Time::NEVER };
         match &mut self.place {
-            Place::In(visit) if visit.version >= welcome.version => {
-                visit.fresh = visit.fresh.max(welcome.asked);
+            Place::In(visit) if visit.version >= reply.version => {
+                visit.fresh = visit.fresh.max(reply.asked);
                 if visit.fresh >= self.asked {
-                    (visit.stale, visit.heard, self.knock) = (None, now, None);
+                    (visit.stale, visit.heard, self.session_request) = (None, now, None);
                     visit.moved = visit.moved.max(self.asked_at);
                 }
             }
@@ -74,32 +77,34 @@ impl Player {
                     self.actions.send_afresh();
                     env.disk.put_casually(Record::Whereabouts, encode(&(lead, self.login.number, self.era)));
                 }
-                let Some(mirror) = env.feeds.mirror(cell).filter(|mirror| mirror.version >= welcome.version) else {
+                let Some(replicated) =
+                    env.feeds.replicated_view(cell).filter(|replicated| replicated.version >= reply.version)
+                else {
                     return Time::NEVER;
                 };
-                if !has_attachment(&env.feeds, mirror) && now < impatient {
+                if !has_attachment(&env.feeds, replicated) && now < impatient {
                     return impatient;
                 }
-                if let Some((_, welcome, _)) = self.welcome.take() {
-                    // A welcome that came unasked is current for those who were already subscribed.
-                    let fresh = if welcome.asked == 0 { self.confirmed() } else { welcome.asked };
-                    (self.place, self.knock) =
-                        (Place::In(Visit::begin(now, cell, Welcome { asked: fresh, ..*welcome })), None);
+                if let Some((_, reply, _)) = self.session_reply.take() {
+                    // A session reply that came unasked is current for those who were already subscribed.
+                    let fresh = if reply.asked == 0 { self.confirmed() } else { reply.asked };
+                    (self.place, self.session_request) =
+                        (Place::In(Visit::begin(now, cell, SessionReply { asked: fresh, ..*reply })), None);
                     self.follow_events(env);
                 }
             }
             Place::Out(..) => {}
         }
-        self.welcome = None;
+        self.session_reply = None;
         Time::NEVER
     }
 
-    /// The last knock that nobody is still waiting on.
+    /// The last session request that nobody is still waiting on.
     fn confirmed(&self) -> u32 {
         self.viewers.earliest_asked().map_or(self.asked, |asked| asked - 1)
     }
 
-    pub(super) fn tend_knock(&mut self, env: &mut Env) -> Time {
+    pub(super) fn tend_session_request(&mut self, env: &mut Env) -> Time {
         let now = env.net.now;
         if !self.is_wanted || self.admission != Admission::Admitted {
             return Time::NEVER;
@@ -107,15 +112,15 @@ impl Player {
         if let Some((_, until)) = self.inviter.filter(|&(_, until)| now < until) {
             return until;
         }
-        let Some(knock) = self.knock.as_mut().filter(|knock| now >= knock.at) else {
-            return self.knock.as_ref().map_or(Time::NEVER, |knock| knock.at);
+        let Some(request) = self.session_request.as_mut().filter(|request| now >= request.at) else {
+            return self.session_request.as_ref().map_or(Time::NEVER, |request| request.at);
         };
-        let unanswered = knock.unanswered;
-        *knock = Knock {
-            at: now + (KNOCK_AGAIN + KNOCK_AGAIN * unanswered / 4).min(SLOWEST_KNOCK),
+        let unanswered = request.unanswered;
+        *request = SessionRequest {
+            at: now + (REQUEST_AGAIN + REQUEST_AGAIN * unanswered / 4).min(SLOWEST_REQUEST),
             unanswered: unanswered + 1,
         };
-        let again = knock.at;
+        let again = request.at;
 
         let home = self.home(env);
         let cell = self.cell().unwrap_or(home);
@@ -124,7 +129,7 @@ impl Player {
             env.doubt(cell);
         }
         // The avatar may have left unseen, so long ago that the cell has forgotten where to.
-        if cell != home && unanswered % KNOCKS_A_HOME == KNOCKS_A_HOME - 1 {
+        if cell != home && unanswered % REQUESTS_A_HOME == REQUESTS_A_HOME - 1 {
             self.enter(env, home);
             env.doubt(home);
         }
@@ -133,7 +138,7 @@ impl Player {
                 env.net.send(&voter, Message::Route(cell, RouteTalk::Peek));
             }
             if let Some(LastSeen { crossings, scene }) = self.last_seen.as_deref().filter(|_| !self.logged_in) {
-                self.on_glimpse(*crossings, Scene { coordinator: None, ..scene.clone() });
+                self.on_stale_read(*crossings, Scene { coordinator: None, ..scene.clone() });
             }
         }
         again
@@ -142,16 +147,16 @@ impl Player {
     pub(super) fn enter(&mut self, env: &mut Env, cell: CellId) {
         let start = (!self.logged_in && cell == self.home(env)).then(|| Box::new(self.start.clone()));
         let vitals = env.net.links.own_vitals();
-        let (perch, roster) =
-            (env.feeds.perch(cell), env.routes.vouched(env.net.now, cell).map_or(Index(0), |hint| hint.roster));
+        let (perch, config) =
+            (env.feeds.perch(cell), env.routes.vouched(env.net.now, cell).map_or(Index(0), |hint| hint.config));
         let shown = if let Place::In(visit) = &self.place { Some(visit).filter(|it| it.cell == cell) } else { None };
-        self.seen.on_knock(cell, self.asked, shown.map(|visit| visit.version));
+        self.seen.on_session_request(cell, self.asked, shown.map(|visit| visit.version));
         let seen = self.seen.position(cell);
-        let entrance = Entrance { login: self.login, asked: self.asked, vitals, perch, roster, start, seen };
-        if env.petition(cell, Petition::Enter(Box::new(entrance)))
+        let entrance = Entrance { login: self.login, asked: self.asked, vitals, perch, config, start, seen };
+        if env.request(cell, CellRequest::Enter(Box::new(entrance)))
             && let Some(coordinator) = env.routes.coordinator(cell)
         {
-            env.feeds.tap_ahead(&mut env.net, cell, coordinator);
+            env.feeds.subscribe_ahead(&mut env.net, cell, coordinator);
         }
         self.spoke = env.net.now;
     }

@@ -62,7 +62,7 @@ pub(super) struct Shown {
     /// In this run, each with the turn at which it was last shown.
     cells: BTreeMap<CellId, (Extent, u64)>,
     turn: u64,
-    /// By earlier runs, the latest first. A welcome overrules these, since the cell may have been rolled back.
+    /// By earlier runs, the latest first. A session reply overrules these, since the cell may have been rolled back.
     earlier: Vec<(CellId, Extent)>,
     has_news: bool,
     /// The batch that has the last that was written.

@@ -11,7 +11,7 @@ use protocol::{Committed, Position, Reply, Scene, Staleness, Tag, Wait};
 use wire::{CellId, Epoch, Tick, Time, Version};
 
 use super::shown::{Extent, MAX_SEEN, Shown};
-use crate::feed::Mirror;
+use crate::feed::ReplicatedView;
 use crate::net::Net;
 use crate::{ClientId, Rare};
 
@@ -34,7 +34,7 @@ pub(super) struct Viewers {
 /// A wish for a view.
 #[derive(Clone, Copy)]
 struct Request {
-    /// The first of the player's knocks that was made after it.
+    /// The first of the player's session requests that was made after it.
     asked: u32,
     since: Time,
 }
@@ -54,14 +54,14 @@ enum Feed {
 
 /// What the player has to show just now.
 pub(super) struct Showing<'a> {
-    /// The last knock that this includes all before, unless it is stale.
+    /// The last session request that this includes all before, unless it is stale.
     pub fresh: u32,
     pub stale: Option<Staleness>,
     pub position: Position,
     pub epoch: Epoch,
     /// False while a new attachment is on its way.
     pub complete: bool,
-    /// `None` for a member's glimpse, which no events follow.
+    /// `None` for a member's stale read, which no events follow.
     pub history: Option<History<'a>>,
     pub scene: &'a dyn Fn() -> Scene,
 }
@@ -79,7 +79,7 @@ impl Showing<'_> {
 /// The events that led to what is shown.
 #[derive(Clone, Copy)]
 pub(super) struct History<'a> {
-    pub mirror: &'a Mirror,
+    pub replicated: &'a ReplicatedView,
     /// The avatar has been here from this version on. Of what it did elsewhere, earlier events do not tell.
     pub since: Version,
 }
@@ -160,7 +160,7 @@ impl Viewers {
         }
     }
 
-    /// The earliest knock that somebody waits for.
+    /// The earliest session request that somebody waits for.
     pub fn earliest_asked(&self) -> Option<u32> {
         let wanting = self.subscribers.values().filter_map(|subscriber| match subscriber.feed {
             Feed::Wanting { request, .. } => Some(request),
@@ -195,9 +195,10 @@ impl Viewers {
             self.shown.release_to(net, showing.position.cell, is_to_be_told);
         }
         let followed = showing.as_ref().map_or(Some(lapse), |showing| showing.stale);
-        // A cell that has welcomed this run has all that was committed before, unless it has been set back.
-        if let Some(welcomed) = showing.as_ref().filter(|it| it.history.is_some() && it.is_behind(&self.shown)) {
-            self.shown.overrule(welcomed.position.cell);
+        // A cell that has opened a session with this run has all that was committed before, unless it has been set
+        // back.
+        if let Some(opened) = showing.as_ref().filter(|it| it.history.is_some() && it.is_behind(&self.shown)) {
+            self.shown.overrule(opened.position.cell);
         }
         let showing = showing.filter(|it| !it.is_behind(&self.shown));
         // `Some(stale)` if the request can be met.
@@ -266,17 +267,19 @@ impl Viewers {
                     let resume = resume.take().filter(|it| it.cell == cell && stale.is_none() && is_one_history);
                     match resume
                         .zip(showing.history)
-                        .and_then(|(from, history)| Some((from.version, history, history.mirror.since(from.version)?)))
+                        .and_then(|(from, history)| {
+                            Some((from.version, history, history.replicated.since(from.version)?))
+                        })
                         .filter(|(from, history, _)| *from >= history.since)
                     {
-                        Some((version, History { mirror, .. }, missed)) => {
+                        Some((version, History { replicated, .. }, missed)) => {
                             net.reply(client, Reply::Resumed { cell, version, through: showing.position.version });
                             for recent in missed {
                                 net.reply(
                                     client,
                                     Reply::Events {
                                         cell,
-                                        epoch: mirror.epoch,
+                                        epoch: replicated.epoch,
                                         tick: recent.tick,
                                         events: recent.events_after(version),
                                     },
@@ -347,16 +350,17 @@ mod tests {
     fn what_a_resumed_client_was_sent_binds_every_later_view() {
         let (mut net, mut viewers) = (Net::of_a_lone_peer(), Viewers::default());
         let at = |version| Position { cell: CELL, version: Version(version) };
-        let mirror = Mirror::new(Box::new(rules::Cell::new(&net.world, CELL).view()), Version(41), Tick(0), Epoch(1));
-        let serve = |viewers: &mut Viewers, net: &mut Net, position, stale, mirror: Option<&Mirror>| {
-            let history = mirror.map(|mirror| History { mirror, since: Version(0) });
+        let replicated =
+            ReplicatedView::new(Box::new(rules::Cell::new(&net.world, CELL).view()), Version(41), Tick(0), Epoch(1));
+        let serve = |viewers: &mut Viewers, net: &mut Net, position, stale, replicated: Option<&ReplicatedView>| {
+            let history = replicated.map(|replicated| History { replicated, since: Version(0) });
             let scene = || panic!("a view of {position:?} was shown");
             let showing =
                 Showing { fresh: 1, stale, position, epoch: Epoch(1), complete: true, history, scene: &scene };
             viewers.serve(net, Some(showing), Wait::Joining, Staleness::OutOfTouch);
         };
         viewers.subscribe(net.now, ClientId(1), 1, Some(at(41)), Vec::new());
-        serve(&mut viewers, &mut net, at(41), None, Some(&mirror));
+        serve(&mut viewers, &mut net, at(41), None, Some(&replicated));
         assert!(matches!(net.effects[..], [Effect::Reply(_, Reply::Resumed { .. })]));
 
         viewers.look(&mut net, ClientId(2), 1, 2);

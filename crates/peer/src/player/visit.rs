@@ -8,25 +8,26 @@ use wire::{ActionId, Blob, Bytes, CellId, Data, Tick, Time, Version};
 
 use super::actions::Actions;
 use super::viewers::Viewers;
-use crate::feed::{Feeds, Mirror};
-use crate::message::{Hint, Welcome};
+use crate::feed::{Feeds, ReplicatedView};
+use crate::message::{Hint, SessionReply};
 use crate::net::Net;
 
 pub(super) struct Visit {
     pub cell: CellId,
     pub version: Version,
-    /// The version of the first welcome.
+    /// The version of the first session reply.
     pub began: Version,
-    /// Zero until the mirror has been followed once.
+    /// Zero until the replicated view has been followed once.
     pub tick: Tick,
-    welcomed: Tick,
+    opened: Tick,
     present: bool,
     private: Bytes,
-    /// The last knock whose welcome we have caught up with.
+    /// The last session request whose reply we have caught up with.
     pub fresh: u32,
-    /// When the cell last moved on, or a welcome came.
+    /// When the cell last moved on, or a session reply came.
     pub heard: Time,
-    /// The same, but a welcome counts only from its knock: one that is late must not put off the stale mark.
+    /// The same, but a session reply counts only from its session request: one that is late must not put off the stale
+    /// mark.
     pub moved: Time,
     pub stale: Option<Staleness>,
 }
@@ -34,19 +35,19 @@ pub(super) struct Visit {
 pub(super) enum Progress {
     Stayed,
     Departed(CellId),
-    /// The mirror has started afresh, and the events between are lost to us.
+    /// The replicated view has started afresh, and the events between are lost to us.
     Gap,
 }
 
 impl Visit {
-    pub fn begin(now: Time, cell: CellId, welcome: Welcome) -> Self {
-        let Welcome { version, tick: welcomed, present, private, asked, .. } = welcome;
+    pub fn begin(now: Time, cell: CellId, reply: SessionReply) -> Self {
+        let SessionReply { version, tick: opened, present, private, asked, .. } = reply;
         Self {
             cell,
             version,
             began: version,
             tick: Tick(0),
-            welcomed,
+            opened,
             present,
             private,
             fresh: asked,
@@ -56,16 +57,16 @@ impl Visit {
         }
     }
 
-    /// Takes in the mirror's events up to its end, or up to the player's own departure.
+    /// Takes in the replicated view's events up to its end, or up to the player's own departure.
     pub fn follow(
         &mut self,
         game: &dyn Game,
         net: &mut Net,
-        mirror: &Mirror,
+        replicated: &ReplicatedView,
         actions: &mut Actions,
         viewers: &mut Viewers,
     ) -> Progress {
-        let Some(missed) = mirror.since(self.version) else { return Progress::Gap };
+        let Some(missed) = replicated.since(self.version) else { return Progress::Gap };
         for recent in missed {
             let events = recent.events_after(self.version);
             if events.is_empty() {
@@ -86,7 +87,7 @@ impl Visit {
                 }
             }
             let shown = departure.map_or(events.clone(), |(last, _)| events[..=last].into());
-            viewers.pass_on(net, self.cell, mirror.epoch, recent.tick, &shown);
+            viewers.pass_on(net, self.cell, replicated.epoch, recent.tick, &shown);
             (self.tick, self.heard, self.moved) = (recent.tick, net.now, net.now);
             for (id, committed) in own.into_iter().filter_map(|it| Some((it.action?, it))) {
                 actions.witness(game, net, self.cell, id, committed);
@@ -95,39 +96,45 @@ impl Visit {
                 return Progress::Departed(to);
             }
         }
-        if mirror.tick > self.tick {
-            (self.tick, self.heard, self.moved) = (mirror.tick, net.now, net.now);
-            viewers.pass_on(net, self.cell, mirror.epoch, self.tick, &Arc::default());
+        if replicated.tick > self.tick {
+            (self.tick, self.heard, self.moved) = (replicated.tick, net.now, net.now);
+            viewers.pass_on(net, self.cell, replicated.epoch, self.tick, &Arc::default());
         }
         Progress::Stayed
     }
 
-    /// The latest tick that this visit is known to have reached, by its welcome or its events.
+    /// The latest tick that this visit is known to have reached, by its session reply or its events.
     pub fn counted(&self) -> Tick {
-        self.tick.max(self.welcomed)
+        self.tick.max(self.opened)
     }
 
     pub fn is_out_of_sight(&self) -> bool {
         !self.present
     }
 
-    pub fn scene(&self, feeds: &Feeds, hint: Option<&Hint>, mirror: &Mirror, last_action: ActionId) -> Scene {
-        let attachment = match mirror.view.attachment().and_then(|attachment| feeds.attachment(attachment.hash)) {
+    pub fn scene(
+        &self,
+        feeds: &Feeds,
+        hint: Option<&Hint>,
+        replicated: &ReplicatedView,
+        last_action: ActionId,
+    ) -> Scene {
+        let attachment = match replicated.view.attachment().and_then(|attachment| feeds.attachment(attachment.hash)) {
             Some(Blob::Bytes(bytes)) => Data(bytes.clone()),
             _ => Data::default(),
         };
         Scene {
             cell: self.cell,
-            epoch: hint.map_or(mirror.epoch, |hint| hint.epoch.max(mirror.epoch)),
+            epoch: hint.map_or(replicated.epoch, |hint| hint.epoch.max(replicated.epoch)),
             version: self.version,
             tick: self.tick,
             stale: self.stale,
             coordinator: hint
-                .filter(|hint| hint.epoch >= mirror.epoch)
+                .filter(|hint| hint.epoch >= replicated.epoch)
                 .and_then(|hint| hint.coordinator)
                 .map(|it| it.id),
             voters: hint.iter().flat_map(|hint| &hint.voters).map(|voter| voter.id).collect(),
-            view: mirror.view.save(),
+            view: replicated.view.save(),
             private: self.private.clone(),
             attachment,
             last_action,
@@ -136,8 +143,8 @@ impl Visit {
 }
 
 /// Whether all that a newcomer must see has arrived.
-pub(super) fn has_attachment(feeds: &Feeds, mirror: &Mirror) -> bool {
-    mirror.view.attachment().is_none_or(|attachment| feeds.attachment(attachment.hash).is_some())
+pub(super) fn has_attachment(feeds: &Feeds, replicated: &ReplicatedView) -> bool {
+    replicated.view.attachment().is_none_or(|attachment| feeds.attachment(attachment.hash).is_some())
 }
 
 #[cfg(test)]
@@ -151,14 +158,15 @@ mod tests {
     fn a_scene_never_names_the_coordinator_of_an_earlier_epoch() {
         let (net, cell, feeds) = (Net::of_a_lone_peer(), CellId(0), Feeds::new(&rules::Driftmoor));
         let (version, tick, now) = (Version(0), Tick(0), net.now);
-        let mirror = Mirror::new(Box::new(rules::Cell::new(&net.world, cell).view()), version, tick, Epoch(5));
+        let replicated =
+            ReplicatedView::new(Box::new(rules::Cell::new(&net.world, cell).view()), version, tick, Epoch(5));
         let private = Bytes::new();
         let visit = Visit {
             cell,
             version,
             began: version,
             tick,
-            welcomed: tick,
+            opened: tick,
             present: true,
             private,
             fresh: 1,
@@ -167,7 +175,8 @@ mod tests {
             stale: None,
         };
         let named_by_a_route_of = |epoch| {
-            let scene = visit.scene(&feeds, Some(&Hint::of_coordinator(Epoch(epoch), net.me)), &mirror, ActionId(0));
+            let scene =
+                visit.scene(&feeds, Some(&Hint::of_coordinator(Epoch(epoch), net.me)), &replicated, ActionId(0));
             (scene.epoch, scene.coordinator)
         };
         assert_eq!(named_by_a_route_of(4), (Epoch(5), None));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wire::{CellId, Contact, PeerId, Time};
 
-use crate::message::{Message, Petition, ThawTalk};
+use crate::message::{CellRequest, Message, ThawTalk};
 
 /// Long enough for the slowest way of coming to believe a sender.
 const HELD_FOR: Duration = Duration::from_secs(6);
@@ -70,11 +70,11 @@ impl Claims {
 
 /// What a custodian may make of a message meanwhile, since a frozen cell's voter may be gone before anybody can name it.
 pub(super) fn for_a_custodian(message: &Message) -> Option<Message> {
-    let Message::Petition(custodian, Petition::Thaw(ward, talk)) = message else { return None };
+    let Message::Request(custodian, CellRequest::Thaw(ward, talk)) = message else { return None };
     let claim = match talk {
-        ThawTalk::Begin(hint) => ThawTalk::Claim(hint.roster, None),
-        ThawTalk::Promise(promise) => ThawTalk::Claim(promise.manifest.rank.roster, Some(promise.clone())),
+        ThawTalk::Begin(hint) => ThawTalk::Claim(hint.config, None),
+        ThawTalk::Promise(promise) => ThawTalk::Claim(promise.manifest.rank.config, Some(promise.clone())),
         _ => return None,
     };
-    Some(Message::Petition(*custodian, Petition::Thaw(*ward, claim)))
+    Some(Message::Request(*custodian, CellRequest::Thaw(*ward, claim)))
 }

@@ -1,6 +1,7 @@
 //! The eras of this peer's replicas, in a world that was rolled back under disk format 16.
 //!
-//! A history that was given up may run on elsewhere, with more rosters than ours, and answer before the one that went on.
+//! A history that was given up may run on elsewhere, with more configurations than ours, and answer before the one that
+//! went on.
 
 use group::Era;
 use wire::{CellId, Epoch, Map};

@@ -4,10 +4,10 @@
 //!
 //! A route also says who may *speak for* its cell. It begins as hearsay, which is good enough to send to: a wrong route
 //! costs a round trip, since only a real coordinator can commit. It is *vouched for* once two witnesses agree (see
-//! `witnesses`). From then on only the voters that it names can change it, or two witnesses of a later roster. A
+//! `witnesses`). From then on only the voters that it names can change it, or two witnesses of a later configuration. A
 //! message from anybody else is held (see `claims`) while the cell is asked about its sender.
 //!
-//! Even hearsay is dialled and sent petitions, so it is not taken from everybody, nor without end (see `tellers`).
+//! Even hearsay is dialled and sent requests, so it is not taken from everybody, nor without end (see `tellers`).
 
 mod claims;
 mod crowd;
@@ -31,7 +31,7 @@ use self::eras::Eras;
 use self::tellers::Tellers;
 use self::witnesses::Witnesses;
 pub(crate) use self::witnesses::may_second;
-use crate::message::{Hint, InviteRequest, Message, Petition, RouteTalk, Stall};
+use crate::message::{CellRequest, Hint, InviteRequest, Message, RouteTalk, Stall};
 use crate::net::{Net, Signal};
 
 /// A search ends when nobody has wanted the cell for this long.
@@ -72,7 +72,7 @@ struct Route {
     witnesses: Option<Box<Witnesses>>,
     /// One who has been expelled and seems to be all that hosts the cell. Until then it may invite us, and nothing else.
     expelled_host: Option<Box<(PeerId, Time)>>,
-    /// A petition has been kept back until the coordinator has shown its lineage.
+    /// A request has been kept back until the coordinator has shown its lineage.
     has_withheld: bool,
     used: Time,
     trusted_until: Time,
@@ -122,7 +122,7 @@ impl Routes {
     }
 
     pub fn on_stalled(&mut self, now: Time, cell: CellId, teller: PeerId, stall: Stall) {
-        let is_sound = stall.needed as usize <= stall.absent.len() && stall.absent.len() <= group::Roster::MAX;
+        let is_sound = stall.needed as usize <= stall.absent.len() && stall.absent.len() <= group::Configuration::MAX;
         let is_better = self.stall(now, cell).is_none_or(|known| known.weight() <= stall.weight());
         if let Some(route) = self.routes.get_mut(&cell).filter(|it| is_sound && is_better && it.hint.names(teller)) {
             route.stall = Some(Box::new((stall, now + STALL_LASTS)));
@@ -143,20 +143,20 @@ impl Routes {
         self.routes.keys().any(|&cell| self.heeds(net, cell, peer) || self.may_hand_on(net.now, cell, peer))
     }
 
-    pub fn petition(&mut self, net: &mut Net, cell: CellId, petition: Petition) -> bool {
+    pub fn request(&mut self, net: &mut Net, cell: CellId, request: CellRequest) -> bool {
         self.renew(net, cell);
         let coordinator = self.coordinator(cell);
         match coordinator.filter(|coordinator| net.standing(coordinator.id) != Standing::Down) {
             // A permit is half of a key to the world, and a letter is for its players. No route is good enough for them.
             Some(coordinator)
-                if matches!(petition, Petition::Invites(_, InviteRequest::Record(_)) | Petition::Mail(..))
+                if matches!(request, CellRequest::Invites(_, InviteRequest::Record(_)) | CellRequest::Mail(..))
                     && coordinator.id != net.me.id
                     && !net.lineages.is_admitted(coordinator.id) =>
             {
                 self.route(net, cell).has_withheld = true;
                 net.ask_lineage(&coordinator)
             }
-            Some(coordinator) => net.send(&coordinator, Message::Petition(cell, petition)),
+            Some(coordinator) => net.send(&coordinator, Message::Request(cell, request)),
             None => {
                 self.doubt(net, cell);
                 return false;
@@ -220,10 +220,10 @@ impl Routes {
         let known = &mut route.hint;
         let before = (known.epoch, known.coordinator.map(|coordinator| coordinator.id));
 
-        if hint.roster >= known.roster && (hint.roster > Index(0) || !hint.voters.is_empty()) {
+        if hint.config >= known.config && (hint.config > Index(0) || !hint.voters.is_empty()) {
             if !hint.voters.is_empty() {
-                (known.roster, known.voters, route.teller) = (hint.roster, hint.voters, Some(teller));
-                known.voters.truncate(group::Roster::MAX);
+                (known.config, known.voters, route.teller) = (hint.config, hint.voters, Some(teller));
+                known.voters.truncate(group::Configuration::MAX);
             }
             known.footing = hint.footing;
         }
@@ -251,7 +251,7 @@ impl Routes {
                 if vouched && !confirmed && route.search.is_some() {
                     net.send(
                         &coordinator,
-                        Message::Route(cell, RouteTalk::Where { doubt: false, roster: known.roster }),
+                        Message::Route(cell, RouteTalk::Where { doubt: false, config: known.config }),
                     );
                 }
             }

@@ -10,21 +10,21 @@ use wire::{CellId, Time};
 
 use super::{LOOK_AGAIN, Lookup, Route, Routes, UNLED_FOR};
 use crate::cell::tree;
-use crate::message::{Hint, Message, Petition};
+use crate::message::{CellRequest, Hint, Message};
 use crate::net::Net;
 
 /// Longer than it takes to ask again.
 const DISOWNED_FOR: Duration = Duration::from_secs(30);
 
 impl Routes {
-    /// A cell that is born anew counts its rosters from the start. So a route that leads only to what is left of its first
-    /// birth lapses against witnesses of a group that runs.
+    /// A cell that is born anew counts its configurations from the start. So a route that leads only to what is left of
+    /// its first birth lapses against witnesses of a group that runs.
     pub(super) fn yield_to_a_later_era(&mut self, now: Time, cell: CellId, hint: &Hint) {
         if let Some(Route { hint: known, vouched_until, .. }) = self.routes.get_mut(&cell)
             && known.coordinator.is_none()
             && (known.is_stranded() || known.voters.is_empty())
             && hint.coordinator.is_some()
-            && hint.roster < known.roster
+            && hint.config < known.config
             && Era::of(hint.epoch) > Era::of(known.epoch)
         {
             *vouched_until = now;
@@ -63,7 +63,7 @@ impl Routes {
         let unborn =
             |route: &Route| route.missed.is_some() && route.search.as_ref().is_some_and(|search| search.needed);
         if let Some(parent) = tree::parent(cell).filter(|_| self.routes.get(&cell).is_some_and(unborn))
-            && self.petition(net, parent, Petition::Beget(cell))
+            && self.request(net, parent, CellRequest::CreateChild(cell))
             && self.routes[&cell].search.as_ref().is_some_and(|search| search.round % 4 == 3)
         {
             self.doubt(net, parent);
@@ -74,7 +74,7 @@ impl Routes {
         let is_due = |it: &Route| it.missed.is_some() && it.search.as_ref().is_some_and(|it| it.is_check && !it.needed);
         let Some(parent) = tree::parent(cell).filter(|_| self.routes.get(&cell).is_some_and(is_due)) else { return };
         if let Some(coordinator) = self.coordinator(parent) {
-            net.send(&coordinator, Message::Petition(parent, Petition::IsBorn(cell)));
+            net.send(&coordinator, Message::Request(parent, CellRequest::IsBorn(cell)));
         }
         self.search(net, parent);
         self.routes.get_mut(&parent).and_then(|it| it.search.as_mut()).into_iter().for_each(|it| it.is_check = true);

@@ -102,10 +102,10 @@ impl Routes {
             let hearsay = net.now >= *vouched_until;
             let members = if doubt || hint.coordinator.is_none() { ASKED_A_ROUND.min(hint.voters.len()) } else { 0 };
             let others = hint.voters.iter().cycle().skip(search.round as usize * members).take(members);
-            let roster = if hearsay || hint.voters.len() < ASKED_A_ROUND || doubt && search.round % 4 == 3 {
+            let config = if hearsay || hint.voters.len() < ASKED_A_ROUND || doubt && search.round % 4 == 3 {
                 Index(0)
             } else {
-                hint.roster
+                hint.config
             };
             // Our own replica may have come to life since, or been handed the cell, and no other host may be there to say so.
             let own = (search.round == 0 || net.is_small_world() || hint.voters.is_empty()).then_some(net.me);
@@ -113,9 +113,9 @@ impl Routes {
             for asked in
                 hint.coordinator.iter().chain(others.filter(|&&voter| Some(voter) != hint.coordinator)).chain(&own)
             {
-                let roster = if *is_witnessed && asked.id == net.me.id { Index(0) } else { roster };
+                let config = if *is_witnessed && asked.id == net.me.id { Index(0) } else { config };
                 if payer.is_none_or(|payer| self.tellers.may_ask(net, payer, asked.id)) {
-                    net.send(asked, Message::Route(cell, RouteTalk::Where { doubt, roster }));
+                    net.send(asked, Message::Route(cell, RouteTalk::Where { doubt, config }));
                 }
             }
 

@@ -8,12 +8,12 @@ use wire::{CellId, Contact, Epoch, Index, PeerId, Time};
 use super::search::ASKED_A_ROUND;
 use super::witnesses::{self, Testimony};
 use super::{INTEREST, Routes, claims};
-use crate::message::{Hint, Message, Petition, RouteTalk, SeatTalk, Word};
+use crate::message::{CellMessage, CellRequest, Hint, Message, RouteTalk, SeatTalk};
 use crate::net::{Net, Signal};
 
-/// A roster is believed for this long, and so a voter that has left it.
+/// A configuration is believed for this long, and so a voter that has left it.
 const VOUCHED_FOR: Duration = Duration::from_secs(300);
-/// A crowd asks for its roster this often, so that it knows the heir before it is called.
+/// A crowd asks for its configuration this often, so that it knows the standby before it is called.
 const RENEW_IN_CROWD: Duration = Duration::from_secs(20);
 /// Asked to second a witness. The quicker will do.
 const SECONDS_ASKED: usize = 2;
@@ -33,9 +33,10 @@ impl Routes {
         self.routes.get(&cell).is_some_and(|route| now < route.unled_until)
     }
 
-    /// Whether the cell has lately been searched for a coordinator in vain, and `roster` is later than any that is known.
-    pub fn may_have_frozen_at(&self, now: Time, cell: CellId, roster: Index) -> bool {
-        self.is_unled(now, cell) && self.vouched(now, cell).is_none_or(|known| roster > known.roster)
+    /// Whether the cell has lately been searched for a coordinator in vain, and `config` is later than any that is
+    /// known.
+    pub fn may_have_frozen_at(&self, now: Time, cell: CellId, config: Index) -> bool {
+        self.is_unled(now, cell) && self.vouched(now, cell).is_none_or(|known| config > known.config)
     }
 
     /// Gives back a message that speaks for `cell` if its sender may. Otherwise it asks around, and the message comes
@@ -57,7 +58,8 @@ impl Routes {
         let first = self.claims.of(net.now, from.id) == 0;
         let known = self.vouched(net.now, cell);
         // An offer commits us to nothing, so one is taken on credit. The asking then overlaps two commits.
-        let offer = matches!(message, Message::Petition(_, Petition::Word { word: Word::Offer { .. }, .. }));
+        let offer =
+            matches!(message, Message::Request(_, CellRequest::FromCell { body: CellMessage::Offer { .. }, .. }));
         let (held, passed) = if offer && is_admitted && first && known.is_none() {
             (None, Some(message))
         } else {
@@ -71,7 +73,7 @@ impl Routes {
             // A host answers with its lineage, and is heeded from then on.
             _ if !is_heeded => {
                 self.open_search(net, cell, false, 1);
-                net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
+                net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, config: Index(0) }));
             }
             Some(account) => {
                 self.open_search(net, cell, false, 1);
@@ -101,7 +103,7 @@ impl Routes {
         let start = net.rng.usize(..=known.voters.len());
         let voters = known.voters.iter().cycle().skip(start).take(known.voters.len());
         let referee = known.coordinator.iter().chain(voters).find(|it| net.standing(it.id) == Standing::Up).copied();
-        let question = Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) });
+        let question = Message::Route(cell, RouteTalk::Where { doubt: false, config: Index(0) });
         if let Some(referee) = referee.filter(|_| vouched && first) {
             net.send(&referee, question);
             return self.open_search(net, cell, false, 2);
@@ -124,13 +126,13 @@ impl Routes {
             self.open_search(net, cell, false, 0);
         } else if net.now + VOUCHED_FOR >= route.vouched_until + every && net.now >= route.renew_at {
             route.renew_at = net.now + RENEW_IN_CROWD;
-            net.send(&coordinator, Message::Route(cell, RouteTalk::Where { doubt: false, roster: route.hint.roster }));
+            net.send(&coordinator, Message::Route(cell, RouteTalk::Where { doubt: false, config: route.hint.config }));
         }
     }
 
     pub(super) fn weigh(&mut self, net: &mut Net, cell: CellId, teller: Contact, mut hint: Hint, is_heeded: bool) {
-        hint.voters.truncate(group::Roster::MAX);
-        hint.voters.shrink_to(group::Roster::MAX);
+        hint.voters.truncate(group::Configuration::MAX);
+        hint.voters.shrink_to(group::Configuration::MAX);
         let own = teller.id == net.me.id;
         let known = self.routes.get(&cell).map(|route| &route.hint);
         if !own && self.eras.rules_out(cell, &hint) {
@@ -152,7 +154,7 @@ impl Routes {
             return self.vouch(net, cell, teller.id, hint);
         }
         let hearsay = known.is_none();
-        if !own && hint.roster > Index(0) && !hint.voters.is_empty() {
+        if !own && hint.config > Index(0) && !hint.voters.is_empty() {
             let witnesses = self.route(net, cell).witnesses.get_or_insert_default();
             let sound = witnesses.hear(net, cell, teller, hint.clone());
             if !sound.is_empty() {
@@ -190,7 +192,7 @@ impl Routes {
             route.hint = Hint { epoch: tried.map_or(Epoch(0), |_| hint.epoch), coordinator: tried, ..Hint::default() };
             route.witnesses = None;
         }
-        if hint.roster >= route.hint.roster && hint.roster > Index(0) {
+        if hint.config >= route.hint.config && hint.config > Index(0) {
             (route.vouched_until, route.missed) = (net.now + VOUCHED_FOR, None);
             // After a defunct host's word, only a lookup can find where the group has gone.
             route
@@ -205,12 +207,13 @@ impl Routes {
         net.signals.extend(proven.map(|(from, message)| Signal::Proven(from, message)));
     }
 
-    /// Witnesses can claim any roster and epoch, which nothing true would ever outdo. So their word lapses against a replica
-    /// of our own whose group works. If that has been left behind after all, its coordinator will say so.
+    /// Witnesses can claim any configuration and epoch, which nothing true would ever outdo. So their word lapses
+    /// against a replica of our own whose group works. If that has been left behind after all, its coordinator will say
+    /// so.
     fn prefer_own(&mut self, now: Time, cell: CellId, own: &Hint) {
         if let Some(route) = self.routes.get_mut(&cell).filter(|_| !own.voters.is_empty())
             && std::mem::take(&mut route.is_witnessed)
-            && (route.hint.roster > own.roster || route.hint.epoch > own.epoch)
+            && (route.hint.config > own.config || route.hint.epoch > own.epoch)
         {
             route.vouched_until = now;
         }
@@ -220,7 +223,7 @@ impl Routes {
         self.route(net, cell).witnesses = None;
         for Testimony { teller, hint, .. } in sound {
             self.yield_to_a_later_era(net.now, cell, &hint);
-            if self.vouched(net.now, cell).is_none_or(|known| hint.roster >= known.roster) {
+            if self.vouched(net.now, cell).is_none_or(|known| hint.config >= known.config) {
                 self.vouch(net, cell, teller.id, hint);
                 self.route(net, cell).is_witnessed = true;
             }
@@ -241,7 +244,7 @@ impl Routes {
         let asked = hint.coordinator.iter().chain(others).filter(|it| it.id != teller && it.id != net.me.id);
         for asked in asked.take(SECONDS_ASKED).collect::<Vec<_>>() {
             if !self.claims.are_about(cell) || self.tellers.may_ask(net, teller, asked.id) {
-                net.send(asked, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
+                net.send(asked, Message::Route(cell, RouteTalk::Where { doubt: false, config: Index(0) }));
             }
         }
     }

@@ -105,7 +105,7 @@ impl Testimony {
     fn yields_to(&self, other: &Self) -> bool {
         // One of a pair is defunct as soon as the other has lost its seat, but that may be taken back.
         let may_go_on = !other.hint.is_defunct() || other.hint.voters.len() <= 2;
-        self.hint.is_defunct() && self.hint.roster < other.hint.roster && may_go_on
+        self.hint.is_defunct() && self.hint.config < other.hint.config && may_go_on
     }
 
     fn names(&self, other: &Self) -> bool {

@@ -77,7 +77,7 @@ impl Remains {
         let (records, mut snapshots) = (self.records(), self.salvage().snapshots);
         snapshots.retain(|snapshot| {
             let key = stored::group_key(snapshot.cell);
-            records.0.get(&key).and_then(|roster| stored::group(key, roster)).is_none_or(|it| it.1.voters.len() <= 2)
+            records.0.get(&key).and_then(|config| stored::group(key, config)).is_none_or(|it| it.1.voters.len() <= 2)
         });
         snapshots.iter().flat_map(Snapshot::chunks).collect()
     }

@@ -182,7 +182,7 @@ impl Crew {
 
     /// As this peer knows them.
     pub fn voters(&self, of: char) -> String {
-        self.group(of).roster().voters().map(|voter| name(voter.contact.id)).collect()
+        self.group(of).config().voters().map(|voter| name(voter.contact.id)).collect()
     }
 
     pub fn is_saved(&self, text: &str) -> bool {

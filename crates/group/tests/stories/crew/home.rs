@@ -22,7 +22,7 @@ pub fn name(peer: PeerId) -> char {
 pub struct Home {
     pub running: bool,
     pub group: Option<Group>,
-    /// Kept for an image to fill.
+    /// Kept for a snapshot to fill.
     pub seat: Option<MemberId>,
     pub disk: Disk,
     /// Whether it has finished a write since its machine booted. Only that proves a disk current.

@@ -9,7 +9,7 @@ mod home;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use driftmoor_group::{Entry, Group, Image, Message, Notable, Output, Roster};
+use driftmoor_group::{Configuration, Entry, Group, LogSnapshot, Message, Notable, Output};
 pub use home::{Disk, Home, contact, name};
 use wire::{Bytes, Epoch, Index, MemberId, Planted, Rng, Time};
 
@@ -87,9 +87,9 @@ impl Crew {
             cuts: Vec::new(),
         };
         let founders: Vec<_> = voters.chars().map(|name| (seat(name), contact(name))).collect();
-        let image = Image::first(Roster::of_voters(&founders), Bytes::new(), Default::default());
+        let snapshot = LogSnapshot::first(Configuration::of_voters(&founders), Bytes::new(), Default::default());
         for name in voters.chars() {
-            let group = Group::fill(crew.now, seat(name), image.clone(), true, crew.rng.fork(), Planted::default());
+            let group = Group::fill(crew.now, seat(name), snapshot.clone(), true, crew.rng.fork(), Planted::default());
             crew.homes.insert(name, Home { running: true, group, ..Home::default() });
         }
         voters.chars().for_each(|name| crew.drive(name));
@@ -171,8 +171,8 @@ impl Crew {
         let (now, rng) = (self.now, self.rng.fork());
         let Some(home) = self.homes.get_mut(&to).filter(|home| home.running) else { return };
         let member = message.addressee();
-        if let Some(image) = message.image().filter(|_| home.group.is_none() && home.seat == Some(member)) {
-            home.group = Group::fill(now, member, image.clone(), true, rng, Planted::default());
+        if let Some(snapshot) = message.snapshot().filter(|_| home.group.is_none() && home.seat == Some(member)) {
+            home.group = Group::fill(now, member, snapshot.clone(), true, rng, Planted::default());
             home.seat.take_if(|_| home.group.is_some());
         }
         let kept = home.seat == Some(member);
@@ -224,7 +224,7 @@ impl Crew {
                     self.forks.push((name, home::name(other.id)));
                 }
                 Output::Noted(notable) => self.noted.push((name, notable)),
-                Output::RosterChanged | Output::SteppedDown | Output::Doubt(_) => {}
+                Output::ConfigurationChanged | Output::SteppedDown | Output::Doubt(_) => {}
             }
         }
         if removed {

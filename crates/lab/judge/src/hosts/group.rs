@@ -41,7 +41,7 @@ struct Shift {
     since: At,
     voters: Vec<Who>,
     /// All its voters, running or not.
-    roster: Vec<Who>,
+    config: Vec<Who>,
 }
 
 #[derive(Debug, Default)]
@@ -120,11 +120,11 @@ impl Group {
         let until = |end: At| self.shifts[first..].iter().take_while(move |shift| shift.since <= end);
         let ran: BTreeSet<_> = until(span.end).flat_map(|shift| &shift.voters).collect();
         // Those turns may also have committed the removal of one voter, which the disks show only later.
-        let shown = until(span.end).last().map_or(&[][..], |shift| &shift.roster[..]);
-        let is_next = |roster: &[_]| roster.len() + 1 == shown.len() && roster.iter().all(|it| shown.contains(it));
+        let shown = until(span.end).last().map_or(&[][..], |shift| &shift.config[..]);
+        let is_next = |config: &[_]| config.len() + 1 == shown.len() && config.iter().all(|it| shown.contains(it));
         until(span.end + DISK_LAG)
-            .filter(|shift| shift.since <= span.end || is_next(&shift.roster))
-            .any(|shift| shift.roster.iter().filter(|voter| ran.contains(voter)).count() > shift.roster.len() / 2)
+            .filter(|shift| shift.since <= span.end || is_next(&shift.config))
+            .any(|shift| shift.config.iter().filter(|voter| ran.contains(voter)).count() > shift.config.len() / 2)
     }
 
     /// When an outage began, and each time in it that other voters came to be the ones running.
@@ -149,9 +149,9 @@ impl Group {
         let ends_by_change = self.changed == at && self.outages.last().is_some_and(|outage| outage.end == At::NEVER);
         if silenced || ends_by_change && reads_late {
             let voters = self.working().map(|holder| holder.who).collect();
-            let roster = self.voters.iter().map(|(_, who)| *who).collect();
-            if self.shifts.last().is_none_or(|last| (&last.voters, &last.roster) != (&voters, &roster)) {
-                self.shifts.push(Shift { since: at, voters, roster });
+            let config = self.voters.iter().map(|(_, who)| *who).collect();
+            if self.shifts.last().is_none_or(|last| (&last.voters, &last.config) != (&voters, &config)) {
+                self.shifts.push(Shift { since: at, voters, config });
             }
         }
         match (silenced, self.outages.last_mut().filter(|outage| outage.end == At::NEVER)) {

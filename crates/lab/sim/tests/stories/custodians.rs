@@ -364,9 +364,9 @@ fn the_root_and_the_middle_cell_never_wait_for_each_other() {
 }
 
 /// Four voters go, and two more when two of the first have been shed, which leaves three of seven. One of the first then
-/// comes back, with its roster of nine, and is all that they lack.
+/// comes back, with its configuration of nine, and is all that they lack.
 #[test]
-fn a_voter_with_an_outdated_roster_is_released_for_the_majority_that_needs_it() {
+fn a_voter_with_an_outdated_configuration_is_released_for_the_majority_that_needs_it() {
     let (mut sim, cell) = world();
     let coordinator = sim.coordinator(cell).unwrap();
     let mut followers = voters_at(&sim, coordinator, cell);
@@ -546,7 +546,8 @@ fn a_thaw_is_called_off_though_the_holders_of_its_log_are_none_of_the_voters() {
     sim.assert_promises_kept();
 }
 
-/// The custodian knows the roster as it was before three voters were replaced. Those may be back, with their old logs.
+/// The custodian knows the configuration as it was before three voters were replaced. Those may be back, with their old
+/// logs.
 #[test]
 fn a_recruit_is_heard_though_it_comes_first_and_alone_to_a_frozen_cell() {
     for (do_the_shed_return, is_the_shedding_known) in [(false, false), (true, false), (true, true)] {
@@ -612,8 +613,8 @@ fn thaws_with_a_recruit_first(do_the_shed_return: bool, is_the_shedding_known: b
     has_thawed
 }
 
-/// Three voters are replaced, and are online throughout. So the roster that the custodian knows never lapses. Six voters
-/// then come in these turns, and the first three of the nine are the recruits.
+/// Three voters are replaced, and are online throughout. So the configuration that the custodian knows never lapses.
+/// Six voters then come in these turns, and the first three of the nine are the recruits.
 fn thaws_beside_the_shed(turns: &[&[usize]]) {
     let (mut sim, cell) = world();
     let (before, custodian) = (sim.voters(cell), sim.coordinator(ROOT).unwrap());
@@ -652,7 +653,7 @@ fn recruits_that_come_one_by_one_bear_each_other_out() {
     thaws_beside_the_shed(&[&[0], &[1], &[2], &[3], &[4], &[5]]);
 }
 
-/// The root knows the roster, and hears from none of it.
+/// The root knows the configuration, and hears from none of it.
 #[test]
 fn a_stranger_does_not_pass_for_a_cell_that_has_gone_silent_by_asking_for_its_thaw() {
     let (mut sim, cell) = world();

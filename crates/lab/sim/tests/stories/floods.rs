@@ -11,7 +11,7 @@ use wire::{ActionId, Data};
 use crate::telling::{Telling, secs};
 
 const PROMPT: Duration = Duration::from_millis(300);
-/// The number of the login that [`Demand::Knock`] makes.
+/// The number of the login that [`Demand::SessionRequest`] makes.
 const LOGIN: u32 = 1 << 20;
 
 /// For ten seconds, a player makes `a_second` demands of its cell's coordinator, while another there speaks to a third.
@@ -29,7 +29,7 @@ fn waits_during_flood(a_second: u64, demand: impl Fn(u64, &api::Audit) -> Demand
     let (coordinator, audit) = (sim.coordinator(cell).unwrap(), sim.audit_of(speaker, cell));
     assert!(![speaker, listener, flooder].contains(&coordinator));
     let victim = sim.contact(coordinator);
-    sim.tamper(flooder, |peer| peer.demand(victim, cell, Demand::Knock(1)));
+    sim.tamper(flooder, |peer| peer.demand(victim, cell, Demand::SessionRequest(1)));
 
     let (mut count, mut waits) = (0, Vec::new());
     let end = sim.now() + secs(10);
@@ -67,8 +67,8 @@ fn a_flood_of_lookups_leaves_the_others_prompt() {
 }
 
 #[test]
-fn a_flood_of_knocks_leaves_the_others_prompt() {
-    assert_others_stay_prompt(3000, |n, _| Demand::Knock(n as u32));
+fn a_flood_of_session_requests_leaves_the_others_prompt() {
+    assert_others_stay_prompt(3000, |n, _| Demand::SessionRequest(n as u32));
 }
 
 #[test]

@@ -70,7 +70,7 @@ pub fn seat(sim: &Sim, peer: PeerNo, cell: CellId) -> Option<MemberId> {
 /// A log of the liar and the victim alone.
 fn pair(sim: &Sim, (from, liar): (MemberId, PeerNo), (to, victim): (MemberId, PeerNo), epoch: Epoch) -> Forgery {
     let voters = vec![(from, sim.contact(liar)), (to, sim.contact(victim))];
-    // A peer takes no seat under a roster that is earlier than one it has left.
+    // A peer takes no seat under a configuration that is earlier than one it has left.
     let entries = if to.0 < 1000 { 1 + to.0 % 100 } else { 1 };
     Forgery { from, to, voters, learners: Vec::new(), entries, epoch, is_blank: false, is_returned: false }
 }
@@ -210,7 +210,7 @@ fn two_keys_that_take_turns_do_not_push_the_true_log_out() {
 }
 
 #[test]
-fn an_image_in_the_name_of_an_old_fellow_is_not_that_fellows_word() {
+fn a_snapshot_in_the_name_of_an_old_fellow_is_not_that_fellows_word() {
     let (mut sim, cell) = (Sim::story("peers.online = 12\nworld.cells_per_peer = 0.25\nworld.cell_kb = 0"), ROOT);
     sim.run_for(secs(10));
     let voters = sim.voters(cell);
@@ -262,7 +262,7 @@ fn an_image_in_the_name_of_an_old_fellow_is_not_that_fellows_word() {
 
 /// The liar has read a later log of the cell, so the chain is true.
 #[test]
-fn a_fellow_does_not_bear_out_its_own_chain_with_another_state_or_roster() {
+fn a_fellow_does_not_bear_out_its_own_chain_with_another_state_or_configuration() {
     for (is_blank, is_seated) in [(true, false), (false, true), (false, false)] {
         let (mut sim, liars, island) = friends_and_liars();
         let (away, fellow) = (PeerNo(2), PeerNo(1));

@@ -62,8 +62,8 @@ fn dials_drawn(mut sim: Sim, liar: PeerNo) -> u64 {
             let claim = (round % 10 == 1).then_some(Lie::Fenced);
             let voters = (0..4).map(nobody).chain([sim.contact(liar)]).collect();
             // Naming itself, and taking that back, begins a search too.
-            let rosters = [vec![sim.contact(liar)], Vec::new(), voters].into_iter().zip(u64::from(3 * round)..);
-            let hints = rosters.map(|(voters, number)| Lie::Hosts(voters, number));
+            let configs = [vec![sim.contact(liar)], Vec::new(), voters].into_iter().zip(u64::from(3 * round)..);
+            let hints = configs.map(|(voters, number)| Lie::Hosts(voters, number));
             tell(&mut sim, liar, FOUNDER, cell, claim.into_iter().chain(hints));
         }
         sim.run_for(secs(2) / 5);
@@ -173,7 +173,7 @@ fn the_expelled_have_no_more_copied_by_passing_a_seats_id_to_a_caller() {
         let to =
             tape.iter().filter(|it| it.1 == rogue).find_map(|(.., packet)| hostile::seat_in(&packet.head)).unwrap();
         let chunks = junk(cell, 640, 64 << 10);
-        tell(&mut sim, caller, FOUNDER, cell, [Lie::Image { to, chunks: chunks.clone(), is_later: false }]);
+        tell(&mut sim, caller, FOUNDER, cell, [Lie::Snapshot { to, chunks: chunks.clone(), is_later: false }]);
         sim.run_for(secs(1));
         awaits(&mut sim, cell, chunks[639])
     };
@@ -212,7 +212,7 @@ fn a_guest_has_only_a_few_dialled_by_naming_holders() {
 }
 
 #[test]
-fn an_image_of_a_million_empty_entries_is_too_heavy_to_wait() {
+fn a_snapshot_of_a_million_empty_entries_is_too_heavy_to_wait() {
     let mut sim = wide_world_of(3);
     for (cell, entries) in unborn(&sim, 2).into_iter().zip([100_000, 1_000_000]) {
         let chunks = junk(cell, 16_000, 1);
@@ -246,7 +246,7 @@ fn one_peers_offers_name_only_so_many_chunks_between_them() {
 }
 
 #[test]
-fn only_so_many_images_wait_for_their_chunks_and_one_sender_crowds_out_no_other() {
+fn only_so_many_snapshots_wait_for_their_chunks_and_one_sender_crowds_out_no_other() {
     let mut sim = wide_world_of(3);
     let cells = unborn(&sim, 13);
     // Each lacks many chunks, which weighs as a long state does and is quicker to send.

@@ -22,7 +22,7 @@ fn cells(sim: &Sim) -> impl Iterator<Item = CellId> + use<> {
     (0..sim.population().world().cells).map(CellId)
 }
 
-/// The others vanish one by one, each with the roster of its time. Then Bo's disk is lost.
+/// The others vanish one by one, each with the configuration of its time. Then Bo's disk is lost.
 fn dwindle(sim: &mut Sim, others: &[PeerNo]) {
     for &peer in others {
         sim.crash(peer, DiskFate::Kept);

@@ -85,7 +85,7 @@ fn an_expelled_peer_cannot_have_replicas_given_up_by_passing_for_their_group() {
 #[test]
 fn nor_by_the_member_ids_that_it_still_knows() {
     let (sim, cells, rogue) = after_an_expulsion();
-    let lies = |to| vec![Lie::Usurp(to), Lie::Image { to, chunks: Vec::new(), is_later: true }, Lie::Dismiss(to)];
+    let lies = |to| vec![Lie::Usurp(to), Lie::Snapshot { to, chunks: Vec::new(), is_later: true }, Lie::Dismiss(to)];
     lie_to_each_alone(sim, &cells, rogue, lies);
 }
 
@@ -155,7 +155,7 @@ fn a_caller_draws_no_seat_for_a_birth_though_it_is_asked() {
 }
 
 #[test]
-fn a_former_member_cannot_fill_a_fellows_disk_with_the_chunks_of_an_image() {
+fn a_former_member_cannot_fill_a_fellows_disk_with_the_chunks_of_a_snapshot() {
     let (mut sim, rogue) = (world_of(4), PeerNo(3));
     expel(&mut sim, rogue);
     let (cell, victim) = (CellId(0), sim.contact(FOUNDER));
@@ -163,8 +163,8 @@ fn a_former_member_cannot_fill_a_fellows_disk_with_the_chunks_of_an_image() {
     let junk = Vec::from_iter((0..8).map(|byte| Blob::Bytes(vec![byte; 10_000].into())));
     let before = sim.status(FOUNDER).chunk_bytes;
     for is_later in [false, true] {
-        let image = Lie::Image { to, chunks: junk.iter().map(Blob::name).collect(), is_later };
-        for lie in [image].into_iter().chain(junk.iter().cloned().map(Lie::Chunk)) {
+        let snapshot = Lie::Snapshot { to, chunks: junk.iter().map(Blob::name).collect(), is_later };
+        for lie in [snapshot].into_iter().chain(junk.iter().cloned().map(Lie::Chunk)) {
             sim.tamper(rogue, |peer| peer.lie(victim, cell, lie));
             sim.run_for(secs(1) / 4);
         }
@@ -216,16 +216,16 @@ fn a_replica_that_gives_way_on_one_peers_word_is_set_aside_and_not_erased() {
 }
 
 #[test]
-fn an_image_of_more_chunks_than_a_cell_can_have_is_not_looked_at_whoever_sends_it() {
+fn a_snapshot_of_more_chunks_than_a_cell_can_have_is_not_looked_at_whoever_sends_it() {
     let (mut sim, cell) = (world_of(3), CellId(0));
     let (victim, (to, _)) = (sim.contact(FOUNDER), replica(&sim, FOUNDER, cell).unwrap());
     let fetches = |sim: &mut Sim, count: u32| {
         let junk = Blob::Bytes(count.to_le_bytes().to_vec().into());
         let others = (1..count)
             .map(|number| ChunkRef { hash: Hash::of(&[count, number].map(u32::to_le_bytes).concat()), len: 1 });
-        let image = Lie::Image { to, chunks: others.chain([junk.name()]).collect(), is_later: true };
+        let snapshot = Lie::Snapshot { to, chunks: others.chain([junk.name()]).collect(), is_later: true };
         let before = sim.status(FOUNDER).chunk_bytes;
-        for lie in [image, Lie::Chunk(junk)] {
+        for lie in [snapshot, Lie::Chunk(junk)] {
             sim.tamper(PeerNo(1), |peer| peer.lie(victim, cell, lie));
             sim.run_for(secs(5));
         }

@@ -133,7 +133,7 @@ fn a_callers_heartbeats_are_bounced_only_while_the_uplink_has_room() {
     assert!((1..FLOOD / 4).contains(&bounces), "{bounces} bounces");
 }
 
-/// Each friend comes online alone, and is given a later roster that names the liar.
+/// Each friend comes online alone, and is given a later configuration that names the liar.
 fn misled_friends(cell: CellId, is_dismissed: bool) -> Sim {
     let mut sim = world_of(3);
     let liar = seatless_guest(&mut sim);
@@ -155,7 +155,7 @@ fn misled_friends(cell: CellId, is_dismissed: bool) -> Sim {
 }
 
 #[test]
-fn a_former_member_erases_nothing_by_an_image_that_names_it_and_a_dismissal() {
+fn a_former_member_erases_nothing_by_a_snapshot_that_names_it_and_a_dismissal() {
     let cell = world_of(3).cell_of(FOUNDER).unwrap();
     let mut sim = misled_friends(cell, true);
     assert!(FRIENDS.iter().all(|&friend| replica(&sim, friend, cell).is_some_and(|it| it.1.voters.len() == 3)));

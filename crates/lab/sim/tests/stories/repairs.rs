@@ -52,7 +52,8 @@ fn a_peer_whose_fellows_have_all_gone_finds_out_within_70_seconds_that_each_of_i
 
 const SQUARE: CellId = CellId(0);
 
-/// Everybody plays in one cell, whose image is too long to go ahead of the game, and nobody may send more than `kbit`.
+/// Everybody plays in one cell, whose snapshot is too long to go ahead of the game, and nobody may send more than
+/// `kbit`.
 fn on_thin_uplinks(peers: u32, kbit: u32, actions_per_s: f64) -> Sim {
     let players = format!("players.actions_per_s = {actions_per_s}\nplayers.mix = {{ walk = 0.5, say = 0.5 }}");
     let mut sim = Sim::story(&format!("peers.online = {peers}\nworld.cells_per_peer = 0.1\n{players}"));
@@ -67,7 +68,7 @@ fn on_thin_uplinks(peers: u32, kbit: u32, actions_per_s: f64) -> Sim {
     sim
 }
 
-/// The group is whole again within `seconds`, and a player's actions do not wait for the images.
+/// The group is whole again within `seconds`, and a player's actions do not wait for the snapshots.
 fn replaces(mut sim: Sim, lost: usize, seconds: u64) {
     sim.judge();
     let (coordinator, voters) = (sim.coordinator(SQUARE), sim.voters(SQUARE));

@@ -53,7 +53,7 @@ fn of_equal_requests_with_one_id_only_one_is_told_saved_and_each_retry_gets_its_
         let both = outcomes(&mut sim, 2, [say(7, first, false), say(7, second, false)]);
         assert!(matches!(both[..], [TAKEN, Outcome::Saved { .. }]), "{both:?}");
 
-        // After a crossing and a restart, only the passport knows.
+        // After a crossing and a restart, only the session record knows.
         let cell = CellId((look(&mut sim).cell.0 + 1) % 5);
         assert!(is_saved(outcomes(&mut sim, 8, [Request::act(ActionId(8), Action::Sail { cell }, false)])[0]));
         restart(&mut sim);

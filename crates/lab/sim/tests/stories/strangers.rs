@@ -18,7 +18,8 @@ fn stranger_to(sim: &Sim, cells: &[CellId]) -> PeerNo {
     sim.peers().filter(|&peer| cells.iter().all(|cell| apart(peer, cell))).last().expect("somebody is a stranger")
 }
 
-/// Tells a lie ten times a second, backed each time by a roster in which the liar is the coordinator of true voters.
+/// Tells a lie ten times a second, backed each time by a configuration in which the liar is the coordinator of true
+/// voters.
 fn insist(sim: &mut Sim, seconds: u64, liar: PeerNo, victims: &[PeerNo], cell: CellId, lie: &Lie) {
     let with: Vec<_> = sim.voters(cell).into_iter().map(|voter| sim.contact(voter)).collect();
     for _ in 0..seconds * 10 {

@@ -1,4 +1,4 @@
-use group::{ChunkList, Image};
+use group::{ChunkList, LogSnapshot};
 
 use super::*;
 
@@ -8,7 +8,7 @@ const WARD: CellId = CellId(1);
 fn after(voters: &[(MemberId, PeerId)], promisers: &[(MemberId, PeerId)]) -> Custody {
     let (mut custody, planted) = (Custody::default(), Planted::default());
     custody.obey(WARD, ThawCommand::Begin, planted);
-    let rank = Image::first(Roster::of_voters(&[]), Bytes::new(), ChunkList::default()).rank();
+    let rank = LogSnapshot::first(Configuration::of_voters(&[]), Bytes::new(), ChunkList::default()).rank();
     let manifest = Manifest {
         rank,
         voters: voters.into(),
@@ -57,7 +57,7 @@ fn a_promise_that_another_knows_to_be_renounced_counts_only_once_it_is_made_anew
 fn a_best_log_that_is_a_change_behind_needs_a_quorum_of_the_later_voters_too() {
     let five = [1, 2, 3, 4, 5].map(|n| (MemberId(n.into()), PeerId([n; 32])));
     let mut custody = after(&five, &five[1..]);
-    custody.thaws.get_mut(&WARD).unwrap().hear_of(Electorate { roster: Index(9), voters: five[..4].into() });
+    custody.thaws.get_mut(&WARD).unwrap().hear_of(Electorate { config: Index(9), voters: five[..4].into() });
     assert!(!promise(&mut custody, five[1], |_| {}));
     assert!(promise(&mut custody, five[0], |_| {}));
 }
@@ -67,7 +67,7 @@ fn a_claim_binds_its_voter_through_later_rounds_and_counts_only_once_it_is_belie
     let three = [1, 2, 3].map(|n| (MemberId(n.into()), PeerId([n; 32])));
     let (mut custody, planted) = (after(&three[..2], &three[..2]), Planted::default());
     let manifest = Manifest { voters: three.into(), ..custody.thaws[&WARD].best.clone().unwrap() };
-    let (roster, (member, peer)) = (manifest.rank.roster, three[2]);
+    let (config, (member, peer)) = (manifest.rank.config, three[2]);
     let promise = Promise { round: Round(0), member, epoch: Epoch(1), manifest };
     let claim = Claim { voter: Contact::new(peer, crate::cell::NOWHERE), promise };
     custody.obey(WARD, ThawCommand::Claim(Box::new(claim)), planted);
@@ -75,7 +75,7 @@ fn a_claim_binds_its_voter_through_later_rounds_and_counts_only_once_it_is_belie
         custody.obey(WARD, ThawCommand::Release { round: Round(0), voter }, planted);
     }
     let report = custody.report(WARD, planted);
-    assert_eq!(three.map(|voter| report.frees(voter, roster, Round(0))), [true, true, false]);
+    assert_eq!(three.map(|voter| report.frees(voter, config, Round(0))), [true, true, false]);
     assert!(!report.holds(member));
     custody.obey(WARD, ThawCommand::Believe(peer), planted);
     assert!(custody.report(WARD, planted).holds(member));
@@ -85,7 +85,7 @@ fn a_claim_binds_its_voter_through_later_rounds_and_counts_only_once_it_is_belie
 fn of_two_custodians_logs_each_fills_the_gaps_of_the_other() {
     let (voter, planted) = ((MemberId(1), PeerId([1; 32])), Planted::default());
     let [one, other] = ["one", "other"].map(|page| wire::Blob::Bytes(page.into()).name());
-    let with = |has, lacks| Contents { image: Vec::new(), chunks: vec![has], gaps: vec![lacks] };
+    let with = |has, lacks| Contents { snapshot: Vec::new(), chunks: vec![has], gaps: vec![lacks] };
     let mut custody = after(&[voter], &[voter]);
     let thaw = custody.thaws.get_mut(&WARD).unwrap();
     let best = thaw.best.as_mut().unwrap();

@@ -25,7 +25,7 @@ const ELSEWHERE: CellId = CellId(77);
 struct Cell {
     state: State,
     twin: State,
-    skim: Skim,
+    deferred: DeferredApply,
     /// What clients make of the events.
     view: View,
     privates: BTreeMap<PlayerId, Bytes>,
@@ -36,14 +36,14 @@ struct Cell {
 impl Cell {
     fn new(world: &World, id: usize) -> Self {
         let [state, twin] = [(); 2].map(|()| State::new(Instance::create(RULES, world, CellId(id as u32))));
-        let (view, skim) = (decode(&state.game.cell().view()).unwrap(), Skim::of(&state));
-        Self { state, twin, skim, view, privates: BTreeMap::new(), tick: 0, commands: Vec::new() }
+        let (view, deferred) = (decode(&state.game.cell().view()).unwrap(), DeferredApply::of(&state));
+        Self { state, twin, deferred, view, privates: BTreeMap::new(), tick: 0, commands: Vec::new() }
     }
 
     fn reload_twin(&mut self) {
         let (bytes, chunks) = self.twin.checkpoint();
-        let roster = group::Roster::of_voters(&[(MemberId(1), Contact::new(wire::PeerId([9; 32]), NOWHERE))]);
-        self.twin = State::load(RULES, &group::Image::first(roster, bytes, chunks).checkpoint).unwrap();
+        let config = group::Configuration::of_voters(&[(MemberId(1), Contact::new(wire::PeerId([9; 32]), NOWHERE))]);
+        self.twin = State::load(RULES, &group::LogSnapshot::first(config, bytes, chunks).checkpoint).unwrap();
     }
 }
 
@@ -88,7 +88,7 @@ impl Play {
         let key = self.rng.usize(..players.min(self.keys.len()));
         let me = self.keys[key].id();
         let contact = Contact::new(me, NOWHERE);
-        let here = self.cells.iter().position(|it| it.state.passport(me).is_some());
+        let here = self.cells.iter().position(|it| it.state.session(me).is_some());
         let roll = if self.logins.contains_key(&me) { self.rng.u16(..1000) } else { 0 };
         let (at, mut commands) = match (roll, here) {
             (0..5, _) => self.register(contact),
@@ -97,7 +97,7 @@ impl Play {
                 let at = self.rng.usize(..CELLS);
                 (at, Vec::from_iter(pick(&self.cells[at].commands, &mut self.rng).cloned()))
             }
-            (50..65, Some(at)) => (at, vec![Command::Logout(self.cells[at].state.passport(me).unwrap().0)]),
+            (50..65, Some(at)) => (at, vec![Command::Logout(self.cells[at].state.session(me).unwrap().0)]),
             (65..75, Some(at)) => {
                 let number = self.logins.get_mut(&me).unwrap();
                 *number += self.rng.u32(..2);
@@ -181,23 +181,23 @@ impl Play {
         let is_signed = RULES.inspect(&action).ok()?.signed;
         self.serial += 1;
         let (id, action) = (ActionId(self.serial), Bytes::from(action));
-        let (badge, key) = (cell.state.passport(identity.id())?.0, RequestKey::new(id, None, &action));
+        let (token, key) = (cell.state.session(identity.id())?.0, RequestKey::new(id, None, &action));
         Some(match cell.state.game.destination(identity.id(), &action) {
-            Some(Ok(_)) if rng.u8(..4) == 0 => Command::Abort { badge, key, why: Refusal::DestinationFull },
-            Some(Ok(_)) => Command::Depart { badge, key, action },
+            Some(Ok(_)) if rng.u8(..4) == 0 => Command::Abort { token, key, why: Refusal::DestinationFull },
+            Some(Ok(_)) => Command::Depart { token, key, action },
             _ => {
                 let signature = is_signed.then(|| identity.sign(SIGNED_ACTION, &signed_form(&self.world, id, &action)));
-                Command::Act { badge, key, action, signature }
+                Command::Act { token, key, action, signature }
             }
         })
     }
 
-    /// One of the player's actions that any cell has applied, under its badge in this one.
+    /// One of the player's actions that any cell has applied, under its fencing token in this one.
     fn retry(&mut self, at: usize, player: PlayerId) -> Option<Command> {
         let recent = self.cells[self.rng.usize(..CELLS)].commands.iter().rev().take(80);
         let mut command = pick(recent, &mut self.rng)?.clone();
-        let (Command::Act { badge, key, .. } | Command::Depart { badge, key, .. }) = &mut command else { return None };
-        *badge = self.cells[at].state.passport(player)?.0;
+        let (Command::Act { token, key, .. } | Command::Depart { token, key, .. }) = &mut command else { return None };
+        *token = self.cells[at].state.session(player)?.0;
         self.applied.contains(&(player, key.id)).then_some(command)
     }
 
@@ -226,10 +226,10 @@ impl Play {
         assert_eq!((&out.events, &out.sealed), (&twins.events, &twins.sealed));
         assert!(rng.u8(..8) > 0 || cell.state.checkpoint() == cell.twin.checkpoint(), "the twins differ");
 
-        cell.skim.take(RULES, &entry).unwrap();
-        assert!(out.sealed.is_empty() || cell.skim.may_have_sealed(), "a skim misses a chunk");
-        if cell.skim.may_have_sealed() {
-            cell.skim = Skim::of(&cell.state);
+        cell.deferred.take(RULES, &entry).unwrap();
+        assert!(out.sealed.is_empty() || cell.deferred.may_have_sealed(), "deferred apply misses a chunk");
+        if cell.deferred.may_have_sealed() {
+            cell.deferred = DeferredApply::of(&cell.state);
         }
         self.chunks.extend(out.sealed.clone());
         assert!(cell.state.game.save().chunks.iter().all(|it| self.chunks.contains_key(it)));

@@ -37,11 +37,11 @@ impl Custodian {
         desk: &Desk,
         from: Contact,
         cell: CellId,
-        roster: Index,
+        config: Index,
         promise: Option<Promise>,
     ) {
         let (net, thaw) = (&desk.env.net, desk.state.custody.thaws.get(&cell));
-        if !desk.env.routes.may_have_frozen_at(net.now, cell, roster) {
+        if !desk.env.routes.may_have_frozen_at(net.now, cell, config) {
             return;
         }
         let callers = &mut self.ward(net.now, cell).claimants.callers;
@@ -49,7 +49,7 @@ impl Custodian {
         callers.truncate(MAX_CLAIMANTS - 1);
         callers.insert(0, (from, net.now));
         let Some(thaw) = thaw else { return self.submit(cell, ThawCommand::Open) };
-        let promise = promise.filter(|it| it.manifest.rank.roster == roster && thaw.takes(from.id, it));
+        let promise = promise.filter(|it| it.manifest.rank.config == config && thaw.takes(from.id, it));
         let Some(new) = promise.map(|promise| Claim { voter: from, promise }) else { return };
 
         let seconds = |one: &Claim, other: &Claim| one.names(other) && may_second(net, cell, one.voter, other.voter);

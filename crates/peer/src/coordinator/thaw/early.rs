@@ -27,15 +27,15 @@ impl Early {
         self.promisers.is_empty()
     }
 
-    pub fn has_offered(&self, voter: PeerId, image: &[ChunkRef]) -> bool {
-        self.promisers.iter().any(|it| it.voter == voter && it.promise.manifest.contents.image == image)
+    pub fn has_offered(&self, voter: PeerId, snapshot: &[ChunkRef]) -> bool {
+        self.promisers.iter().any(|it| it.voter == voter && it.promise.manifest.contents.snapshot == snapshot)
     }
 
     pub fn keep(&mut self, voter: PeerId, promise: &Promise) {
         let mut promise = Box::new(promise.clone());
         (promise.manifest.contents.chunks, promise.manifest.contents.gaps) = Default::default();
         self.promisers.retain(|it| it.voter != voter);
-        self.promisers.truncate(group::Roster::MAX);
+        self.promisers.truncate(group::Configuration::MAX);
         self.promisers.insert(0, Promiser { voter, promise, wants_release: false });
     }
 

@@ -26,7 +26,7 @@ use self::early::Early;
 use self::visits::{Purpose, Visit};
 use super::Desk;
 use crate::cell::{Bond, Command, Contents, Founding, Promise, Report, Thaw, ThawCommand, tree};
-use crate::message::{Answer, DepositTalk, Message, Petition, ThawTalk, Wants};
+use crate::message::{Answer, CellRequest, DepositTalk, Message, ThawTalk, Wants};
 use crate::net::{Net, Quest};
 use crate::sizes::SHED_FLOOR;
 
@@ -101,7 +101,7 @@ impl Muster {
 /// It goes on beside any later thaw: a successor that is frozen needs its founders all the more.
 #[derive(Default)]
 struct Waking {
-    roster: Index,
+    config: Index,
     due: Time,
     woken: Vec<PeerId>,
     tries: u32,
@@ -137,7 +137,7 @@ impl Custodian {
         if is_voter || matches!(talk, ThawTalk::Ask) && thaw.is_some_and(|thaw| thaw.knows(from.id)) {
             let callers = &mut self.ward(now, cell).callers;
             callers.retain(|&(caller, at)| caller.id != from.id && now - at < CALLER_LASTS);
-            callers.truncate(group::Roster::MAX);
+            callers.truncate(group::Configuration::MAX);
             callers.insert(0, (from, now));
         }
         match talk {
@@ -151,7 +151,7 @@ impl Custodian {
                 thaw.filter(|thaw| thaw.takes(from.id, &promise))
                     .inspect(|it| self.on_promise(desk, cell, it, from.id, promise));
             }
-            ThawTalk::Claim(roster, promise) => self.on_claim(desk, from, cell, roster, promise.map(|it| *it)),
+            ThawTalk::Claim(config, promise) => self.on_claim(desk, from, cell, config, promise.map(|it| *it)),
             ThawTalk::Release { round, member } if thaw.is_some() && self.ward(now, cell).may_release(now, from.id) => {
                 self.submit(cell, ThawCommand::Release { round, voter: (member, from.id) })
             }
@@ -161,8 +161,8 @@ impl Custodian {
                 self.submit(cell, ThawCommand::Adopt(parcel))
             }
             ThawTalk::Release { .. } | ThawTalk::Cede(..) => {}
-            ThawTalk::Held { image, seat } => {
-                if let Some(visit) = self.visit_to(cell, from).filter(|visit| visit.contents.image == image) {
+            ThawTalk::Held { snapshot, seat } => {
+                if let Some(visit) = self.visit_to(cell, from).filter(|visit| visit.contents.snapshot == snapshot) {
                     let is_wanted = seat.is_some_and(|seat| seat.0 != 0) == visit.purpose.wants_seats();
                     let is_new =
                         visit.held.iter().all(|held| held.0.id != from.id && (seat.is_none() || held.1 != seat));
@@ -241,7 +241,7 @@ impl Custodian {
         });
         if !muster.is_complete(desk) {
             muster.askers.retain(|known| known.id != asker.id);
-            muster.askers.truncate(2 * group::Roster::MAX);
+            muster.askers.truncate(2 * group::Configuration::MAX);
             muster.askers.insert(0, asker);
         }
     }
@@ -412,11 +412,11 @@ impl Ward {
             self.compare_at = now + COMPARE_EVERY;
             if let Some(parcel) = parcel {
                 let talk = ThawTalk::Cede(own, Box::new(parcel.clone()));
-                desk.env.petition(parcel.to.custodian, Petition::Thaw(cell, talk));
+                desk.env.request(parcel.to.custodian, CellRequest::Thaw(cell, talk));
             }
             if parcel.is_some() || desk.state.custody.may_cede(cell) {
                 for rival in tree::custodians(&desk.env.net.world, cell).into_iter().take_while(|&it| it != own) {
-                    desk.env.petition(rival, Petition::Thaw(cell, ThawTalk::Ask));
+                    desk.env.request(rival, CellRequest::Thaw(cell, ThawTalk::Ask));
                 }
             }
         }
@@ -438,7 +438,9 @@ impl Ward {
             (Some((voter, promise)), _) if !has_won || self.is_lost => {
                 (promise.manifest.contents.clone(), Purpose::Offer(voter, Box::new(promise)))
             }
-            (_, Some(best)) if let Some((voter, filled)) = fill.filter(|it| it.1.image == best.contents.image) => {
+            (_, Some(best))
+                if let Some((voter, filled)) = fill.filter(|it| it.1.snapshot == best.contents.snapshot) =>
+            {
                 (filled, Purpose::Fill(voter))
             }
             (_, Some(best)) => (best.contents.clone(), if has_won { Purpose::Found } else { Purpose::Keep }),

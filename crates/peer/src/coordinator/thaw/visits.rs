@@ -79,7 +79,9 @@ impl Ward {
         if visit.held.len() < wanted && now < visit.until && !(is_enough && visit.rounds > 1 && now >= visit.next) {
             if now >= visit.next {
                 let has_all = |caller: &&Contact| {
-                    thaw.best.is_none() && visit.weight == 1 && self.early.has_offered(caller.id, &visit.contents.image)
+                    thaw.best.is_none()
+                        && visit.weight == 1
+                        && self.early.has_offered(caller.id, &visit.contents.snapshot)
                 };
                 let mut sure = Vec::from_iter(callers.iter().filter(has_all).copied());
                 sure.retain(|it| desk.env.net.standing(it.id) == Standing::Up && visit.purpose.voter().is_some());
@@ -113,7 +115,7 @@ impl Ward {
                 // They are recruited later, as learners.
                 let withheld = desk.env.net.withheld(&founders, |(_, founder)| founder.id);
                 founders.retain(|founder| !withheld.contains(founder));
-                Some(ThawCommand::Decide { image: contents.image, founders })
+                Some(ThawCommand::Decide { snapshot: contents.snapshot, founders })
             }
             Purpose::Found | Purpose::RollCall if is_enough => {
                 let roll_call = Visit::new(Purpose::RollCall, contents, now + ROLL_CALL);
@@ -138,22 +140,22 @@ impl Ward {
 
     pub(super) fn wake_founders(&mut self, desk: &mut Desk, cell: CellId, founding: &Founding) -> Option<ThawCommand> {
         let (now, custodian, callers) = (desk.env.net.now, desk.state.id(), self.callers(desk.env.net.now));
-        if self.waking.roster != founding.roster {
-            self.waking = Waking { roster: founding.roster, ..Waking::default() };
+        if self.waking.config != founding.config {
+            self.waking = Waking { config: founding.config, ..Waking::default() };
         }
         let Waking { due, woken, tries, .. } = &mut self.waking;
         if now < *due {
             return None;
         }
         (*due, *tries) = (now + (ASK_AGAIN * (*tries + 1)).min(VISIT_EVERY), *tries + 1);
-        // A founder is needed until it has woken, or the successor has committed a roster without it.
-        let later = desk.env.routes.vouched(now, cell).filter(|hint| hint.roster > founding.roster);
+        // A founder is needed until it has woken, or the successor has committed a configuration without it.
+        let later = desk.env.routes.vouched(now, cell).filter(|hint| hint.config > founding.config);
         let founders = founding.founders.iter().map(|&(_, founder)| founder);
         let is_needed = |it: &Contact| !woken.contains(&it.id) && later.is_none_or(|hint| hint.names(it.id));
         let needed: Vec<_> = founders.clone().filter(is_needed).collect();
         if needed.is_empty() {
             desk.env.net.rare(cell, Rare::Thawed);
-            return Some(ThawCommand::Settle(founding.roster));
+            return Some(ThawCommand::Settle(founding.config));
         }
         if *tries > 1 {
             desk.env.routes.warm(&mut desk.env.net, cell);

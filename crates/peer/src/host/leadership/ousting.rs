@@ -39,8 +39,8 @@ impl Ousting {
                 net.ask_lineage(&coordinator);
             }
             let remains = |peer| !net.lineages.is_expelled(peer) && net.standing(peer) == Standing::Up;
-            let remaining = group.roster().voters().filter(|voter| remains(voter.contact.id)).count();
-            if net.lineages.is_expelled(coordinator.id) && remains(net.me.id) && remaining >= group.roster().majority()
+            let remaining = group.config().voters().filter(|voter| remains(voter.contact.id)).count();
+            if net.lineages.is_expelled(coordinator.id) && remains(net.me.id) && remaining >= group.config().majority()
             {
                 self.0 =
                     Some(Box::new(Spell { coordinator: coordinator.id, epoch: group.epoch(), from: net.now + HEED }));

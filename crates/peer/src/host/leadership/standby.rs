@@ -19,7 +19,7 @@ use protocol::Committed;
 use wire::{Epoch, PlayerId, Time, Version};
 
 use crate::cell::State;
-use crate::feed::{Batch, PARENT_TICKS};
+use crate::feed::{EventBatch, PARENT_TICKS};
 use crate::net::{Net, Peers};
 use crate::sizes::{CROWD, LARGE_CROWD};
 
@@ -34,9 +34,9 @@ const PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_
 const DISOWN_AGAIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(in crate::host) struct Heir {
+pub(in crate::host) struct Standby {
     /// Oldest first.
-    pub recent: VecDeque<Batch>,
+    pub recent: VecDeque<EventBatch>,
     /// The players that this round has yet to probe, and how many it probes at each step.
     round: Vec<PlayerId>,
     stride: usize,
@@ -48,7 +48,7 @@ pub(in crate::host) struct Heir {
     probe_at: Time,
 }
 
-impl Heir {
+impl Standby {
     /// Takes the `events` that have just led from version `before` to `state`.
     pub fn follow(&mut self, net: &mut Net, group: &Group, state: &State, before: Version, events: Vec<Committed>) {
         let (crowd, tick) = (state.game.present_count(), state.game.tick());
@@ -57,7 +57,7 @@ impl Heir {
             return;
         }
         while self.recent.pop_front_if(|oldest| oldest.tick.0 + PARENT_TICKS < tick.0).is_some() {}
-        self.recent.push_back(Batch::new(Epoch::default(), before, tick, events));
+        self.recent.push_back(EventBatch::new(Epoch::default(), before, tick, events));
 
         self.vigil = Some((group.epoch(), net.now + BURIED + 4 * group.lateness(&Peers { net, crowd })));
         let gap = (3 * self.moved.1 + (net.now - self.moved.0).min(PAUSE.1)) / 4;

@@ -9,7 +9,7 @@ use crate::env::Env;
 
 /// Room for the largest of cells, or for a small world.
 const MAX_BYTES: u64 = 64 << 20;
-/// What a replica costs beside its image, which also bounds their number.
+/// What a replica costs beside its snapshot, which also bounds their number.
 const REPLICA_BYTES: u64 = 32 << 10;
 
 /// The bytes so far.
@@ -22,14 +22,14 @@ impl Bequests {
         !env.net.lineages.is_expelled(from) || self.charge(room_for(env, chunks))
     }
 
-    /// The same for the image in a message, if it has one. That needs only a seat's id, which one of the expelled can
-    /// pass to a key without a lineage. So it counts as theirs until its sender has shown one.
-    pub fn admit_image(&mut self, env: &mut Env, from: &Contact, message: &group::Message) -> bool {
+    /// The same for the snapshot in a message, if it has one. That needs only a seat's id, which one of the expelled
+    /// can pass to a key without a lineage. So it counts as theirs until its sender has shown one.
+    pub fn admit_snapshot(&mut self, env: &mut Env, from: &Contact, message: &group::Message) -> bool {
         let lineages = &env.net.lineages;
         let is_theirs = lineages.expulsions.digest().is_some() && !lineages.is_admitted(from.id);
-        message.image().filter(|_| is_theirs).is_none_or(|image| {
+        message.snapshot().filter(|_| is_theirs).is_none_or(|snapshot| {
             env.net.ask_lineage(from);
-            let chunks = room_for(env, &image.checkpoint.chunks.to_vec());
+            let chunks = room_for(env, &snapshot.checkpoint.chunks.to_vec());
             self.charge(REPLICA_BYTES + wire::encoded_len(message) as u64 + chunks)
         })
     }

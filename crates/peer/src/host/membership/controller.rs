@@ -56,7 +56,7 @@ const FAR: Duration = Duration::from_millis(400);
 /// this long after it first overran ours, we keep it. But not for ever, since there may be nobody to recruit.
 const HOLD_FOR_REPAIR: Range<Duration> = Duration::from_secs(45)..Duration::from_secs(360);
 
-pub(in crate::host) struct Keeper {
+pub(in crate::host) struct MembershipController {
     cell: CellId,
     pub epoch: Epoch,
     pub recruiter: Recruiter,
@@ -72,7 +72,7 @@ pub(in crate::host) struct Keeper {
     pub overrun_at: Option<Time>,
 }
 
-impl Keeper {
+impl MembershipController {
     /// `orphans` players have lost their coordinator. If they are a crowd, the members have long measured themselves,
     /// and whoever happened to win the election makes way for a better one at once.
     pub fn new(
@@ -107,7 +107,8 @@ impl Keeper {
         self.recruiter.look_in(&mut env.net, group, strong_seats(crowd));
     }
 
-    /// Recruits the best of a crowd, if it would make a better coordinator than any voter, or a better heir than any other.
+    /// Recruits the best of a crowd, if it would make a better coordinator than any voter, or a better standby than any
+    /// other.
     fn mind_crowd(&mut self, env: &mut Env, group: &Group, coordinator: &Coordinator) {
         let net = &mut env.net;
         if coordinator.forecast() < CROWD {
@@ -125,16 +126,16 @@ impl Keeper {
             self.handover_at = net.now + REGAUGING;
         }
         (self.compare, self.crowd_round) = (true, net.now + CROWD_ROUND);
-        if group.roster().members.len() + self.recruiter.count() > GROUP_SIZE || !group.can_change() {
+        if group.config().members.len() + self.recruiter.count() > GROUP_SIZE || !group.can_change() {
             return;
         }
         let peers = Peers { net, crowd: coordinator.forecast() };
-        let voters = group.roster().voters().map(|voter| voter.contact.id);
+        let voters = group.config().voters().map(|voter| voter.contact.id);
         let trusted = voters.filter(|&voter| voter == net.me.id || net.now >= self.handover_at);
         let mut rivals: Vec<_> =
             trusted.chain(self.recruiter.coming(net, group)).map(|peer| peers.cost(peer)).collect();
         rivals.sort_unstable();
-        // Finding an heir is for whoever will stay.
+        // Finding a standby is for whoever will stay.
         let stays = rivals.first().is_some_and(|best| peers.cost(net.me.id) <= best + margin(coordinator.crowd()));
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
         let to_beat = rivals.last().copied().unwrap_or(0);
@@ -177,10 +178,10 @@ impl Keeper {
         let is_strained =
             net.links.own_vitals().is_strained() && crowd < CROWD && (watchers > 0 || !net.is_backed_up());
         // A pair first settles who votes, or the one who is to give up its vote would hand the cell straight back.
-        let is_pair = group.roster().voters().count() == 2;
+        let is_pair = group.config().voters().count() == 2;
         // And leavers are shed while the group needs them, since they will not wait for a coordinator that is at ease.
         let needs_leavers =
-            || group.roster().voters().any(|it| net.is_leaving(it.contact.id)) && leaving::would_stop(net, group);
+            || group.config().voters().any(|it| net.is_leaving(it.contact.id)) && leaving::would_stop(net, group);
         if is_strained
             && watchers > 0
             && !is_pair
@@ -188,7 +189,7 @@ impl Keeper {
             && group.is_established()
             && !group.is_handing_over()
         {
-            // Before any change of the roster, which would have to pass the same queue.
+            // Before any change of the configuration, which would have to pass the same queue.
             self.seek_relief(net, group, (watchers, crowd), own_cost);
         }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
@@ -241,11 +242,11 @@ impl Keeper {
     fn retire(&mut self, net: &mut Net, group: &mut Group, tick: Tick, crowd: usize) -> Time {
         // The handover would run out before the new voter's first answer came, and take its vote back.
         let is_far = |voter: &Member| net.links.rtt(voter.contact.id) > Some(FAR);
-        if group.roster().unsettled && group.roster().voters().any(is_far) {
+        if group.config().unsettled && group.config().voters().any(is_far) {
             return Time::NEVER;
         }
         self.hand_over(net, group, crowd, |_| true);
-        if group.is_handing_over() || net.goodbye.is_none() && group.roster().voters().count() > 1 {
+        if group.is_handing_over() || net.goodbye.is_none() && group.config().voters().count() > 1 {
             return Time::NEVER;
         }
         votes::ask_lineages(net, group);
@@ -270,7 +271,7 @@ impl Keeper {
         self.expects_relief(net, group)
             && net.links.own_vitals().is_strained()
             && !net.links.is_uplink_shared()
-            && !group.roster().voters().any(|voter| is_much_stronger(net, voter.contact.id))
+            && !group.config().voters().any(|voter| is_much_stronger(net, voter.contact.id))
     }
 
     /// Hands over if somebody's cost is well under `to_beat`.
@@ -305,7 +306,7 @@ impl Keeper {
             }
         };
         let best = group
-            .roster()
+            .config()
             .voters()
             .filter(fit)
             .filter_map(|it| Some((cost(it.contact.id).saturating_add(lag(it)?), it.id, it.contact)))
@@ -318,9 +319,9 @@ impl Keeper {
     }
 
     fn next_change(&mut self, net: &mut Net, group: &Group, crowd: usize) -> Option<Change> {
-        let roster = group.roster();
-        let voters = roster.voters().count();
-        let serving = roster.voters().filter(|voter| loss(net, group, voter).is_none()).count();
+        let config = group.config();
+        let voters = config.voters().count();
+        let serving = config.voters().filter(|voter| loss(net, group, voter).is_none()).count();
         if let Some(change) = votes::shed(net, group).or_else(|| votes::replace_expelled(net, group)) {
             return Some(change);
         }
@@ -338,7 +339,7 @@ impl Keeper {
         }
         if voters > GROUP_SIZE {
             let peers = Peers { net, crowd };
-            let mut voters: Vec<_> = roster.voters().collect();
+            let mut voters: Vec<_> = config.voters().collect();
             voters.sort_by_key(|voter| peers.cost(voter.contact.id));
             let spare = voters.drain(strong_seats(crowd)..).filter(|voter| crowd < CROWD || voter.id != group.me());
             return self.recruiter.least_needed(net, group, spare).map(Change::Remove);
@@ -349,29 +350,29 @@ impl Keeper {
         if !self.compare {
             return None;
         }
-        let moved = roster.members.iter().find(|member| net.has_moved(member.contact))?;
+        let moved = config.members.iter().find(|member| net.has_moved(member.contact))?;
         Some(Change::Readdress(moved.id, net.freshen(moved.contact).addr))
     }
 
     fn retiring(&self, net: &Net, group: &Group) -> Option<MemberId> {
         let (peer, _) = self.strained.last_to_retire().filter(|&(_, asked)| net.now - asked < RECRUIT_SILENCE)?;
-        group.roster().on_peer(peer).map(|member| member.id)
+        group.config().on_peer(peer).map(|member| member.id)
     }
 }
 
 /// Whether the group is short of voters, and a handover would only give it to a line like ours.
 fn would_set_back_a_repair(net: &Net, group: &Group) -> bool {
-    group.roster().voters().count() < GROUP_SIZE
+    group.config().voters().count() < GROUP_SIZE
         && !net.is_small_world()
         && !net.links.is_uplink_shared()
-        && !group.roster().voters().any(|voter| is_much_stronger(net, voter.contact.id))
+        && !group.config().voters().any(|voter| is_much_stronger(net, voter.contact.id))
 }
 
 fn is_much_stronger(net: &Net, peer: PeerId) -> bool {
     net.vitals(peer).uplink_kbit / MUCH_STRONGER >= net.vitals(net.me.id).uplink_kbit.max(1)
 }
 
-/// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its heirs'.
+/// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its standbys'.
 fn strong_seats(crowd: usize) -> usize {
     if crowd >= LARGE_CROWD { LARGE_CROWDS_SEATS } else { 2 * usize::from(crowd >= CROWD) }
 }

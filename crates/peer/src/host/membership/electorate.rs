@@ -16,7 +16,7 @@ pub(super) struct Electorate<'a> {
 
 impl<'a> Electorate<'a> {
     pub fn new(net: &'a Net, group: &'a Group, is_lost: impl Fn(&Member) -> bool) -> Self {
-        Self { net, group, serving: group.roster().voters().filter(|voter| !is_lost(voter)).collect() }
+        Self { net, group, serving: group.config().voters().filter(|voter| !is_lost(voter)).collect() }
     }
 
     /// Who should have no vote, of the serving voters and these learners.
@@ -36,18 +36,18 @@ impl<'a> Electorate<'a> {
     /// lost are shed before they are replaced: a branch fails together, and its next member may be dead as well.
     pub fn has_no_room(&self) -> bool {
         let learners: Vec<_> = self.running_learners().collect();
-        !learners.is_empty() && !self.withheld_among(self.group.roster().voters().chain(learners)).is_empty()
+        !learners.is_empty() && !self.withheld_among(self.group.config().voters().chain(learners)).is_empty()
     }
 
     /// If a branch has half of the votes already, shedding an outsider would give it the majority. So it loses one first.
     pub fn demotion_before_shedding(&self) -> Option<Change> {
-        let voters = self.group.roster().voters();
+        let voters = self.group.config().voters();
         (self.serving.len() < voters.clone().count()).then(|| self.demotion(&self.withheld_among(voters)))?
     }
 
     /// Takes the vote of one of these, if the other voters can do without it.
     pub fn demotion(&self, withheld: &[&Member]) -> Option<Change> {
-        let left = self.group.roster().voters().count() - 1;
+        let left = self.group.config().voters().count() - 1;
         let serving_besides = |it: &Member| self.serving.iter().filter(|other| other.id != it.id).count();
         let is_spare = |it: &&&Member| it.voter && serving_besides(it) >= FEWEST.max(left / 2 + 1);
         withheld.iter().find(is_spare).map(|member| Change::Demote(member.id))
@@ -56,12 +56,12 @@ impl<'a> Electorate<'a> {
     /// How many voters share a branch with this peer, each counted once for every branch that they share.
     pub fn kin_of(&self, peer: PeerId) -> usize {
         let branches = self.net.branches(peer);
-        let theirs = self.group.roster().voters().flat_map(|voter| self.net.branches(voter.contact.id));
+        let theirs = self.group.config().voters().flat_map(|voter| self.net.branches(voter.contact.id));
         theirs.filter(|branch| branches.contains(branch)).count()
     }
 
     fn running_learners(&self) -> impl Iterator<Item = &'a Member> {
-        self.group.roster().members.iter().filter(|it| !it.voter && self.net.standing(it.contact.id) == Standing::Up)
+        self.group.config().members.iter().filter(|it| !it.voter && self.net.standing(it.contact.id) == Standing::Up)
     }
 
     /// The lost go first, then learners, and the coordinator last.

@@ -13,12 +13,12 @@ use crate::sizes::GROUP_SIZE;
 /// The other members that are staying.
 pub(super) fn stayers<'a>(net: &'a Net, group: &'a Group) -> impl Iterator<Item = &'a Member> {
     let stays = |it: &&Member| net.standing(it.contact.id) == Standing::Up && !group.is_vacant(it.id);
-    group.roster().members.iter().filter(stays)
+    group.config().members.iter().filter(stays)
 }
 
 /// Whether those are no majority.
 pub(super) fn would_stop(net: &Net, group: &Group) -> bool {
-    stayers(net, group).filter(|stayer| stayer.voter).count() < group.roster().majority()
+    stayers(net, group).filter(|stayer| stayer.voter).count() < group.config().majority()
 }
 
 /// The peers that could be recruited, as far as this one knows.
@@ -27,8 +27,8 @@ fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
 }
 
 /// Whether somebody is copying the cell, or has done so and is not yet a member.
-fn has_recruit(Replica { keeper, group, .. }: &Replica) -> bool {
-    keeper.as_ref().is_some_and(|keeper| keeper.recruiter.count() > 0 || group.is_admitting())
+fn has_recruit(Replica { controller, group, .. }: &Replica) -> bool {
+    controller.as_ref().is_some_and(|controller| controller.recruiter.count() > 0 || group.is_admitting())
 }
 
 impl Host {
@@ -39,7 +39,7 @@ impl Host {
 
     /// Whether anybody else has any of its cells, or is copying one.
     fn is_shared(&self) -> bool {
-        self.replicas.values().any(|it| it.group.roster().members.len() > 1 || has_recruit(it))
+        self.replicas.values().any(|it| it.group.config().members.len() > 1 || has_recruit(it))
     }
 
     /// The fellow members who are saying goodbye.
@@ -48,17 +48,17 @@ impl Host {
     }
 
     /// Whether a group that can still change counts on our vote, and somebody is there to have it. Unless the goodbye
-    /// `overlaps` another, only a group counts that would stop, and only a member or a recruit. An heir counts on our vote until it
-    /// has heard that we have none, and is waited for unless it has quit too.
+    /// `overlaps` another, only a group counts that would stop, and only a member or a recruit. A successor counts on
+    /// our vote until it has heard that we have none, and is waited for unless it has quit too.
     pub fn is_handing_on(&self, net: &Net, overlaps: bool) -> bool {
-        let has_quit = |heir: &Member| net.links.state(heir.contact.id) == (Health::Down, Condition::Leaving);
-        self.untold().any(|it| !it.group.roster().voters().all(has_quit))
+        let has_quit = |successor: &Member| net.links.state(successor.contact.id) == (Health::Down, Condition::Leaving);
+        self.untold().any(|it| !it.group.config().voters().all(has_quit))
             || self.voting().any(|replica @ Replica { cell, group, .. }| {
-                let has_heir = stayers(net, group).next().is_some() || has_recruit(replica);
+                let has_successor = stayers(net, group).next().is_some() || has_recruit(replica);
                 group.has_majority_up(&Peers { net, crowd: 0 })
                     && match overlaps {
-                        true => has_heir || neighbours(net, *cell).next().is_some(),
-                        false => has_heir && would_stop(net, group),
+                        true => has_successor || neighbours(net, *cell).next().is_some(),
+                        false => has_successor && would_stop(net, group),
                     }
             })
     }
@@ -86,11 +86,11 @@ impl Host {
     }
 
     fn untold(&self) -> impl Iterator<Item = &Replica> {
-        self.replicas.values().map(|replica| &**replica).filter(|replica| replica.group.owes_word_to_heir())
+        self.replicas.values().map(|replica| &**replica).filter(|replica| replica.group.owes_notice_to_successor())
     }
 
     fn voting(&self) -> impl Iterator<Item = &Replica> {
-        let votes = |group: &Group| group.roster().get(group.me()).is_some_and(|me| me.voter) && !group.is_defunct();
+        let votes = |group: &Group| group.config().get(group.me()).is_some_and(|me| me.voter) && !group.is_defunct();
         self.replicas.values().map(|replica| &**replica).filter(move |replica| votes(&replica.group))
     }
 }

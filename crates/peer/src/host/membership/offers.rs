@@ -1,6 +1,6 @@
 //! Answering those who offer this peer a seat, and passing on the answers to our own offers.
 
-use group::Roster;
+use group::Configuration;
 use link::Condition;
 use wire::{CellId, Contact, Index};
 
@@ -26,12 +26,12 @@ impl Host {
             env.net.condition() == Condition::Well && self.has_place_for(env, cell) && env.net.world.contains(cell);
         let is_in = from.id == env.net.me.id || env.net.lineage(env.net.me.id).is_some();
         match talk {
-            SeatTalk::Canvass { .. } | SeatTalk::Invite { .. }
+            SeatTalk::PollCandidate { .. } | SeatTalk::Invite { .. }
                 if willing && self.may_be_of_a_given_up_birth(env, cell) =>
             {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling))
             }
-            SeatTalk::Canvass { ahead, .. } | SeatTalk::Invite { ahead, .. }
+            SeatTalk::PollCandidate { ahead, .. } | SeatTalk::Invite { ahead, .. }
                 if willing && !self.seats.has_room_for(env, cell, ahead) =>
             {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
@@ -41,7 +41,7 @@ impl Host {
             {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
             }
-            SeatTalk::Canvass { sample, ahead } if willing && self.may_consider(env, cell) => {
+            SeatTalk::PollCandidate { sample, ahead } if willing && self.may_consider(env, cell) => {
                 let lacking = sample.is_some_and(|hash| !env.chunks.has(hash))
                     && self.seats.copying().all(|copying| copying != cell);
                 let seats = self.replicas.len() + self.seats.copying().count();
@@ -52,24 +52,24 @@ impl Host {
                     Message::Offer(cell, OfferTalk::Willing { burden: load + WITHOUT_CHUNKS * u32::from(lacking) }),
                 );
             }
-            SeatTalk::Canvass { .. } if willing => env.net.send(&from, Message::Offer(cell, OfferTalk::Full)),
+            SeatTalk::PollCandidate { .. } if willing => env.net.send(&from, Message::Offer(cell, OfferTalk::Full)),
             SeatTalk::Invite { chunks, mut voters, ahead, tick, referrals }
                 if willing
                     && self.may_copy(env, cell, &chunks)
                     && self.bequests.admit_chunks(env, from.id, &chunks) =>
             {
-                voters.truncate(Roster::MAX);
+                voters.truncate(Configuration::MAX);
                 self.seats.on_invite(env, cell, from, chunks, Source { holders: voters, ahead }, tick);
                 self.seats.note_referrals(cell, referrals);
             }
-            SeatTalk::Canvass { .. } | SeatTalk::Invite { .. } => {
+            SeatTalk::PollCandidate { .. } | SeatTalk::Invite { .. } => {
                 // If we have a replica, the group seems not to count it. Or it is another group.
                 if let Some(replica) = self.touch(cell) {
-                    replica.group.hail();
+                    replica.group.probe_coordinator();
                     if is_needed_at_once(&env.net) && replica.group.adrift_since().is_some() {
                         replica.wanted_by = Some(Box::new(from));
                         env.routes.warm(&mut env.net, cell);
-                        env.net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, roster: Index(0) }));
+                        env.net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, config: Index(0) }));
                     }
                     env.net.send(&from, Message::Compare(cell, Comparison::History(replica.group.position())));
                 }
@@ -84,8 +84,8 @@ impl Host {
                 let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
                 if let Some((member, seat)) = member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
                 {
-                    let image = newborn(env, cell, era, &voters);
-                    self.fill(env, cell, member, seat, image);
+                    let snapshot = newborn(env, cell, era, &voters);
+                    self.fill(env, cell, member, seat, snapshot);
                     self.drive(env);
                 }
                 // The parent forgets the founders once all have said so.
@@ -107,9 +107,12 @@ impl Host {
             OfferTalk::Woken { child } => {
                 replica.coordinate(env, |parent, desk| parent.on_woken(desk, from.id, child));
             }
-            OfferTalk::Retiring | OfferTalk::Room { .. } if replica.group.roster().on_peer(from.id).is_none() => {}
+            OfferTalk::Retiring | OfferTalk::Room { .. } if replica.group.config().on_peer(from.id).is_none() => {}
             offer => {
-                replica.keeper.iter_mut().for_each(|keeper| keeper.on_offer(env, &replica.group, from, offer.clone()));
+                replica
+                    .controller
+                    .iter_mut()
+                    .for_each(|controller| controller.on_offer(env, &replica.group, from, offer.clone()));
                 if let OfferTalk::Room { bytes } = offer {
                     self.on_room(env, cell, from.id, bytes);
                 }

@@ -19,7 +19,7 @@ use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread, WIDER_NEIGHBOU
 use crate::sizes::{ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD};
 
 /// The candidates have just answered a lookup, so their connections are open.
-const CANVASS: Duration = Duration::from_millis(400);
+const CANDIDATE_POLL: Duration = Duration::from_millis(400);
 /// After a search that found nobody. It doubles, up to the limit.
 const SEARCH_AGAIN: Duration = Duration::from_millis(500);
 const SLOWEST_SEARCH: Duration = Duration::from_secs(8);
@@ -70,7 +70,7 @@ enum Swap {
 enum Search {
     NotBefore(Time),
     Looking(LookupId),
-    Canvassing { until: Time, unanswered: Vec<Candidate<Contact>>, willing: Vec<Candidate<Contact>> },
+    Polling { until: Time, unanswered: Vec<Candidate<Contact>>, willing: Vec<Candidate<Contact>> },
 }
 
 struct Recruit {
@@ -120,7 +120,7 @@ impl Recruiter {
     pub fn hurry(&mut self, now: Time) {
         match &mut self.search {
             Search::NotBefore(time) => *time = now,
-            Search::Looking(_) | Search::Canvassing { .. } => self.is_outdated = true,
+            Search::Looking(_) | Search::Polling { .. } => self.is_outdated = true,
         }
         self.fruitless = self.fruitless.min(1);
     }
@@ -133,7 +133,7 @@ impl Recruiter {
     /// Those on their way to a vote.
     pub fn coming(&self, net: &Net, group: &Group) -> impl Iterator<Item = PeerId> {
         let is_running_learner = |it: &&Member| !it.voter && net.standing(it.contact.id) != Standing::Down;
-        let learners = group.roster().members.iter().filter(is_running_learner);
+        let learners = group.config().members.iter().filter(is_running_learner);
         let bystanders = learners.clone().next().map_or(Vec::new(), |_| electorate(net, group).bystanders());
         let bystanders: Vec<_> = bystanders.iter().map(|bystander| bystander.id).collect();
         let learners =
@@ -142,7 +142,7 @@ impl Recruiter {
     }
 
     fn is_outsider(&self, group: &Group, peer: PeerId) -> bool {
-        group.roster().on_peer(peer).is_none() && !self.has_recruit(peer)
+        group.config().on_peer(peer).is_none() && !self.has_recruit(peer)
     }
 
     /// The slow round: is the group still near its key, and as well spread as it can be? The second is not asked if
@@ -165,7 +165,7 @@ impl Recruiter {
         self.may_spread = strong_seats <= PROVIDER_QUOTA && !net.backlog.exists(net.now);
         if due || self.has_drifted(net, group, &closest) || self.could_spread(net, group, &closest) {
             self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
-        } else if self.may_spread && net.needs_outsiders(group.roster().members.iter().map(|it| it.contact.id)) {
+        } else if self.may_spread && net.needs_outsiders(group.config().members.iter().map(|it| it.contact.id)) {
             net.take_census();
         }
     }
@@ -177,7 +177,7 @@ impl Recruiter {
         let neighbours = net.overlay.closest(own, overlay::CLOSEST);
         let Some(edge) = neighbours.get(overlay::CLOSEST - 1) else { return false };
         let reach = own.distance(Key::of_peer(edge.id)).0;
-        let near = group.roster().members.iter().filter(|member| self.distance(net, member.contact.id).0 <= reach);
+        let near = group.config().members.iter().filter(|member| self.distance(net, member.contact.id).0 <= reach);
         let suspect = near.count() < MEMBERS_NEAR_KEY && reach < self.reach_checked - self.reach_checked / 8;
         if suspect {
             self.reach_checked = reach;
@@ -190,7 +190,7 @@ impl Recruiter {
         let Some(edge) = closest.get(overlay::CLOSEST - 1).map(|contact| self.distance(net, contact.id)) else {
             return false;
         };
-        group.roster().members.iter().filter(|member| self.distance(net, member.contact.id) <= edge).count()
+        group.config().members.iter().filter(|member| self.distance(net, member.contact.id) <= edge).count()
             < MEMBERS_NEAR_KEY
     }
 
@@ -205,7 +205,7 @@ impl Recruiter {
     /// Of the members that are staying, and the recruits.
     fn spread(&self, net: &Net, group: &Group) -> Spread {
         let stays = |member: &&Member| loss(net, group, member).is_none() && Some(member.id) != self.retiring;
-        let members = group.roster().members.iter().filter(stays).map(|member| member.contact);
+        let members = group.config().members.iter().filter(stays).map(|member| member.contact);
         members.chain(self.recruits.iter().map(|recruit| recruit.contact)).map(|it| net.domains(it)).collect()
     }
 
@@ -215,11 +215,11 @@ impl Recruiter {
 
     pub fn on_found(&mut self, net: &mut Net, group: &Group, lookup: LookupId, closest: &[Contact]) {
         if matches!(self.search, Search::Looking(ours) if ours == lookup) {
-            self.canvass(net, group, closest);
+            self.poll_candidates(net, group, closest);
         }
     }
 
-    fn canvass(&mut self, net: &mut Net, group: &Group, closest: &[Contact]) {
+    fn poll_candidates(&mut self, net: &mut Net, group: &Group, closest: &[Contact]) {
         (self.search, self.swap) = (Search::NotBefore(net.now), None);
         let is_whole = self.vacancies(net, group) == 0 && self.recruits.is_empty();
         if self.has_drifted(net, group, closest) {
@@ -244,9 +244,9 @@ impl Recruiter {
         let ahead = serving(net, group) + self.recruits.len();
         candidates.retain(|it| !net.backlog.is_busy(net.now, it.peer.id, ahead));
         for candidate in &candidates {
-            net.send(&candidate.peer, Message::Seat(self.cell, SeatTalk::Canvass { sample, ahead }));
+            net.send(&candidate.peer, Message::Seat(self.cell, SeatTalk::PollCandidate { sample, ahead }));
         }
-        self.search = Search::Canvassing { until: net.now + CANVASS, unanswered: candidates, willing: Vec::new() };
+        self.search = Search::Polling { until: net.now + CANDIDATE_POLL, unanswered: candidates, willing: Vec::new() };
     }
 
     pub fn on_offer(&mut self, net: &mut Net, group: &Group, from: Contact, offer: OfferTalk) {
@@ -263,7 +263,7 @@ impl Recruiter {
             self.recruit(net, from);
             self.recruits.last_mut().into_iter().for_each(|it| it.takes_turns = burden >= WITHOUT_CHUNKS);
         }
-        if let Search::Canvassing { unanswered, willing, .. } = &mut self.search
+        if let Search::Polling { unanswered, willing, .. } = &mut self.search
             && let Some(at) = unanswered.iter().position(|candidate| candidate.peer.id == from.id)
         {
             let candidate = unanswered.swap_remove(at);
@@ -314,7 +314,7 @@ impl Recruiter {
 
     /// A group that has one member too many, and withholds some votes, drops one of those who have none.
     pub fn drop_bystander(&self, net: &Net, group: &Group) -> Option<Change> {
-        let is_too_large = group.roster().members.len() > GROUP_SIZE && serving(net, group) > GROUP_SIZE;
+        let is_too_large = group.config().members.len() > GROUP_SIZE && serving(net, group) > GROUP_SIZE;
         let bystanders = is_too_large.then(|| electorate(net, group).bystanders())?;
         self.least_needed(net, group, bystanders.into_iter()).map(Change::Remove)
     }
@@ -342,7 +342,7 @@ impl Recruiter {
         match &mut self.search {
             Search::NotBefore(_) if vacancies == 0 => return Time::NEVER,
             Search::NotBefore(time) if net.now < *time => return *time,
-            Search::Canvassing { until, unanswered, .. } if net.now < *until && !unanswered.is_empty() => {
+            Search::Polling { until, unanswered, .. } if net.now < *until && !unanswered.is_empty() => {
                 return *until;
             }
             Search::Looking(_) => return Time::NEVER,
@@ -353,26 +353,26 @@ impl Recruiter {
             Search::NotBefore(_) => {
                 // In a world no bigger than the group there is nobody to look for, until somebody joins.
                 let known =
-                    net.overlay.closest(net.key(self.cell), group.roster().members.len() + self.recruits.len() + 1);
+                    net.overlay.closest(net.key(self.cell), group.config().members.len() + self.recruits.len() + 1);
                 let has_outsider = known.iter().any(|contact| self.is_outsider(group, contact.id));
                 // A lookup would find nobody else, and would wait for all who have left.
                 if has_outsider && net.is_small_world() {
-                    self.canvass(net, group, &net.overlay.closest(net.key(self.cell), GROUP_SIZE));
-                    return net.now + CANVASS;
+                    self.poll_candidates(net, group, &net.overlay.closest(net.key(self.cell), GROUP_SIZE));
+                    return net.now + CANDIDATE_POLL;
                 }
                 // In a backlog it is room that is lacking, not candidates. A lookup for each try would take half the uplinks.
                 let key = net.key(self.cell);
                 if has_outsider && net.backlog.exists(net.now) && net.overlay.is_among_closest(key, WIDER_NEIGHBOURHOOD)
                 {
-                    self.canvass(net, group, &net.overlay.closest(key, overlay::CLOSEST));
-                    return net.now + CANVASS;
+                    self.poll_candidates(net, group, &net.overlay.closest(key, overlay::CLOSEST));
+                    return net.now + CANDIDATE_POLL;
                 }
                 if has_outsider {
                     self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
                     return Time::NEVER;
                 }
             }
-            Search::Canvassing { willing, .. } => {
+            Search::Polling { willing, .. } => {
                 let mut willing = std::mem::take(willing);
                 // A candidate's lineage may have come only with its answer.
                 let spread = self.spread(net, group);
@@ -404,7 +404,7 @@ impl Recruiter {
 
     /// Whether this peer is new to the group, and the world's rule lets it in beside the members and recruits.
     pub fn is_eligible(&self, net: &Net, group: &Group, contact: Contact) -> bool {
-        let members = group.roster().members.iter().map(|member| net.freshen(member.contact));
+        let members = group.config().members.iter().map(|member| net.freshen(member.contact));
         let recruits = self.recruits.iter().map(|recruit| recruit.contact);
         self.is_outsider(group, contact.id)
             && !net.lineages.is_expelled(contact.id)
@@ -471,7 +471,7 @@ impl Recruiter {
 /// Whether a whole group would be the better for this candidate in the place of some member. Where two branches share the
 /// world one is over its quota whatever is done, and it is the votes that show which it had better be.
 fn gains_by(net: &Net, group: &Group, spread: &Spread, candidate: &Candidate<Contact>) -> bool {
-    let staying = group.roster().members.iter().filter(|member| loss(net, group, member).is_none());
+    let staying = group.config().members.iter().filter(|member| loss(net, group, member).is_none());
     let mut peers: Vec<_> = staying.map(|member| member.contact.id).collect();
     let before = net.withheld(&peers, |peer| peer).len();
     let is_better_spread = spread.gains_by(&candidate.domains);
@@ -488,7 +488,7 @@ fn gains_by(net: &Net, group: &Group, spread: &Spread, candidate: &Candidate<Con
 
 /// How many members are staying. Just after a start the absent are not yet lost, but only a voter's seat is held for it.
 fn serving(net: &Net, group: &Group) -> usize {
-    let staying = group.roster().members.iter().filter(|member| !net.lineages.is_expelled(member.contact.id));
+    let staying = group.config().members.iter().filter(|member| !net.lineages.is_expelled(member.contact.id));
     let holds_seat = |member: &&Member| member.voter || net.standing(member.contact.id) != Standing::Down;
     staying.filter(holds_seat).filter(|member| loss(net, group, member).is_none()).count()
 }
@@ -496,7 +496,7 @@ fn serving(net: &Net, group: &Group) -> usize {
 /// The voters, and in a small world the running learners too: there may be only one voter, and one uplink to copy through.
 fn holders(net: &Net, group: &Group) -> Vec<Contact> {
     let helps = |learner: &Member| net.is_small_world() && net.standing(learner.contact.id) == Standing::Up;
-    let members = group.roster().members.iter().filter(|member| member.voter || helps(member));
+    let members = group.config().members.iter().filter(|member| member.voter || helps(member));
     members.map(|member| net.freshen(member.contact)).collect()
 }
 

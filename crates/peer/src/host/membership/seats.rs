@@ -104,14 +104,14 @@ impl Seats {
     ) -> bool {
         let others = self.invited.iter().filter(|(other, invited)| **other != cell && invited.inviter.id == inviter);
         others.map(|(_, invited)| invited.chunks.len()).sum::<usize>() + chunks.len() <= MAX_LISTED
-            && env.may_fetch_from(inviter, cell, chunks, &holders[..holders.len().min(group::Roster::MAX)])
+            && env.may_fetch_from(inviter, cell, chunks, &holders[..holders.len().min(group::Configuration::MAX)])
     }
 
     pub fn keeps(&self, cell: CellId, seat: MemberId) -> bool {
         self.invited.get(&cell).is_some_and(|invited| invited.seat == seat) || self.prepared(cell) == Some(seat)
     }
 
-    /// The group has admitted this seat, and invites no more. Its image may be minutes in coming.
+    /// The group has admitted this seat, and invites no more. Its snapshot may be minutes in coming.
     pub fn renew(&mut self, now: Time, cell: CellId, seat: MemberId) {
         if let Some(invited) = self.invited.get_mut(&cell).filter(|invited| invited.seat == seat) {
             invited.until = now + INVITATION;

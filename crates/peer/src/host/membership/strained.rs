@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use group::{Roster, Standing};
+use group::{Configuration, Standing};
 use wire::{PeerId, Time};
 
 use crate::message::OfferTalk;
@@ -66,9 +66,9 @@ impl Credits {
     }
 
     /// Takes room for a costly action, unless too few voters have that much. Silence means room only from one that is up.
-    pub fn take_room(&mut self, net: &Net, roster: &Roster, bytes: u32) -> bool {
+    pub fn take_room(&mut self, net: &Net, config: &Configuration, bytes: u32) -> bool {
         let has_room = |voter: PeerId| !self.lacks(net.now, voter, bytes) && net.standing(voter) != Standing::Down;
-        let fits = roster.voters().filter(|voter| has_room(voter.contact.id)).count() >= roster.majority();
+        let fits = config.voters().filter(|voter| has_room(voter.contact.id)).count() >= config.majority();
         if fits {
             self.0.iter_mut().for_each(|credit| credit.bytes = credit.bytes.saturating_sub(bytes));
         }

@@ -14,7 +14,8 @@
 //!
 //! No branch of the invitation tree gets a majority while those outside it can outvote it: see [`Electorate`].
 //!
-//! All this is policy. Each step is one committed change of the roster, so a wrong guess can cost time and nothing else.
+//! All this is policy. Each step is one committed change of the configuration, so a wrong guess can cost time and
+//! nothing else.
 
 use std::cmp::{Ordering, Reverse};
 
@@ -28,8 +29,8 @@ use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
 /// After a start, how long a member that has not been heard yet is waited for. The whole world may be starting.
 const STARTING_UP: std::time::Duration = std::time::Duration::from_secs(20);
-/// The absent are kept as long as the roster has room for a recruit for every seat.
-const MOST_MEMBERS: usize = group::Roster::MAX - GROUP_SIZE;
+/// The absent are kept as long as the configuration has room for a recruit for every seat.
+const MOST_MEMBERS: usize = group::Configuration::MAX - GROUP_SIZE;
 /// The smallest group that can spare a voter.
 const FEWEST_VOTERS: usize = 3;
 
@@ -62,19 +63,19 @@ pub(super) fn shed(net: &Net, group: &Group) -> Option<Change> {
 }
 
 fn shed_sparing(net: &Net, group: &Group, is_spared: impl Fn(&Member) -> bool) -> Option<Change> {
-    let (roster, is_small) = (group.roster(), net.is_small_world());
-    let voters = roster.voters().count();
-    let serving = roster.voters().filter(|voter| loss(net, group, voter).is_none()).count();
+    let (config, is_small) = (group.config(), net.is_small_world());
+    let voters = config.voters().count();
+    let serving = config.voters().filter(|voter| loss(net, group, voter).is_none()).count();
     // Those who say goodbye still answer, and so can vote each other out. The silent go first, while that majority lasts.
     let is_leaving = |it: &Member| net.is_leaving(it.contact.id) && !group.is_vacant(it.id);
-    let answering = serving + roster.voters().filter(|voter| is_leaving(voter)).count();
+    let answering = serving + config.voters().filter(|voter| is_leaving(voter)).count();
     let keeps_its_copy = |member: &Member| {
         let is_of_no_use = group.is_vacant(member.id) || group.is_stuck(net.now, member.id);
         let is_wanted = is_small || serving < FEWEST_VOTERS;
-        is_wanted && !is_of_no_use && (member.voter || roster.members.len() <= MOST_MEMBERS)
+        is_wanted && !is_of_no_use && (member.voter || config.members.len() <= MOST_MEMBERS)
     };
     let (silent, leavers) =
-        (roster.members.iter().filter(|it| !is_leaving(it)), roster.members.iter().filter(|it| is_leaving(it)));
+        (config.members.iter().filter(|it| !is_leaving(it)), config.members.iter().filter(|it| is_leaving(it)));
     let lost =
         silent.chain(leavers).filter(|it| !is_spared(it)).find_map(|member| match loss(net, group, member)? {
             _ if !member.voter => Some(member).filter(|it| !keeps_its_copy(it)),
@@ -98,23 +99,23 @@ pub(super) fn shed_before_leaving(net: &Net, group: &Group) -> Option<Change> {
     let earlier = &net.goodbye.as_ref()?.earlier;
     let is_later = |it: &Member| net.is_leaving(it.contact.id) && !earlier.contains(&it.contact.id);
     // An odd group that sheds just one needs as many as before, and has fewer to choose from.
-    let mut lost = group.roster().voters().filter(|it| !is_later(it) && loss(net, group, it).is_some());
+    let mut lost = group.config().voters().filter(|it| !is_later(it) && loss(net, group, it).is_some());
     let in_vain = lost.next().filter(|it| {
         let is_deserted = super::leaving::stayers(net, group).next().is_none();
-        is_deserted && lost.next().is_none() && group.roster().voters().count() % 2 == 1 && !group.is_vacant(it.id)
+        is_deserted && lost.next().is_none() && group.config().voters().count() % 2 == 1 && !group.is_vacant(it.id)
     });
     shed_sparing(net, group, |it| is_later(it) || in_vain.is_some_and(|spared| spared.id == it.id))
 }
 
 /// A voter of an odd group first loses only its vote, since that can be undone if the rest turn out to need it.
 fn removal(group: &Group, member: &Member) -> Change {
-    let may_be_needed = member.voter && group.roster().voters().count() % 2 == 1 && !group.is_vacant(member.id);
+    let may_be_needed = member.voter && group.config().voters().count() % 2 == 1 && !group.is_vacant(member.id);
     if may_be_needed { Change::Demote(member.id) } else { Change::Remove(member.id) }
 }
 
 /// A group's own messages need no lineage, so its coordinator has to ask, and again after a member's restart.
 pub(super) fn ask_lineages(net: &mut Net, group: &Group) {
-    for Member { contact, .. } in &group.roster().members {
+    for Member { contact, .. } in &group.config().members {
         let is_unknown = net.lineage(contact.id).is_none() || net.lineages.may_have_another(contact.id);
         if is_unknown && net.standing(contact.id) == Standing::Up {
             net.ask_lineage(contact);
@@ -128,18 +129,18 @@ pub(super) fn replace_expelled(net: &Net, group: &Group) -> Option<Change> {
     net.lineages.expulsions.digest()?;
     let is_expelled = |member: &Member| net.lineages.is_expelled(member.contact.id);
     let is_up = |member: &Member| net.standing(member.contact.id) == Standing::Up && loss(net, group, member).is_none();
-    let voters = || group.roster().voters();
+    let voters = || group.config().voters();
     let (all, up) = (voters().count(), voters().filter(|it| is_up(it)).count());
     let remaining = voters().filter(|it| is_up(it) && !is_expelled(it)).count();
     let are_enough = remaining >= if net.is_small_world() { 1 } else { FEWEST_VOTERS };
     let can_go = |it: &&Member| !it.voter || are_enough && up - usize::from(is_up(it)) > (all - 1) / 2;
-    let expelled = group.roster().members.iter().filter(|it| is_expelled(it) && it.id != group.me());
+    let expelled = group.config().members.iter().filter(|it| is_expelled(it) && it.id != group.me());
     expelled.filter(can_go).min_by_key(|it| is_up(it)).map(|member| removal(group, member))
 }
 
 /// A third voter that still runs, as with a full disk, if the other two are equals. They could spare neither as a pair.
 fn is_worth_waiting_for(net: &Net, group: &Group, suspect: &Member) -> bool {
-    let others: Vec<_> = group.roster().voters().filter(|it| it.id != suspect.id && it.id != group.me()).collect();
+    let others: Vec<_> = group.config().voters().filter(|it| it.id != suspect.id && it.id != group.me()).collect();
     net.links.health(suspect.contact.id) != Health::Down
         && matches!(others[..], [other] if outstays(net, other.contact.id) == Some(Ordering::Equal))
 }
@@ -148,7 +149,7 @@ fn is_worth_waiting_for(net: &Net, group: &Group, suspect: &Member) -> bool {
 /// heard since, and is the likelier to come back.
 fn never_heard<'a>(net: &Net, group: &'a Group) -> Option<&'a Member> {
     let is_unheard = |peer| peer != net.me.id && net.standing(peer) == Standing::Down && !net.links.heard(peer);
-    group.roster().voters().find(|voter| is_unheard(voter.contact.id))
+    group.config().voters().find(|voter| is_unheard(voter.contact.id))
 }
 
 /// Gives a vote to a learner that is ready for it, or takes one from a branch that has too many, or from a pair.
@@ -156,25 +157,25 @@ pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
     let is_ready = |member: &&Member| {
         !member.voter && net.standing(member.contact.id) == Standing::Up && group.keeps_up(net.now, member.id)
     };
-    let mut ready: Vec<_> = group.roster().members.iter().filter(is_ready).collect();
+    let mut ready: Vec<_> = group.config().members.iter().filter(is_ready).collect();
     let electorate = electorate(net, group);
     // Who is withheld depends on who is counted, so one who would get no vote anyway counts even while it lags.
     let bystanders = electorate.bystanders();
-    let counted = group.roster().members.iter().filter(|it| ready.contains(it) || bystanders.contains(it));
+    let counted = group.config().members.iter().filter(|it| ready.contains(it) || bystanders.contains(it));
     let withheld = electorate.withheld(&Vec::from_iter(counted));
     ready.retain(|learner| !withheld.contains(learner) && net.lineage(learner.contact.id).is_some());
     if ready.is_empty() && !withheld.is_empty() {
         return electorate.demotion(&withheld);
     }
     // Outsiders go first, or a branch would have the majority on the way.
-    let is_alone = group.roster().voters().count() == 1;
+    let is_alone = group.config().voters().count() == 1;
     let kin = |learner: &Member| Reverse(if is_alone { 0 } else { electorate.kin_of(learner.contact.id) });
     // A lone voter depends on the first whom it promotes, until the second. A death may not have been noticed yet.
     let next = match net.condition() {
         Condition::Well => ready.iter().max_by_key(|learner| (kin(learner), net.links.heard_at(learner.contact.id))),
         _ => ready.iter().max_by_key(|successor| net.vitals(successor.contact.id).stay),
     };
-    let mut others = group.roster().voters().filter(|voter| voter.id != group.me());
+    let mut others = group.config().voters().filter(|voter| voter.id != group.me());
     match (next, others.next(), others.next()) {
         (Some(learner), None, _) if ready.len() == 1 && net.condition() == Condition::Well => {
             (outstays(net, learner.contact.id)? != Ordering::Less).then_some(Change::Promote(learner.id))

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use group::{Doubt, Era, Group, Image, Roster};
+use group::{Configuration, Doubt, Era, Group, LogSnapshot};
 use wire::{CellId, Contact, Hash, Index, MemberId, PeerId};
 
 use super::orphans::{Ground, ORPHANED, Teller};
@@ -42,33 +42,33 @@ impl Host {
             self.called_seats.note(cell, message.addressee());
         }
         if self.birth_given_up(env, cell, Era::of(message.epoch())).is_none()
-            && self.may_have_lost(&env.net, from.id, cell, message, message.roster())
+            && self.may_have_lost(&env.net, from.id, cell, message, message.config())
             && self.may_return_seats(env, cell, from, message)
         {
             env.net.send(&from, Message::Group(cell, request));
         }
     }
 
-    /// The image from which a lost seat is to be filled, if that is what `message` brings.
+    /// The snapshot from which a lost seat is to be filled, if that is what `message` brings.
     pub(in crate::host) fn returned_seat<'a>(
         &self,
         env: &mut Env,
         from: Contact,
         cell: CellId,
         message: &'a group::Message,
-    ) -> Option<&'a Image> {
-        message.reclaimed_by(env.net.me.id).filter(|image| {
-            self.may_have_lost(&env.net, from.id, cell, message, image.roster.index)
-                && image.roster.on_peer(from.id).is_some()
+    ) -> Option<&'a LogSnapshot> {
+        message.reclaimed_by(env.net.me.id).filter(|snapshot| {
+            self.may_have_lost(&env.net, from.id, cell, message, snapshot.config.index)
+                && snapshot.config.on_peer(from.id).is_some()
                 && self.birth_given_up(env, cell, Era::of(message.epoch())).is_none()
                 && self.may_return_seats(env, cell, from, message)
         })
     }
 
     pub(in crate::host) fn reclaim(&mut self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
-        let Some(image) = self.returned_seat(env, from, cell, message) else { return };
+        let Some(snapshot) = self.returned_seat(env, from, cell, message) else { return };
         let (now, rng) = (env.net.now, env.net.rng.fork());
-        if let Some(group) = Group::reclaim(now, message.addressee(), image.clone(), rng, env.planted) {
+        if let Some(group) = Group::reclaim(now, message.addressee(), snapshot.clone(), rng, env.planted) {
             // Even a member may only be passing on what a stranger gave it.
             self.retire(env, cell, Teller::stranger(from.id), Ground::Displaced);
             self.insert(env, cell, group, Clock::new(now));
@@ -81,13 +81,13 @@ impl Host {
     /// Whether a cell that cannot do without `peer` has this chunk. A peer that has lost its lineage with its log may have to
     /// be admitted again by that very cell.
     pub fn waits_for_voter_to_have(&self, peer: PeerId, chunk: Hash) -> bool {
-        let depends = |roster: &Roster| roster.on_peer(peer).is_some_and(|member| roster.depends_on(member.id));
-        let mut waiting = self.replicas.values().filter(|replica| depends(replica.group.roster()));
+        let depends = |config: &Configuration| config.on_peer(peer).is_some_and(|member| config.depends_on(member.id));
+        let mut waiting = self.replicas.values().filter(|replica| depends(replica.group.config()));
         waiting.any(|replica| replica.needed().any(|it| it.hash == chunk))
     }
 
     /// Not if the seat has yet to be filled, or if it was given up on purpose.
-    fn may_have_lost(&self, net: &Net, teller: PeerId, cell: CellId, message: &group::Message, roster: Index) -> bool {
+    fn may_have_lost(&self, net: &Net, teller: PeerId, cell: CellId, message: &group::Message, config: Index) -> bool {
         let may_be_left_over = |group: &Group| {
             let is_idle = group.adrift_since().is_some() && !group.is_halted() && !group.is_suspended();
             // A stranger to the replica is heard only if the disk is in doubt already, or its own group has long been silent.
@@ -97,7 +97,7 @@ impl Host {
         };
         self.replicas.get(&cell).is_none_or(|replica| may_be_left_over(&replica.group))
             && !self.seats.is_unfilled(cell, message.addressee())
-            && self.former.applied_since(cell, Era::of(message.epoch())).is_none_or(|applied| applied < roster)
+            && self.former.applied_since(cell, Era::of(message.epoch())).is_none_or(|applied| applied < config)
     }
 
     /// In a small world anybody who is admitted may offer any seat, and the only member left may have no vote. But a stranger
@@ -109,9 +109,9 @@ impl Host {
         let is_stranger = self.replicas.contains_key(&cell) && !self.has_member(cell, from.id);
         let needs_proof = !env.net.is_small_world() || is_stranger && !env.net.is_tiny_world();
         // The known voters may all have been left behind. The lost replica would then have listened to one who knows its
-        // member id and claims a later roster, so this peer does too.
+        // member id and claims a later configuration, so this peer does too.
         let is_successor = self.called_seats.0.contains(&(cell, message.addressee()))
-            && env.routes.may_have_frozen_at(env.net.now, cell, message.roster());
+            && env.routes.may_have_frozen_at(env.net.now, cell, message.config());
         let is_proven = !needs_proof || env.routes.is_voter(&env.net, cell, from.id) || is_successor;
         let is_admitted = env.net.lineages.is_admitted(from.id);
         // A group that has a coordinator most likely replaces us. One that has none may wait for us, and nothing else

@@ -179,9 +179,9 @@ impl Host {
     /// again, which gives the replica time to take its log.
     fn has_yet_to_fetch(&self, cell: CellId, from: PeerId, known: Known) -> bool {
         self.replicas.get(&cell).map(|it| &it.group).is_some_and(|group| {
-            let is_alone = group.doubt() == Some(Doubt::Unproven) && group.roster().voters().count() == 1;
+            let is_alone = group.doubt() == Some(Doubt::Unproven) && group.config().voters().count() == 1;
             let is_longer = matches!(known, Known::Logged(last) if last > group.last_index());
-            is_alone && is_longer && group.roster().on_peer(from).is_some()
+            is_alone && is_longer && group.config().on_peer(from).is_some()
         })
     }
 

@@ -1,14 +1,16 @@
 //! How a member shows a host that has been left behind that it comes from that host's own group.
 //!
-//! Hosts that missed their removal speak for their old roster, and a lone voter has nobody to second it against them. Its
-//! word will not do, since anybody could say the same of a frozen cell. So whoever invites a recruit signs a *referral*, and
-//! hands on those that led to its own seat. One of them was signed by a member of the old roster, while that or a later one
-//! was in force. A stranger has none such, and nor has a member that was removed before.
+//! Hosts that missed their removal speak for their old configuration, and a lone voter has nobody to second it against
+//! them. Its word will not do, since anybody could say the same of a frozen cell. So whoever invites a recruit signs a
+//! *referral*, and hands on those that led to its own seat. One of them was signed by a member of the old
+//! configuration, while that or a later one was in force. A stranger has none such, and nor has a member that was
+//! removed before.
 //!
 //! Two kinds of seat come by no invitation. One that is taken back is referred by a fellow. A thaw's founders are not known when
 //! the voters promise, so each promise refers a key that is made for the purpose, and gives it to the custodian: a [`Mandate`].
 //!
-//! The host then stops speaking against later rosters, and that is all: the claimant is believed only if nobody else does.
+//! The host then stops speaking against later configurations, and that is all: the claimant is believed only if nobody
+//! else does.
 
 use group::records::SPARE;
 use group::{Era, Group};
@@ -38,12 +40,12 @@ pub(crate) struct Mandate {
     referrals: Referrals,
 }
 
-fn roster_of(group: &Group) -> (Era, Index) {
-    (group.era(), group.roster().index)
+fn config_of(group: &Group) -> (Era, Index) {
+    (group.era(), group.config().index)
 }
 
-fn signed_form(net: &Net, cell: CellId, roster: (Era, Index), recruit: PeerId) -> Bytes {
-    encode(&(&net.world, cell, roster, recruit))
+fn signed_form(net: &Net, cell: CellId, config: (Era, Index), recruit: PeerId) -> Bytes {
+    encode(&(&net.world, cell, config, recruit))
 }
 
 impl Referrals {
@@ -62,45 +64,45 @@ impl Referrals {
 
     /// What their holder gives to a recruit.
     pub fn passed_on(&self, net: &Net, cell: CellId, group: &Group, recruit: PeerId) -> Self {
-        self.extended(net, &net.identity, cell, roster_of(group), recruit)
+        self.extended(net, &net.identity, cell, config_of(group), recruit)
     }
 
     /// The encoded [`Mandate`] that goes with their holder's promise.
     pub fn mandate(&self, net: &Net, cell: CellId, group: &Group) -> Bytes {
         // Other hosts may have applied a change that the promiser has only logged.
-        let roster = (group.era(), group.last_index());
-        let key = Identity::from_secret(Hash::of(&encode(&(PURPOSE, net.identity.secret(), cell, roster))).0);
-        encode(&Mandate { secret: key.secret(), referrals: self.extended(net, &net.identity, cell, roster, key.id()) })
+        let config = (group.era(), group.last_index());
+        let key = Identity::from_secret(Hash::of(&encode(&(PURPOSE, net.identity.secret(), cell, config))).0);
+        encode(&Mandate { secret: key.secret(), referrals: self.extended(net, &net.identity, cell, config, key.id()) })
     }
 
     /// What a custodian gives to a founder.
     pub fn by_mandate(net: &Net, cell: CellId, mandate: &Bytes, founder: PeerId) -> Self {
         let Ok(Mandate { secret, referrals }) = decode(mandate) else { return Self::default() };
         let Some(last) = referrals.0.last() else { return Self::default() };
-        referrals.extended(net, &Identity::from_secret(secret), cell, last.roster, founder)
+        referrals.extended(net, &Identity::from_secret(secret), cell, last.config, founder)
     }
 
-    fn extended(&self, net: &Net, signer: &Identity, cell: CellId, roster: (Era, Index), recruit: PeerId) -> Self {
-        let signature = signer.sign(PURPOSE, &signed_form(net, cell, roster, recruit));
+    fn extended(&self, net: &Net, signer: &Identity, cell: CellId, config: (Era, Index), recruit: PeerId) -> Self {
+        let signature = signer.sign(PURPOSE, &signed_form(net, cell, config, recruit));
         let kept = &self.0[self.0.len().saturating_sub(MAX_REFERRALS - 1)..];
-        Self(kept.iter().copied().chain([Referral { by: signer.id(), roster, signature }]).collect())
+        Self(kept.iter().copied().chain([Referral { by: signer.id(), config, signature }]).collect())
     }
 
-    /// Whether they lead from a member of this group, no earlier than its roster, to `holder`.
+    /// Whether they lead from a member of this group, no earlier than its configuration, to `holder`.
     fn lead_from(&self, net: &Net, cell: CellId, group: &Group, holder: PeerId) -> bool {
-        let is_fellows = |it: &Referral| it.roster >= roster_of(group) && group.roster().on_peer(it.by).is_some();
+        let is_fellows = |it: &Referral| it.config >= config_of(group) && group.config().on_peer(it.by).is_some();
         let Some(since) = self.0.iter().rposition(is_fellows).map(|first| &self.0[first..]) else { return false };
         let recruits = since[1..].iter().map(|next| next.by).chain([holder]);
         since.iter().zip(recruits).all(|(it, recruit)| {
             !net.lineages.is_expelled(it.by)
-                && it.by.signed(PURPOSE, &signed_form(net, cell, it.roster, recruit), &it.signature)
+                && it.by.signed(PURPOSE, &signed_form(net, cell, it.config, recruit), &it.signature)
         })
     }
 }
 
 /// To a host that the replica's group has gone on without.
 fn show(replica: &Replica, net: &mut Net, host: Contact) {
-    if replica.group.roster().on_peer(host.id).is_none() && !replica.referrals.0.is_empty() {
+    if replica.group.config().on_peer(host.id).is_none() && !replica.referrals.0.is_empty() {
         net.send(&host, Message::Compare(replica.cell, Comparison::Referred(replica.referrals.clone())));
     }
 }
@@ -108,14 +110,14 @@ fn show(replica: &Replica, net: &mut Net, host: Contact) {
 impl Host {
     /// `host` has a log that ours goes on from. A coordinator answers so, if its group has gone on without that host.
     pub(super) fn show_referrals(&self, net: &mut Net, cell: CellId, host: Contact) {
-        self.replicas.get(&cell).filter(|it| it.keeper.is_some()).inspect(|replica| show(replica, net, host));
+        self.replicas.get(&cell).filter(|it| it.controller.is_some()).inspect(|replica| show(replica, net, host));
     }
 
     /// An orphan's lookup has met `host`. A frozen group has no coordinator to speak for it, and may have to be believed
     /// by one of its own voters, who has lost its disk.
     pub fn show_referrals_to_kin(&self, net: &mut Net, cell: CellId, host: Contact, theirs: &Hint) {
         let Some(replica) = self.replicas.get(&cell) else { return };
-        if theirs.roster < replica.group.roster().index && !theirs.is_defunct() {
+        if theirs.config < replica.group.config().index && !theirs.is_defunct() {
             show(replica, net, host);
         }
     }
@@ -124,7 +126,7 @@ impl Host {
     pub(super) fn ask_for_referrals(&self, net: &mut Net, cell: CellId) {
         let Some(replica) = self.replicas.get(&cell) else { return };
         let (group, me) = (&replica.group, net.me.id);
-        if replica.referrals.0.is_empty() && rests_on_hearsay(group) && group.roster().depends_on(group.me()) {
+        if replica.referrals.0.is_empty() && rests_on_hearsay(group) && group.config().depends_on(group.me()) {
             let fellows = replica.members().filter(|member| member.id != me);
             fellows.for_each(|fellow| net.send(&fellow, Message::Compare(cell, Comparison::Unreferred)));
         }
@@ -142,7 +144,7 @@ impl Host {
         let replica = self.replicas.get_mut(&cell).filter(|it| it.referrals.0.is_empty() && referrals.is_sound());
         if let Some((replica, record)) = replica.zip(referrals.record()) {
             env.disk.edit(Edit::Put(referrals_key(cell), record));
-            replica.keeper.iter_mut().for_each(|keeper| keeper.recruiter.referrals = referrals.clone());
+            replica.controller.iter_mut().for_each(|controller| controller.recruiter.referrals = referrals.clone());
             replica.referrals = referrals;
         }
     }

@@ -15,9 +15,9 @@ use crate::host::storage::snapshots::weight_in_memory;
 const MAX_WEIGHT: usize = 32 << 20;
 
 impl Host {
-    /// Whether the image in this message, if it has one, may be taken. It is charged for if the cell is unborn.
+    /// Whether the snapshot in this message, if it has one, may be taken. It is charged for if the cell is unborn.
     pub(in crate::host) fn admits_if_unborn(&mut self, env: &Env, cell: CellId, message: &group::Message) -> bool {
-        if message.image().is_none() || !self.is_known_to_be_unborn(env, cell) {
+        if message.snapshot().is_none() || !self.is_known_to_be_unborn(env, cell) {
             return true;
         }
         let weight = self.weight_of_the_unborn + weight_in_memory(message);

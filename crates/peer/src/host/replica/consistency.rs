@@ -4,7 +4,7 @@
 //! its own to the members, and while all agree nothing more is said. A member that hears of a digest unlike its own sends
 //! its own to all. So whoever is the odd one out, even the coordinator, soon has the word of a majority for that.
 
-use group::Roster;
+use group::Configuration;
 use wire::PeerId;
 
 use crate::cell::Digest;
@@ -49,10 +49,10 @@ impl Consistency {
         self.others.push((member, digest));
     }
 
-    pub fn review(&mut self, roster: &Roster) -> Vec<Finding> {
+    pub fn review(&mut self, config: &Configuration) -> Vec<Finding> {
         let (reached, own) = (self.reached(), &self.own);
         let differs = |theirs: &Digest| own.iter().any(|(ours, _)| ours.after == theirs.after && ours != theirs);
-        self.others.retain(|(peer, it)| roster.on_peer(*peer).is_some() && (it.after > reached || differs(it)));
+        self.others.retain(|(peer, it)| config.on_peer(*peer).is_some() && (it.after > reached || differs(it)));
         self.others.shrink_to_fit();
 
         let mut findings = Vec::new();
@@ -61,11 +61,11 @@ impl Consistency {
             if dissent.clone().next().is_some() && !std::mem::replace(announced, true) {
                 findings.push(Finding::Announce(*ours));
             }
-            let votes = dissent.filter(|(peer, _)| roster.on_peer(*peer).is_some_and(|member| member.voter));
-            let has_majority = |digest| votes.clone().filter(|(_, same)| same == digest).count() >= roster.majority();
+            let votes = dissent.filter(|(peer, _)| config.on_peer(*peer).is_some_and(|member| member.voter));
+            let has_majority = |digest| votes.clone().filter(|(_, same)| same == digest).count() >= config.majority();
             if votes.clone().any(|(_, digest)| has_majority(digest)) {
                 findings.push(Finding::Outvoted);
-            } else if roster.voters().count() - votes.clone().count() < roster.majority() {
+            } else if config.voters().count() - votes.clone().count() < config.majority() {
                 findings.extend(votes.clone().next().map(|&(peer, _)| Finding::Disputed(peer)));
             }
         }
@@ -89,7 +89,7 @@ mod tests {
         let mut consistency = Consistency::default();
         (1..).zip(theirs).for_each(|(peer, &hash)| consistency.hear(PeerId([peer; 32]), digest(hash)));
         consistency.take(digest(0), false);
-        consistency.review(&Roster::of_voters(&Vec::from_iter((0..voters).map(seat))))
+        consistency.review(&Configuration::of_voters(&Vec::from_iter((0..voters).map(seat))))
     }
 
     fn digest(hash: u8) -> Digest {

@@ -17,12 +17,12 @@ impl Replica {
     pub fn halt(&mut self, env: &mut Env, trouble: Trouble) {
         self.group.halt(env.net.now);
         self.unload(env);
-        self.drop_keeper(env);
+        self.drop_controller(env);
         env.raise(self.cell, trouble, None);
     }
 
     pub fn on_digest(&mut self, env: &mut Env, member: PeerId, digest: Digest) {
-        if self.group.roster().on_peer(member).is_some() {
+        if self.group.config().on_peer(member).is_some() {
             self.consistency.hear(member, digest);
             self.heed(env, Vec::new());
         }
@@ -37,7 +37,7 @@ impl Replica {
     }
 
     fn heed(&mut self, env: &mut Env, mut findings: Vec<Finding>) {
-        findings.extend(self.consistency.review(self.group.roster()));
+        findings.extend(self.consistency.review(self.group.config()));
         for finding in findings {
             match finding {
                 _ if self.group.is_halted() => {}

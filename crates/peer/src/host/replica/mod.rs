@@ -17,11 +17,11 @@ use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 use self::consistency::Consistency;
 use self::stalls::Pulse;
 use super::leadership::ousting::Ousting;
-use super::leadership::standby::Heir;
-use super::membership::controller::Keeper;
+use super::leadership::standby::Standby;
+use super::membership::controller::MembershipController;
 use super::recovery::orphans::{Precaution, Teller};
-use super::storage::new_chunks::Sealed;
-use crate::cell::{Applied, Clock, Skim, State};
+use super::storage::new_chunks::NewChunks;
+use crate::cell::{Applied, Clock, DeferredApply, State};
 use crate::chunks::Source;
 use crate::coordinator::{Coordinator, Desk};
 use crate::disk::Waiter;
@@ -34,12 +34,12 @@ use crate::{Edit, Note, Rare};
 const ENTRY_OVERHEAD: usize = 64;
 /// A log that has grown this much more, while its checkpoint waits for chunks, is given no more bulk.
 const MAX_OVERDUE: usize = 8 << 20;
-/// Changes of roster pile up in a sleeping cell's log. So many wake it for a checkpoint.
+/// Changes of configuration pile up in a sleeping cell's log. So many wake it for a checkpoint.
 const MAX_ASLEEP_ENTRIES: u64 = 32;
 /// A member measures its uplink again when the crowd reaches this, and each time that it has grown fourfold.
 const FIRST_GAUGE: usize = 6;
 /// How often an idle member checks that its group still has it.
-const HAIL_EVERY: Duration = Duration::from_secs(180);
+const PROBE_EVERY: Duration = Duration::from_secs(180);
 
 pub(super) struct Replica {
     pub cell: CellId,
@@ -47,14 +47,14 @@ pub(super) struct Replica {
     pub clock: Clock,
     /// When the replica was loaded or made, which its stored tick is no later than. The clock is set by that once.
     loaded: Option<Time>,
-    /// When it last applied an entry, took an image or was loaded.
+    /// When it last applied an entry, took a snapshot or was loaded.
     pub changed: Time,
     pub pulse: Pulse,
     /// At most one of these two. With neither, the cell sleeps.
     awake: Option<Box<Awake>>,
-    skimming: Option<Box<Skimming>>,
-    pub keeper: Option<Box<Keeper>>,
-    /// Kept from one keeper for the next.
+    deferring: Option<Box<Deferring>>,
+    pub controller: Option<Box<MembershipController>>,
+    /// Kept from one membership controller for the next.
     overrun_at: Option<Time>,
     /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
     pub wanted_by: Option<Box<Contact>>,
@@ -68,7 +68,7 @@ pub(super) struct Replica {
     /// The members whose health we watch, and the chunks that we have pinned.
     partners: Vec<PeerId>,
     pinned: ChunkList,
-    hail_at: Time,
+    probe_at: Time,
     /// The last epoch in which the players were called ahead of an election.
     called_in: Epoch,
     ousting: Ousting,
@@ -85,14 +85,14 @@ struct Awake {
     log_bytes: usize,
     /// The crowd at which to measure our uplink again, since a coordinator may be about to be chosen by it.
     gauge_at: usize,
-    sealed: Sealed,
+    sealed: NewChunks,
     coordinator: Option<Coordinator>,
-    heir: Heir,
+    standby: Standby,
 }
 
 /// What is left of [`Awake`] on a follower that has put the state aside.
-struct Skimming {
-    skim: Skim,
+struct Deferring {
+    deferred: DeferredApply,
     active: Time,
     log_bytes: usize,
     gauge_at: usize,
@@ -114,8 +114,8 @@ impl Replica {
             changed: now,
             pulse: Pulse::default(),
             awake: None,
-            skimming: None,
-            keeper: None,
+            deferring: None,
+            controller: None,
             overrun_at: None,
             wanted_by: None,
             superseded_by: None,
@@ -126,7 +126,7 @@ impl Replica {
             partners: Vec::new(),
             pinned: ChunkList::default(),
             ousting: Ousting::default(),
-            hail_at: now + HAIL_EVERY + HAIL_EVERY * env.net.rng.u32(..100) / 100,
+            probe_at: now + PROBE_EVERY + PROBE_EVERY * env.net.rng.u32(..100) / 100,
             called_in: Epoch(0),
             wake: Time::NEVER,
             dirty: false,
@@ -139,7 +139,7 @@ impl Replica {
     /// Gives up all that the replica holds, on disk too.
     pub fn erase(mut self, env: &mut Env) {
         self.unload(env);
-        self.drop_keeper(env);
+        self.drop_controller(env);
         self.partners.iter().for_each(|&partner| env.net.release(partner));
         env.chunks.unpin(env.net.now, &self.chunks());
         env.disk.edit(Edit::Erase { shelf: self.cell.0, slots: 0..u64::MAX });
@@ -148,13 +148,13 @@ impl Replica {
     /// Prefetches what driving it will need.
     pub fn anticipate(&self) {
         self.awake.as_deref().map(prefetch);
-        self.skimming.as_deref().map(prefetch);
-        self.keeper.as_deref().map(prefetch);
+        self.deferring.as_deref().map(prefetch);
+        self.controller.as_deref().map(prefetch);
         self.group.anticipate();
     }
 
     pub fn is_awake(&self) -> bool {
-        self.awake.is_some() || self.skimming.is_some()
+        self.awake.is_some() || self.deferring.is_some()
     }
 
     pub fn chunks(&self) -> Vec<ChunkRef> {
@@ -172,8 +172,8 @@ impl Replica {
     }
 
     pub fn crowd(&self) -> usize {
-        let skimmed = self.skimming.as_ref().map_or(0, |skimming| skimming.skim.crowd);
-        self.awake.as_ref().map_or(skimmed, |awake| awake.state.game.present_count())
+        let estimate = self.deferring.as_ref().map_or(0, |deferring| deferring.deferred.crowd);
+        self.awake.as_ref().map_or(estimate, |awake| awake.state.game.present_count())
     }
 
     /// Whether the cell has a crowd, or would have one if its coordinator could let it in.
@@ -183,12 +183,12 @@ impl Replica {
     }
 
     pub fn members(&self) -> impl Iterator<Item = Contact> {
-        self.group.roster().members.iter().map(|member| member.contact)
+        self.group.config().members.iter().map(|member| member.contact)
     }
 
     pub fn status(&self, env: &Env) -> Hosted {
         let peers =
-            |voter| self.group.roster().members.iter().filter(|m| m.voter == voter).map(|m| m.contact.id).collect();
+            |voter| self.group.config().members.iter().filter(|m| m.voter == voter).map(|m| m.contact.id).collect();
         Hosted {
             cell: self.cell,
             role: match self.group.role() {
@@ -210,7 +210,7 @@ impl Replica {
         if self.ousting.ignores(env.net.now, &self.group, from.id) {
             return;
         }
-        self.hail_at = self.hail_at.max(env.net.now + HAIL_EVERY);
+        self.probe_at = self.probe_at.max(env.net.now + PROBE_EVERY);
         self.group.step(env.net.now, from, message, &Peers { net: &env.net, crowd: self.crowd() });
         self.pulse.is_in_touch |= self.group.coordinator().is_some();
     }
@@ -234,11 +234,11 @@ impl Replica {
         if !env.chunks.has_all(&self.chunks()) {
             env.net.rare(self.cell, Rare::ChunkMended);
             let mut holders: Source = self.members().collect();
-            holders.ahead = self.group.roster().voters().count();
+            holders.ahead = self.group.config().voters().count();
             // If they lacked it before, a former member or a friend with a copy of the world may not.
             let lost = env.chunks.losses.due(env.net.now, self.cell);
             let near = env.net.overlay.closest(env.net.key(self.cell), if lost.is_empty() { 0 } else { SMALL_WORLD });
-            holders.holders.extend(near.into_iter().filter(|it| self.group.roster().on_peer(it.id).is_none()));
+            holders.holders.extend(near.into_iter().filter(|it| self.group.config().on_peer(it.id).is_none()));
             lost.into_iter().for_each(|hash| env.chunks.look_again(&mut env.net, hash));
             let me = env.net.me.id;
             env.chunks.gather(&mut env.net, self.cell, &self.chunks(), holders, me);
@@ -253,9 +253,9 @@ impl Replica {
     /// The slow round that every replica gets, asleep or not.
     pub fn look_in(&mut self, env: &mut Env) {
         let now = env.net.now;
-        if now >= self.hail_at {
-            self.hail_at = now + HAIL_EVERY;
-            self.group.hail();
+        if now >= self.probe_at {
+            self.probe_at = now + PROBE_EVERY;
+            self.group.probe_coordinator();
             self.mend(env);
         } else if !env.chunks.losses.due(now, self.cell).is_empty() {
             self.mend(env);
@@ -264,8 +264,8 @@ impl Replica {
             self.rouse(env, self.group.applied());
         }
         let crowd = self.crowd();
-        if let Some(keeper) = &mut self.keeper {
-            keeper.look_in(env, &self.group, crowd);
+        if let Some(controller) = &mut self.controller {
+            controller.look_in(env, &self.group, crowd);
         }
     }
 
@@ -281,7 +281,7 @@ impl Replica {
         awake.coordinator.take_if(|coordinator| coordinator.epoch() != desk.group.epoch());
         let coordinator = match &mut awake.coordinator {
             Some(coordinator) => coordinator,
-            vacant => vacant.insert(Coordinator::new(desk, std::mem::take(&mut awake.heir).recent)),
+            vacant => vacant.insert(Coordinator::new(desk, std::mem::take(&mut awake.standby).recent)),
         };
         Some(job(coordinator, desk))
     }
@@ -299,11 +299,11 @@ impl Replica {
         self.coordinator().is_some()
     }
 
-    fn drop_keeper(&mut self, env: &mut Env) {
-        if let Some(keeper) = self.keeper.take() {
-            env.net.note(Note::SteppedDown { cell: self.cell, epoch: keeper.epoch });
-            self.overrun_at = keeper.overrun_at;
-            keeper.recruiter.disband(&mut env.net);
+    fn drop_controller(&mut self, env: &mut Env) {
+        if let Some(controller) = self.controller.take() {
+            env.net.note(Note::SteppedDown { cell: self.cell, epoch: controller.epoch });
+            self.overrun_at = controller.overrun_at;
+            controller.recruiter.disband(&mut env.net);
         }
     }
 
@@ -323,7 +323,8 @@ impl Replica {
                     env.disk.wait(Waiter::Replica(self.cell));
                 }
             }
-            let vigil = self.awake.as_mut().map_or(Time::NEVER, |it| it.heir.keep_vigil(&mut env.net, &mut self.group));
+            let vigil =
+                self.awake.as_mut().map_or(Time::NEVER, |it| it.standby.keep_vigil(&mut env.net, &mut self.group));
             let ousting = self.ousting.tend(&mut env.net, &mut self.group);
             self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
             self.call_players_ahead(env);
@@ -356,11 +357,11 @@ impl Replica {
         if self.is_coordinating_awake() && env.net.condition() != Condition::Sick {
             wake = self.coordinate(env, |coordinator, desk| coordinator.tend(desk)).unwrap_or(wake);
         }
-        if let Some(keeper) = &mut self.keeper {
+        if let Some(controller) = &mut self.controller {
             let mut coordinator = self.awake.as_mut().and_then(|awake| awake.coordinator.as_mut());
-            coordinator.iter_mut().for_each(|it| it.awaits_relief = keeper.expects_relief(&env.net, &self.group));
+            coordinator.iter_mut().for_each(|it| it.awaits_relief = controller.expects_relief(&env.net, &self.group));
             let coordinator = coordinator.as_deref();
-            wake = wake.min(keeper.tend(env, &mut self.group, self.clock.tick_at(env.net.now), coordinator));
+            wake = wake.min(controller.tend(env, &mut self.group, self.clock.tick_at(env.net.now), coordinator));
         }
         wake.min(self.rest(env))
     }

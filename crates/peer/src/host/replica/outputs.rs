@@ -7,7 +7,7 @@ use wire::Index;
 use super::{FIRST_GAUGE, Replica, log_bytes};
 use crate::cell::Applied;
 use crate::env::Env;
-use crate::host::membership::controller::Keeper;
+use crate::host::membership::controller::MembershipController;
 use crate::host::recovery::orphans::rests_on_hearsay;
 use crate::message::{Comparison, Message};
 use crate::{Edit, Key, Note, Rare};
@@ -34,13 +34,13 @@ impl Replica {
             }
             match output {
                 Output::Send(to, message)
-                    if message.is_routine() && self.group.roster().voters().count() >= VOTERS_TO_SPARE =>
+                    if message.is_routine() && self.group.config().voters().count() >= VOTERS_TO_SPARE =>
                 {
                     env.net.send_once(&to, Message::Group(cell, message));
                 }
-                Output::Send(to, message) if message.image().is_some() => {
+                Output::Send(to, message) if message.snapshot().is_some() => {
                     let is_awaited = self.coordinator().is_some_and(|coordinator| coordinator.awaits_relief);
-                    env.net.send_image(&to, Message::Group(cell, message), is_awaited);
+                    env.net.send_snapshot(&to, Message::Group(cell, message), is_awaited);
                 }
                 Output::Send(to, message) => env.net.send(&to, Message::Group(cell, message)),
                 Output::Put(slot, value) => env.disk.edit(Edit::Put(Key { shelf: cell.0, slot }, value)),
@@ -50,20 +50,26 @@ impl Replica {
                     self.pin_checkpoint(env);
                     self.unload(env);
                     self.loaded = Some(env.net.now);
-                    // The image may have come without chunks that nobody had.
+                    // The snapshot may have come without chunks that nobody had.
                     self.mend(env);
                 }
-                Output::RosterChanged => self.hold_partners(env),
+                Output::ConfigurationChanged => self.hold_partners(env),
                 Output::Elected { epoch, handover } => {
-                    self.drop_keeper(env);
+                    self.drop_controller(env);
                     let (orphans, referrals) = (if handover { 0 } else { self.crowd() }, self.referrals.clone());
-                    self.keeper =
-                        Some(Box::new(Keeper::new(env.net.now, cell, epoch, orphans, referrals, self.overrun_at)));
+                    self.controller = Some(Box::new(MembershipController::new(
+                        env.net.now,
+                        cell,
+                        epoch,
+                        orphans,
+                        referrals,
+                        self.overrun_at,
+                    )));
                     env.net.note(Note::Elected { cell, epoch, handover });
                     elected = true;
                 }
                 Output::SteppedDown => {
-                    self.drop_keeper(env);
+                    self.drop_controller(env);
                     self.awake.iter_mut().for_each(|awake| awake.coordinator = None);
                 }
                 Output::Doubt(contact) => env.net.check(contact),
@@ -80,7 +86,7 @@ impl Replica {
         if let Some(&(first, _)) = committed.first() {
             self.apply(env, Index(first.0 - 1), elected, &committed);
         } else if elected {
-            // The last coordinator may have left players or errands.
+            // The last coordinator may have left players or outbox items.
             self.coordinate(env, |_, _| ());
         }
         !removed
@@ -89,17 +95,17 @@ impl Replica {
     fn apply(&mut self, env: &mut Env, before: Index, elected: bool, entries: &[(Index, group::Entry)]) {
         let stirring =
             entries.iter().any(|(_, entry)| matches!(&entry.payload, Payload::Data(data) if !data.is_empty()));
-        if let Some(skimming) = self.skimming.as_mut().filter(|_| self.group.role() != Role::Coordinator) {
+        if let Some(deferring) = self.deferring.as_mut().filter(|_| self.group.role() != Role::Coordinator) {
             for (_, entry) in entries {
-                if skimming.skim.take(env.game, entry).is_err() {
+                if deferring.deferred.take(env.game, entry).is_err() {
                     return self.halt(env, Trouble::Unreadable);
                 }
-                skimming.log_bytes += log_bytes(entry);
+                deferring.log_bytes += log_bytes(entry);
             }
-            if skimming.skim.crowd < FIRST_GAUGE && !skimming.skim.may_have_sealed() {
+            if deferring.deferred.crowd < FIRST_GAUGE && !deferring.deferred.may_have_sealed() {
                 if stirring {
-                    skimming.active = env.net.now;
-                    self.clock.observe(skimming.skim.tick, env.net.now);
+                    deferring.active = env.net.now;
+                    self.clock.observe(deferring.deferred.tick, env.net.now);
                 }
                 return;
             }
@@ -130,7 +136,7 @@ impl Replica {
             if self.group.role() == Role::Coordinator {
                 self.coordinate(env, |coordinator, desk| coordinator.on_applied(desk, version, applied));
             } else {
-                awake.heir.follow(&mut env.net, &self.group, &awake.state, version, applied.events);
+                awake.standby.follow(&mut env.net, &self.group, &awake.state, version, applied.events);
             }
         }
         self.compare(env, digests);
@@ -143,7 +149,7 @@ fn rare(notable: Notable) -> Rare {
         Notable::OldDiskRefuted => Rare::OldDiskRefuted,
         Notable::Confirmed => Rare::RestartConfirmed,
         Notable::Resigned => Rare::CoordinatorResigned,
-        Notable::LaggardSentImage => Rare::LaggardSentCheckpoint,
+        Notable::LaggardSentSnapshot => Rare::LaggardSentCheckpoint,
         Notable::RemovedMemberReturned => Rare::RemovedMemberReturned,
     }
 }

@@ -7,24 +7,25 @@ use link::Condition;
 use protocol::Trouble;
 use wire::{Index, Time};
 
-use super::{Awake, FIRST_GAUGE, Replica, Skimming, log_bytes};
-use crate::cell::{Applied, Digest, Skim, State};
+use super::{Awake, Deferring, FIRST_GAUGE, Replica, log_bytes};
+use crate::cell::{Applied, DeferredApply, Digest, State};
 use crate::env::Env;
-use crate::host::leadership::standby::Heir;
-use crate::host::storage::new_chunks::{Draft, Sealed};
+use crate::host::leadership::standby::Standby;
+use crate::host::storage::new_chunks::{Draft, NewChunks};
 
 /// A checkpoint is written once the log is as big as the last one, but not before it has this many bytes, counting
 /// each entry's own record too.
 const MIN_LOG_BYTES: usize = 10 << 10;
 /// A cell in which nothing has happened for this long is put to sleep. A player who strays is often back sooner.
 const DOZE: Duration = Duration::from_secs(5);
-/// An image is a checkpoint and the log since. A coordinator that must pass one through an overrun line keeps its log so much shorter.
+/// A snapshot is a checkpoint and the log since. A coordinator that must pass one through an overrun line keeps its log
+/// so much shorter.
 const SOONER_FOR_RELIEF: usize = 8;
-/// Entries kept in memory from before the checkpoint, so that after an election nobody needs an image. A coordinator
+/// Entries kept in memory from before the checkpoint, so that after an election nobody needs a snapshot. A coordinator
 /// keeps more for a member that it knows to be behind.
 const ENTRIES_KEPT: u64 = 24;
-/// With no more players than this a follower only skims the log, until there may be [`FIRST_GAUGE`]. The gap keeps it
-/// from loading the state at every arrival.
+/// With no more players than this a follower puts off applying the log, until there may be [`FIRST_GAUGE`]. The gap
+/// keeps it from loading the state at every arrival.
 const FEW: usize = 3;
 
 impl Replica {
@@ -40,7 +41,7 @@ impl Replica {
             };
             self.loaded.take().inspect(|&loaded| self.clock.observe(state.game.tick(), loaded));
             let (active, gauge_at) =
-                self.skimming.take().map_or((env.net.now, FIRST_GAUGE), |it| (it.active, it.gauge_at));
+                self.deferring.take().map_or((env.net.now, FIRST_GAUGE), |it| (it.active, it.gauge_at));
             let log_bytes = self.group.history().map(log_bytes).sum();
             let mut awake = Awake {
                 state,
@@ -48,9 +49,9 @@ impl Replica {
                 active,
                 log_bytes,
                 gauge_at,
-                sealed: Sealed::default(),
+                sealed: NewChunks::default(),
                 coordinator: None,
-                heir: Heir::default(),
+                standby: Standby::default(),
             };
             awake.sealed.take_from(env, &mut applied);
             self.awake = Some(Box::new(awake));
@@ -60,17 +61,17 @@ impl Replica {
     }
 
     pub(super) fn unload(&mut self, env: &mut Env) {
-        self.skimming = None;
+        self.deferring = None;
         self.awake.take().inspect(|awake| env.chunks.unpin(env.net.now, &awake.sealed.chunks));
     }
 
     /// Writes a checkpoint when one is due, and puts an idle cell to sleep. Returns when to look again.
     pub(super) fn rest(&mut self, env: &mut Env) -> Time {
         let last = self.group.checkpoint();
-        let (now, most) = (env.net.now, MIN_LOG_BYTES.max(last.state.len() + last.annals.size()));
-        if let Some(skimming) = &self.skimming {
-            if now < skimming.active + DOZE && skimming.log_bytes < most {
-                return skimming.active + DOZE;
+        let (now, most) = (env.net.now, MIN_LOG_BYTES.max(last.state.len() + last.epoch_history.size()));
+        if let Some(deferring) = &self.deferring {
+            if now < deferring.active + DOZE && deferring.log_bytes < most {
+                return deferring.active + DOZE;
             }
             self.rouse(env, self.group.applied());
         }
@@ -107,7 +108,8 @@ impl Replica {
             && let Some(awake) = self.awake.take_if(quiet)
         {
             let Awake { active, log_bytes, gauge_at, .. } = *awake;
-            self.skimming = Some(Box::new(Skimming { skim: Skim::of(&awake.state), active, log_bytes, gauge_at }));
+            self.deferring =
+                Some(Box::new(Deferring { deferred: DeferredApply::of(&awake.state), active, log_bytes, gauge_at }));
         }
         wake
     }

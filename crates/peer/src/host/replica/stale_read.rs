@@ -11,7 +11,7 @@ use crate::message::Answer;
 impl Replica {
     /// Shows a player the last committed state, whether or not the group has a majority.
     /// With a tag, the player asks as a stranger.
-    pub fn glimpse(&mut self, env: &mut Env, player: Contact, afar: Option<protocol::Tag>) {
+    pub fn stale_read(&mut self, env: &mut Env, player: Contact, afar: Option<protocol::Tag>) {
         if self.group.role() == Role::Unconfirmed {
             return;
         }
@@ -35,9 +35,9 @@ impl Replica {
             Some(tag) => game
                 .glimpse(player.id)
                 .map(|seen| Answer::Afar(tag, state.proposals, scene(seen, Default::default()).into())),
-            None => state.passport(player.id).map(|(_, passport)| Answer::Glimpse {
-                crossings: passport.crossings,
-                scene: scene((game.view(), game.private(player.id)), passport.last_action()).into(),
+            None => state.session(player.id).map(|(_, session)| Answer::StaleRead {
+                crossings: session.crossings,
+                scene: scene((game.view(), game.private(player.id)), session.last_action()).into(),
             }),
         };
         answer.into_iter().for_each(|answer| env.net.answer(&player, cell, answer));

@@ -21,7 +21,7 @@ pub(in crate::host) struct Pulse {
     stopped: Option<Time>,
     /// When it last had none.
     adrift_at: Time,
-    /// It has heard from a working group since this peer last was away, so its roster is the latest.
+    /// It has heard from a working group since this peer last was away, so its configuration is the latest.
     pub is_in_touch: bool,
 }
 
@@ -57,17 +57,17 @@ impl Replica {
         if !is_overdue && !matches!(lack, Some(Lack::Voters(_))) {
             return None;
         }
-        let (roster, mut absent) = (group.roster(), group.absent_voters(now, presence));
-        let online = roster.voters().filter(|it| presence(it.contact.id) != Presence::Absent).count();
+        let (config, mut absent) = (group.config(), group.absent_voters(now, presence));
+        let online = config.voters().filter(|it| presence(it.contact.id) != Presence::Absent).count();
         // Nobody tells a learner that they are unconfirmed.
         let is_sure = match group.role() {
             Role::Learner => self.pulse.is_in_touch && online == 0,
-            _ => self.pulse.is_in_touch || online >= roster.majority(),
+            _ => self.pulse.is_in_touch || online >= config.majority(),
         };
         let (cause, needed) = match lack {
             Some(Lack::Voters(needed)) if is_sure => (Cause::Voters, needed),
             Some(Lack::Voters(_) | Lack::Replicas) if !is_sure && !absent.is_empty() => {
-                let learners = roster.members.iter().filter(|it| !it.voter).map(|it| it.contact.id);
+                let learners = config.members.iter().filter(|it| !it.voter).map(|it| it.contact.id);
                 absent.extend(learners.filter(|&it| presence(it) == Presence::Absent));
                 absent.sort();
                 absent.dedup();
@@ -79,7 +79,7 @@ impl Replica {
             Some(Lack::Replicas) => (Cause::Lost, 0),
             Some(Lack::Voters(_)) | None => (Cause::Unknown, 0),
         };
-        Some(Stall { roster: roster.index, cause, needed: needed as u32, absent })
+        Some(Stall { config: config.index, cause, needed: needed as u32, absent })
     }
 }
 

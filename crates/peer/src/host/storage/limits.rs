@@ -25,7 +25,7 @@ use crate::env::Env;
 use crate::host::Host;
 use crate::host::membership::strained::{Credits, STRAINED_COST};
 use crate::host::replica::Replica;
-use crate::message::{Message, OfferTalk, Petition};
+use crate::message::{CellRequest, Message, OfferTalk};
 use crate::net::Net;
 use crate::sizes::{CROWD, GROUP_SIZE};
 
@@ -38,10 +38,10 @@ const BRIM: u64 = 95;
 const LOG_COPIES: u64 = 4;
 /// More than a cell can write before it would hear of it. A peer with this much room says nothing of it.
 const AMPLE: u64 = 16 << 20;
-/// A canvass does not say how big its cell is.
+/// A candidate poll does not say how big its cell is.
 const USUAL_CELL: u64 = 2 << 20;
-/// Cells that proved too big. A peer with few seats wins every canvass, and would keep those from being repaired.
-/// Each is considered again once there is the room that it would have taken.
+/// Cells that proved too big. A peer with few seats wins every candidate poll, and would keep those from being
+/// repaired. Each is considered again once there is the room that it would have taken.
 const MAX_TOO_BIG: usize = 32;
 /// Longer than a line of chat or a crossing, and shorter than what fills a disk.
 const BULK: usize = 2 << 10;
@@ -138,8 +138,8 @@ impl Host {
         if self.allowance.limits.disk.is_none() && !is_outrun {
             return false;
         }
-        if let Some(image) = message.image() {
-            let more = wire::encoded_len(message) as u64 + env.chunks.room_to_pin(&image.checkpoint.chunks.to_vec());
+        if let Some(snapshot) = message.snapshot() {
+            let more = wire::encoded_len(message) as u64 + env.chunks.room_to_pin(&snapshot.checkpoint.chunks.to_vec());
             return more > BULK as u64 && self.is_brimful(&env.chunks, more);
         }
         let cost = |entry| cost_of_entry(env.game, entry);
@@ -158,21 +158,21 @@ impl Host {
     }
 
     /// If it is this peer that has none, somebody with more had better coordinate.
-    pub(in crate::host) fn has_no_room_for_petition(
+    pub(in crate::host) fn has_no_room_for_request(
         &mut self,
         env: &mut Env,
         cell: CellId,
-        petition: &Petition,
+        request: &CellRequest,
     ) -> bool {
-        let Petition::Act { action, .. } = petition else { return false };
+        let CellRequest::Act { action, .. } = request else { return false };
         let bytes = cost(env.game, action).div_ceil(LOG_COPIES) as u32;
-        // It takes actions from the moment of its election, before it has a keeper.
+        // It takes actions from the moment of its election, before it has a membership controller.
         let Some(replica) = self.replicas.get(&cell).filter(|it| bytes > 0 && it.group.role() == Role::Coordinator)
         else {
             return false;
         };
         let credits = self.allowance.credits.get_mut(&cell);
-        if replica.is_outrun() || credits.is_some_and(|it| !it.take_room(&env.net, replica.group.roster(), bytes)) {
+        if replica.is_outrun() || credits.is_some_and(|it| !it.take_room(&env.net, replica.group.config(), bytes)) {
             return true;
         }
         let is_brimful = self.is_brimful(&env.chunks, 0);
@@ -219,7 +219,7 @@ impl Host {
         let bytes = free / LOG_COPIES / busy().count().max(1) as u64;
         let is_told = |replica: &&Replica| only.map_or(replica.crowd() > 0, |cell| cell == replica.cell);
         for replica in self.replicas.values().map(Box::as_ref).filter(|_| bytes < AMPLE).filter(is_told) {
-            for voter in replica.group.roster().voters() {
+            for voter in replica.group.config().voters() {
                 env.net.send(&voter.contact, Message::Offer(replica.cell, OfferTalk::Room { bytes: bytes as u32 }));
             }
         }
@@ -244,13 +244,13 @@ impl Host {
         if self.allowance.strained_rounds < STRAINED.1 {
             return None;
         }
-        let busy = self.replaceable().filter(|it| it.crowd() > 0 && (it.keeper.is_none() || it.crowd() < CROWD));
-        busy.max_by_key(|replica| (replica.keeper.is_some(), replica.crowd())).map(|replica| replica.cell)
+        let busy = self.replaceable().filter(|it| it.crowd() > 0 && (it.controller.is_none() || it.crowd() < CROWD));
+        busy.max_by_key(|replica| (replica.controller.is_some(), replica.crowd())).map(|replica| replica.cell)
     }
 
     /// A group that is short has found nobody to recruit, or has better things to do.
     fn replaceable(&self) -> impl Iterator<Item = &Replica> {
-        self.replicas.values().map(Box::as_ref).filter(|replica| replica.group.roster().voters().count() >= GROUP_SIZE)
+        self.replicas.values().map(Box::as_ref).filter(|replica| replica.group.config().voters().count() >= GROUP_SIZE)
     }
 
     fn hand_over(&mut self, net: &mut Net, cell: CellId) {
@@ -258,8 +258,8 @@ impl Host {
             return;
         }
         self.allowance.hand_over_at = net.now + HAND_OVER_AGAIN;
-        if let Some(Replica { keeper: Some(keeper), group, .. }) = self.touch(cell) {
-            keeper.hand_over(net, group, 0, |cost| cost < STRAINED_COST);
+        if let Some(Replica { controller: Some(controller), group, .. }) = self.touch(cell) {
+            controller.hand_over(net, group, 0, |cost| cost < STRAINED_COST);
         }
     }
 

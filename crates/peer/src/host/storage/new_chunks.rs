@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use group::{ChunkList, Image};
+use group::{ChunkList, LogSnapshot};
 use wire::{Blob, Bytes, ChunkRef, Index, Set, Time};
 
 use crate::cell::{Applied, State};
@@ -20,7 +20,7 @@ const WRITTEN_AT_ONCE: usize = 4;
 const HELD_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(in crate::host) struct Sealed {
+pub(in crate::host) struct NewChunks {
     /// Oldest first. All are pinned.
     pub chunks: Vec<ChunkRef>,
     held_since: Option<Time>,
@@ -36,7 +36,7 @@ pub(in crate::host) struct Draft {
     pub log_bytes: usize,
 }
 
-impl Sealed {
+impl NewChunks {
     pub fn take_from(&mut self, env: &mut Env, applied: &mut Applied) {
         for (name, contents) in applied.sealed.drain(..) {
             env.chunks.pin(&[name]);
@@ -83,7 +83,7 @@ impl Sealed {
 
 /// Every chunk that this log makes, its uncommitted end included: another replica may know that to be committed, and have
 /// a checkpoint in its place. A chunk is named by its hash, so one too many does no harm.
-pub(in crate::host) fn made_by(env: &Env, log: &Image) -> BTreeMap<ChunkRef, Bytes> {
+pub(in crate::host) fn made_by(env: &Env, log: &LogSnapshot) -> BTreeMap<ChunkRef, Bytes> {
     let mut applied = Applied::default();
     State::replay(env.game, &env.net.world, env.planted, &log.checkpoint, log.entries.iter(), &mut applied);
     applied.sealed.into_iter().collect()
@@ -91,7 +91,7 @@ pub(in crate::host) fn made_by(env: &Env, log: &Image) -> BTreeMap<ChunkRef, Byt
 
 /// Writes those of the `wanted` chunks that are absent and that this log makes. Returns whether there were any.
 /// One that nothing pins is spare, and can be made again for as long as the log is kept.
-pub(in crate::host) fn remake(env: &mut Env, log: impl FnOnce() -> Image, wanted: &[ChunkRef]) -> bool {
+pub(in crate::host) fn remake(env: &mut Env, log: impl FnOnce() -> LogSnapshot, wanted: &[ChunkRef]) -> bool {
     let absent = Set::from_iter(wanted.iter().filter(|chunk| !env.chunks.is_present(chunk.hash)));
     if absent.is_empty() {
         return false;

@@ -1,25 +1,25 @@
-//! Images that wait for their chunks. A group is given an image only once all that it names is on disk, since taking it
-//! means dropping the log and acknowledging.
+//! Snapshots that wait for their chunks. A group is given a snapshot only once all that it names is on disk, since
+//! taking it means dropping the log and acknowledging.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use group::{Entry, Message, Payload, Roster};
+use group::{Configuration, Entry, Message, Payload};
 use wire::{CellId, ChunkRef, Contact, PeerId, Time};
 
 use crate::Note;
 use crate::env::Env;
 
-/// After this long an image is given up. Its sender will send another.
+/// After this long a snapshot is given up. Its sender will send another.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// For all that wait: two of the longest. Beyond it, whoever has sent most loses its latest.
 const MAX_WEIGHT: usize = 2 * link::MAX_MESSAGE;
-/// What an image, and each chunk that it lacks, weigh beside its bytes. Both take time whenever a chunk comes.
-const IMAGE_WEIGHT: usize = 32 << 10;
+/// What a snapshot, and each chunk that it lacks, weigh beside its bytes. Both take time whenever a chunk comes.
+const SNAPSHOT_WEIGHT: usize = 32 << 10;
 const CHUNK_WEIGHT: usize = 512;
 
 #[derive(Default)]
-pub(in crate::host) struct Images(BTreeMap<CellId, Waiting>);
+pub(in crate::host) struct PendingSnapshots(BTreeMap<CellId, Waiting>);
 
 struct Waiting {
     from: Contact,
@@ -34,23 +34,23 @@ fn weight_of(entry: &Entry) -> usize {
     size_of::<Entry>() + if let Payload::Change(change) = &entry.payload { size_of_val(&**change) } else { 0 }
 }
 
-/// About what the image in this message takes in memory.
+/// About what the snapshot in this message takes in memory.
 pub(in crate::host) fn weight_in_memory(message: &Message) -> usize {
-    let entries: usize = message.image().into_iter().flat_map(|image| &image.entries).map(weight_of).sum();
-    IMAGE_WEIGHT + wire::encoded_len(message) + entries
+    let entries: usize = message.snapshot().into_iter().flat_map(|snapshot| &snapshot.entries).map(weight_of).sum();
+    SNAPSHOT_WEIGHT + wire::encoded_len(message) + entries
 }
 
-impl Images {
-    /// Gives the message back, unless it has an image that must wait.
+impl PendingSnapshots {
+    /// Gives the message back, unless it has a snapshot that must wait.
     pub fn admit(&mut self, env: &mut Env, cell: CellId, from: Contact, message: Message) -> Option<Message> {
-        let Some(image) = message.image() else { return Some(message) };
-        env.net.note(Note::Copied { cell, bytes: image.checkpoint.state.len() as u64 });
-        let chunks = image.checkpoint.chunks.to_vec();
+        let Some(snapshot) = message.snapshot() else { return Some(message) };
+        env.net.note(Note::Copied { cell, bytes: snapshot.checkpoint.state.len() as u64 });
+        let chunks = snapshot.checkpoint.chunks.to_vec();
         if env.chunks.has_all_there_is(cell, &chunks) {
             return Some(message);
         }
-        let holders = image.roster.voters().map(|voter| voter.contact).filter(|it| it.id != from.id);
-        let holders = Vec::from_iter(holders.take(Roster::MAX).chain([from]));
+        let holders = snapshot.config.voters().map(|voter| voter.contact).filter(|it| it.id != from.id);
+        let holders = Vec::from_iter(holders.take(Configuration::MAX).chain([from]));
         if !env.may_fetch_from(from.id, cell, &chunks, &holders) {
             return None;
         }

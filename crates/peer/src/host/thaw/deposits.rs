@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use group::Image;
+use group::LogSnapshot;
 use link::Condition;
 use protocol::Trouble;
 use wire::{Blob, Bytes, CellId, Contact, Hash, Index, Time, decode};
@@ -19,7 +19,7 @@ use crate::host::Host;
 use crate::host::recovery::orphans::Ground;
 use crate::host::replica::Replica;
 use crate::host::storage::new_chunks::remake;
-use crate::message::{DepositTalk, Message, Petition, Referrals, ThawTalk};
+use crate::message::{CellRequest, DepositTalk, Message, Referrals, ThawTalk};
 use crate::net::Peers;
 use crate::sizes::ENDANGERED;
 
@@ -52,14 +52,14 @@ struct Deposit {
     contents: Contents,
     until: Time,
     /// What is to be done once all is on disk, for the coordinator of which custodian.
-    errand: Option<(Contact, CellId, Errand)>,
+    job: Option<(Contact, CellId, Job)>,
 }
 
-enum Errand {
+enum Job {
     Hold {
         seat: bool,
     },
-    /// With the parts of the image that have been read.
+    /// With the parts of the snapshot that have been read.
     Wake(Founding, Referrals, BTreeMap<Hash, Bytes>),
 }
 
@@ -73,7 +73,7 @@ impl Deposits {
 
 /// It is sent once all that has been written so far is durable.
 fn answer(env: &mut Env, to: Contact, custodian: CellId, ward: CellId, talk: ThawTalk) {
-    env.disk.wait(Waiter::Send(to, Box::new(Message::Petition(custodian, Petition::Thaw(ward, talk)))));
+    env.disk.wait(Waiter::Send(to, Box::new(Message::Request(custodian, CellRequest::Thaw(ward, talk)))));
 }
 
 impl Host {
@@ -83,7 +83,7 @@ impl Host {
         }
         let group = self.replicas.get(&ward).map(|replica| &replica.group);
         let key = (ward, matches!(talk, DepositTalk::Hold { is_claimed: true, .. }));
-        let (contents, mut sources, errand) = match talk {
+        let (contents, mut sources, job) = match talk {
             DepositTalk::Hold { .. }
                 if group.is_some_and(|it| {
                     it.coordinator().is_some() && it.has_majority_up(&Peers { net: &env.net, crowd: 0 })
@@ -93,13 +93,13 @@ impl Host {
             }
             DepositTalk::Hold { contents, .. } if !self.may_copy(env, ward, &contents.all()) => return,
             DepositTalk::Hold { seat: true, .. } if !self.may_be_succeeded(&env.net, ward) => return,
-            DepositTalk::Hold { contents, sources, seat, .. } => (contents, sources, Errand::Hold { seat }),
+            DepositTalk::Hold { contents, sources, seat, .. } => (contents, sources, Job::Hold { seat }),
             DepositTalk::Wake { founding, .. } if self.founders_seat(ward, &founding).is_none() => {
                 return answer(env, from, custodian, ward, ThawTalk::Woken);
             }
             DepositTalk::Wake { founding, sources, referrals } => {
                 let referrals = Some(referrals).filter(Referrals::is_sound).unwrap_or_default();
-                (founding.contents.clone(), sources, Errand::Wake(founding, referrals, BTreeMap::new()))
+                (founding.contents.clone(), sources, Job::Wake(founding, referrals, BTreeMap::new()))
             }
         };
         if self.deposits.held.len() >= MAX_DEPOSITS && !self.deposits.held.contains_key(&key) {
@@ -112,7 +112,7 @@ impl Host {
         let (now, all) = (env.net.now, contents.all());
         env.chunks.go_without(now, ward, &contents.gaps);
         env.chunks.pin(&all);
-        let deposit = Deposit { contents, until: now + COPY_PATIENCE, errand: Some((from, custodian, errand)) };
+        let deposit = Deposit { contents, until: now + COPY_PATIENCE, job: Some((from, custodian, job)) };
         self.deposits.held.insert(key, deposit).inspect(|earlier| env.chunks.unpin(now, &earlier.contents.all()));
         sources.truncate(MAX_SOURCES);
         // Its source may not stay, but a live group that is about to freeze comes first.
@@ -123,8 +123,8 @@ impl Host {
         let Some(Replica { group, .. }) = self.touch(ward) else { return };
         let (Some(coordinator), after) = (group.coordinator(), group.last_index()) else { return };
         // If the group has gone on without this member, that is how it learns.
-        group.hail();
-        env.net.send(&coordinator, Message::Petition(ward, Petition::Thaw(ward, ThawTalk::Ask)));
+        group.probe_coordinator();
+        env.net.send(&coordinator, Message::Request(ward, CellRequest::Thaw(ward, ThawTalk::Ask)));
         self.deposits.trials.entry((ward, custodian)).or_insert(Trial { asker, after, until: env.net.now + TRIAL });
     }
 
@@ -133,7 +133,7 @@ impl Host {
             let Some(replica) = self.replicas.get(&ward).filter(|_| env.net.now < trial.until) else { return false };
             let runs = replica.group.applied() > trial.after && replica.group.coordinator().is_some();
             if runs {
-                env.net.send(&trial.asker, Message::Petition(custodian, Petition::Thaw(ward, ThawTalk::Running)));
+                env.net.send(&trial.asker, Message::Request(custodian, CellRequest::Thaw(ward, ThawTalk::Running)));
             }
             !runs
         });
@@ -141,74 +141,76 @@ impl Host {
 
     /// The seat that this peer has prepared in that successor, unless it is filled or gone.
     fn founders_seat(&self, ward: CellId, founding: &Founding) -> Option<wire::MemberId> {
-        let is_superseded = self.replicas.get(&ward).is_none_or(|old| old.group.roster().index < founding.roster);
+        let is_superseded = self.replicas.get(&ward).is_none_or(|old| old.group.config().index < founding.config);
         self.seats.prepared(ward).filter(|seat| is_superseded && founding.founders.iter().any(|(id, _)| id == seat))
     }
 
     pub(in crate::host) fn on_deposit_copied(&mut self, env: &mut Env, ward: CellId) {
-        [false, true].into_iter().for_each(|is_claimed| self.run_errand(env, ward, is_claimed));
+        [false, true].into_iter().for_each(|is_claimed| self.run_job(env, ward, is_claimed));
     }
 
-    fn run_errand(&mut self, env: &mut Env, ward: CellId, is_claimed: bool) {
+    fn run_job(&mut self, env: &mut Env, ward: CellId, is_claimed: bool) {
         let Some(deposit) =
             self.deposits.held.get_mut(&(ward, is_claimed)).filter(|it| env.chunks.has_all(&it.contents.all()))
         else {
             return;
         };
         deposit.until = env.net.now + VISIT_EVERY * MISSED_VISITS;
-        match deposit.errand {
-            Some((asker, custodian, Errand::Hold { seat })) => {
-                deposit.errand = None;
-                let (image, seat) = (deposit.contents.image.clone(), seat.then(|| self.seats.keep(env, ward)));
-                answer(env, asker, custodian, ward, ThawTalk::Held { image, seat });
+        match deposit.job {
+            Some((asker, custodian, Job::Hold { seat })) => {
+                deposit.job = None;
+                let (snapshot, seat) = (deposit.contents.snapshot.clone(), seat.then(|| self.seats.keep(env, ward)));
+                answer(env, asker, custodian, ward, ThawTalk::Held { snapshot, seat });
             }
-            Some((.., Errand::Wake(..))) => {
+            Some((.., Job::Wake(..))) => {
                 deposit
                     .contents
-                    .image
+                    .snapshot
                     .iter()
-                    .for_each(|it| _ = env.chunks.read(&mut env.net, it.hash, Reader::Image(ward)));
+                    .for_each(|it| _ = env.chunks.read(&mut env.net, it.hash, Reader::LogSnapshot(ward)));
             }
             None => {}
         }
     }
 
     /// Whatever fails here is tried again when the custodian next asks.
-    pub fn on_image_read(&mut self, env: &mut Env, ward: CellId, hash: Hash, contents: Blob) {
+    pub fn on_snapshot_read(&mut self, env: &mut Env, ward: CellId, hash: Hash, contents: Blob) {
         let Some(deposit) = self.deposits.held.get_mut(&(ward, false)) else { return };
-        let (Some((asker, custodian, Errand::Wake(founding, referrals, parts))), Blob::Bytes(part)) =
-            (&mut deposit.errand, contents)
+        let (Some((asker, custodian, Job::Wake(founding, referrals, parts))), Blob::Bytes(part)) =
+            (&mut deposit.job, contents)
         else {
             return;
         };
         parts.insert(hash, part);
-        let parts: Option<Vec<_>> = founding.contents.image.iter().map(|it| Some(&parts.get(&it.hash)?[..])).collect();
+        let parts: Option<Vec<_>> =
+            founding.contents.snapshot.iter().map(|it| Some(&parts.get(&it.hash)?[..])).collect();
         let Some(encoded) = parts.map(|parts| parts.concat()) else { return };
         let (asker, custodian, founding, referrals) = (*asker, *custodian, founding.clone(), referrals.clone());
-        deposit.errand = None;
+        deposit.job = None;
 
-        let image = decode::<Image>(&encoded).ok().and_then(|it| it.succeeded_by(&founding.founders, founding.after));
+        let snapshot =
+            decode::<LogSnapshot>(&encoded).ok().and_then(|it| it.succeeded_by(&founding.founders, founding.after));
         let is_here = |chunk: &_| founding.contents.gaps.contains(chunk) || env.chunks.has_all(&[*chunk]);
-        let image =
-            image.filter(|it| it.roster.index == founding.roster && it.checkpoint.chunks.to_vec().iter().all(is_here));
-        let Some((image, member)) = image.zip(self.founders_seat(ward, &founding)) else { return };
+        let snapshot = snapshot
+            .filter(|it| it.config.index == founding.config && it.checkpoint.chunks.to_vec().iter().all(is_here));
+        let Some((snapshot, member)) = snapshot.zip(self.founders_seat(ward, &founding)) else { return };
         if let Some(old) = self.replicas.get(&ward) {
             // Its log may be the last that makes one of the gaps, and is kept until that is on disk.
             let gaps = &founding.contents.gaps;
-            remake(env, || old.group.image(), gaps);
+            remake(env, || old.group.snapshot(), gaps);
             env.chunks.store_held(&mut env.net, gaps);
             if gaps.iter().any(|gap| env.chunks.is_present(gap.hash) && !env.chunks.has(gap.hash)) {
                 return;
             }
         }
-        if self.replicas.get(&ward).is_some_and(|old| !old.group.is_succeeded_by(&image)) {
+        if self.replicas.get(&ward).is_some_and(|old| !old.group.is_succeeded_by(&snapshot)) {
             env.raise(ward, Trouble::Forked, Some(asker.id));
         } else if let Some(seat) = self.seats.seat(env.net.now, ward, member)
             && self.may_be_succeeded(&env.net, ward)
         {
             self.retire(env, ward, self.custodian(ward, asker.id), Ground::Displaced);
             tracing::info!(cell = ward.0, custodian = custodian.0, "founding the successor of a frozen group");
-            self.fill(env, ward, member, seat, image);
+            self.fill(env, ward, member, seat, snapshot);
             self.take_referrals(env, ward, referrals);
             self.drive(env);
             answer(env, asker, custodian, ward, ThawTalk::Woken);

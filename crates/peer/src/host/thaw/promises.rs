@@ -20,7 +20,7 @@ use crate::env::Env;
 use crate::friends::is_online;
 use crate::host::Host;
 use crate::host::storage::new_chunks::{made_by, remake};
-use crate::message::{Petition, ThawTalk, Wants};
+use crate::message::{CellRequest, ThawTalk, Wants};
 use crate::net::{Net, Quest};
 use crate::sizes::SHED_FLOOR;
 use crate::{Edit, Key, Rare};
@@ -78,19 +78,19 @@ struct Bound {
 impl Bound {
     fn new(env: &mut Env, group: &mut Group, bond: Bond) -> Self {
         group.suspend(env.net.now);
-        let image = group.image();
-        let encoded = encode(&image);
+        let snapshot = group.snapshot();
+        let encoded = encode(&snapshot);
         let parts = encoded.chunks(ChunkRef::MAX_LEN as usize).map(|part| Blob::Bytes(encoded.slice_ref(part)));
         let parts: Vec<_> = parts.map(|part| (part.name(), part)).collect();
-        let (mut chunks, mut made) = (image.checkpoint.chunks.to_vec(), made_by(env, &image));
+        let (mut chunks, mut made) = (snapshot.checkpoint.chunks.to_vec(), made_by(env, &snapshot));
         chunks.iter().for_each(|listed| _ = made.remove(listed));
         chunks.extend(made.into_keys());
-        let contents = Contents { image: parts.iter().map(|it| it.0).collect(), chunks, gaps: Vec::new() };
+        let contents = Contents { snapshot: parts.iter().map(|it| it.0).collect(), chunks, gaps: Vec::new() };
         env.chunks.pin(&contents.all());
         parts.into_iter().for_each(|(name, part)| env.chunks.store(&mut env.net, name, part));
-        let voters = image.roster.voters().map(|voter| (voter.id, voter.contact.id)).collect();
+        let voters = snapshot.config.voters().map(|voter| (voter.id, voter.contact.id)).collect();
         let (renounced, mandate) = (group.renounced(), Bytes::new());
-        let manifest = Manifest { rank: image.rank(), voters, renounced, contents, mandate };
+        let manifest = Manifest { rank: snapshot.rank(), voters, renounced, contents, mandate };
         Self { bond, written: 0, manifest, is_held: false, wants_log: false }
     }
 }
@@ -136,7 +136,7 @@ impl Host {
         self.watch_thaw(env.net.now, cell);
         self.promises.0.entry(cell).and_modify(|inquiry| inquiry.is_given_up = true);
         for talk in [ThawTalk::Begin(hint), ThawTalk::Ask] {
-            env.petition(custodian, Petition::Thaw(cell, talk));
+            env.request(custodian, CellRequest::Thaw(cell, talk));
         }
     }
 
@@ -219,7 +219,7 @@ impl Host {
                 (bound.bond, bound.written, bound.is_held) = (to, env.disk.next(), false);
                 (inquiry.since, inquiry.next) = (now, now);
             }
-            Some(bound) if report.frees((group.me(), env.net.me.id), group.roster().index, bound.bond.round) => {
+            Some(bound) if report.frees((group.me(), env.net.me.id), group.config().index, bound.bond.round) => {
                 tracing::info!(cell = cell.0, custodian = custodian.0, "released from a promise");
                 env.net.rare(cell, Rare::PromiseReleased);
                 inquiry.release(env, cell, group);
@@ -252,7 +252,7 @@ fn can_resume(net: &Net, group: &Group) -> bool {
 /// A custodian whose voters are all the ward's would freeze with it, and leave it bound. That is so among friends.
 fn is_independent(env: &Env, custodian: CellId, ward: &Group) -> bool {
     env.routes.vouched(env.net.now, custodian).is_some_and(|hint| {
-        hint.voters.len() >= SHED_FLOOR && hint.voters.iter().any(|it| ward.roster().on_peer(it.id).is_none())
+        hint.voters.len() >= SHED_FLOOR && hint.voters.iter().any(|it| ward.config().on_peer(it.id).is_none())
     })
 }
 
@@ -270,13 +270,13 @@ impl Inquiry {
     }
 
     fn is_superseded(&self, env: &Env, cell: CellId, group: &Group) -> bool {
-        let (ours, route) = (group.roster().index, env.routes.vouched(env.net.now, cell));
+        let (ours, route) = (group.config().index, env.routes.vouched(env.net.now, cell));
         self.reports.iter().any(|(_, report, _)| report.successor > ours)
-            || route.is_some_and(|hint| hint.roster > ours && !hint.names(env.net.me.id))
+            || route.is_some_and(|hint| hint.config > ours && !hint.names(env.net.me.id))
     }
 
     fn should_promise(&self, env: &Env, cell: CellId, group: &Group) -> bool {
-        let (net, voters) = (&env.net, group.roster().voters().count());
+        let (net, voters) = (&env.net, group.config().voters().count());
         let is_sound =
             !group.is_halted() && group.doubt() < Some(Doubt::Outdated) && net.condition() == Condition::Well;
         let is_frozen = group.adrift_since().is_some_and(|since| net.now >= self.since.max(since + PATIENCE))
@@ -329,7 +329,7 @@ impl Inquiry {
         let last = own.or(thawing).or(line.first().copied().filter(|_| before == Time(0)));
         for &custodian in line {
             let is_silent = self.reports.iter().all(|&(from, _, at)| from != custodian || at < before);
-            if env.petition(custodian, Petition::Thaw(cell, ThawTalk::Ask)) && is_silent && before > Time(0) {
+            if env.request(custodian, CellRequest::Thaw(cell, ThawTalk::Ask)) && is_silent && before > Time(0) {
                 env.doubt(custodian);
             }
             if Some(custodian) == last {
@@ -348,7 +348,7 @@ impl Inquiry {
             let is_fit =
                 |&&it: &&CellId| self.report(now, it).is_some_and(|it| it.has_room) && is_independent(env, it, group);
             if let Some(&custodian) = line.iter().find(is_fit) {
-                env.petition(custodian, Petition::Thaw(cell, ThawTalk::Begin(env.net.hint_of(group))));
+                env.request(custodian, CellRequest::Thaw(cell, ThawTalk::Begin(env.net.hint_of(group))));
             }
         }
     }
@@ -373,13 +373,13 @@ impl Inquiry {
             let (round, member, epoch, mut manifest) = (bond.round, group.me(), group.epoch(), manifest.clone());
             // Damage may show only when a holder asks for the chunk.
             let Contents { chunks, gaps, .. } = &mut manifest.contents;
-            remake(env, || group.image(), chunks);
+            remake(env, || group.snapshot(), chunks);
             gaps.extend(chunks.extract_if(.., |chunk| !env.chunks.is_present(chunk.hash)));
             ThawTalk::Promise(Box::new(Promise { round, member, epoch, manifest }))
         } else {
             return true;
         };
-        env.petition(bond.custodian, Petition::Thaw(cell, talk));
+        env.request(bond.custodian, CellRequest::Thaw(cell, talk));
         true
     }
 }

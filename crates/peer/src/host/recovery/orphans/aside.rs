@@ -10,8 +10,8 @@
 
 use std::time::Duration;
 
-use group::records::{ROSTER, Stored, read_roster};
-use group::{Doubt, Era, Group, Roster};
+use group::records::{CONFIGURATION, Stored, read_config};
+use group::{Configuration, Doubt, Era, Group};
 use protocol::Trouble;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, MemberId, PeerId, decode, encode};
@@ -70,7 +70,7 @@ pub(super) struct Former {
     pub ground: Ground,
     /// The date, if it was set aside on the word of one who is no fellow.
     held_since: Option<Duration>,
-    /// If it was left on the word that its roster had changed, and knew of no change.
+    /// If it was left on the word that its configuration had changed, and knew of no change.
     stand: Option<(Era, wire::Index)>,
     slots: Vec<(u64, Bytes)>,
 }
@@ -98,17 +98,17 @@ impl Former {
         Stored::read(self.slots.iter().map(|(slot, value)| (*slot, value)))
     }
 
-    pub fn roster(&self) -> Option<(MemberId, Roster)> {
-        self.slots.iter().find(|(slot, _)| *slot == ROSTER).and_then(|(_, value)| read_roster(value))
+    pub fn config(&self) -> Option<(MemberId, Configuration)> {
+        self.slots.iter().find(|(slot, _)| *slot == CONFIGURATION).and_then(|(_, value)| read_config(value))
     }
 
     pub fn had_fellow(&self, member: MemberId, peer: PeerId) -> bool {
-        self.roster()
-            .is_some_and(|(me, roster)| me != member && roster.get(member).is_some_and(|it| it.contact.id == peer))
+        self.config()
+            .is_some_and(|(me, config)| me != member && config.get(member).is_some_and(|it| it.contact.id == peer))
     }
 
     pub fn had_member(&self, peer: PeerId) -> bool {
-        self.roster().is_some_and(|(_, roster)| roster.on_peer(peer).is_some())
+        self.config().is_some_and(|(_, config)| config.on_peer(peer).is_some())
     }
 
     /// It had promised, and gave way to a custodian that was none of its members.
@@ -125,7 +125,7 @@ impl Former {
     fn was_left_on_a_strangers_word(&self, date: Duration, seat: Option<MemberId>) -> bool {
         match self.ground {
             Ground::FurtherPrecaution => false,
-            Ground::Disowned(_) => self.is_held(date) && self.roster().map(|it| it.0) == seat,
+            Ground::Disowned(_) => self.is_held(date) && self.config().map(|it| it.0) == seat,
             _ => self.is_held(date),
         }
     }
@@ -141,20 +141,20 @@ impl Aside {
     }
 
     fn chunks(&self) -> Vec<ChunkRef> {
-        self.replicas().flat_map(|stored| stored.image.checkpoint.chunks.to_vec()).collect()
+        self.replicas().flat_map(|stored| stored.snapshot.checkpoint.chunks.to_vec()).collect()
     }
 
     /// The members of those logs.
     pub(super) fn left_on_a_strangers_word(&self, date: Duration, seat: Option<MemberId>) -> Vec<PeerId> {
         let left = self.0.iter().filter(|it| it.was_left_on_a_strangers_word(date, seat));
-        left.filter_map(Former::roster).flat_map(|(_, roster)| roster.members).map(|it| it.contact.id).collect()
+        left.filter_map(Former::config).flat_map(|(_, config)| config.members).map(|it| it.contact.id).collect()
     }
 
     /// If the seat was lately returned, the only ones to whom it speaks at first hand: those who were recruited since, and
     /// have no other log to lose. An accepted loss does not end that.
     pub(super) fn recruited_since_its_return(&self, date: Duration, group: &Group) -> Option<Vec<PeerId>> {
         let returned = self.1.as_ref().filter(|it| it.seat == group.me() && it.date.abs_diff(date) < HELD_FOR)?;
-        let recruits = group.roster().members.iter().filter(|it| !returned.members.contains(&it.id));
+        let recruits = group.config().members.iter().filter(|it| !returned.members.contains(&it.id));
         Some(recruits.map(|it| it.contact.id).collect())
     }
 
@@ -212,7 +212,7 @@ impl Host {
     /// Whether the replica has had no other log in its seat than the one that its fellows gave it.
     pub(super) fn is_unbroken(&self, cell: CellId, me: MemberId) -> bool {
         let mut formers = self.formers(cell).filter(|it| !matches!(it.ground, Ground::Refuted(..)));
-        formers.all(|it| it.roster().is_some_and(|(member, _)| member != me))
+        formers.all(|it| it.config().is_some_and(|(member, _)| member != me))
     }
 
     /// Whether the replica can show others that they were not misled.
@@ -225,7 +225,7 @@ impl Host {
 
     pub(in crate::host) fn note_returned_seat(&mut self, env: &mut Env, cell: CellId) {
         let (group, aside) = (&self.replicas[&cell].group, self.asides.entry(cell).or_default());
-        let members = group.roster().members.iter().map(|it| it.id).collect();
+        let members = group.config().members.iter().map(|it| it.id).collect();
         aside.1 = Some(ReturnedSeat { seat: group.me(), date: env.net.date(), members });
         aside.write(env, cell);
     }

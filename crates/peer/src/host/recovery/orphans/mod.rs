@@ -12,7 +12,7 @@ mod precautions;
 
 use std::time::Duration;
 
-use group::{Doubt, Group, Image, Standing};
+use group::{Doubt, Group, LogSnapshot, Standing};
 use protocol::Trouble;
 use wire::{CellId, Contact, MemberId, PeerId};
 
@@ -77,10 +77,10 @@ impl Host {
             }
             Comparison::Referred(referrals) => self.on_referrals(&env.net, cell, from.id, &referrals),
             Comparison::Unreferred => self.refer_fellow(&mut env.net, cell, from),
-            Comparison::Referring(_) if replica.group.roster().on_peer(from.id).is_none() => {}
+            Comparison::Referring(_) if replica.group.config().on_peer(from.id).is_none() => {}
             Comparison::Referring(referrals) => self.take_referrals(env, cell, referrals),
             Comparison::Compatible { lacked, is_secondhand, .. } => {
-                if is_successor && remake(env, || replica.group.image(), &lacked) {
+                if is_successor && remake(env, || replica.group.snapshot(), &lacked) {
                     // It has asked too soon, and asks again on hearing this.
                     env.net.send(&from, Message::Compare(cell, Comparison::History(ours)));
                 }
@@ -99,7 +99,8 @@ impl Host {
     }
 
     /// A stranger may be believed to be a cell's voter, and one word of a voter's can end a player's session. So none is heard
-    /// against a replica of our own whose group works. That is hailed in case it has been left behind, and the player asks again.
+    /// against a replica of our own whose group works. That probes its coordinator in case it has been left behind, and
+    /// the player asks again.
     pub fn gainsays(&mut self, net: &Net, from: PeerId, message: &Message) -> bool {
         let cell = match *message {
             Message::Answer(_, Answer::Beside(_)) => return false,
@@ -109,7 +110,7 @@ impl Host {
         // A word that can end the session, or lead the player away for good, can also wait for an election.
         let is_final = matches!(
             message,
-            Message::Answer(_, Answer::Forked | Answer::Fenced(_) | Answer::Welcome(_) | Answer::Elsewhere(_))
+            Message::Answer(_, Answer::Forked | Answer::Fenced(_) | Answer::SessionReply(_) | Answer::Elsewhere(_))
         );
         let adrift_since = self.replicas.get(&cell).and_then(|it| it.group.adrift_since());
         let may_wait = is_final && adrift_since.is_none_or(|since| net.now - since < ELECTION);
@@ -118,7 +119,7 @@ impl Host {
         };
         let is_gainsaid = !self.has_member(cell, from) && self.hint(net, cell).is_some_and(works);
         if is_gainsaid {
-            self.touch(cell).into_iter().for_each(|replica| replica.group.hail());
+            self.touch(cell).into_iter().for_each(|replica| replica.group.probe_coordinator());
         }
         is_gainsaid
     }
@@ -134,8 +135,8 @@ impl Host {
         }
     }
 
-    /// An orphan's own lookup has met a host of its cell, whose roster may show that the group has gone on without it.
-    /// They are asked whether they find our history in theirs.
+    /// An orphan's own lookup has met a host of its cell, whose configuration may show that the group has gone on
+    /// without it. They are asked whether they find our history in theirs.
     pub fn on_kin_found(&mut self, env: &mut Env, cell: CellId) {
         let Some(voters) = self.successor(env, cell).map(|hint| hint.voters.clone()) else { return };
         let question = Comparison::History(self.replicas[&cell].group.position());
@@ -146,14 +147,14 @@ impl Host {
     fn successor<'a>(&self, env: &'a Env, cell: CellId) -> Option<&'a Hint> {
         let hint = env.routes.vouched(env.net.now, cell)?;
         let left_behind = |replica: &Replica| {
-            let voter = replica.group.roster().get(replica.group.me()).is_some_and(|me| me.voter);
+            let voter = replica.group.config().get(replica.group.me()).is_some_and(|me| me.voter);
             // A small group keeps those whom it may still count on.
             let is_wanted = is_needed_at_once(&env.net) && hint.coordinator.is_some();
             let orphaned =
                 replica.group.adrift_since().is_some_and(|since| is_wanted || env.net.now - since >= ORPHANED)
                     || replica.group.needs_poll() && replica.group.doubt() == Some(Doubt::Outdated);
             // A learner is in no hint. It gives up its seat only to a group that works without it.
-            orphaned && hint.roster > replica.group.roster().index && (voter || hint.coordinator.is_some())
+            orphaned && hint.config > replica.group.config().index && (voter || hint.coordinator.is_some())
         };
         (hint.voters.iter().all(|voter| voter.id != env.net.me.id) && left_behind(self.replicas.get(&cell)?))
             .then_some(hint)
@@ -193,9 +194,9 @@ impl Host {
         self.replicas.get(&cell).is_none_or(|old| old.group.is_suspended() || !is_needed_at_once(net))
     }
 
-    /// Sets the cell's replica aside, if this image will fill a new seat in its place.
-    pub(in crate::host) fn make_way(&mut self, env: &mut Env, cell: CellId, seat: MemberId, image: &Image) {
-        let fills = self.seats.keeps(cell, seat) && Group::can_fill(seat, image) && self.has_place_for(env, cell);
+    /// Sets the cell's replica aside, if this snapshot will fill a new seat in its place.
+    pub(in crate::host) fn make_way(&mut self, env: &mut Env, cell: CellId, seat: MemberId, snapshot: &LogSnapshot) {
+        let fills = self.seats.keeps(cell, seat) && Group::can_fill(seat, snapshot) && self.has_place_for(env, cell);
         let Some(old) = self.replicas.get(&cell).filter(|old| fills && old.group.me() != seat) else { return };
         let Some(&teller) = old.superseded_by.as_deref() else { return };
         self.retire(env, cell, teller, Ground::Displaced);
@@ -205,7 +206,7 @@ impl Host {
     pub(in crate::host) fn mend_from_aside(&self, env: &mut Env, cell: CellId) {
         let Some((aside, replica)) = self.asides.get(&cell).zip(self.replicas.get(&cell)) else { return };
         if !env.chunks.has_all(&replica.chunks()) {
-            aside.replicas().for_each(|former| _ = remake(env, || former.image, &replica.chunks()));
+            aside.replicas().for_each(|former| _ = remake(env, || former.snapshot, &replica.chunks()));
         }
     }
 }

@@ -22,7 +22,7 @@ pub(crate) enum Revival {
 impl Former {
     fn revival(&self) -> Option<Revival> {
         let log = self.read().filter(|_| self.ground == Ground::Outlived)?;
-        Some(match (log.image.roster.voters().count(), log.doubt() == Some(Doubt::Outdated)) {
+        Some(match (log.snapshot.config.voters().count(), log.doubt() == Some(Doubt::Outdated)) {
             (2.., false) => Revival::AtTheStart,
             (3.., true) => Revival::AfterTheStart,
             _ => return None,
@@ -39,8 +39,8 @@ impl Host {
 
     /// Our seat, if our log has gone on without the asker. Not if a stranger may have changed that log under us.
     pub(super) fn seat_that_outlives(&self, cell: CellId, group: &Group, asker: PeerId, at: Index) -> Option<MemberId> {
-        let (me, roster) = (group.me(), group.roster());
-        (roster.index > at && roster.on_peer(asker).is_none() && self.is_firsthand(cell, group)).then_some(me)
+        let (me, config) = (group.me(), group.config());
+        (config.index > at && config.on_peer(asker).is_none() && self.is_firsthand(cell, group)).then_some(me)
     }
 
     /// `peer` has found our history in its own, which went on without us while it had this seat.

@@ -7,10 +7,12 @@
 //! an outdated disk like any other: a fellow's log brings it up to date, or else only its owner's word lets it go on.
 //!
 //! A member that has been misled would pass the lie on as a fellow. So it marks what it says to its old fellows as secondhand.
-//! They take no dismissal from it, and keep a copy before its first change of roster, and whenever it replaces their log or its end.
+//! They take no dismissal from it, and keep a copy before its first change of configuration, and whenever it replaces
+//! their log or its end.
 //!
 //! Whatever was set aside is dropped once one of its own fellows, asked in the very seat that it had there, has the same
-//! history, roster and state as the replica that runs. One whose own log a stranger has changed says nothing, nor does a returned seat.
+//! history, configuration and state as the replica that runs. One whose own log a stranger has changed says nothing,
+//! nor does a returned seat.
 
 use group::{Group, Position};
 use wire::{CellId, Contact, Epoch, Hash, Index, PeerId, encode};
@@ -49,23 +51,23 @@ const ROUNDS: u32 = 10;
 
 impl Former {
     fn can_be_borne_out_by(&self, group: &Group, peer: PeerId) -> bool {
-        let roster = group.roster();
-        roster.on_peer(peer).is_some_and(|member| self.had_fellow(member.id, peer))
-            && self.roster().is_some_and(|(_, old)| old.index <= roster.index)
+        let config = group.config();
+        config.on_peer(peer).is_some_and(|member| self.had_fellow(member.id, peer))
+            && self.config().is_some_and(|(_, old)| old.index <= config.index)
     }
 }
 
-/// A hash of the roster and the state at `index`. A chain shows neither, since an image can claim any.
+/// A hash of the configuration and the state at `index`. A chain shows neither, since a snapshot can claim any.
 fn fingerprint(env: &Env, group: &Group, index: Index) -> Option<Hash> {
-    let (checkpoint, roster) = (group.checkpoint(), group.roster());
-    if group.is_halted() || !(checkpoint.index.max(roster.index)..=group.applied()).contains(&index) {
+    let (checkpoint, config) = (group.checkpoint(), group.config());
+    if group.is_halted() || !(checkpoint.index.max(config.index)..=group.applied()).contains(&index) {
         return None;
     }
     let entries = group.history().take((index.0 - checkpoint.index.0) as usize);
     let mut state = State::replay(env.game, &env.net.world, env.planted, checkpoint, entries, &mut Applied::default())?;
-    let seats = Vec::from_iter(roster.members.iter().map(|it| (it.id, it.contact.id, it.voter)));
+    let seats = Vec::from_iter(config.members.iter().map(|it| (it.id, it.contact.id, it.voter)));
     let (state, chunks) = state.checkpoint();
-    Some(Hash::of_both(&Hash::of(&encode(&(roster.index, seats, chunks))), &state))
+    Some(Hash::of_both(&Hash::of(&encode(&(config.index, seats, chunks))), &state))
 }
 
 impl Replica {
@@ -87,24 +89,24 @@ impl Host {
         message: group::Message,
     ) {
         let Some(replica) = self.replicas.get_mut(&cell) else { return };
-        if let Some(precaution) = replica.precaution.as_mut().filter(|_| message.image().is_some()) {
+        if let Some(precaution) = replica.precaution.as_mut().filter(|_| message.snapshot().is_some()) {
             precaution.asked = None;
         }
         let replica = &self.replicas[&cell];
         let (group, teller) = (&replica.group, Teller::stranger(from.id));
-        let has_seat = group.roster().get(group.me()).is_some() && !group.is_halted();
+        let has_seat = group.config().get(group.me()).is_some() && !group.is_halted();
         if message.is_secondhand() && message.is_dismissal() && has_seat {
             // The member is an orphan now, unless it hears the same at first hand.
             return self.touch(cell).into_iter().for_each(|replica| replica.group.shun(from.id));
         }
-        let (before, is_strangers) = (group.end(), message.has_log() && group.is_from_later_roster(from.id, &message));
-        // No member's image has an earlier roster than it claims.
-        if is_strangers && message.image().is_some_and(|image| image.roster.index <= group.roster().index) {
+        let (before, is_strangers) = (group.end(), message.has_log() && group.is_from_later_config(from.id, &message));
+        // No member's snapshot has an earlier configuration than it claims.
+        if is_strangers && message.snapshot().is_some_and(|snapshot| snapshot.config.index <= group.config().index) {
             return;
         }
         let is_unbroken = self.is_unbroken(cell, group.me());
         let is_passed_on = message.is_secondhand()
-            && (message.image().is_some()
+            && (message.snapshot().is_some()
                 || message.may_reshape() && is_unbroken
                 || group.would_lose_its_end(&message));
         let needs_copy = is_strangers || is_passed_on;
@@ -149,7 +151,7 @@ impl Host {
 
     pub(super) fn bear_out(&self, env: &mut Env, asker: Contact, cell: CellId, theirs: Position) {
         let Some(group) = self.replicas.get(&cell).map(|it| &it.group) else { return };
-        let seat = |peer| group.roster().on_peer(peer).map(|it| it.id);
+        let seat = |peer| group.config().on_peer(peer).map(|it| it.id);
         if seat(asker.id).is_some()
             && seat(env.net.me.id) == Some(group.me())
             && self.is_firsthand(cell, group)
