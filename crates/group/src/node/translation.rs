@@ -156,7 +156,7 @@ impl Storage for Log {
         Ok(self.last().0)
     }
 
-    /// Only a token: a [`LogSnapshot`] is sent in its place.
+    /// Only a token: a [`LogSnapshot`](crate::LogSnapshot) is sent in its place.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         let mut snapshot = Snapshot::default();
         snapshot.mut_metadata().index = self.checkpoint.index.0;
