@@ -1,6 +1,6 @@
 /** A local world of real peers, started as `cargo xtask play` starts one, but with nobody playing. */
 
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdirSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -73,6 +73,12 @@ export class World {
   /** The cell that the visitor is in. */
   get here() {
     return this.survey?.cells.find(({ cell }) => cell === this.survey?.peers[0]?.cell);
+  }
+
+  /** Sends a signal to one peer, which is a child of the launcher. */
+  signal(peer: number, signal: NodeJS.Signals): void {
+    const query = ["-P", `${this.launcher.pid}`, "-f", this.folder(peer)];
+    process.kill(parseInt(execFileSync("pgrep", query, { encoding: "utf8" })), signal);
   }
 
   order(order: Order): void {
