@@ -36,6 +36,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [One network layer](network-layer.md)
 - [The night: ten times the cells on each peer](night.md)
 - [Noticing a death: heartbeats, or a slow probe and an alarm](noticing-a-death.md)
+- [The page: nothing is lost to a slip, a refusal or a frozen mailbox](page-slips.md)
 - [The overlay: Kademlia when every question costs a handshake](overlay.md)
 - [Pacing: copying cells without stalling the game](pacing.md)
 - [What a peer costs, and why starving it made it cost more](peer-cost.md)

@@ -30,6 +30,8 @@ let line: Socket | undefined;
 /** Choices that the peer has yet to echo. */
 const unsaved = new Map<string, string>();
 
+let onNews = () => {};
+
 const isForOneRun = token?.startsWith("run-");
 
 /** The peer proves itself first, so the path tells it by which token. */
@@ -47,6 +49,7 @@ export function attend(): void {
     unsaved.forEach((value, name) => news!.preferences[name] === value && unsaved.delete(name));
     if (line !== socket) socket.send(JSON.stringify(Object.fromEntries(unsaved)));
     line = socket;
+    onNews();
   };
 }
 
@@ -59,6 +62,7 @@ export function linkTo(path: string): string {
 
 /** The player's small choices. The peer keeps them, since the browser's storage ends with each run. */
 export const preferences = {
+  loaded: new Promise<void>((resolve) => (onNews = resolve)),
   get: (name: string): string | undefined => unsaved.get(name) ?? news?.preferences[name],
   set(name: string, value: string): void {
     if (preferences.get(name) === value) return;

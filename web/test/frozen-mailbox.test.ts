@@ -43,7 +43,9 @@ test("a friend and a letter are not shown as saved while the writer's mailbox is
   await page.waitForTimeout(FROZEN_MS);
   await page.locator(".paper li", { hasText: /Hello.*Your own copy is not saved yet/ }).waitFor();
   await page.locator(".friends [role=status]", { hasText: "Stale" }).waitFor();
-  await page.reload();
+  // The peer has the letter, so another browser carries on with it.
+  await page.context().close();
+  await (await newPage(browser, faults)).goto(world.visit);
 
   thaw();
   await expect.poll(() => mailbox(0)).toMatchObject([{ player: peers[friend]!.id, sent: [{ text: "Hello" }] }]);

@@ -29,7 +29,7 @@ export class Mail {
 
   constructor(private readonly game: Game) {
     this.outbox = new Outbox(game.client, game.player);
-    for (const outgoing of this.outbox.letters) void this.send(outgoing);
+    void this.outbox.restore().then((left) => left.forEach((outgoing) => this.send(outgoing)));
     evenWhileHidden(() => this.check(), 500);
   }
 

@@ -2,10 +2,11 @@
  * Letters on their way.
  *
  * A letter is posted twice: to the friend's mailbox, and then as a copy to the writer's. Those are in two cells, and either
- * may be frozen for days. So a letter is kept here, across reloads, until both have answered. Its nonce makes repeats harmless.
+ * may be frozen for days. So a letter is kept, across reloads and restarts, until both have answered. Its nonce makes repeats harmless.
  */
 
 import { type Action, type Client, drawNonce, type Letter, type PeerId, type Posted } from "@driftmoor/client";
+import { preferences } from "../tab";
 import type { Person } from "./people";
 
 export interface Outgoing {
@@ -22,21 +23,27 @@ export interface Outgoing {
 export const MAILBOX_LAG_MS = 10_000;
 
 export class Outbox {
-  letters: Outgoing[];
+  letters: Outgoing[] = [];
   /** The last post to each mailbox. The next waits for it, so that they arrive in order. */
   private readonly queues = new Map<PeerId, Promise<unknown>>();
 
   constructor(
     private readonly client: Client,
     private readonly player: PeerId,
-  ) {
-    this.letters = this.stored();
+  ) {}
+
+  /** Takes over the letters that an earlier page left unsaved. */
+  async restore(): Promise<Outgoing[]> {
+    await preferences.loaded;
+    const left = this.stored();
+    this.letters.unshift(...left);
+    return left;
   }
 
   add({ player, name: theirs }: Person, name: string, letter: Letter): Outgoing {
     const outgoing: Outgoing = { friend: { player, name: theirs }, name, letter, nonce: drawNonce(), stage: "sending" };
     this.letters.push(outgoing);
-    this.store(outgoing);
+    void this.store(outgoing);
     return outgoing;
   }
 
@@ -55,7 +62,7 @@ export class Outbox {
     });
     if (posted === "posted") {
       outgoing.stage = stage === "sending" ? "delivered" : "saved";
-      this.store(outgoing);
+      void this.store(outgoing);
       if (outgoing.stage === "saved") setTimeout(() => this.drop(outgoing), MAILBOX_LAG_MS);
     } else if (posted !== "unknown") {
       this.drop(outgoing);
@@ -77,18 +84,23 @@ export class Outbox {
 
   private drop(outgoing: Outgoing): void {
     this.letters = this.letters.filter((it) => it !== outgoing);
-    this.store(outgoing);
+    void this.store(outgoing);
+  }
+
+  private get preference(): string {
+    return `outbox ${this.player}`;
   }
 
   private stored(): Outgoing[] {
-    return JSON.parse(localStorage.getItem(`outbox ${this.player}`) ?? "[]");
+    return JSON.parse(preferences.get(this.preference) ?? "[]");
   }
 
   /** Changes only that letter's record, since another tab may have letters of its own. */
-  private store(outgoing: Outgoing): void {
+  private async store(outgoing: Outgoing): Promise<void> {
+    await preferences.loaded;
     const records = new Map(this.stored().map((it) => [it.nonce, it]));
     if (this.letters.includes(outgoing) && outgoing.stage !== "saved") records.set(outgoing.nonce, outgoing);
     else records.delete(outgoing.nonce);
-    localStorage.setItem(`outbox ${this.player}`, JSON.stringify([...records.values()]));
+    preferences.set(this.preference, JSON.stringify([...records.values()]));
   }
 }
