@@ -1,7 +1,12 @@
 //! The rules of `docs/ARCHITECTURE.md` that the compiler cannot keep.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+
+use syn::UseTree;
+use syn::punctuated::Punctuated;
+use syn::visit::{self, Visit};
 
 /// In the order in which they may import each other: each only those before it.
 const CORE: &str = "wire game protocol link overlay group peer rules bot api";
@@ -12,6 +17,9 @@ const PLATFORM: &str = "wire game protocol link overlay group peer os store clie
 const GAME: [&str; 3] = ["rules", "bot", "api"];
 /// These know nothing of any game, so of our crates they import only `wire`.
 const PLUMBING: [&str; 3] = ["link", "overlay", "group"];
+/// The modules of `peer`, likewise: each may import only those before it.
+const PEER_MODULES: &str = "io sizes placement cell backup message lineages net disk routes chunks feed env alarms \
+    friends discovery coordinator player host admission inquiries stored genesis peer formats";
 
 /// Libraries that have been read for I/O, clocks and randomness, as the core uses them. Read a new one before adding it.
 const PURE_LIBRARIES: &str = "blake3 branches bs58 bytes data-encoding ed25519-dalek fastrand postcard raft \
@@ -60,6 +68,90 @@ fn imports_point_only_up_the_list_of_crates() {
         let forbidden = &order[if PLUMBING.contains(&folder) { 1 } else { place }..];
         for import in imports(folder) {
             assert!(!forbidden.iter().any(|other| Path::new(other).ends_with(&import)), "{folder} imports {import}");
+        }
+    }
+}
+
+/// The first name in each path that starts at the crate's root, in a module that lies `depth` below the root.
+fn names_from_the_root(text: &str, depth: usize) -> BTreeSet<String> {
+    struct Paths {
+        depth: usize,
+        found: BTreeSet<String>,
+    }
+
+    impl Paths {
+        fn note(&mut self, path: &[String]) {
+            let up = path.iter().take_while(|name| *name == "super").count();
+            let first = if path[0] == "crate" { path.get(1) } else { path.get(up).filter(|_| up == self.depth) };
+            self.found.extend(first.cloned());
+        }
+    }
+
+    impl Visit<'_> for Paths {
+        fn visit_item_mod(&mut self, module: &syn::ItemMod) {
+            self.depth += 1;
+            visit::visit_item_mod(self, module);
+            self.depth -= 1;
+        }
+
+        fn visit_use_tree(&mut self, tree: &UseTree) {
+            paths_in(tree).iter().for_each(|path| self.note(path));
+        }
+
+        fn visit_path(&mut self, path: &syn::Path) {
+            self.note(&Vec::from_iter(path.segments.iter().map(|segment| segment.ident.to_string())));
+            visit::visit_path(self, path);
+        }
+
+        fn visit_macro(&mut self, call: &syn::Macro) {
+            let arguments = call.parse_body_with(Punctuated::<syn::Expr, syn::Token![,]>::parse_terminated);
+            arguments.iter().flatten().for_each(|argument| self.visit_expr(argument));
+        }
+    }
+
+    let mut paths = Paths { depth, found: BTreeSet::new() };
+    paths.visit_file(&syn::parse_file(text).unwrap());
+    paths.found
+}
+
+fn paths_in(tree: &UseTree) -> Vec<Vec<String>> {
+    match tree {
+        UseTree::Path(it) => {
+            paths_in(&it.tree).into_iter().map(|rest| [vec![it.ident.to_string()], rest].concat()).collect()
+        }
+        UseTree::Group(group) => group.items.iter().flat_map(paths_in).collect(),
+        UseTree::Name(syn::UseName { ident }) | UseTree::Rename(syn::UseRename { ident, .. }) => {
+            vec![vec![ident.to_string()]]
+        }
+        UseTree::Glob(_) => vec![vec!["*".into()]],
+    }
+}
+
+#[test]
+fn an_import_is_found_however_it_is_written() {
+    let text = "use crate::{a::X, b}; use super::super::c::Y; use super::sibling::Z;
+        fn f(_: crate::d::X) { assert!(crate::e::g()) }
+        mod tests { use super::super::sibling::Z; use super::super::super::f::*; }";
+    assert_eq!(Vec::from_iter(names_from_the_root(text, 2)), ["a", "b", "c", "d", "e", "f"]);
+}
+
+#[test]
+fn imports_point_only_up_the_list_of_the_peers_modules() {
+    let src = crates().join("peer/src");
+    let place = |module: &str| PEER_MODULES.split(' ').position(|listed| listed == module);
+    let root = syn::parse_file(&fs::read_to_string(src.join("lib.rs")).unwrap()).unwrap();
+    let exports =
+        root.items.iter().filter_map(|item| if let syn::Item::Use(it) = item { Some(&it.tree) } else { None });
+    let exports = Vec::from_iter(exports.flat_map(paths_in));
+
+    for (path, text) in sources_under(&src).filter(|(path, _)| !path.ends_with("lib.rs")) {
+        let file = path.strip_prefix(&src).unwrap().with_extension("");
+        let module = Vec::from_iter(file.iter().filter_map(|part| part.to_str()).filter(|part| *part != "mod"));
+        assert!(place(module[0]).is_some(), "give {} its place in this test's list", module[0]);
+        for name in names_from_the_root(&text, module.len()) {
+            // `crate::Peer` is an import of `peer`.
+            let import = exports.iter().find(|export| export.last() == Some(&name)).map_or(&name, |export| &export[0]);
+            assert!(import != "*" && place(import) <= place(module[0]), "{} imports {import}", path.display());
         }
     }
 }
