@@ -25,6 +25,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Handovers that went wrong](handovers.md)
 - [A reason to come back tomorrow](homesteads.md)
 - [One program for three systems, and no terminal](installing.md)
+- [Installing from source: who builds the page](installing-from-source.md)
 - [Personal invitations](invitations.md)
 - [The transport and the log: what we took, and what we wrote](libraries.md)
 - [The owner's limits](limits.md)

@@ -1,4 +1,4 @@
-//! Building and testing `web/`. Only this needs Node: `cargo build` embeds the page if it has been built.
+//! Building and testing `web/`. `cargo build` embeds the page if it has been built.
 
 use std::fs;
 use std::path::{Path, PathBuf};

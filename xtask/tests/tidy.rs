@@ -41,7 +41,7 @@ fn crates() -> PathBuf {
 
 fn files_under(dir: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
-    entries.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+    entries.flat_map(|path| if path.is_dir() && !path.is_symlink() { files_under(&path) } else { vec![path] }).collect()
 }
 
 fn sources_under(dir: &Path) -> impl Iterator<Item = (PathBuf, String)> {

@@ -37,3 +37,25 @@ impl Json {
         }
     }
 }
+
+impl App {
+    /// The page's address, if there is a page at it.
+    pub(crate) fn how_to_play(&self, address: String) -> String {
+        match (self.page)("/") {
+            Some(file) if file.mime_type.starts_with("text/html") => address,
+            _ => format!("see `{} --help`. This program was built without a page", self.name),
+        }
+    }
+}
+
+#[test]
+#[cfg(feature = "driftmoor")]
+fn only_a_program_with_a_page_gives_a_link_to_play() {
+    let (game, json) = (&rules::Driftmoor, Json::of::<api::Driftmoor>());
+    let advice = |page| App { name: "game", about: "", game, json, page }.how_to_play("the link".into());
+    fn file(mime_type: &str) -> Option<File> {
+        Some(File { mime_type: mime_type.into(), contents: Vec::new().into() })
+    }
+    assert_eq!(advice(|_| file("text/html")), "the link");
+    assert!([advice(|_| file("text/plain")), advice(|_| None)].iter().all(|it| it.contains("without a page")));
+}

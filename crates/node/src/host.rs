@@ -175,7 +175,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     });
 
     let out_of_time = tokio::spawn(event_loop::leave_on_request(mail.clone(), options.leave_with_input)?);
-    greet(app.name, dir, &identity, &profile.world, addr, &tabs.page());
+    greet(app.name, dir, &identity, &profile.world, addr, &app.how_to_play(tabs.page()));
     let (world, copies) = (profile.world, disk.copies());
     Keeping { game: app.game, world, dir: folder.path().to_owned(), address: address.clone(), copies }.start()?;
     if advertised.is_none() {

@@ -11,7 +11,8 @@ use driftmoor::{App, File, Json};
 
 type Client = client::Client<api::Driftmoor>;
 
-const UNBUILT: &str = "This Driftmoor peer was built without the game's page. Build it again with `cargo xtask build`, \
+const UNBUILT: &str = "This Driftmoor peer was built without the game's page. With Node.js installed, \
+                       `cargo install` and `cargo xtask build` include it. Use one of those, \
                        or play with `driftmoor look` and `driftmoor act`.\n";
 
 fn main() -> ExitCode {
@@ -61,11 +62,8 @@ impl Play for Command {
     }
 }
 
-/// The game and the atlas, out of the binary itself.
-#[derive(rust_embed::Embed)]
-#[cfg_attr(packaged, folder = "page")]
-#[cfg_attr(not(packaged), folder = "../../web/dist/page", allow_missing = true)]
-struct Built;
+// `Built`: the game and the atlas, out of the binary itself.
+include!(concat!(env!("OUT_DIR"), "/page.rs"));
 
 fn page(path: &str) -> Option<File> {
     let name = match path {
