@@ -128,6 +128,17 @@ impl Message {
         if let Body::Append { entries, .. } = &self.body { entries } else { &[] }
     }
 
+    /// The same, each with its index.
+    pub fn numbered_entries(&self) -> impl Iterator<Item = (Index, &Entry)> {
+        let after = if let Body::Append { after, .. } = &self.body { after.index.0 } else { 0 };
+        self.entries().iter().zip(1..).map(move |(entry, nth)| (Index(after.saturating_add(nth)), entry))
+    }
+
+    /// How far it says that the sender's disk has the log.
+    pub fn acknowledged(&self) -> Option<Index> {
+        if let Body::Appended { index, .. } = self.body { Some(index) } else { None }
+    }
+
     /// Whether its own log puts the member that it speaks as on another peer than `sender`.
     pub fn passes_for_another(&self, sender: PeerId) -> bool {
         let is_other = |id, contact: &Contact| id == self.from && contact.id != sender;

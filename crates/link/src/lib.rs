@@ -32,6 +32,7 @@ mod probing;
 mod reach;
 mod table;
 mod timing;
+mod trace;
 mod transport;
 mod twins;
 mod uplink;
@@ -43,6 +44,7 @@ use std::time::Duration;
 
 pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Stay, Usage, Vitals};
 pub use messages::Care;
+pub use trace::Traced;
 pub use transport::{MAX_DATAGRAM, connection, hostile};
 use wire::{Contact, Identity, PeerId, Rng, RulesId, Time, World};
 

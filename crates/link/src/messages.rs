@@ -10,7 +10,7 @@ use crate::inquiry::Cause;
 use crate::link::Link;
 use crate::table::Slot;
 use crate::transport::{Arrival, Path};
-use crate::{Class, Links, MAX_CALLERS, MAX_MESSAGE, Output};
+use crate::{Class, Links, MAX_CALLERS, MAX_MESSAGE, Output, Traced};
 
 /// Somebody whom we keep sending to, and who never has cause to answer, is probed this often.
 const MAX_MONOLOGUE: Duration = Duration::from_secs(10);
@@ -50,6 +50,7 @@ impl Links {
         let is_urgent = care == Care::Twice
             || class == Class::Vote && !link.is_direct()
             || class <= Class::Event && self.uplink.is_shared();
+        self.transport.trace.note(|| Traced::Queued { to: to.id, class, at: now, head });
         self.transmit_by(now, slot, link.path(), class, packet, is_urgent && is_short);
         // A lookup asks many peers once each, some of them dead, and does not need any one of them.
         if class != Class::Lookup {
@@ -149,6 +150,7 @@ impl Links {
             match frame {
                 Frame::Message => {
                     let from = self.table[slot].contact;
+                    self.transport.trace.note(|| Traced::Delivered { from: from.id, head: carried.head.clone() });
                     self.outputs.push_back(Output::Message { from, head: carried.head, body: carried.body });
                 }
                 Frame::Notice(card) => self.note_card(now, slot, card),

@@ -58,5 +58,6 @@ pub use io::{
 };
 pub use link::{MAX_DATAGRAM, Usage};
 pub use message::respell;
+pub use peer::trace::{ActionKey, Gist};
 pub use peer::{Peer, hostile};
 pub use sizes::SMALL_WORLD;

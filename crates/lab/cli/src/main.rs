@@ -45,6 +45,9 @@ enum Command {
         /// Run a light model in place of QUIC and TLS [default: true for over 4,000 peers]
         #[arg(long, value_name = "BOOL")]
         model_quic: Option<bool>,
+        /// Report where the actions' time went. The run itself is the same either way
+        #[arg(long, value_name = "BOOL", default_value_t = true, action = clap::ArgAction::Set)]
+        breakdown: bool,
     },
     /// Run a scenario with one real `driftmoor` process for each peer, behind emulated home links
     Live(live::Live),
@@ -74,10 +77,10 @@ fn main() -> ExitCode {
 /// Says whether everything held.
 fn run(command: Command) -> anyhow::Result<bool> {
     let report = match command {
-        Command::Sim { play, threads, record, seek, model_quic } => {
+        Command::Sim { play, threads, record, seek, model_quic, breakdown } => {
             allocator::suit_to_large_worlds();
             rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build_global()?;
-            simulate(&play, record, Options { seek, model_quic, ..Options::default() })?
+            simulate(&play, record, Options { seek, model_quic, breakdown, ..Options::default() })?
         }
         Command::Live(live) => return live.run(),
         Command::Swarm(swarm) => return swarm.run(),

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use wire::{ActionId, CellId, Epoch, Hash, Index, MemberId, PeerId, Tick};
 
 use crate::at::At;
+use crate::breakdown::Breakdown;
 
 /// What was done to a peer's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -122,6 +123,8 @@ pub enum Happening {
         peer: PeerId,
         troubled: bool,
     },
+    /// Where the time of all sightings went.
+    Explained(Breakdown),
     /// A cell's contents once the run has settled.
     Audited(Box<Audit>),
     /// The final audit of this cell got no answer.

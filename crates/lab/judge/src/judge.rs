@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, MemberId, PeerId, Time};
 
 use crate::at::{At, Who};
+use crate::breakdown::Sighted;
 use crate::cell;
 use crate::census::Claim;
 use crate::fact::{CutKind, Happening, Tape};
@@ -123,6 +124,11 @@ impl Judge {
         self.end(now, machine)?.write(dir)
     }
 
+    /// One sighting, picked evenly, of each action that the last [`feed`](Self::feed) timed.
+    pub fn sighted(&self) -> impl Iterator<Item = Sighted> {
+        self.tally.sighted.iter().filter_map(|sighted| sighted.renamed(|who| self.hosts.key(who)))
+    }
+
     /// The cell's voters, as the disks have them.
     pub fn voters(&self, cell: CellId) -> Vec<PeerId> {
         self.keys(self.hosts.voters(cell))
@@ -204,6 +210,7 @@ impl Judge {
 
     fn judge(&mut self, Round { now, mut happenings, mut tapes }: Round, reach: Reach) {
         self.now = now;
+        self.tally.sighted.clear();
         let shards = self.cells.len();
         // Stable, because one peer may have several tapes.
         tapes.sort_by_key(|tape| Who::from(tape.peer));
@@ -288,6 +295,7 @@ impl Judge {
                 self.unreadable.push((at, audit.cell))
             }
             Happening::Audited(audit) => news.tell(audit.cell, Who::default(), at, CellNews::Audited(audit)),
+            Happening::Explained(breakdown) => self.tally.breakdown = breakdown,
             Happening::AuditFailed(cell) => self.unreadable.push((at, cell)),
             Happening::PageRead { cell, hash, intact } => {
                 self.pages_read += 1;

@@ -16,6 +16,7 @@
 //! difference only as far as an action that was really sent could have made it.
 
 mod at;
+mod breakdown;
 mod cell;
 mod census;
 mod durability;
@@ -34,6 +35,7 @@ mod share;
 mod tally;
 mod violation;
 
+pub use breakdown::{Breakdown, Cause, CriticalPath, Sighted, Step, Trip};
 pub use durability::{Blow, Estimate, Evidence, NoEvidence, Toll};
 pub use fact::{CutKind, Happening, Household, Life, Replica, Stock, Tape, Usage, Voters};
 pub use judge::{Judge, check};

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Map};
 
 use crate::at::{At, Who};
+use crate::breakdown::{Breakdown, Sighted};
 use crate::exposure::Exposure;
 use crate::histogram::{Histogram, WHOLE};
 use crate::violation::{Violation, Violations, name_of};
@@ -196,6 +197,11 @@ pub(crate) struct Tally {
     /// Open-ended counts over the whole run, by heading and name.
     pub reasons: BTreeMap<(String, String), u64>,
     pub slowest: BTreeMap<Slow, Vec<Laggard>>,
+    /// One sighting of each action that was timed in the last round.
+    #[serde(skip)]
+    pub sighted: Vec<Sighted<Who>>,
+    /// Only the sum has one.
+    pub breakdown: Breakdown,
     pub exposure: Exposure,
     pub violations: Violations,
     /// The sum of a hash of every fact, which therefore depends on no order but that of their times.
@@ -205,7 +211,21 @@ pub(crate) struct Tally {
 impl Tally {
     pub fn new(timed: Range<At>) -> Self {
         let (crowds, measures, counts, gauges, reasons, slowest, exposure, violations) = Default::default();
-        Self { timed, crowds, measures, counts, gauges, reasons, slowest, exposure, violations, digest: 0 }
+        let (sighted, breakdown) = Default::default();
+        Self {
+            timed,
+            crowds,
+            measures,
+            counts,
+            gauges,
+            reasons,
+            slowest,
+            sighted,
+            breakdown,
+            exposure,
+            violations,
+            digest: 0,
+        }
     }
 
     /// The step of the timeline in which `at` lies, if it is timed at all.
@@ -318,6 +338,7 @@ impl Tally {
         for (list, laggards) in other.slowest {
             laggards.into_iter().for_each(|laggard| self.slow(list, laggard));
         }
+        self.sighted.extend(other.sighted);
         self.exposure.absorb(other.exposure);
         self.violations.absorb(other.violations);
         self.digest = self.digest.wrapping_add(other.digest);

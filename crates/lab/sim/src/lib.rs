@@ -16,6 +16,7 @@
 //! a size and a hash.
 
 mod address;
+mod breakdown;
 mod calendar;
 mod clock;
 mod disk;

@@ -53,6 +53,7 @@ use wire::{
 };
 
 use crate::bucket::Bucket;
+use crate::trace::{Trace, Traced};
 use crate::{Class, Usage};
 
 /// No datagram is longer.
@@ -107,6 +108,7 @@ pub struct Transport {
     pub scheduler: Scheduler<Turn>,
     pub meter: Meter,
     pub usage: Usage,
+    pub trace: Trace,
     pub stand_ins: bool,
     pub endpoint: Box<dyn Endpoint>,
     pub arrivals: VecDeque<Arrival>,
@@ -155,6 +157,7 @@ impl Transport {
             scheduler: Scheduler::new(pace),
             meter: Meter::default(),
             usage: Usage::default(),
+            trace: Trace::default(),
             arrivals: VecDeque::new(),
             reset_by: Vec::new(),
             outgoing: Vec::new(),
@@ -393,6 +396,7 @@ impl Transport {
         for item in items.into_iter().filter(|_| source.claimed.is_none()) {
             match item {
                 Item::Forwarded { from: sender, addr, datagram } => {
+                    self.trace.note(|| Traced::Forwarded { from: sender, datagram: datagram.clone() });
                     self.receive_from(now, Source { path: Path::Via(from.id), addr, claimed: Some(sender) }, &datagram)
                 }
                 Item::Witness(Some(peer)) => {
@@ -495,6 +499,7 @@ impl Transport {
         }
         self.transfer_charge(id);
         self.usage.handshakes += 1;
+        self.trace.note(|| Traced::Opened(peer));
         let mut others = self.peers.remove(&peer).unwrap_or_default();
         others.retain(|other| *other != id);
         while let Some(&oldest) =

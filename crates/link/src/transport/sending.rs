@@ -10,7 +10,7 @@ use super::datagram::{self, Header, Item, SessionId, Stamp};
 use super::scheduler::time_to_send;
 use super::session::Stage;
 use super::{Path, Source, Transport, Turn, quic};
-use crate::Class;
+use crate::{Class, Traced};
 
 /// Long enough for a second copy to get a datagram of its own.
 const COPY_DELAY: Duration = Duration::from_millis(3);
@@ -83,6 +83,9 @@ impl Transport {
         self.copies.extend(load.copies.drain(..).map(|(class, copy)| (now + COPY_DELAY, id, class, copy)));
 
         let (to, path) = (session.peer, session.path);
+        for (to, &(class, queued)) in to.into_iter().cycle().zip(&load.dequeued) {
+            self.trace.note(|| Traced::Dequeued { to, class, queued });
+        }
         let mut parcels = SmallVec::<[Parcel; 2]>::new();
         if let Stage::Handshake(handshake) = &mut session.stage {
             if !load.quic.is_empty() {
@@ -170,6 +173,7 @@ impl Transport {
             let sender = self.direct_session(from.id).filter(|_| probe.is_none());
             sender.inspect(|&(sender, _)| self.session(sender).forwarded = Some(now));
             self.usage.forwarded += datagram.len() as u64;
+            self.trace.note(|| Traced::Forwarding(datagram.clone()));
             self.queue_item(now, receiver, class, &Item::Forwarded { from: from.id, addr: from.addr, datagram });
         }
     }

@@ -135,6 +135,8 @@ pub struct Load {
     pub quic: Vec<u8>,
     /// To be sent a moment later.
     pub copies: Vec<(Class, Item)>,
+    /// The class of each message that has now left the outbox, and when it was queued.
+    pub dequeued: Vec<(Class, Time)>,
     pub dropped: u64,
 }
 
@@ -273,6 +275,7 @@ impl Session {
         self.lanes[class as usize].has_turn = false;
         load.items.clear();
         load.quic.clear();
+        load.dequeued.clear();
         let is_due = self.quic_due.take_if(|due| classes.contains(due)).is_some();
         let has_written = self.is_open() && self.unload_outbox(now, classes, load)?;
         if is_due || has_written {
@@ -334,6 +337,7 @@ impl Session {
                 }
             };
             lane.queued -= taken;
+            load.dequeued.extend((taken == len && !is_stale).then_some((class, outgoing.since)));
             load.dropped += u64::from(is_stale);
             room = room.saturating_sub(if is_stale { 0 } else { taken });
             match taken {

@@ -15,6 +15,7 @@ mod outlook;
 mod standing;
 #[cfg(test)]
 mod tests;
+pub(crate) mod trace;
 mod waiting;
 
 use std::net::SocketAddr;

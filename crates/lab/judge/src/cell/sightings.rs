@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use api::Position;
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Map, Version};
+use wire::{ActionId, CellId, Map, Time, Version};
 
 use crate::at::{At, Who};
+use crate::breakdown::Sighted;
 use crate::player::{BYSTANDER_SPAN, Excuses, Players, STALL, Scope};
 use crate::post::Saved;
-use crate::tally::{Laggard, Measure, Slow, Tally};
+use crate::tally::{Laggard, Measure, Slow, Tally, fingerprint};
 
 /// How long sightings are kept for an acknowledgment that is still to come. One that comes later finds its sightings
 /// rounded up to the oldest that is kept, so it is never flattered.
@@ -79,14 +80,15 @@ impl Visit {
 #[derive(Serialize, Deserialize)]
 struct Action {
     who: Who,
+    id: ActionId,
     due: At,
     acknowledged: At,
     scope: Scope,
 }
 
 impl Action {
-    fn measure(self, cell: CellId, seen: &mut Vec<Sighting>, players: &Players, tally: &mut Tally) {
-        let Self { who, due, acknowledged, scope } = self;
+    fn measure(self, event: Position, seen: &mut Vec<Sighting>, players: &Players, tally: &mut Tally) {
+        let (Self { who, id, due, acknowledged, scope }, cell) = (self, event.cell);
         // An action that overtook its player's first view has no watcher, yet must weigh as much as any other.
         let unwatched = Scope {
             overall: !seen.iter().any(|it| it.scope.overall),
@@ -102,6 +104,11 @@ impl Action {
         if players.get(who).is_none_or(|actor| actor.excuses.is_bystander(due)) {
             tally.measure_sightings(due, Measure::SeenByBystander, overall().filter(|it| it.is_bystander).map(time));
         }
+        // Each watcher is as likely as its weight is large, so these have the distribution of `seen_ms`.
+        let picked = overall().nth(fingerprint((who, id)) as usize % overall().count()).filter(|it| it.at != At::NEVER);
+        let sighted =
+            |it: &Sighting| Sighted { actor: who, id, due: Time(due.0), event, watcher: it.by, seen: Time(it.at.0) };
+        tally.sighted.extend(picked.map(sighted));
         let ms = last.ms_since(due);
         tally.measure(due, Measure::SeenByAll, ms);
         tally.slow(Slow::Actions, Laggard { ms, began: due, cell: Some(cell), peer: who });
@@ -173,7 +180,10 @@ impl Sightings {
 
     pub fn time(&mut self, at: At, who: Who, saved: &Saved) {
         if saved.scope != Scope::NONE {
-            self.untimed.insert(saved.version, Action { who, due: saved.due, acknowledged: at, scope: saved.scope });
+            self.untimed.insert(
+                saved.version,
+                Action { who, id: saved.id, due: saved.due, acknowledged: at, scope: saved.scope },
+            );
         }
     }
 
@@ -222,7 +232,7 @@ impl Sightings {
                     Fate::Seen(sighting) => seen.push(sighting),
                 }
             }
-            first.remove().measure(cell, &mut seen, players, tally);
+            first.remove().measure(Position { cell, version }, &mut seen, players, tally);
         }
     }
 

@@ -117,6 +117,7 @@ pub(super) fn all(findings: &Findings, violations: &[Violation]) -> Value {
         "within_5s": ratio(whole.count(Count::VisitsPrompt), visits),
         "kept_waiting": whole.count(Count::VisitsKeptWaiting),
     });
+    all["breakdown"] = tally.breakdown.json();
     all["exposure"] = exposure(&tally.exposure);
     let of_kind = |kind: Kind| (name_of(&kind), violations.iter().filter(|found| found.kind == kind).count());
     all["violations"] = Kind::ALL.map(of_kind).into_iter().chain([("total".to_owned(), violations.len())]).collect();

@@ -2,10 +2,15 @@
 
 use std::fmt::{self, Write};
 
+use serde_json::Value;
+
 use super::{Line, Report, Verdict};
+use crate::breakdown::BANDS;
 
 /// More proofs than this scroll the first away, and the first is the one that matters.
 const PROOFS: usize = 5;
+/// A part of the breakdown that is nowhere this long gets no line of its own.
+const LEAST_PART_MS: f64 = 1.0;
 const DISTRIBUTIONS: [&str; 26] = [
     "seen_ms",
     "seen_by_all_ms",
@@ -39,8 +44,9 @@ impl Report {
     /// A short account for people. Its last line is `seen_p99_ms <number>`.
     pub fn summary(&self) -> String {
         let mut text = String::new();
-        let written = self.proofs(&mut text).and(self.table(&mut text)).and(self.verdict(&mut text));
-        written.expect("a string takes any text");
+        for part in [Self::proofs, Self::breakdown, Self::table, Self::verdict] {
+            part(self, &mut text).expect("a string takes any text");
+        }
         text
     }
 
@@ -55,6 +61,31 @@ impl Report {
             writeln!(out, "Times count from the start of the warmup. To replay:\n  {}\n", self.setup.replay)?;
         }
         Ok(())
+    }
+
+    fn breakdown(&self, out: &mut String) -> fmt::Result {
+        let Some(parts) = self.json["breakdown"]["parts_ms"].as_array() else { return Ok(()) };
+        let bands = |row: &Value| BANDS.map(|(band, _)| row[band].as_f64().unwrap_or_default());
+        let line = |out: &mut String, name: &str, ms: [f64; 4]| {
+            writeln!(out, "{name:<29}{}", ms.map(|ms| format!("{ms:>11.1}")).concat())
+        };
+        writeln!(
+            out,
+            "{:<29}{:>11}{:>11}{:>11}{:>11}",
+            "where seen_ms went", "all", "near p50", "near p99", "slowest 1%"
+        )?;
+        let mut rest = [0.0; 4];
+        for part in parts {
+            if bands(part).iter().any(|ms| *ms >= LEAST_PART_MS) {
+                let [trip, cause] = ["trip", "cause"].map(|key| part[key].as_str().unwrap_or_default());
+                line(out, &format!("{trip:<16}{cause}"), bands(part))?;
+            } else {
+                rest.iter_mut().zip(bands(part)).for_each(|(rest, ms)| *rest += ms);
+            }
+        }
+        line(out, "smaller parts", rest)?;
+        line(out, "total", bands(&self.json["breakdown"]["total_ms"]))?;
+        writeln!(out)
     }
 
     fn table(&self, out: &mut String) -> fmt::Result {

@@ -58,6 +58,7 @@ struct Work {
     batches: Vec<Batch>,
     /// When the fsync ends, and how many of the batches it covers.
     syncing: Option<(Time, usize)>,
+    sync_began: Time,
     chunk_jobs: VecDeque<ChunkJob>,
     chunk_done_at: Option<Time>,
     /// Reads that need not wait for the writer.
@@ -112,6 +113,7 @@ impl Disk {
         let work = &mut self.work;
         if work.syncing.is_none() && !work.batches.is_empty() && !conditions.disk_full {
             work.syncing = Some((now + conditions.fsync.max(TOUCH), work.batches.len()));
+            work.sync_began = now;
         }
         if work.chunk_done_at.is_none() {
             work.chunk_done_at = work.chunk_jobs.front().and_then(|job| match job {
@@ -126,6 +128,11 @@ impl Disk {
         let Work { syncing, chunk_done_at, reads, .. } = &self.work;
         let times = [syncing.map(|(at, _)| at), *chunk_done_at, reads.front().map(|(at, _)| *at)];
         times.into_iter().flatten().min().unwrap_or(Time::NEVER)
+    }
+
+    /// When the log's fsync began, if it is over by `now`.
+    pub fn sync_due(&self, now: Time) -> Option<Time> {
+        self.work.syncing.filter(|(at, _)| *at <= now).map(|_| self.work.sync_began)
     }
 
     /// The edits of an fsync that ends before `end`.

@@ -39,6 +39,9 @@ impl Host {
         let model = context.network.models_quic.then(|| Box::new(quic::Model(boot.identity.id())) as _);
         let mut peer = Peer::boot_on(model, clock.read(now), boot).expect("a peer can read what it wrote");
         peer.allow_stand_ins();
+        if self.diary.is_some() {
+            peer.start_tracing();
+        }
         if is_founder {
             peer.set_providers(&population.addresses().table());
         }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use stage::{Cuts, Endpoint, HomeLink, Path, PeerNo, Place, Router, UDP_OVERHEAD};
 use wire::{Map, Packet, PeerId, Time};
 
+use crate::breakdown::Passage;
+
 const MAX_IDLE_PATHS: usize = 100;
 
 /// What a test's [`Intercept`] makes of a packet.
@@ -41,6 +43,10 @@ pub enum Leg {
 /// A datagram on its way.
 #[derive(Clone, Debug)]
 pub struct Flight {
+    pub sent: Time,
+    pub left_home: Time,
+    pub reaches_home: Time,
+    /// When its present leg ends.
     pub at: Time,
     pub from: Endpoint,
     pub to: Endpoint,
@@ -48,6 +54,12 @@ pub struct Flight {
     pub serial: u32,
     pub leg: Leg,
     pub datagram: Vec<u8>,
+}
+
+impl Flight {
+    pub fn passage(&self) -> Passage {
+        Passage { from: self.from.peer, sent: self.sent, left_home: self.left_home, reached_home: self.reaches_home }
+    }
 }
 
 /// When one of a window's flights is due. Arrivals are taken in the order of these fields, none of which, up to the
@@ -104,8 +116,19 @@ impl Line {
         self.meter.packets += 1;
         self.serial = self.serial.wrapping_add(1);
         let Some(at) = copies.first.filter(|_| !network.cuts.sever(from.peer, to.peer)) else { return };
-        let flight = Flight { at, from, to, serial: self.serial, leg: Leg::ToHome, datagram };
-        sent.extend(copies.duplicate.map(|at| Flight { at, ..flight.clone() }));
+        let left_home = self.link.uplink_idle_at();
+        let flight = Flight {
+            sent: now,
+            left_home,
+            reaches_home: at,
+            at,
+            from,
+            to,
+            serial: self.serial,
+            leg: Leg::ToHome,
+            datagram,
+        };
+        sent.extend(copies.duplicate.map(|at| Flight { reaches_home: at, at, ..flight.clone() }));
         sent.push(flight);
     }
 }

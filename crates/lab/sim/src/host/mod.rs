@@ -19,6 +19,7 @@ use stage::scenario::DiskFate;
 use stage::{Endpoint, HomeLink, Move, PeerNo, Player, Population, Router, UDP_OVERHEAD};
 use wire::{Contact, Invite, Packet, PeerId, Rng, Time};
 
+use crate::breakdown::Diary;
 use crate::clock::Clock;
 use crate::disk::{ChunkJob, Disk, Shelves};
 use crate::{address, trace};
@@ -86,6 +87,7 @@ pub struct Host {
     pub player: Player,
     pub recorder: Recorder,
     pub transcript: Option<Box<Transcript>>,
+    pub diary: Option<Box<Diary>>,
     pub guest: Option<Box<Guest>>,
     /// The one that it joined with, which is kept beside its key.
     pub invite: Option<Invite>,
@@ -108,6 +110,7 @@ impl Host {
             player: Player::new(population, no, id),
             recorder: stage::judging::recorder(population, no, id),
             transcript: None,
+            diary: None,
             guest: None,
             invite: None,
             made_invite: None,
@@ -241,6 +244,9 @@ impl Host {
             address::of(&context.network.addresses, flight.from),
             &flight.datagram,
         );
+        if let Some(diary) = &mut self.diary {
+            diary.note(context.now, process.peer.take_trace(), Some(flight.passage()), &context.network.numbers);
+        }
         process.wake = context.now;
         self.react(context);
     }
@@ -250,7 +256,10 @@ impl Host {
             self.player.wake(context.now, &mut self.moves);
         }
         if self.is_running() {
-            let Self { disk, shelves, recorder, inputs, .. } = self;
+            let Self { disk, shelves, recorder, inputs, diary, .. } = self;
+            if let Some((diary, began)) = diary.as_mut().zip(disk.sync_due(context.now)) {
+                diary.note_sync(began, context.now);
+            }
             disk.finish(
                 context.now,
                 self.line.link.conditions(),
@@ -276,6 +285,9 @@ impl Host {
             self.inputs.drain(..).for_each(|input| process.peer.handle(reading, input));
             let mut effects = std::mem::take(&mut context.scratch.effects);
             process.peer.flush(reading, &mut effects);
+            if let Some(diary) = &mut self.diary {
+                diary.note(now, process.peer.take_trace(), None, &context.network.numbers);
+            }
             process.wake = process.clock.alarm(now, process.peer.next_wake());
             effects.drain(..).for_each(|effect| self.carry_out(context, effect));
             context.scratch.effects = effects;

@@ -10,16 +10,18 @@ mod seek;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use judge::{Judge, Machine, Report, Setup};
+use judge::{Breakdown, Happening, Judge, Machine, Report, Setup};
 use peer::Origin;
+use rayon::prelude::*;
 use stage::scenario::{Nat, Start};
 use stage::{Director, FOUNDER, Order, PeerNo, Population, Scenario, StartingWorld, judging};
 use wire::{CellId, Chain, Invite, Lineage, Planted, Time};
 
 use self::rendezvous::Rendezvous;
+use crate::breakdown::critical_path;
 use crate::disk::{Contents, Disk};
 use crate::engine::Engine;
-use crate::host::Guest;
+use crate::host::{Guest, Network};
 use crate::{address, trace};
 
 /// How often the judge is given what the hosts have recorded, and the rendezvous takes a step.
@@ -43,6 +45,8 @@ pub struct Options {
     pub scripted: bool,
     /// After the audit, look for every cell through the overlay.
     pub seek: bool,
+    /// Find out where each action's time went.
+    pub breakdown: bool,
     /// Another game than Driftmoor: see [`Sim::of_game`].
     pub game: Option<&'static dyn game::Game>,
 }
@@ -53,6 +57,7 @@ pub struct Sim {
     engine: Engine,
     director: Director,
     judge: Judge,
+    breakdown: Breakdown,
     rendezvous: Option<Rendezvous>,
     next_feed: Time,
     next_meter: Time,
@@ -80,6 +85,7 @@ impl Sim {
             engine: Engine::new(&population),
             director: Director::new(&population),
             judge: Judge::new(setup, options.record.as_deref())?,
+            breakdown: Breakdown::default(),
             rendezvous: Rendezvous::new(&population),
             next_feed: Time(0) + FEED_EVERY,
             next_meter: Time(scenario.timed_from().0 % METER_EVERY.as_micros() as u64),
@@ -165,6 +171,7 @@ impl Sim {
         let (now, played) = (self.now(), began.elapsed());
         self.audit();
         self.feed();
+        self.judge.observe(now, Happening::Explained(std::mem::take(&mut self.breakdown)));
         let sought = self.options.seek.then(|| self.seek());
         self.failure?;
         let pace = |spent: Duration| spent.as_secs_f64() * 1e6 / now.0.max(1) as f64;
@@ -188,10 +195,22 @@ impl Sim {
         let network = &self.engine.network;
         let reaches = |from, to| !network.cuts.sever(network.numbers[&from], network.numbers[&to]);
         let fed = self.judge.feed(self.engine.now(), tapes, &reaches);
+        if self.options.breakdown {
+            self.explain();
+        }
         self.spent.judging += began.elapsed();
         if self.failure.is_ok() {
             self.failure = fed;
         }
+    }
+
+    /// Adds the sightings that the judge has just timed to the breakdown.
+    fn explain(&mut self) {
+        let Network { numbers, places, .. } = &self.engine.network;
+        let diaries = Vec::from_iter(self.peers().filter_map(|peer| self.engine.host(peer).diary.as_deref()));
+        let sighted = Vec::from_iter(self.judge.sighted().filter_map(|it| it.renamed(|id| numbers.get(&id).copied())));
+        let paths: Vec<_> = sighted.into_par_iter().map(|sighted| critical_path(sighted, &diaries, places)).collect();
+        paths.iter().for_each(|path| self.breakdown.add(path));
     }
 
     fn make_homes(&mut self, last: PeerNo) {
@@ -201,7 +220,8 @@ impl Sim {
             trace::introduce(self.now(), peer, self.id(peer));
             let transcript = self.options.scripted.then(Box::default);
             let guest = self.options.game.map(|game| Box::new(Guest { game, replies: Vec::new() }));
-            self.engine.with(peer, |host, _| (host.transcript, host.guest) = (transcript, guest));
+            let diary = self.options.breakdown.then(Box::default);
+            self.engine.with(peer, |host, _| (host.transcript, host.guest, host.diary) = (transcript, guest, diary));
         }
     }
 

@@ -235,6 +235,11 @@ impl HomeLink {
         Some(self.mistreat(path.last_arrival))
     }
 
+    /// When the last packet that was sent will have left the home.
+    pub fn uplink_idle_at(&self) -> Time {
+        self.up.idle_at()
+    }
+
     /// When a packet that reaches this home `now` gets to its peer. Call it in order of arrival.
     pub fn receive(&mut self, now: Time, bytes: usize) -> Copies {
         let Some(passed) = self.down.pass(now, bytes) else { return Copies::default() };
