@@ -578,3 +578,12 @@ Two more readers, who wrote none of it and ran nothing, read all changes from `e
 - `lodging::` keeps its bound with a bigger avatar, since `MAX_HOMED` fell to 4,400.
 
 A twelfth reader found that the helper of `forecasts::` no longer compared the whole answer. It does again, as prescribed.
+
+### A majority that routers keep apart (293)
+
+- **The judge** counts one more kind of cell as frozen at the end: no open peer has a process, a majority of two or more runs, and fewer than a majority of the running voters are behind
+  anything but a symmetric router. A transfer to or from such a cell is no longer `stuck_transfer`, and its silence at a live audit is no longer `vanished`. Its simulated audit is judged as
+  before, and it now misses a limit on `frozen`, which it used to pass. [293](bug-293-delivered-transfer-has-not-ended.md) says why no peer could do better.
+- **The swarm** starts one open peer for the recovery if the judge finds such a cell. It waives nothing for it, and its limits, timing, workload and seeds are the same. With that peer running,
+  the judge's new rule no longer applies, so a transfer that is still open fails the seed.
+- `a_delivered_transfer_ends_at_its_source_in_a_world_with_thaws` was expected to fail. Renamed, it demands that the same seed passes with no excuse.

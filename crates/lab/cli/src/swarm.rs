@@ -71,14 +71,14 @@ impl Swarm {
     }
 
     fn tell(&self, findings: &Findings, wall_s: f64) -> bool {
-        let Findings { runs, waivers, rare, failures } = findings;
+        let Findings { runs, waivers, lacked_an_open_peer, rare, failures } = findings;
         println!("{:28} runs that reached it", "rare path");
         for path in Rare::ALL.into_iter().chain(Rare::OF_THAWS) {
             println!("{:28} {}", format!("{path:?}"), rare.get(&path).unwrap_or(&0));
         }
         if self.keep_going && !waivers.is_empty() {
             println!("\nExcused:");
-            for (seed, Waiver { cells, players }) in waivers {
+            for (seed, Waiver { cells, players, .. }) in waivers {
                 let (why, players) = (BTreeSet::from_iter(cells.values()), players.len());
                 println!("seed {seed}: {} cells ({why:?}), and {players} players who depend on them", cells.len());
             }
@@ -102,6 +102,12 @@ impl Swarm {
         let share = |count: usize| format!("{count} ({:.1}%)", 100.0 * count as f64 / (*runs).max(1) as f64);
         println!("In {}, some cell was excused from recovering.", share(waivers.len()));
         findings.excuses().into_iter().for_each(|(excuse, count)| println!("  In {}, {excuse}.", share(count)));
+        if !lacked_an_open_peer.is_empty() {
+            let (share, seeds) = (share(lacked_an_open_peer.len()), lacked_an_open_peer);
+            println!(
+                "In {share}, no open peer was left for running voters to meet through, and one was started: {seeds:?}."
+            );
+        }
         if let Some((seed, failure)) = failures.first_key_value().filter(|_| !self.keep_going) {
             println!("\nTo run the first again: driftmoor-lab swarm --runs 1 --seed {seed}\nShrinking it...");
             let (scenario, failure) = swarm::shrink(&swarm::draw(*seed), failure, Planted::default());

@@ -12,6 +12,7 @@ use wire::{ActionId, CellId, Epoch, Hash, Index, MemberId, PeerId, Tick};
 
 use crate::at::At;
 use crate::breakdown::Breakdown;
+use crate::hosts::Nat;
 
 /// What was done to a peer's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -193,6 +194,7 @@ pub(crate) enum HostFact {
     Life(Life),
     Holds { member: MemberId, group: Box<Voters>, bytes: u64, whole: bool },
     Dropped(CellId),
+    Behind(Nat),
     DiskReplaced,
     ClockRate(f64),
     Elected { cell: CellId, epoch: Epoch, handover: bool },

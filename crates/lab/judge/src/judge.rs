@@ -176,6 +176,11 @@ impl Judge {
         self.promised.push(cell);
     }
 
+    /// Their majorities run, but symmetric routers keep them apart until an open peer starts.
+    pub fn cells_that_lack_an_open_peer(&self) -> Vec<CellId> {
+        sorted(self.hosts.cells_that_lack_an_open_peer().into_iter())
+    }
+
     pub fn is_frozen(&self, cell: CellId) -> bool {
         self.hosts.is_frozen(cell)
     }
@@ -331,8 +336,9 @@ impl Judge {
         let (mut frozen_ever, mut frozen_at_end) = self.hosts.finish(&mut self.tally);
         frozen_ever.extend(&self.promised);
         frozen_at_end.extend(&self.promised);
+        let kept_apart = self.cells_that_lack_an_open_peer();
         for &(at, cell) in &self.unreadable {
-            if self.hosts.must_answer(cell) {
+            if self.hosts.must_answer(cell) && !kept_apart.contains(&cell) {
                 let violation = Violation::new(Kind::Vanished, cell, "a cell with a running majority does not answer");
                 self.tally.violated(violation.given(at, "its final audit failed"));
             } else {

@@ -38,6 +38,7 @@ mod violation;
 pub use breakdown::{Breakdown, Cause, CriticalPath, Sighted, Step, Trip};
 pub use durability::{Blow, Estimate, Evidence, NoEvidence, Toll};
 pub use fact::{CutKind, Happening, Household, Life, Replica, Stock, Tape, Usage, Voters};
+pub use hosts::Nat;
 pub use judge::{Judge, check};
 pub use record::Error;
 pub use recorder::Recorder;

@@ -9,19 +9,21 @@ use rules::Action;
 use wire::{CellId, Data, PeerId, Time};
 
 use crate::fact::{ClientFact, HostFact, Life, Replica, Tape, Usage};
+use crate::hosts::Nat;
 
 /// Records one key's client, process and disk, across all its restarts. Calls must come in the order of their times.
 #[derive(Debug)]
 pub struct Recorder {
     tape: Tape,
     has_player: bool,
-    /// Until it has been recorded, at the first start.
+    /// Until they have been recorded, at the first start.
     band: Option<Range<u32>>,
+    nat: Option<Nat>,
 }
 
 impl Recorder {
     pub fn new(peer: PeerId) -> Self {
-        Self { tape: Tape { peer, client: Vec::new(), host: Vec::new() }, has_player: true, band: None }
+        Self { tape: Tape { peer, client: Vec::new(), host: Vec::new() }, has_player: true, band: None, nat: None }
     }
 
     /// For a peer at which nobody plays, so that no player is waited for when it starts.
@@ -32,6 +34,11 @@ impl Recorder {
     /// The cells with these numbers are the band of the player's own continent. Otherwise all are.
     pub fn at_home_in(self, band: Range<u32>) -> Self {
         Self { band: Some(band), ..self }
+    }
+
+    /// Otherwise it is open.
+    pub fn behind(self, nat: Nat) -> Self {
+        Self { nat: Some(nat), ..self }
     }
 
     /// The facts since the last call, if there are any.
@@ -77,6 +84,9 @@ impl Recorder {
                 self.client(now, ClientFact::AtHomeIn(band));
             }
             self.client(now, ClientFact::Life(life));
+        }
+        if let Some(nat) = self.nat.take() {
+            self.host(now, HostFact::Behind(nat));
         }
         self.host(now, HostFact::Life(life));
     }

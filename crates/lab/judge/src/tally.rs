@@ -150,6 +150,7 @@ pub(crate) enum Count {
     VisitsPlayed,
     VisitsPrompt,
     VisitsKeptWaiting,
+    CellsWithoutOpenPeer,
 }
 
 /// A level, of which the timeline keeps the highest in each step.
@@ -303,7 +304,7 @@ impl Tally {
         self.digest = self.digest.wrapping_add(fingerprint(fact));
     }
 
-    /// Adds the steps up to the whole. Figures over peers or over players are no such sum, and are kept as they go.
+    /// Adds the steps up to the whole. Figures over peers, players or cells are no such sum, and are kept as they go.
     pub fn sum_up(&mut self) {
         let mut sum = Self::new(self.timed.clone());
         for (&(_, measure), histogram) in &self.measures {
@@ -312,7 +313,7 @@ impl Tally {
             }
         }
         for (&(_, count), &more) in &self.counts {
-            if !matches!(count, Count::Players | Count::StalledPlayers) {
+            if !matches!(count, Count::Players | Count::StalledPlayers | Count::CellsWithoutOpenPeer) {
                 sum.count_in(Span::Whole, count, more);
             }
         }

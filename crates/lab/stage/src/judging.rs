@@ -38,11 +38,8 @@ pub fn setup(scenario: &Scenario, name: &str, mode: Mode, replay: String) -> Set
 }
 
 pub fn recorder(population: &Population, peer: PeerNo, id: PeerId) -> Recorder {
-    if population.is_always_on(peer) {
-        Recorder::without_player(id)
-    } else {
-        Recorder::new(id).at_home_in(population.continent(peer).band.clone())
-    }
+    let recorder = if population.is_always_on(peer) { Recorder::without_player(id) } else { Recorder::new(id) };
+    recorder.at_home_in(population.continent(peer).band.clone()).behind(population.traits(peer).nat)
 }
 
 pub fn seeded(world: &StartingWorld) -> impl Iterator<Item = Happening> {

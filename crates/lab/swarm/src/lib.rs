@@ -9,6 +9,7 @@
 
 mod blows;
 mod draw;
+mod open_peer;
 mod shrink;
 mod shut_out;
 mod trial;
@@ -33,6 +34,8 @@ pub struct Findings {
     pub runs: u64,
     /// By seed, the runs in which the faults left a cell in a state from which no recovery is promised.
     pub waivers: BTreeMap<u64, Waiver>,
+    /// The seeds whose faults left voters that could not meet until an open peer was started.
+    pub lacked_an_open_peer: BTreeSet<u64>,
     /// How many runs reached each path.
     pub rare: BTreeMap<Rare, u64>,
     /// By seed.
@@ -54,6 +57,7 @@ impl Findings {
 
     fn add(&mut self, seed: u64, trial: Trial) {
         self.runs += 1;
+        self.lacked_an_open_peer.extend(trial.waiver.open_peer.map(|_| seed));
         self.waivers.extend((!trial.waiver.cells.is_empty()).then_some((seed, trial.waiver)));
         trial.rare.into_iter().for_each(|path| *self.rare.entry(path).or_default() += 1);
         self.failures.extend(trial.failure.map(|failure| (seed, failure)));

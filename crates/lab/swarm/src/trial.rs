@@ -17,6 +17,7 @@ use stage::{PeerNo, Scenario, judging};
 use wire::{CellId, Planted};
 
 use crate::blows::Blows;
+use crate::open_peer;
 use crate::truth::{self, Watch};
 use crate::waiver::{Excuse, Waiver, cells, serving};
 
@@ -165,13 +166,14 @@ pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), Strin
         }
         outsiders.into_iter().for_each(|peer| sim.rejoin(peer, inviter));
     }
+    let open_peer = open_peer::start_if_lacking(sim);
     for _ in 0..RECOVERY_S {
         if is_mended(sim, &[], &players).is_ok() {
             break;
         }
         sim.run_for(SECOND);
     }
-    let waiver = Waiver::of(sim, blows, &players);
+    let waiver = Waiver { open_peer, ..Waiver::of(sim, blows, &players) };
     players.retain(|peer| !waiver.players.contains(peer));
     let lost = Vec::from_iter(waiver.cells.keys().copied());
     let recovered =
@@ -410,7 +412,7 @@ mod tests {
         excused.sort();
         assert_eq!(
             recover(&mut sim, &blows),
-            (Waiver { cells: [(lost, Excuse::MajorityLost)].into(), players: excused }, Ok(()))
+            (Waiver { cells: [(lost, Excuse::MajorityLost)].into(), players: excused, open_peer: None }, Ok(()))
         );
     }
 

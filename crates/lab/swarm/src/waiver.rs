@@ -41,6 +41,8 @@ pub struct Waiver {
     pub cells: BTreeMap<CellId, Excuse>,
     /// Those whose every way to their avatar leads through such a cell, or ends in one.
     pub players: Vec<PeerNo>,
+    /// Started for the recovery, since the faults had left none.
+    pub open_peer: Option<PeerNo>,
 }
 
 impl Waiver {
@@ -52,7 +54,8 @@ impl Waiver {
             cells.insert(ward, Excuse::AwaitsCustodian);
         }
         let lost = Vec::from_iter(cells.keys().copied());
-        Self { cells, players: if lost.is_empty() { Vec::new() } else { dependants(sim, &lost, players) } }
+        let players = if lost.is_empty() { Vec::new() } else { dependants(sim, &lost, players) };
+        Self { cells, players, open_peer: None }
     }
 }
 

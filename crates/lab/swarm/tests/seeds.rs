@@ -86,11 +86,10 @@ fn newcomers_get_in_and_fill_the_seats_of_a_world_behind_routers() {
     assert!(failures.is_empty(), "{failures:?}");
 }
 
+/// Bug 293. Its faults take every open peer for good.
 #[test]
-#[should_panic(expected = "known issue 293: stuck_transfer")]
-fn a_delivered_transfer_ends_at_its_source_in_a_world_with_thaws() {
+fn a_transfer_to_a_cell_whose_voters_cannot_meet_ends_once_an_open_peer_is_back() {
     let seed = THAWS + 3_100_272;
-    if let Some(failure) = swarm(seed..=seed, Planted::default(), |_| ControlFlow::Continue(())).failures.get(&seed) {
-        panic!("known issue 293: {failure}");
-    }
+    let findings = swarm(seed..=seed, Planted::default(), |_| ControlFlow::Continue(()));
+    assert!(findings.failures.is_empty() && findings.waivers.is_empty(), "{findings:?}");
 }

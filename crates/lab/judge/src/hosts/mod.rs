@@ -9,6 +9,7 @@ mod group;
 mod majority;
 mod pace;
 mod peril;
+mod routers;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -20,13 +21,14 @@ use group::{Group, Holder, Reign};
 pub(crate) use majority::{Ack, BLUR};
 use pace::Pace;
 use peril::Blows;
+pub use routers::Nat;
 use usage::Meters;
 use wire::{CellId, Map, MemberId, PeerId};
 
 use crate::at::{At, Who};
 use crate::fact::{Happening, HostFact, Life, Voters};
 use crate::setup::Mode;
-use crate::tally::{Count, Gauge, Laggard, Measure, Slow, Tally};
+use crate::tally::{Count, Gauge, Laggard, Measure, Slow, Span, Tally};
 use crate::violation::{Kind, Violation};
 
 /// For this long after a pause, a cut or an outage, a coordinator may still be deposed because of it.
@@ -47,6 +49,7 @@ enum State {
 #[derive(Debug)]
 struct Host {
     key: PeerId,
+    nat: Nat,
     state: State,
     since: At,
     started: At,
@@ -108,6 +111,7 @@ impl Hosts {
                 self.hold(peer, group.cell, member, whole);
                 self.learn(at, group, whole.then_some(bytes), tally);
             }
+            HostFact::Behind(nat) => self.host(peer).nat = nat,
             HostFact::Dropped(cell) => self.release(at, peer, cell, tally),
             HostFact::DiskReplaced => {
                 for cell in self.host(peer).cells.clone() {
@@ -157,7 +161,10 @@ impl Hosts {
             group.peril.finish(self.last, cell, tally);
             count_freeze(group.frozen_since, tally);
         }
-        let at_end: BTreeSet<_> = self.groups.keys().copied().filter(|cell| self.is_frozen(*cell)).collect();
+        let kept_apart = self.cells_that_lack_an_open_peer();
+        tally.count_in(Span::Whole, Count::CellsWithoutOpenPeer, kept_apart.len() as u64);
+        let at_end: BTreeSet<_> =
+            self.groups.keys().copied().filter(|cell| self.is_frozen(*cell)).chain(kept_apart).collect();
         let thawed = self.groups.iter().filter(|(_, group)| group.has_thawed).map(|(cell, _)| cell);
         (thawed.chain(&at_end).copied().collect(), at_end)
     }
@@ -217,6 +224,7 @@ impl Hosts {
     fn host(&mut self, key: PeerId) -> &mut Host {
         let absent = || Host {
             key,
+            nat: Nat::Open,
             state: State::Down,
             since: At(0),
             started: At(0),

@@ -110,6 +110,7 @@ pub(super) fn all(findings: &Findings, violations: &[Violation]) -> Value {
     all["crowd_back_ms"] = whole.seen(|it| it.crowd == Some(Phase::JustAfterGrace));
     all["recovered_seen_ms"] = whole.seen(|it| it.last_minute && it.crowd != Some(Phase::Grace));
     all["frozen"] = json!({ "cells_ever": frozen_ever.len(), "cells_at_end": frozen_at_end.len() });
+    all["frozen"]["for_want_of_an_open_peer"] = whole.count(Count::CellsWithoutOpenPeer).into();
     let visits = whole.count(Count::Visits);
     all["visits"] = json!({
         "count": visits,

@@ -286,6 +286,10 @@ impl Sim {
         &self.population
     }
 
+    pub fn cells_that_lack_an_open_peer(&self) -> Vec<CellId> {
+        self.judge.cells_that_lack_an_open_peer()
+    }
+
     /// All that there have been, running or not.
     pub fn peers(&self) -> impl Iterator<Item = PeerNo> + use<> {
         (0..self.engine.len() as u32).map(PeerNo)

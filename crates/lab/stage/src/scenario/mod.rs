@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use event::{Amount, CellChoice, Degradation, Direction, DiskFate, Event, Kind, Pool, Who};
+pub use judge::Nat;
 use serde::{Deserialize, Serialize};
 pub use span::{Offset, Session, Span};
 use wire::Time;
@@ -97,16 +98,6 @@ pub enum Invites {
     Shared,
     /// Each is invited by the one who came before.
     Chained,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Nat {
-    Open,
-    /// One outside port for all destinations, open only to those that were sent to.
-    Cone,
-    /// Another outside port for each destination.
-    Symmetric,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
