@@ -11,6 +11,7 @@ mod disks;
 mod divergence;
 mod forwarding;
 mod invitations;
+mod last_release;
 mod limits;
 mod pasting;
 mod players;
