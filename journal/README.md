@@ -27,6 +27,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [One program for three systems, and no terminal](installing.md)
 - [Installing from source: who builds the page](installing-from-source.md)
 - [Personal invitations](invitations.md)
+- [Layers in `peer`, and the field's words](layers-of-the-peer.md)
 - [The transport and the log: what we took, and what we wrote](libraries.md)
 - [The owner's limits](limits.md)
 - [The live lab: home links, slow disks and bad clocks, without root](live-lab.md)
