@@ -1,4 +1,4 @@
-# 292. A voter that was shed unawares says that a stall has no known cause (open)
+# 292. A voter that was shed unawares says that a stall has no known cause
 
 **Found by** the outside check, at seed 10460655 among five peers. `e272109` stalls there too.
 
@@ -7,6 +7,10 @@
 **Cause.** A change of voters had reached only some. Under the roster without the absent friend, those who run are a [rebooted bare majority](unavoidable.md), which must wait. Those who have the other roster count a sound majority,
 and nobody tells them why it elects no one. That is how the story goes, and the check's record fits it. A player's own cell is asked for its account, so that line is right in the story.
 
-**What might mend it.** A replica that knows no cause could ask its fellows, as a player does. That was not tried.
+**Fix.** A replica that is overdue and sees no cause asks the members who are online, at most every four seconds, and tells its owner the best account. It never passes that on, and drops it after twenty seconds,
+or once somebody whom it misses has come.
 
-**Test.** `stalls::a_voter_who_was_shed_unawares_is_told_whom_the_others_wait_for` is expected to fail.
+We chose asking over telling, since hundreds of frozen cells with a known cause then cost no packet. And it has a message of its own: a player's question also brings a hint, which can change what a replica does.
+It has no timer, but asks when a campaign or a `status` wakes it. So the very first `status` may still say `unknown`.
+
+**Test.** `stalls::a_voter_who_was_shed_unawares_is_told_whom_the_others_wait_for`.

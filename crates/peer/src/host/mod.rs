@@ -312,7 +312,7 @@ impl Host {
             self.asides.get(&cell).inspect(|aside| replica.mind_aside(&env.net, aside));
             env.routes.note_era(&mut env.net, cell, replica.group.era());
             let fate = replica.drive(env, &mut self.outputs);
-            replica.take_pulse(env.net.now);
+            replica.take_pulse(&mut env.net);
             replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));
             match replica.group.doubt() {
                 _ if replica.group.needs_poll() => self.polling.want(),

@@ -103,7 +103,9 @@ impl Message {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou => {
                     Needs::Nothing
                 }
-                RouteTalk::Peek | RouteTalk::Afar(_) | RouteTalk::Stalled(_) => Needs::Admission,
+                RouteTalk::Peek | RouteTalk::Afar(_) | RouteTalk::Stalled(_) | RouteTalk::WhyStalled => {
+                    Needs::Admission
+                }
             },
             Self::Feed(_, talk) => match talk {
                 FeedTalk::Assign { .. } => Needs::Seat,

@@ -76,6 +76,8 @@ pub(crate) enum RouteTalk {
     Afar(Tag),
     /// Follows `Here` if the asker has doubts, and the cell saves nothing.
     Stalled(Box<Stall>),
+    /// From a member that sees no cause. One that is stalled too answers `Stalled`.
+    WhyStalled,
 }
 
 /// Why one cell saves nothing.
@@ -89,6 +91,10 @@ pub(crate) struct Stall {
 }
 
 impl Stall {
+    pub fn is_sound(&self) -> bool {
+        self.needed as usize <= self.absent.len() && self.absent.len() <= group::Configuration::MAX
+    }
+
     pub fn of(cause: Cause) -> Self {
         Self { config: Index(0), cause, needed: 0, absent: Vec::new() }
     }

@@ -99,7 +99,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         ) => 2,
         // A datagram, or a small command in the log.
         Message::Overlay(overlay::Message::Query { .. } | overlay::Message::Addresses { .. })
-        | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou)
+        | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou | RouteTalk::WhyStalled)
         | Message::Seat(_, SeatTalk::PollCandidate { .. })
         | Message::Request(_, CellRequest::Thaw(..) | CellRequest::IsBorn(_))
         | Message::Request(

@@ -93,6 +93,7 @@ impl Peer {
                 self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Chunk(hash))
             }
             Request::Status { tag } => {
+                self.host.ask_why_stalled(&mut env.net);
                 self.watch_awaited();
                 let status = Box::new(self.status());
                 self.env.net.reply(client, Reply::Status { tag, status });

@@ -188,7 +188,9 @@ impl Peer {
             Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
             Message::Route(cell, RouteTalk::Here(hint)) => host.on_hint(env, from, cell, hint),
             Message::Route(cell, RouteTalk::NotHere) => env.routes.on_not_here(&mut env.net, cell, from.id),
+            Message::Route(cell, RouteTalk::WhyStalled) => host.explain_stall(&mut env.net, from, cell),
             Message::Route(cell, RouteTalk::Stalled(stall)) => {
+                host.on_stalled(&env.net, from.id, cell, &stall);
                 env.routes.on_stalled(env.net.now, cell, from.id, *stall)
             }
             Message::Route(invited_to, RouteTalk::WhereAreYou) => {

@@ -122,9 +122,10 @@ impl Routes {
     }
 
     pub fn on_stalled(&mut self, now: Time, cell: CellId, teller: PeerId, stall: Stall) {
-        let is_sound = stall.needed as usize <= stall.absent.len() && stall.absent.len() <= group::Configuration::MAX;
         let is_better = self.stall(now, cell).is_none_or(|known| known.weight() <= stall.weight());
-        if let Some(route) = self.routes.get_mut(&cell).filter(|it| is_sound && is_better && it.hint.names(teller)) {
+        if let Some(route) =
+            self.routes.get_mut(&cell).filter(|it| stall.is_sound() && is_better && it.hint.names(teller))
+        {
             route.stall = Some(Box::new((stall, now + STALL_LASTS)));
         }
     }

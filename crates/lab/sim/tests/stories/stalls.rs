@@ -165,7 +165,6 @@ fn they_do_suffice_once_a_peer_in_reach_knows_of_the_strangers_or_of_the_reboot(
 }
 
 #[test]
-#[should_panic(expected = "known issue 292")]
 fn a_voter_who_was_shed_unawares_is_told_whom_the_others_wait_for() {
     let mut sim = world_of(5);
     let first = sim.coordinator(CellId(0)).unwrap();
@@ -180,5 +179,10 @@ fn a_voter_who_was_shed_unawares_is_told_whom_the_others_wait_for() {
     sim.run_for(secs(40));
     let [known, told] = [first, shed].map(|peer| sim.status(peer).waiting);
     assert!(!known.is_empty() && known.iter().all(|it| it.cause == Cause::Voters), "{known:?}");
-    assert!(told.iter().all(|it| it.cause != Cause::Unknown), "known issue 292: {told:?}");
+    assert!(!told.is_empty());
+    for it in told.into_iter().chain(sim.status(late).waiting) {
+        assert!(it.needed == 1 && sim.number(it.absent[0].peer) == away, "{it:?}");
+    }
+    sim.resume(away);
+    sim.within(20, "nothing waits", |sim| sim.status(shed).waiting.is_empty());
 }

@@ -2,6 +2,8 @@
 //!
 //! A cell is judged by its log. So one that stalls for a reason that nobody has foreseen is still reported.
 
+use std::time::Duration;
+
 use group::{Lack, Presence, Role, Standing};
 use link::{Condition, Health};
 use protocol::Cause;
@@ -14,6 +16,11 @@ use crate::message::{Message, RouteTalk, Stall};
 use crate::net::{Net, Peers};
 use crate::sizes::OVERDUE;
 
+/// A member that sees no cause asks the others at most so often.
+const ASK_EVERY: Duration = Duration::from_secs(4);
+/// It asks only when something else wakes it, and its campaigns are up to eight seconds apart.
+const ANSWER_LASTS: Duration = Duration::from_secs(20);
+
 /// What a replica has seen of its group's progress.
 #[derive(Default)]
 pub(in crate::host) struct Pulse {
@@ -21,18 +28,49 @@ pub(in crate::host) struct Pulse {
     stopped: Option<Time>,
     /// When it last had none.
     adrift_at: Time,
+    asked_at: Time,
+    /// Another member's account of the stall, and when that came.
+    told: Option<Box<(Stall, Time)>>,
     /// It has heard from a working group since this peer last was away, so its configuration is the latest.
     pub is_in_touch: bool,
 }
 
 impl Replica {
-    pub fn take_pulse(&mut self, now: Time) {
-        let is_adrift = self.group.adrift_since().is_some();
+    pub fn take_pulse(&mut self, net: &mut Net) {
+        let (now, is_adrift) = (net.now, self.group.adrift_since().is_some());
         if is_adrift {
             self.pulse.adrift_at = now;
         }
         let is_waiting = is_adrift || self.group.backlog() > 0;
         self.pulse.stopped = is_waiting.then(|| self.pulse.stopped.unwrap_or(now).max(self.changed));
+        self.ask_why(net);
+    }
+
+    /// A member that has missed a change of voters counts a sound majority where the others know what is lacking.
+    fn ask_why(&mut self, net: &mut Net) {
+        if self.pulse.stopped.is_none_or(|since| net.now - since < OVERDUE) {
+            self.pulse.told = None;
+        } else if net.now - self.pulse.asked_at >= ASK_EVERY {
+            self.pulse.asked_at = net.now;
+            if self.stall(net).is_some_and(|stall| stall.cause == Cause::Unknown) {
+                for member in Vec::from_iter(self.members().filter(|it| it.id != net.me.id && is_online(net, it.id))) {
+                    net.send(&member, Message::Route(self.cell, RouteTalk::WhyStalled));
+                }
+            }
+        }
+    }
+
+    /// It is void once somebody whom it misses has come.
+    fn told(&self, net: &Net) -> Option<&Stall> {
+        let (told, _) = self.pulse.told.as_deref().filter(|(_, at)| net.now - *at < ANSWER_LASTS)?;
+        told.absent.iter().all(|&peer| !is_online(net, peer)).then_some(told)
+    }
+
+    /// For this peer's owner. Others are told only what it sees for itself, so that no account goes round for ever.
+    fn best_account(&self, net: &Net) -> Option<Stall> {
+        let own = self.stall(net)?;
+        let told = self.told(net).filter(|_| own.cause == Cause::Unknown);
+        Some(told.map(|told| Stall { config: own.config, ..told.clone() }).unwrap_or(own))
     }
 
     fn stall(&self, net: &Net) -> Option<Stall> {
@@ -85,11 +123,24 @@ impl Replica {
 
 impl Host {
     pub fn stall(&self, net: &Net, cell: CellId) -> Option<Stall> {
-        self.replicas.get(&cell)?.stall(net)
+        self.replicas.get(&cell)?.best_account(net)
     }
 
     pub fn stalls(&self, net: &Net) -> impl Iterator<Item = (CellId, Stall)> {
-        self.replicas.values().filter_map(|replica| Some((replica.cell, replica.stall(net)?)))
+        self.replicas.values().filter_map(|replica| Some((replica.cell, replica.best_account(net)?)))
+    }
+
+    pub fn ask_why_stalled(&mut self, net: &mut Net) {
+        self.replicas.values_mut().for_each(|replica| replica.ask_why(net));
+    }
+
+    pub fn on_stalled(&mut self, net: &Net, teller: PeerId, cell: CellId, stall: &Stall) {
+        let is_news = self.has_member(cell, teller) && stall.is_sound() && stall.cause != Cause::Unknown;
+        if let Some(replica) = self.replicas.get_mut(&cell).filter(|_| is_news)
+            && replica.told(net).is_none_or(|known| known.weight() <= stall.weight())
+        {
+            replica.pulse.told = Some(Box::new((stall.clone(), net.now)));
+        }
     }
 
     pub fn is_led(&self, cell: CellId) -> bool {
@@ -101,7 +152,7 @@ impl Host {
     }
 
     /// Most players have no replica of their cell, and only its members can tell who is of use to it.
-    pub(in crate::host) fn explain_stall(&self, net: &mut Net, asker: Contact, cell: CellId) {
+    pub fn explain_stall(&self, net: &mut Net, asker: Contact, cell: CellId) {
         let replica = self.replicas.get(&cell).filter(|it| it.group.adrift_since().is_some() && asker.id != net.me.id);
         if let Some(stall) = replica.and_then(|replica| replica.stall(net)) {
             net.send(&asker, Message::Route(cell, RouteTalk::Stalled(Box::new(stall))));
