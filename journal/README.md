@@ -26,6 +26,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [A reason to come back tomorrow](homesteads.md)
 - [One program for three systems, and no terminal](installing.md)
 - [Installing from source: who builds the page](installing-from-source.md)
+- [Advice that fits its reader](advice.md)
 - [Personal invitations](invitations.md)
 - [Layers in `peer`, and the field's words](layers-of-the-peer.md)
 - [The transport and the log: what we took, and what we wrote](libraries.md)
@@ -370,3 +371,5 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 291: [A key that moved by an unrecorded long invite is called expelled, and plays on (open)](bug-291-unrecorded-move-escapes-expel.md)
 - 292: [A voter that was shed unawares says that a stall has no known cause (open)](bug-292-shed-voter-knows-no-cause.md)
 - 293: [A transfer that was delivered has not ended at its source](bug-293-delivered-transfer-has-not-ended.md)
+- 292: [A voter that was shed unawares says that a stall has no known cause](bug-292-shed-voter-knows-no-cause.md)
+- 293: [A transfer that was delivered has not ended at its source (open)](bug-293-delivered-transfer-has-not-ended.md)

@@ -30,7 +30,8 @@ test("friends found and join a world, and one quits with a goodbye and comes bac
 
   // A new invite leads to the same avatar, and to no second folder.
   await bo.fill("Join a world", { Invite: await ada.invite("Skyhaven"), "Your name": "Bo" });
-  await bo.submit();
+  await button(bo.page, "Join").click();
+  await bo.page.getByText("You are in this world already").waitFor();
   expect([(await bo.say("again")).chat.length, existsSync(bo.folder("-2"))]).toEqual([4, false]);
 });
 
@@ -84,35 +85,21 @@ test("a backup that was never downloaded does not stand in the way of the next",
   expect(await ada.post("worlds/1/ask", "backup")).toMatchObject({ succeeded: true, err: "" });
 });
 
-test("settings change while a world runs, and an avatar moves to another machine by its key", async () => {
-  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
+test("settings change while a world runs", async () => {
+  const ada = await (await new Machine(1).start()).found("Skyhaven");
   const config = join(ada.folder(), "config.toml");
   writeFileSync(config, `${readFileSync(config)}lan = "off"\n`);
   await ada.press("Skyhaven", "Settings");
   await ada.page.getByLabel("Disk at most").selectOption("500 MB");
-  await ada.page.getByText("More").click();
+  await ada.page.getByText("More", { exact: true }).click();
   await ada.page.getByLabel("Public address").fill("no address");
   await button(ada.page, "Save").click();
-  await ada.page.getByRole("alert").waitFor();
+  await ada.page.getByRole("alert").getByText("Correct “Public address”").waitFor();
   await ada.screenshot("settings");
   await ada.page.getByLabel("Public address").fill("");
   await ada.submit();
   expect(readFileSync(config, "utf8")).toMatch(/lan = "off"\n[^]*max-disk = "500MB"/);
-  const { player } = await ada.say("still here");
-
-  await ada.press("Skyhaven", "Settings");
-  await ada.page.getByText("More").click();
-  await button(ada.page, "Move my avatar to another machine").click();
-  const key = await ada.page.getByRole("textbox", { name: "Secret key" }).inputValue();
-  await button(ada.page, "Close").click();
-  await laptop.fill("Join a world", { Invite: await ada.invite("Skyhaven"), "Your name": "Ada" });
-  await laptop.page.getByText("More").click();
-  await laptop.page.getByLabel("Avatar").selectOption("One from another machine");
-  await laptop.page.getByLabel("Secret key").fill(key);
-  await laptop.submit();
-  const client = inFolder(laptop.folder());
-  expect((await client.status()).peer).toBe(player);
-  client.close();
+  await ada.say("still here");
 });
 
 test("a folder that was moved waits, and the page asks for no word", async () => {
@@ -144,7 +131,10 @@ test("a damaged invite or backup is refused in words, and leaves no folder behin
     .locator("input[type=file]")
     .setInputFiles({ name: "a.txt", mimeType: "text/plain", buffer: Buffer.from("no") });
   await button(ada.page, "Found it").click();
-  await ada.page.getByRole("alert").getByText("neither a backup").waitFor();
+  await ada.page
+    .getByRole("alert")
+    .getByText(/^“a.txt” is neither a backup/)
+    .waitFor();
   expect(existsSync(ada.folder())).toBe(false);
 });
 

@@ -138,7 +138,7 @@ export async function twoFriends(): Promise<[Machine, Machine]> {
   await ada.screenshot("welcome");
   await ada.fill("Found a world", { "Your name": "Ada", "World's title": "Skyhaven" });
   await ada.page.getByLabel("Upload at most").selectOption("2 Mbit/s");
-  await ada.page.getByText("More").click();
+  await ada.page.getByText("More", { exact: true }).click();
   await ada.page.getByLabel("This machine stays on").check();
   await ada.screenshot("found");
   await ada.submit();

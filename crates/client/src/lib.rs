@@ -45,7 +45,7 @@ pub enum Error {
     OtherVersion(u16),
     #[error("the connection to the peer has ended: {0}")]
     Lost(String),
-    #[error("the peer did not answer in time. `driftmoor status` may say why")]
+    #[error("the peer did not answer in time. `driftmoor doctor` may say why")]
     TimedOut,
     /// The peer's own words.
     #[error("{0}")]

@@ -8,12 +8,12 @@ use std::net::SocketAddr;
 use store::Profile;
 use wire::{Invite, is_local};
 
+use crate::cli::reader::{Reader, Setting};
 use crate::cli::text::wrap;
 use crate::port_mapping::{Mapping, SecondRouter};
 
 /// Every verdict has these words, by which the launcher finds it.
 pub const VERDICT: &str = "reach you";
-const CHECK: &str = "If a friend cannot join, look at this machine's firewall, and run `driftmoor doctor`.";
 
 /// What is known of the way in from the internet.
 #[derive(Debug)]
@@ -38,25 +38,30 @@ impl WayIn {
         }
     }
 
-    pub fn verdict(&self, addr: SocketAddr, port: u16) -> String {
+    pub fn verdict(&self, addr: SocketAddr, port: u16, reader: &Reader) -> String {
+        let check = format!("If a friend cannot join, look at this machine's firewall, and {}.", reader.check());
+        let (restart, ask) = (reader.restart(), reader.set(Setting::MAP_PORT, "always"));
         let forward = format!(
-            "forward UDP port {port} to {} in its settings, and restart with --advertise ADDRESS:{port}, where ADDRESS \
+            "forward UDP port {port} to {} in its settings, and {}, where ADDRESS \
              is your router's public address or a host name for it.",
-            addr.ip()
+            addr.ip(),
+            reader.set(Setting::ADVERTISE, format!("ADDRESS:{port}"))
         );
         let words = match self {
             Self::Loopback => {
-                "Only this machine can reach you. To let friends in, restart with --listen [::]:0.".into()
+                format!("Only this machine can reach you. To let friends in, {}.", reader.listen_everywhere(port))
             }
             Self::Advertised(advertised) => {
-                format!("Friends can reach you if {advertised} leads to UDP port {port} of this machine. {CHECK}")
+                format!("Friends can reach you if {advertised} leads to UDP port {port} of this machine. {check}")
             }
-            Self::Public => format!("Friends can reach you: {addr} is a public address. {CHECK}"),
+            Self::Public => format!("Friends can reach you: {addr} is a public address. {check}"),
             Self::Router(_) if addr.ip().is_loopback() => {
-                "Friends cannot reach you: this machine has no route to the internet. Connect it first.".into()
+                format!(
+                    "Friends cannot reach you: this machine has no route to the internet. Connect it, and {restart}."
+                )
             }
             Self::Router(Some(Ok(outside))) => {
-                format!("Friends can reach you: your router now forwards {outside} to this peer. {CHECK}")
+                format!("Friends can reach you: your router now forwards {outside} to this peer. {check}")
             }
             Self::Router(Some(Err(error))) if error.is::<SecondRouter>() => format!(
                 "Friends outside your home cannot reach you: your router {error}. If that one is yours too, forward UDP \
@@ -65,11 +70,11 @@ impl WayIn {
             ),
             Self::Router(Some(Err(_))) => format!(
                 "Friends outside your home cannot reach you yet: your router did not open a port when asked. Turn on \
-                 UPnP or NAT-PMP in it, and restart. Or {forward}"
+                 UPnP or NAT-PMP in it, and {restart}. Or {forward}"
             ),
             Self::Router(None) => format!(
-                "Friends outside your home cannot reach you yet: you are behind a router. Restart with --map-port \
-                 always, which asks it to open a port. Or {forward}"
+                "Friends outside your home cannot reach you yet: you are behind a router. To have it open a port, \
+                 {ask}. Or {forward}"
             ),
         };
         wrap(&words).into_iter().map(|line| line + "\n").collect()
@@ -77,12 +82,12 @@ impl WayIn {
 }
 
 /// For whoever is about to send an invite that holds no address on the internet.
-pub fn caveat(invite: &Invite) -> Option<&'static str> {
+pub fn caveat(invite: &Invite, reader: &Reader) -> Option<String> {
     let mut ips = invite.contacts.iter().flat_map(|contact| [Some(*contact), contact.via.map(|via| via.contact())]);
     let is_for_one_house = ips.all(|contact| contact.is_none_or(|contact| is_local(contact.addr.ip())));
-    (is_for_one_house && invite.names.is_empty() && !invite.contacts.first()?.addr.ip().is_loopback()).then_some(
-        "note: this invite has only addresses on your own network. For friends elsewhere, see `driftmoor doctor`",
-    )
+    (is_for_one_house && invite.names.is_empty() && !invite.contacts.first()?.addr.ip().is_loopback()).then(|| {
+        format!("note: this invite has only addresses on your own network. For friends elsewhere, {}", reader.check())
+    })
 }
 
 #[cfg(test)]
@@ -91,8 +96,11 @@ mod tests {
 
     #[test]
     fn a_founder_is_told_to_forward_a_port_only_where_that_would_help() {
-        let told =
-            |mapping| WayIn::Router(Some(mapping)).verdict(([192, 168, 1, 2], 7470).into(), 7470).replace('\n', " ");
+        let told = |mapping| {
+            WayIn::Router(Some(mapping))
+                .verdict(([192, 168, 1, 2], 7470).into(), 7470, &Reader::Terminal("world".into()))
+                .replace('\n', " ")
+        };
         assert!(told(Ok(([203, 0, 113, 7], 7471).into())).starts_with("Friends can reach you"));
         assert!(told(Err(anyhow::anyhow!("silence"))).contains("forward UDP port 7470 to 192.168.1.2"));
         let carriers = told(Err(SecondRouter([100, 72, 0, 7].into()).into()));

@@ -17,6 +17,7 @@ use wire::{Admission, Contact, Hash, Identity, Invite, Map, PeerId, Planted, Pro
 
 use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
+use crate::cli::reader::{self, Reader};
 use crate::clock::Clock;
 use crate::event_loop::{self, EventLoop};
 use crate::founder::WayIn;
@@ -62,7 +63,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     folder.clear_unfinished_founding()?;
     let (remembered, identity) = (store::read_profile(dir, app.game)?, store::read_identity(dir)?);
     if identity.is_none() && remembered.is_some() {
-        bail!("{} has lost its key. Restore it from a backup, or join afresh in another folder", dir.display());
+        bail!(no_key(dir));
     }
     let start = match start {
         Start::Run => new_invite::unanswered(dir).map_or(Start::Run, |invite| Start::Join(Box::new(invite))),
@@ -175,14 +176,14 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     });
 
     let out_of_time = tokio::spawn(event_loop::leave_on_request(mail.clone(), options.leave_with_input)?);
-    greet(app.name, dir, &identity, &profile.world, addr, &app.how_to_play(tabs.page()));
+    greet(dir, &identity, &profile.world, addr, &app.how_to_play(tabs.page()));
     let (world, copies) = (profile.world, disk.copies());
     Keeping { game: app.game, world, dir: folder.path().to_owned(), address: address.clone(), copies }.start()?;
     if advertised.is_none() {
         tokio::spawn(follow_the_network(udp.addr, addr, invited_by.clone(), mail.clone()));
     }
     tokio::spawn(warn_if_alone(invited_by, mail.clone()));
-    open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), mail.clone());
+    open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), Reader::of(dir), mail.clone());
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, max_upload_kbit, &mail);
     tokio::spawn(async move {
@@ -213,9 +214,9 @@ async fn advertised(profile: &Profile) -> Option<SocketAddr> {
 }
 
 /// Has the router forward the port when that is needed, and tells a founder whether friends can get in.
-fn open_the_way_in(profile: &Profile, addr: SocketAddr, mut when: MapPort, mail: mpsc::Sender<Mail>) {
+fn open_the_way_in(profile: &Profile, addr: SocketAddr, mut when: MapPort, reader: Reader, mail: mpsc::Sender<Mail>) {
     let port = profile.listen.port();
-    let tell = move |way: WayIn| _ = writeln!(std::io::stdout(), "{}", way.verdict(addr, port));
+    let tell = move |way: WayIn| _ = writeln!(std::io::stdout(), "{}", way.verdict(addr, port, &reader));
     let mut awaits_verdict = false;
     if profile.invite.is_none() && profile.world.admission == Admission::Guarded {
         match WayIn::of(profile, addr) {
@@ -264,10 +265,15 @@ fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Pr
         (Start::Run, None) => bail!(no_world(dir)),
         (Start::Run, Some(profile)) => profile,
         (Start::New { .. } | Start::Refound(_), Some(_)) => {
-            bail!("{shown} already holds a world. Come back to it with `driftmoor run`, or choose another --dir")
+            bail!(
+                "{shown} already holds a world. To come back to it, {}. Or choose another --dir",
+                Reader::of(dir).start()
+            )
         }
         (_, None) if dir.join(store::LOG_FILE).exists() => {
-            bail!("{shown} holds a log but has lost its profile. Restore that from a backup, or choose another --dir")
+            bail!(
+                "{shown} holds a log but has lost its profile. Restore that from a copy of the folder, or choose another --dir"
+            )
         }
         (_, None) if let Some(left) = store::left_of_a_world(dir) => bail!(
             "{} is left from an earlier world, and would get into this one's backups. Move it out of the folder, or \
@@ -301,6 +307,13 @@ fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Pr
     Ok((profile, origin))
 }
 
+/// A backup of the world has no key in it.
+pub fn no_key(dir: &Path) -> String {
+    let advice =
+        "Restore that file from a copy of the folder, or join in another folder, with an exported key if you have one";
+    format!("{} has lost its key. {advice}", dir.display())
+}
+
 pub fn no_world(dir: &Path) -> String {
     format!("{} holds no world. Found one with `driftmoor new`, or join one with `driftmoor join`", dir.display())
 }
@@ -327,15 +340,15 @@ fn once_there_is_room<T>(mut attempt: impl FnMut() -> Result<T, store::Error>) -
     }
 }
 
-fn greet(program: &str, dir: &Path, identity: &Identity, world: &World, addr: SocketAddr, page: &str) {
+fn greet(dir: &Path, identity: &Identity, world: &World, addr: SocketAddr, page: &str) {
     let _ = writeln!(
         std::io::stdout(),
         "Peer {:.8} is hosting world {:.8} at {addr}. Ctrl-C hands over and leaves.\n\n  \
          Play:             {page}\n  \
-         Invite a friend:  {program} invite --dir {}\n",
+         Invite a friend:  {}\n",
         identity.id(),
         world.id(),
-        dir.display(),
+        reader::command("invite", dir),
     );
 }
 

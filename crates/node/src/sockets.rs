@@ -7,6 +7,8 @@ use std::ops::Range;
 use anyhow::{Result, anyhow};
 use socket2::{Domain, Socket, Type};
 
+use crate::cli::reader::Setting;
+
 /// Ports chosen for the player are remembered, so they come from below the range that the kernel hands out to any
 /// program that happens to want one while the peer is away.
 const CHOSEN_PORTS: Range<u16> = 20_000..32_000;
@@ -21,7 +23,7 @@ pub struct Udp {
 
 impl Udp {
     pub fn bind(addr: SocketAddr) -> Result<Self> {
-        let (socket, addr) = bind(addr, "--listen", bind_udp)?;
+        let (socket, addr) = bind(addr, Setting::LISTEN, bind_udp)?;
         socket.set_nonblocking(true)?;
         let options = socket2::SockRef::from(&socket);
         let _ = options.set_recv_buffer_size(SOCKET_BUFFER).and(options.set_send_buffer_size(SOCKET_BUFFER));
@@ -92,7 +94,7 @@ pub fn source(listen: SocketAddr, towards: SocketAddr) -> Option<SocketAddr> {
 }
 
 /// Port 0 asks for any free one.
-pub fn bind<S>(wanted: SocketAddr, flag: &str, open: fn(SocketAddr) -> io::Result<S>) -> Result<(S, SocketAddr)> {
+pub fn bind<S>(wanted: SocketAddr, flag: Setting, open: fn(SocketAddr) -> io::Result<S>) -> Result<(S, SocketAddr)> {
     let mut tries = 0..100;
     loop {
         let any = CHOSEN_PORTS.start + u16::from_le_bytes(crate::random()) % CHOSEN_PORTS.len() as u16;

@@ -226,6 +226,11 @@ pub fn is_another_users(far_end: SocketAddr, own_end: SocketAddr) -> bool {
     system::is_another_users(far_end, own_end)
 }
 
+/// `text` as one word of a command that is to be pasted into this system's shell.
+pub fn shell_word(text: &str) -> String {
+    shell_escape::escape(text.into()).into_owned()
+}
+
 /// Whether a browser can be sent to a name under `.localhost`. Most resolve those by themselves, but Safari asks the system.
 pub fn browsers_resolve_localhost_names() -> bool {
     let resolved = || std::net::ToSocketAddrs::to_socket_addrs("any.localhost:80");

@@ -22,13 +22,25 @@ pub struct Group {
 
 /// How many of a folder's cells have no majority without it. None counts in a world that it has shared with nobody.
 pub fn cells_that_depend_on(records: &[(Key, Bytes)]) -> usize {
-    let own = Vec::from_iter(records.iter().filter_map(|(key, value)| group(*key, value)));
+    let depends = |(me, it): &(MemberId, Group)| it.voters.len() <= 2 && it.voters.iter().any(|(id, _)| id == me);
+    if is_only_copy(records) { 0 } else { groups(records).filter(depends).count() }
+}
+
+/// Whether a folder has a world that it has shared with nobody.
+pub fn is_only_copy(records: &[(Key, Bytes)]) -> bool {
     let friends = records.iter().find(|(key, _)| *key == friends_key());
     let friends = friends.and_then(|(_, known)| wire::decode::<Vec<protocol::Friend>>(known).ok());
-    let is_shared = friends.is_some_and(|with_itself| with_itself.len() > 1)
-        || own.iter().any(|(_, it)| it.voters.len() + it.learners.len() > 1);
-    let depends = |(me, it): &&(MemberId, Group)| it.voters.len() <= 2 && it.voters.iter().any(|(id, _)| id == me);
-    if is_shared { own.iter().filter(depends).count() } else { 0 }
+    let members = groups(records).map(|(_, it)| it.voters.len() + it.learners.len()).max();
+    members == Some(1) && friends.is_none_or(|with_itself| with_itself.len() <= 1)
+}
+
+/// Whether a folder has no replica, and its player has never been in play.
+pub fn is_unused(records: &[(Key, Bytes)]) -> bool {
+    groups(records).next().is_none() && records.iter().all(|(key, _)| *key != whereabouts_key())
+}
+
+fn groups(records: &[(Key, Bytes)]) -> impl Iterator<Item = (MemberId, Group)> {
+    records.iter().filter_map(|(key, value)| group(*key, value))
 }
 
 /// The record that is put whenever a replica learns of a change to its group, and erased with the replica.

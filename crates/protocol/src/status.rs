@@ -103,6 +103,8 @@ pub enum Cause {
     TwoHistories,
     /// None that this peer knows of. It only sees that nothing is saved.
     Unknown,
+    /// No other peer answers, so this one cannot learn what the cell needs.
+    Isolated,
 }
 
 /// A custodian is collecting promises from a frozen cell's voters, in order to give the cell a new group.
@@ -159,7 +161,7 @@ pub enum Trouble {
     Disputed,
     #[error(
         "there are two histories, most likely because a whole disk was rolled back. They are never merged. Agree which \
-         to keep, and have those who hold the other join again in a new folder, with `driftmoor key export` and `import`"
+         to keep, and have those who hold the other join afresh, with the same key in a new folder"
     )]
     Forked,
     #[error(

@@ -4,13 +4,13 @@ use std::path::{Path, PathBuf};
 use wire::{DISK_VERSION, DISK_VERSIONS, OtherRules};
 
 const USE_ITS_RELEASE: &str =
-    "Nothing was changed. Use the release that wrote it, or found a new world with `driftmoor new` in another --dir";
+    "Nothing was changed. Use the release that wrote it, or found a new world in another folder";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("{} is in use by another peer. Stop that one, or choose another folder with --dir", .0.display())]
+    #[error("{} is in use by another peer. Stop that one, or choose another folder", .0.display())]
     InUse(PathBuf),
-    #[error("{} is damaged beyond repair. Restore it from a backup, or start afresh in another folder", .0.display())]
+    #[error("{} is damaged beyond repair. Restore it from a copy of the data folder, or start afresh in another folder", .0.display())]
     Damaged(PathBuf),
     #[error(
         "{} has disk format {version}, and this program reads formats {} to {DISK_VERSION}. {USE_ITS_RELEASE}",

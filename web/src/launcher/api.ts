@@ -5,6 +5,9 @@ export interface Settings {
   "max-upload": string;
   "max-disk": string;
   advertise: string;
+  "map-port": string;
+  listen: string;
+  http: string;
   "always-on": boolean;
 }
 
@@ -14,6 +17,7 @@ export interface World {
   settings: Settings;
   life: "stopped" | "running" | "failed";
   trouble: string | null;
+  is_unused: boolean;
   about: { world: string; is_founder: boolean; port: number } | null;
   hosting: {
     cells: number;
@@ -22,20 +26,28 @@ export interface World {
     losses: string[];
     turned_away: string | null;
     waiting: string[];
-    disk_stalled: boolean;
+    is_joining: boolean;
+    has_forked: boolean;
+    problems: string[];
     unconfirmed: boolean;
     restored: "copied" | "outdated" | null;
   } | null;
 }
 
 export interface NewWorld {
-  origin: "found" | "backup" | { invite: string };
+  origin: "found" | "backup" | { invite: string } | { afresh: string };
   name: string;
   key: string | null;
+  file_name?: string;
   settings: Settings;
 }
 
-export type Question = "invite" | "doctor" | "backup" | "key" | "key-for-successor" | "vouch";
+export type Question = "invite" | "doctor" | "backup" | "key-for-successor" | "vouch";
+
+export interface Move {
+  key: string;
+  invite: string | null;
+}
 
 export interface Output {
   succeeded: boolean;
@@ -74,6 +86,8 @@ export const add = (world: NewWorld) => post<number>("worlds", world);
 export const upload = (backup: File) => send("PUT", "upload", backup);
 export const play = (number: number) => post<string>(`worlds/${number}/play`);
 export const leave = (number: number) => post<null>(`worlds/${number}/leave`);
+export const moveAway = (number: number) => post<Move | null>(`worlds/${number}/move`);
+export const remove = (number: number) => post<null>(`worlds/${number}/remove`);
 export const change = (number: number, settings: Settings) => post<null>(`worlds/${number}/settings`, settings);
 export const download = async (number: number) => (await send("POST", `worlds/${number}/download`)).blob();
 export const quit = () => post<null>("quit");

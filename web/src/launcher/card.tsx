@@ -3,14 +3,17 @@
 import type { ComponentChildren } from "preact";
 import { useRef, useState } from "preact/hooks";
 import * as api from "./api";
-import { WorldSettings } from "./forms";
+import { JoinAfresh, WorldSettings } from "./forms";
+import { Moving } from "./moving";
 import { Copyable, Dialog, Failure, sentence, titleOf, useWork } from "./parts";
 import { islandPicture } from "./pictures";
 
 export function Card({ world, refresh }: { world: api.World; refresh: () => Promise<void> }) {
   const { number, hosting, about } = world;
   const { busy, error, attempt } = useWork();
-  const [shown, show] = useState<{ title: string; body: ComponentChildren } | "settings" | null>(null);
+  const [shown, show] = useState<{ title: string; body: ComponentChildren } | "settings" | "moving" | "afresh" | null>(
+    null,
+  );
   const game = useRef<Window | null>(null);
   const close = () => (show(null), void refresh());
   const act = (work: () => Promise<unknown>) => () => attempt(() => work().finally(refresh));
@@ -32,20 +35,23 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
         <p class="about">Send this to somebody you trust. They start Driftmoor, and paste it into “Join a world”.</p>
         <Copyable label="Invite" text={out} />
         <small>It admits anybody who has it. To limit or withdraw it, open “Help &amp; invite” in the game.</small>
-        {err && (
-          <p class="note">{sentence(err.replace(/^note: /, "").replace("`driftmoor doctor`", "the check-up"))}</p>
-        )}
+        {err && <p class="note">{sentence(err.replace(/^note: /, ""))}</p>}
       </>
     );
     show({ title: "Invite a friend", body });
   }
 
-  async function backUp() {
-    const { out, succeeded } = await api.ask(number, "backup");
+  async function save() {
+    const output = await api.ask(number, "backup");
     const link = document.createElement("a");
     link.href = URL.createObjectURL(await api.download(number));
     link.download = `${titleOf(world)} ${new Date().toISOString().slice(0, 10)}.driftmoor`;
     link.click();
+    return output;
+  }
+
+  async function backUp() {
+    const { out, succeeded } = await save();
     const body = (
       <>
         <p class="about">Keep it on another disk. Whoever has it can read the whole world.</p>
@@ -58,18 +64,6 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
   async function checkUp() {
     const { out, succeeded } = await api.ask(number, "doctor");
     show({ title: succeeded ? "All is well" : "Something needs mending", body: <pre>{out}</pre> });
-  }
-
-  async function showKey() {
-    const body = (
-      <>
-        <p class="about">
-          Whoever has this key can play as you. On the other machine, join with any invite, and paste it under “More”.
-        </p>
-        <Copyable label="Secret key" text={(await api.ask(number, "key")).out} />
-      </>
-    );
-    show({ title: "Your secret key", body });
   }
 
   function vouch() {
@@ -89,6 +83,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
     show({ title: "Go on without waiting?", body });
   }
 
+  const [tone, state] = stateOf(world);
   const button = (words: string, work: () => Promise<unknown>, kind = "plain") => (
     <button class={kind} disabled={busy} onClick={act(work)}>
       {words}
@@ -99,9 +94,11 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
       <img src={islandPicture(about?.world ?? "")} alt="" class={hosting ? "" : "asleep"} />
       <div>
         <h2>{titleOf(world)}</h2>
-        <p class={`state ${hosting?.turned_away ? "failed" : hosting ? "hosting" : world.life}`}>{stateOf(world)}</p>
+        <p class={`state ${tone}`}>{state}</p>
         {hosting?.verdict && (
-          <p class={/^Friends can /.test(hosting.verdict) ? "note good" : "note"}>{hosting.verdict}</p>
+          <p class={tone === "hosting" && /^Friends can /.test(hosting.verdict) ? "note good" : "note"}>
+            {hosting.verdict}
+          </p>
         )}
         {hosting?.losses.map((words) => (
           <p class="note">
@@ -111,7 +108,9 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
         {hosting?.waiting.map((words) => (
           <p class="note">{sentence(words)}</p>
         ))}
-        {hosting?.disk_stalled && <Failure words="the disk is full or stalled, so nothing is saved here. Make room" />}
+        {hosting?.problems.map((words) => (
+          <Failure words={words} />
+        ))}
         {hosting?.unconfirmed && !hosting.restored && hosting.waiting.length > 0 && (
           <p class="note">
             This machine cannot prove that its copy of the world is the latest, so it waits for a friend’s.{" "}
@@ -123,15 +122,20 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
         <Failure words={error || world.trouble || hosting?.turned_away || null} />
         <footer>
           {about && button("Play", play, "primary")}
-          {hosting && button("Invite", invite)}
-          {about && button("Back up", backUp)}
+          {hosting && !world.is_unused && button("Invite", invite)}
+          {about && !world.is_unused && button("Back up", backUp)}
           {hosting && button("Check-up", checkUp)}
           {about && button("Settings", async () => show("settings"))}
           {world.life === "running" && button("Leave", () => api.leave(number))}
+          {world.is_unused && button("Remove", () => api.remove(number))}
         </footer>
       </div>
       {shown === "settings" ? (
-        <WorldSettings world={world} close={close} showKey={act(showKey)} />
+        <WorldSettings world={world} close={close} open={show} />
+      ) : shown === "moving" ? (
+        <Moving world={world} close={close} save={save} />
+      ) : shown === "afresh" ? (
+        <JoinAfresh world={world} close={close} />
       ) : (
         shown && (
           <Dialog title={shown.title} close={close}>
@@ -148,11 +152,19 @@ const NOT_A_COPY = `You can give your word that this world's data folder is just
   saved, and things may be duplicated, for good. Waiting is always safe. If you moved the folder here, delete the original,
   and never start it again.`;
 
-function stateOf({ life, hosting, about }: api.World): string {
+/** Only a world that can be played in is green. */
+function stateOf({ life, hosting, about }: api.World): [tone: string, words: string] {
   const count = (count: number, thing: string) => `${count} ${thing}${count === 1 ? "" : "s"}`;
   if (!hosting)
-    return { running: "Starting…", failed: "Stopped", stopped: about ? "Not hosting" : "Cannot be opened" }[life];
-  if (hosting.turned_away) return "Not let in";
-  if (!hosting.cells) return "Online, and hosting nothing yet";
-  return `Hosting ${count(hosting.cells, "island")}, ${hosting.peers ? `with ${count(hosting.peers, "other")}` : "alone"}`;
+    return [
+      life,
+      { running: "Starting…", failed: "Stopped", stopped: about ? "Not hosting" : "Cannot be opened" }[life],
+    ];
+  if (hosting.turned_away) return ["failed", "Not let in"];
+  if (hosting.problems.length > 0) return ["failed", "Something needs mending"];
+  if (hosting.waiting.length > 0 || hosting.restored) return ["waiting", "Waiting"];
+  if (hosting.is_joining) return ["running", "Joining…"];
+  if (!hosting.cells) return ["hosting", "Online, and hosting nothing yet"];
+  const company = hosting.peers ? `with ${count(hosting.peers, "other")}` : "alone";
+  return ["hosting", `Hosting ${count(hosting.cells, "island")}, ${company}`];
 }

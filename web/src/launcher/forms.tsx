@@ -2,7 +2,7 @@
 
 import { limits } from "@driftmoor/client";
 import type { ComponentChildren } from "preact";
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import * as api from "./api";
 import { Dialog, Failure, Field, titleOf, useWork } from "./parts";
 
@@ -33,10 +33,22 @@ const UPLOADS = {
   "5mbit": "5 Mbit/s",
 };
 const DISKS = { "": "What the world needs", "100MB": "100 MB", "500MB": "500 MB", "2GB": "2 GB", "10GB": "10 GB" };
-const UNSET: api.Settings = { title: "", "max-upload": "", "max-disk": "", advertise: "", "always-on": false };
+const PORTS = { "": "if that is needed", always: "always", never: "never" };
+const UNSET: api.Settings = {
+  title: "",
+  "max-upload": "",
+  "max-disk": "",
+  advertise: "",
+  "map-port": "",
+  listen: "",
+  http: "",
+  "always-on": false,
+};
 
 export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]; close: () => void }) {
   const [avatar, setAvatar] = useState("");
+  const [rejoined, setRejoined] = useState<api.World>();
+  const known = useRef<api.World | undefined>(undefined);
   async function add(form: FormData) {
     const name = String(form.get("name")).trim();
     if (!name || new TextEncoder().encode(name).length > limits.MAX_NAME) {
@@ -47,21 +59,23 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
     const oldKey = async () => (await api.ask(Number(avatar), "key-for-successor")).out;
     const key = avatar === "key" ? String(form.get("key")) : avatar ? await oldKey() : null;
     const origin = way === "join" ? { invite: String(form.get("invite")) } : way;
-    await api.add({ origin, name, key, settings: settingsIn(form) });
+    const file_name = (form.get("backup") as File | null)?.name;
+    const number = await api.add({ origin, name, key, file_name, settings: settingsIn(form) });
+    known.current = worlds.find((world) => world.number === number && !world.is_unused);
+  }
+  if (rejoined) {
+    return (
+      <Dialog title="You are in this world already" close={close}>
+        <p>
+          It is “{titleOf(rejoined)}”. The settings that you chose are saved. You keep your avatar and its name, which
+          you can change in the game.
+        </p>
+      </Dialog>
+    );
   }
   return (
-    <Form {...WAYS[way]} close={close} submit={add}>
-      {way === "join" && (
-        <Field label="Invite">
-          <input
-            name="invite"
-            required
-            autocomplete="off"
-            spellcheck={false}
-            placeholder="Paste what your friend sent"
-          />
-        </Field>
-      )}
+    <Form {...WAYS[way]} close={() => (known.current ? setRejoined(known.current) : close())} submit={add}>
+      {way === "join" && <InviteField />}
       {way === "backup" && (
         <Field label="Backup">
           <input name="backup" type="file" required />
@@ -70,40 +84,71 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
       <Field label="Your name" hint="What others see you as.">
         <input name="name" required maxLength={limits.MAX_NAME} defaultValue={localStorage.getItem("name") ?? ""} />
       </Field>
-      <SettingsFields settings={UNSET}>
-        {way !== "found" && (
-          <Field label="Avatar" hint="A world that was founded from a backup knows you by your key in the old one.">
-            <select value={avatar} onChange={({ currentTarget }) => setAvatar(currentTarget.value)}>
-              <option value="">{way === "join" ? "A new one" : "Mine, if I played that world here"}</option>
-              {worlds.map((world) => (
-                <option value={world.number}>The one I had in {titleOf(world)}</option>
-              ))}
-              <option value="key">One from another machine</option>
-            </select>
-          </Field>
-        )}
-        {avatar === "key" && (
-          <Field label="Secret key" hint="It is in that machine's settings for the world.">
-            <input name="key" required autocomplete="off" spellcheck={false} />
-          </Field>
-        )}
-      </SettingsFields>
+      {way !== "found" && (
+        <Field label="Avatar" hint="A world that was founded from a backup knows you by your key in the old one.">
+          <select value={avatar} onChange={({ currentTarget }) => setAvatar(currentTarget.value)}>
+            <option value="">{way === "join" ? "A new one" : "Mine, if I played that world here"}</option>
+            {worlds.map((world) => (
+              <option value={world.number}>The one I had in {titleOf(world)}</option>
+            ))}
+            <option value="key">One from another machine</option>
+          </select>
+        </Field>
+      )}
+      {avatar === "key" && (
+        <Field label="Secret key" hint="It is in that machine's settings for the world.">
+          <input name="key" required autocomplete="off" spellcheck={false} />
+        </Field>
+      )}
+      <SettingsFields settings={UNSET} />
     </Form>
   );
 }
 
-export function WorldSettings({ world, close, showKey }: { world: api.World; close: () => void; showKey: () => void }) {
+function InviteField() {
+  return (
+    <Field label="Invite">
+      <input name="invite" required autocomplete="off" spellcheck={false} placeholder="Paste what your friend sent" />
+    </Field>
+  );
+}
+
+interface WorldProps {
+  world: api.World;
+  close: () => void;
+}
+
+export function JoinAfresh({ world, close }: WorldProps) {
+  const about = `Only for a machine that holds another history than your friends'. Its copy of the world is set aside,
+    and you go on with your avatar as they know it. If theirs cannot go on without this copy, the world stops.`;
+  async function join(form: FormData) {
+    const key = (await api.ask(world.number, "key-for-successor")).out;
+    await api.add({ origin: { afresh: String(form.get("invite")) }, name: "", key, settings: world.settings });
+  }
+  return (
+    <Form title="Join afresh" verb="Set this copy aside, and join" about={about} close={close} submit={join}>
+      <InviteField />
+    </Form>
+  );
+}
+
+export function WorldSettings({ world, close, open }: WorldProps & { open: (dialog: "moving" | "afresh") => void }) {
   const about = world.life === "running" ? "Saving hands over and rejoins, which takes a few seconds." : "";
   const save = (form: FormData) => api.change(world.number, settingsIn(form));
   return (
     <Form title={`Settings for ${titleOf(world)}`} verb="Save" about={about} close={close} submit={save}>
-      <SettingsFields settings={world.settings} port={world.about?.port}>
+      <SettingsFields settings={{ ...UNSET, ...world.settings }} port={world.about?.port}>
         <p>
           <small>Its data folder is {world.folder}</small>
         </p>
-        <button type="button" class="plain" onClick={showKey}>
+        <button type="button" class="plain" onClick={() => open("moving")}>
           Move my avatar to another machine
         </button>
+        {world.hosting?.has_forked && (
+          <button type="button" class="plain" onClick={() => open("afresh")}>
+            Join afresh
+          </button>
+        )}
       </SettingsFields>
     </Form>
   );
@@ -146,7 +191,7 @@ function SettingsFields({
 }: {
   settings: api.Settings;
   port?: number;
-  children: ComponentChildren;
+  children?: ComponentChildren;
 }) {
   const forwarded = port ? `UDP port ${port}` : "a port";
   return (
@@ -164,12 +209,18 @@ function SettingsFields({
           <input type="checkbox" name="always-on" defaultChecked={settings["always-on"]} />
           This machine stays on, and keeps the world open for friends
         </label>
-        <Field
-          label="Public address (--advertise)"
-          hint={`Only if you have forwarded ${forwarded} in your router yourself.`}
-        >
+        <Field label="Public address" hint={`Only if you have forwarded ${forwarded} in your router yourself.`}>
           <input name="advertise" defaultValue={settings.advertise} placeholder={`home.example.org:${port ?? 7470}`} />
         </Field>
+        <Choice label="Ask my router for a port" name="map-port" choices={PORTS} first={settings["map-port"]} />
+        <div class="pair">
+          <Field label="Listen for peers at">
+            <input name="listen" defaultValue={settings.listen} placeholder={`0.0.0.0:${port ?? 7470}`} />
+          </Field>
+          <Field label="Serve the game at">
+            <input name="http" defaultValue={settings.http} placeholder="127.0.0.1:7471" />
+          </Field>
+        </div>
         {children}
       </details>
     </>
@@ -197,6 +248,9 @@ function settingsIn(form: FormData): api.Settings {
     "max-upload": text("max-upload"),
     "max-disk": text("max-disk"),
     advertise: text("advertise"),
+    "map-port": text("map-port"),
+    listen: text("listen"),
+    http: text("http"),
     "always-on": form.has("always-on"),
   };
 }

@@ -5,7 +5,6 @@ import { type Alarm, troubles } from "@driftmoor/client";
 const TITLES: Partial<Record<Alarm["trouble"], string>> = {
   forked: "Two histories",
   chunk_lost: "A lost chunk",
-  forged: "A false copy",
 };
 
 export const alarmTitle = ({ trouble }: Alarm) => TITLES[trouble] ?? "A faulty copy";

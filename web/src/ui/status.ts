@@ -5,6 +5,7 @@ import { useEffect, useState } from "preact/hooks";
 import { meet, nameOf, shortKey } from "../game/people";
 
 const ASK_EVERY_MS = 2000;
+const CHECK_UP = "For more, press Check-up in the launcher, or run `driftmoor doctor`.";
 const UNITS = [
   [24 * 3600, "days"],
   [3600, "hours"],
@@ -26,6 +27,7 @@ export const causes: Partial<Record<Cause, string>> = {
   promised: "its hosts have promised to wait for a thaw",
   disk: "a host's disk is full or stalled",
   lost: "most of its hosts have lost their copies",
+  isolated: "no other peer answers. Your friends may be offline, or your network may be down or block UDP",
   unknown: "the reason is unknown",
 };
 
@@ -34,7 +36,7 @@ export function awaited(status: Status | undefined): string | undefined {
   const waiting = status?.waiting.find(({ stops_play }) => stops_play);
   if (!waiting) return;
   const { cause, needed, absent, thaw } = waiting;
-  if (needed === 0) return causes[cause] && `The island saves nothing: ${causes[cause]}. See \`driftmoor doctor\`.`;
+  if (needed === 0) return causes[cause] && `The island saves nothing: ${causes[cause]}. ${CHECK_UP}`;
   for (const { peer, name } of absent) if (name) meet({ player: peer, name });
   const friends = new Intl.ListFormat("en-GB", { type: needed === 1 ? "disjunction" : "conjunction" }).format(
     absent.map(describe),

@@ -139,7 +139,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     }
     if !silent.is_empty() {
         let words = "did not answer, so the backup has only what this peer last saw of them. Try again when more \
-                     friends are online: `driftmoor status` says who is needed.";
+                     friends are online.";
         sheet.section("PARTIAL", wrap(&format!("Cells {} {words}", some_of(silent.iter()))));
     }
     super::refound::describe(&trial.losses, &mut sheet);

@@ -1,13 +1,15 @@
 //! `driftmoor key`. The world holds the avatar, so the key is all that has to move. The folder's votes do not go with it.
 
 use std::fs::File;
-use std::io::{Read, stdin};
+use std::io::{Read, Write, stdin};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use data_encoding::BASE32_NOPAD;
 use store::Folder;
 use wire::{Hash, Identity, MAX_PASTED, find_pasted};
+
+use super::reader::{Reader, command};
 
 /// It shouts, so that nobody takes it for an invite and sends it to a friend.
 const PREFIX: &str = "DRIFTMOOR-SECRET-KEY-";
@@ -38,13 +40,9 @@ impl Command {
         match self {
             Self::Export { anyway } => {
                 let identity = store::read_identity(dir)?.with_context(|| crate::host::no_world(dir))?;
-                let cells = if anyway { 0 } else { stranded_cells(dir).await };
-                ensure!(
-                    cells == 0,
-                    "{cells} of the world's cells cannot go on without this folder's vote, which does not move with your key. \
-                     Run this peer while a friend is online, and quit: that hands the vote on. Then export the key. If you \
-                     only want a copy of it, or need it for a world that is founded from a backup, add --anyway"
-                );
+                if !anyway {
+                    check_move(dir).await?;
+                }
                 Ok(spell(&identity))
             }
             Self::Import { file } => {
@@ -63,16 +61,37 @@ impl Command {
     }
 }
 
-/// How many cells would wait for ever if this folder were given up. A peer that runs beside friends has its goodbye to come.
-async fn stranded_cells(dir: &Path) -> usize {
-    if let Ok(client) = super::Client::in_folder(dir).await
-        && client.status().await.is_ok_and(|status| status.partners > status.partners_down)
-    {
-        return 0;
-    }
+/// Refuses if cells would wait for ever once this folder is given up, and otherwise says what the move takes beside the key.
+async fn check_move(dir: &Path) -> Result<()> {
+    let status = async { super::Client::in_folder(dir).await.ok()?.status().await.ok() }.await;
     // A key must be had from a folder whose log is beyond reading.
-    let Ok(records) = store::read_whole(dir) else { return 0 };
-    peer::stored::cells_that_depend_on(&Vec::from_iter(records.0))
+    let records = store::read_whole(dir).map(|records| Vec::from_iter(records.0)).unwrap_or_default();
+    let note = if status.is_some_and(|status| has_company(&status)) {
+        "quit this peer while your friends are online, and only then join on the other machine. Two peers with one key \
+         stall each other"
+    } else if peer::stored::is_only_copy(&records) {
+        "this world is only on this machine, and no invite brings it to another with the same key. Take a `backup` along, \
+         and after `key import` use `new --from` there"
+    } else {
+        let cells = peer::stored::cells_that_depend_on(&records);
+        let advice = Reader::of(dir).either(
+            "Run this peer while a friend is online, and quit: that hands the vote on. Then export the key. If you only \
+             want a copy of it, or need it for a world that is founded from a backup, add --anyway",
+            "Press Play, and try again once a friend has been online with you for a minute",
+        );
+        ensure!(
+            cells == 0,
+            "{cells} of the world's cells cannot go on without this folder's vote, which does not move with your key. {advice}"
+        );
+        return Ok(());
+    };
+    _ = writeln!(std::io::stderr(), "note: {note}");
+    Ok(())
+}
+
+/// Whether a goodbye would find somebody to hand the world to.
+pub(crate) fn has_company(status: &protocol::Status) -> bool {
+    status.partners > status.partners_down
 }
 
 fn import(dir: &Path, identity: &Identity) -> Result<String> {
@@ -80,7 +99,7 @@ fn import(dir: &Path, identity: &Identity) -> Result<String> {
     let used = [store::KEY_FILE, store::PROFILE_FILE, store::LOG_FILE].iter().any(|name| dir.join(name).exists());
     ensure!(!used, "{} already belongs to a player, whose key would be lost. Choose another --dir", dir.display());
     folder.save_identity(identity)?;
-    Ok(format!("Player {:.8} is ready. Carry on with: driftmoor join INVITE --dir {}", identity.id(), dir.display()))
+    Ok(format!("Player {:.8} is ready. Carry on with: {}", identity.id(), command("join INVITE", dir)))
 }
 
 pub fn spell(identity: &Identity) -> String {

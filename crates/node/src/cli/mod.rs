@@ -4,7 +4,9 @@ mod doctor;
 mod invitations;
 pub mod key;
 mod plain;
-mod status;
+pub mod reader;
+pub mod silence;
+pub(crate) mod status;
 pub mod text;
 mod vouch;
 pub mod waiting;
@@ -13,10 +15,11 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 pub use self::plain::Plain;
+use self::reader::Reader;
 use crate::backup::refound::Refounding;
 use crate::backup::save::save;
 use crate::host::{Start, host};
@@ -130,9 +133,14 @@ const MAX_CELLS: i64 = 1 << 30;
 
 pub fn main<P: Play>(app: App) -> ExitCode {
     let cli = Cli::<P>::from_arg_matches(&grammar::<P>(app).get_matches()).unwrap_or_else(|error| error.exit());
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(run(app, cli))).unwrap_or_else(|error| {
-        complain(&format!("{error:#}"));
+    let Some(dir) = cli.dir.or_else(|| os::data_dir(app.name)) else {
+        complain("there is no home directory. Name a data folder with --dir");
+        return ExitCode::FAILURE;
+    };
+    let (runtime, work) =
+        (tokio::runtime::Builder::new_current_thread().enable_all().build(), run(app, dir.clone(), cli.command));
+    runtime.map_err(Into::into).and_then(|runtime| runtime.block_on(work)).unwrap_or_else(|error| {
+        complain(&reader::explain(&error, &dir));
         ExitCode::FAILURE
     })
 }
@@ -151,9 +159,7 @@ fn grammar<P: Play>(app: App) -> clap::Command {
         .mut_subcommand("launcher", |launcher| launcher.hide(!has_launcher))
 }
 
-async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode> {
-    let dir =
-        dir.or_else(|| os::data_dir(app.name)).context("there is no home directory. Name a data folder with --dir")?;
+async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Result<ExitCode> {
     let command = command.unwrap_or_else(|| Command::Launcher(launcher::Options::parse_from([app.name])));
     match command {
         Command::Launcher(options) => launcher::run(app, &dir, options).await?,
@@ -174,8 +180,9 @@ async fn run<P: Play>(app: App, Cli { dir, command }: Cli<P>) -> Result<ExitCode
         Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
         Command::Invitations(command) => print(&command.run(&dir).await?),
         Command::Status { json } => {
-            let status = Client::in_folder(dir).await?.status().await?;
-            print(&if json { serde_json::to_string(&status)? } else { status::describe(&status) });
+            let status = Client::in_folder(&dir).await?.status().await?;
+            let words = || status::describe(&status, silence::Silence::of(&status, &dir, app.game), &Reader::of(&dir));
+            print(&if json { serde_json::to_string(&status)? } else { words() });
         }
         Command::Play(command) => return command.run(&dir).await,
         Command::Doctor => return Ok(doctor::doctor(&dir, app.game).await),

@@ -1,26 +1,30 @@
 //! `driftmoor status`.
 
-use protocol::{Admission, Dominated, Hosted, Limit, Restored, Role, Status};
+use protocol::{Admission, Dominated, Hosted, Limit, Restored, Role, Status, Trouble};
 use wire::Reach;
 
+use super::reader::{Reader, Setting};
+use super::silence::Silence;
 use super::text::{Sheet, bytes, list, wrap};
 
 /// Cells listed by name. A peer may host hundreds, and `--json` has them all.
 const MAX_LISTED: usize = 12;
 
-pub fn describe(status: &Status) -> String {
+pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> String {
     let mut sheet = Sheet::default();
     sheet.section("Peer", [status.peer.to_string()]);
     sheet.section("World", [format!("{:.8}, reached at {}", status.world, status.addr)]);
-    sheet.section("ALARM", alarms(status).flat_map(|alarm| wrap(&alarm)));
+    sheet.section("ALARM", alarms(status, reader).flat_map(|alarm| wrap(&alarm)));
     sheet.section("Invited", invited(status).iter().flat_map(|words| wrap(words)));
     sheet.section("Reach", reach(status));
     sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
-    sheet.section("Waiting", super::waiting::rows(status));
+    sheet.section("Waiting", super::waiting::sentences(status, silence, reader).iter().flat_map(|it| wrap(it)));
 
     let Status { contacts, partners, partners_down, .. } = status;
     let round_trip = status.round_trip_ms.map(|ms| format!(", {ms} ms away")).unwrap_or_default();
     sheet.section("Network", [format!("{contacts} contacts; {partners} partners{round_trip}, {partners_down} down")]);
+    let untold = silence.filter(|it| status.waiting.is_empty() && (it.is_at_this_end() || status.hosted.is_empty()));
+    sheet.section("", untold.into_iter().flat_map(|it| wrap(&it.sentence(reader))));
 
     let dht =
         |answers| if answers { "answers" } else { "DOES NOT ANSWER: friends cannot find a new address through it" };
@@ -32,11 +36,11 @@ pub fn describe(status: &Status) -> String {
     let sent = list(sent.map(|(kind, sent)| format!("{kind} {}", bytes(*sent))));
     sheet.section("Uplink", [capacity.unwrap_or("not measured yet".into()), format!("sent: {sent}")]);
 
-    let stalled = "STALLED: this peer saves nothing. Make room on the disk, replace it, or move the folder back";
+    let stalled = wrap(&format!("STALLED: {}", stalled(reader))).into_iter().filter(|_| status.disk_stalled);
     let disk = [format!("{} of chunks", bytes(status.chunk_bytes))];
-    sheet.section("Disk", disk.into_iter().chain(status.disk_stalled.then(|| stalled.into())));
+    sheet.section("Disk", disk.into_iter().chain(stalled));
     sheet.section("Folder", status.restored.into_iter().flat_map(|why| wrap(restored(why))));
-    sheet.section("Limit", status.at_limit.into_iter().flat_map(|limit| wrap(&at_limit(limit))));
+    sheet.section("Limit", status.at_limit.into_iter().flat_map(|limit| wrap(&at_limit(limit, reader))));
     sheet.section("Warning", status.dominated.first().into_iter().flat_map(|it| wrap(&dominated(it))));
     sheet.section("Copying", (!status.copying.is_empty()).then(|| format!("cells {}", list(&status.copying))));
     sheet.section("Relaying", (status.feeding > 0).then(|| format!("events to {} watchers", status.feeding)));
@@ -71,16 +75,14 @@ fn invited(status: &Status) -> Option<String> {
 }
 
 /// The first of each kind, since one cause is seldom confined to one cell.
-pub fn alarms(status: &Status) -> impl Iterator<Item = String> {
+pub fn alarms(status: &Status, reader: &Reader) -> impl Iterator<Item = String> {
     status.alarms.iter().filter_map(|alarm| {
         let mut alike = status.alarms.iter().filter(|other| other.trouble == alarm.trouble);
         alike.next().filter(|first| *first == alarm)?;
         let others: Vec<_> = alike.take(MAX_LISTED).map(|other| other.cell).collect();
-        Some(if others.is_empty() {
-            format!("{alarm}.")
-        } else {
-            format!("{alarm}. The same in cells {}.", list(others))
-        })
+        let same = (!others.is_empty()).then(|| format!(" The same in cells {}.", list(others)));
+        let how = (alarm.trouble == Trouble::Forked).then(|| format!(" To join afresh, {}.", reader.join_afresh()));
+        Some(format!("{alarm}.{}{}", same.unwrap_or_default(), how.unwrap_or_default()))
     })
 }
 
@@ -107,11 +109,19 @@ fn dominated(Dominated { invited_by, cells, .. }: &Dominated) -> String {
     )
 }
 
-pub fn at_limit(limit: Limit) -> String {
-    let flag = match limit {
-        Limit::Disk => "--max-disk",
-        Limit::Upload => "--max-upload",
-    };
+pub fn stalled(reader: &Reader) -> String {
+    format!(
+        "Writes have stopped completing, so this peer saves nothing. Make room on the disk, or raise {}. If its folder was \
+         moved or unplugged while it ran, put that back.",
+        reader.name(Setting::MAX_DISK)
+    )
+}
+
+pub fn at_limit(limit: Limit, reader: &Reader) -> String {
+    let flag = reader.name(match limit {
+        Limit::Disk => Setting::MAX_DISK,
+        Limit::Upload => Setting::MAX_UPLOAD,
+    });
     format!("This peer is near its {flag}, so it takes no more cells and may hand some on. Raise it if you can")
 }
 

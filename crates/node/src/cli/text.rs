@@ -26,11 +26,16 @@ impl Sheet {
     }
 }
 
-/// Rows that fit beside a label on a terminal of eighty columns.
+/// Rows that fit beside a label on a terminal of eighty columns. A `command` is never broken, so that it can be pasted.
 pub fn wrap(text: &str) -> Vec<String> {
     const WIDTH: usize = 69;
     let mut rows = Vec::<String>::new();
-    for word in text.split(' ') {
+    let mut is_in_command = false;
+    let is_gap = |c| {
+        is_in_command ^= c == '`';
+        c == ' ' && !is_in_command
+    };
+    for word in text.split(is_gap) {
         match rows.last_mut().filter(|row| row.len() + word.len() < WIDTH) {
             Some(row) => row.extend([" ", word]),
             None => rows.push(word.to_owned()),

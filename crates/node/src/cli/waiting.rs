@@ -4,23 +4,28 @@ use std::time::SystemTime;
 
 use protocol::{Cause, Friend, Status, Thaw, Waiting};
 
-use super::text::{list, wrap};
+use super::reader::Reader;
+use super::silence::{NO_ANSWER, Silence};
+use super::text::list;
 
 /// `--json` has them all.
 const MAX_CELLS_LISTED: usize = 6;
 const MAX_SENTENCES: usize = 3;
 
-/// Rows for a [`Sheet`](super::text::Sheet). None if nothing waits.
-pub fn rows(status: &Status) -> Vec<String> {
-    sentences(status).flat_map(|sentence| wrap(&sentence)).collect()
-}
-
-pub fn sentences(status: &Status) -> impl Iterator<Item = String> {
+/// None if nothing waits.
+pub fn sentences(status: &Status, silence: Option<Silence>, reader: &Reader) -> Vec<String> {
     let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
-    status.waiting.iter().take(MAX_SENTENCES).map(move |waiting| sentence(waiting, now))
+    let say = |waiting: &Waiting| sentence(waiting, explain(waiting.cause, status, reader), now);
+    let mut sentences = Vec::from_iter(status.waiting.iter().take(MAX_SENTENCES).map(say));
+    if let Some((first, silence)) = sentences.first_mut().zip(silence)
+        && (silence.is_at_this_end() || status.hosted.is_empty() || status.waiting[0].cause == Cause::Isolated)
+    {
+        first.extend([" ", &silence.advice(reader)]);
+    }
+    sentences
 }
 
-fn sentence(waiting: &Waiting, now: u64) -> String {
+fn sentence(waiting: &Waiting, why: Option<String>, now: u64) -> String {
     let Waiting { cells, stops_play, cause, needed, absent, thaw } = waiting;
     let more = (cells.len() > MAX_CELLS_LISTED).then(|| format!("and {} more", cells.len() - MAX_CELLS_LISTED));
     let listed = list(cells.iter().take(MAX_CELLS_LISTED).map(|it| it.to_string()).chain(more));
@@ -30,7 +35,8 @@ fn sentence(waiting: &Waiting, now: u64) -> String {
         _ => (format!("Cells {listed} resume"), format!("Cells {listed} save nothing")),
     };
     let friends: Vec<_> = absent.iter().map(|friend| describe(friend, now)).collect();
-    let sentence = match (explain(*cause), friends.is_empty()) {
+    let sentence = match (why, friends.is_empty()) {
+        (Some(why), _) if *cause == Cause::Isolated => why,
         (Some(why), true) => format!("{has_stopped}: {why}"),
         (Some(why), false) => format!("{has_stopped}: {why} Not online: {}.", list(friends)),
         (None, _) => format!("{resumes} when {}.", awaited(friends, *needed as usize, thaw.is_some())),
@@ -56,31 +62,39 @@ fn awaited(mut friends: Vec<String>, needed: usize, may_take_turns: bool) -> Str
 }
 
 /// `None` if it only takes friends to come.
-fn explain(cause: Cause) -> Option<&'static str> {
+fn explain(cause: Cause, status: &Status, reader: &Reader) -> Option<String> {
+    let (check, restart) = (reader.their_check(), reader.restart());
     Some(match cause {
         Cause::Voters | Cause::FormerVoters => return None,
-        Cause::Unconfirmed => {
-            "too few voters can show that their folders are no old copies. On their machines, `driftmoor status` says \
-             what to do."
+        Cause::Isolated => NO_ANSWER.into(),
+        Cause::Unconfirmed if status.hosted.iter().any(|cell| cell.role == protocol::Role::Unconfirmed) => {
+            "too few voters can show that their folders are no old copies, and this machine cannot.".into()
         }
+        Cause::Unconfirmed => format!(
+            "too few voters can show that their folders are no old copies. On their machines, {check} says what to do."
+        ),
         Cause::Promised => {
-            "voters have promised to wait for a thaw, and need the custodian's answer. Keep them online."
+            "voters have promised to wait for a thaw, and need the custodian's answer. Keep them online.".into()
         }
-        Cause::Disk => "a voter's disk is full or stalled. On its machine, `driftmoor doctor` says what to do.",
-        Cause::Lost => {
-            "most voters have lost their copies. Ask all your friends to come online. If that does not help, found the \
-             world anew with `driftmoor new --from`."
+        Cause::Disk if status.disk_stalled => "this machine's disk is full or stalled.".into(),
+        Cause::Disk => format!("a voter's disk is full or stalled. On its machine, {check} says what to do."),
+        Cause::Lost => format!(
+            "most voters have lost their copies. Ask all your friends to come online. If that does not help, {}.",
+            reader.refound()
+        ),
+        Cause::NotAdmitted => format!("this player has no place in the world. To get one, {}.", reader.rejoin()),
+        Cause::PlayingElsewhere => {
+            format!("this key has logged in elsewhere. To play here, quit there, and {restart}.")
         }
-        Cause::NotAdmitted => "this player has no place in the world. Run `driftmoor join` with a new invite.",
-        Cause::PlayingElsewhere => "this key has logged in elsewhere. Restart this peer to play here.",
-        Cause::TwoHistories => {
-            "the island's history has forked. Restart this peer to play on. If that does not help, this folder holds the \
-             other history: join again in a new one, with `driftmoor key export` and `import`."
-        }
-        Cause::Unknown => {
-            "the reason is unknown. Ask your friends to come online and to run `driftmoor doctor`. If that finds \
-             nothing, restart this peer and report a bug."
-        }
+        Cause::TwoHistories => format!(
+            "the island's history has forked. To play on, {restart}. If that does not help, this folder holds the other \
+             history: {}.",
+            reader.join_afresh()
+        ),
+        Cause::Unknown => format!(
+            "the reason is unknown. Ask your friends to come online, and what their {check} says. If that finds nothing, \
+             {restart}, and report a bug."
+        ),
     })
 }
 
@@ -115,6 +129,7 @@ mod tests {
                     absent: absent[..of].into(),
                     thaw: None,
                 },
+                None,
                 1_000_000,
             )
         };
@@ -137,6 +152,7 @@ mod tests {
                     absent: absent[..2].into(),
                     thaw
                 },
+                None,
                 1_000_000
             ),
             format!(

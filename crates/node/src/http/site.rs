@@ -9,6 +9,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use anyhow::Result;
 
 use super::listener::Listener;
+use crate::cli::reader::Setting;
 use crate::sockets;
 
 /// A browser calls either for a name under `.localhost`, so neither may be left to another user.
@@ -24,7 +25,7 @@ pub struct Site {
 
 impl Site {
     pub fn bind(wanted: SocketAddr) -> Result<Self> {
-        let (sockets, addr) = sockets::bind(wanted, "--http", open)?;
+        let (sockets, addr) = sockets::bind(wanted, Setting::HTTP, open)?;
         let authority = if LOCALHOST.contains(&addr.ip()) && os::browsers_resolve_localhost_names() {
             format!("{:.20}.localhost:{}", client::proof::draw(), addr.port())
         } else {

@@ -17,6 +17,7 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
 use super::folders::{Number, Settings};
+use super::parting::Move;
 use super::peers::Output;
 use super::worlds::{Listing, NewWorld};
 use super::{Launcher, PAGE};
@@ -49,6 +50,8 @@ pub fn router(launcher: Arc<Launcher>) -> Router {
         .route("/api/worlds/{number}/settings", post(change))
         .route("/api/worlds/{number}/ask", post(ask))
         .route("/api/worlds/{number}/download", post(download))
+        .route("/api/worlds/{number}/move", post(move_away))
+        .route("/api/worlds/{number}/remove", post(remove))
         .route("/api/upload", put(upload))
         .route("/api/quit", post(quit))
         .route_layer(middleware::from_fn_with_state(launcher.clone(), require_token))
@@ -98,7 +101,9 @@ async fn list(State(launcher): Shared) -> Json<Vec<Listing>> {
 }
 
 async fn add(State(launcher): Shared, Json(new): Json<NewWorld>) -> Answer<Number> {
-    to_the_end(async move { launcher.add(new).await }).await
+    let (upload, chosen) = (launcher.upload().display().to_string(), format!("“{}”", new.file_name));
+    let renamed = move |error| anyhow::anyhow!(format!("{error:#}").replace(&upload, &chosen));
+    to_the_end(async move { launcher.add(new).await.map_err(renamed) }).await
 }
 
 async fn play(State(launcher): Shared, Path(number): Path<Number>) -> Answer<String> {
@@ -107,6 +112,14 @@ async fn play(State(launcher): Shared, Path(number): Path<Number>) -> Answer<Str
 
 async fn change(State(launcher): Shared, Path(number): Path<Number>, Json(settings): Json<Settings>) -> Answer<()> {
     to_the_end(async move { launcher.change(number, settings).await }).await
+}
+
+async fn move_away(State(launcher): Shared, Path(number): Path<Number>) -> Answer<Option<Move>> {
+    to_the_end(async move { launcher.move_away(number).await }).await
+}
+
+async fn remove(State(launcher): Shared, Path(number): Path<Number>) -> Answer<()> {
+    to_the_end(async move { launcher.remove(number).await }).await
 }
 
 async fn leave(State(launcher): Shared, Path(number): Path<Number>) -> Json<()> {
@@ -121,7 +134,6 @@ enum Question {
     Invite,
     Doctor,
     Backup,
-    Key,
     KeyForSuccessor,
     Vouch,
 }
@@ -132,7 +144,6 @@ async fn ask(State(launcher): Shared, Path(number): Path<Number>, Json(question)
         Question::Invite => &["invite"],
         Question::Doctor => &["doctor"],
         Question::Backup => &["backup", &backup],
-        Question::Key => &["key", "export"],
         Question::KeyForSuccessor => &["key", "export", "--anyway"],
         Question::Vouch => &["vouch"],
     };
@@ -142,6 +153,7 @@ async fn ask(State(launcher): Shared, Path(number): Path<Number>, Json(question)
     }
     let mut output = launcher.peers.ask(&launcher.folder(number)?, words).await?;
     output.out = output.out.replace(&backup, "your downloads");
+    output.err = output.err.replace(&backup, "the backup");
     Ok(Json(output))
 }
 

@@ -1,5 +1,6 @@
 //! The player's data folders, and the settings that the page keeps in each.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use store::{Folder, Profile};
 use toml::{Table, Value};
 use wire::{PeerId, World};
 
+use crate::cli::reader::Setting;
 use crate::options::{CONFIG_FILE, Options};
 
 /// What this player calls the world. Others never see it.
@@ -72,15 +74,17 @@ impl Folders {
     }
 }
 
-/// An empty text means that there is no such setting.
+const TEXTS: [Setting; 6] =
+    [Setting::MAX_UPLOAD, Setting::MAX_DISK, Setting::ADVERTISE, Setting::MAP_PORT, Setting::LISTEN, Setting::HTTP];
+
 #[derive(Default, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub struct Settings {
     title: String,
-    max_upload: String,
-    max_disk: String,
-    advertise: String,
     always_on: bool,
+    /// The [`TEXTS`] by name. An empty one means that there is no such setting.
+    #[serde(flatten)]
+    texts: BTreeMap<String, String>,
 }
 
 impl Settings {
@@ -89,18 +93,23 @@ impl Settings {
         let text = |key| config.get(key).and_then(Value::as_str).unwrap_or_default().to_owned();
         Ok(Self {
             title: fs::read_to_string(dir.join(TITLE_FILE)).unwrap_or_default(),
-            max_upload: text("max-upload"),
-            max_disk: text("max-disk"),
-            advertise: text("advertise"),
             always_on: config.get("always-on").and_then(Value::as_bool).unwrap_or_default(),
+            texts: TEXTS.map(|setting| (setting.name.into(), text(setting.name))).into(),
         })
+    }
+
+    /// These settings, and `others` where these say nothing.
+    pub fn or(self, mut others: Self) -> Self {
+        others.texts.extend(self.texts.into_iter().filter(|(_, text)| !text.trim().is_empty()));
+        let title = if self.title.trim().is_empty() { others.title } else { self.title };
+        Self { title, always_on: self.always_on || others.always_on, texts: others.texts }
     }
 
     /// The folder's `config.toml` with these settings in it, unless a peer would refuse that.
     pub fn config(&self, dir: &Path) -> Result<String> {
         let mut config = read_config(dir)?;
-        let texts = [("max-upload", &self.max_upload), ("max-disk", &self.max_disk), ("advertise", &self.advertise)];
-        for (key, text) in texts {
+        for Setting { name: key, .. } in TEXTS {
+            let Some(text) = self.texts.get(key) else { continue };
             if text.trim().is_empty() {
                 config.remove(key)
             } else {
@@ -109,11 +118,16 @@ impl Settings {
         }
         config.insert("always-on".into(), self.always_on.into());
         let config = toml::to_string(&config)?;
-        Options::from_config(&config).map(|_| config).map_err(|(_, why)| anyhow!(why))
+        let Err((line, why)) = Options::from_config(&config) else { return Ok(config) };
+        let wrong = config.lines().nth(line - 1).unwrap_or_default();
+        Err(match TEXTS.iter().find(|setting| wrong.starts_with(setting.name)) {
+            Some(setting) => anyhow!("correct “{}”: {why}", setting.label),
+            None => anyhow!("correct {}: {why}", dir.join(CONFIG_FILE).display()),
+        })
     }
 
     pub fn write(&self, folder: &Folder, game: &dyn Game) -> Result<()> {
-        let was_advertised = !Self::read(folder.path())?.advertise.is_empty();
+        let was_advertised = !Self::read(folder.path())?.texts[Setting::ADVERTISE.name].is_empty();
         // A peer remembers that address, and would otherwise go on using it.
         if was_advertised && let Some(mut profile) = store::read_profile(folder.path(), game)? {
             (profile.advertise, profile.discovery.host_name) = (None, None);

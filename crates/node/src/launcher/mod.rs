@@ -12,6 +12,7 @@
 mod access;
 mod api;
 mod folders;
+mod parting;
 mod peers;
 mod worlds;
 

@@ -101,7 +101,9 @@ impl Peers {
 
     /// This program.
     pub fn command(&self) -> Command {
-        Command::new(&self.program)
+        let mut command = Command::new(&self.program);
+        command.env(crate::cli::reader::IN_LAUNCHER, "true");
+        command
     }
 
     pub async fn ask(&self, dir: &Path, words: &[&str]) -> Result<Output> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use client::Address;
-use protocol::{Admission, Restored, Role, Status};
+use protocol::{Admission, Cause, Restored, Role, Status, Trouble};
 use serde::{Deserialize, Serialize};
 use store::{Folder, Source};
 use tokio::process::Command;
@@ -16,6 +16,9 @@ use super::Launcher;
 use super::folders::{Number, Settings};
 use super::peers::{Life, becomes_free};
 use crate::backup::refound::losses_in;
+use crate::cli::reader::Reader;
+use crate::cli::silence::Silence;
+use crate::cli::status::{alarms, stalled};
 use crate::cli::{Client, key, waiting};
 use crate::founder::VERDICT;
 
@@ -31,6 +34,8 @@ pub struct Listing {
     life: Life,
     /// Why the folder cannot be used, or the peer has failed.
     trouble: Option<String>,
+    /// The player has never got in, so it may be removed.
+    is_unused: bool,
     about: Option<About>,
     hosting: Option<Hosting>,
 }
@@ -53,7 +58,10 @@ struct Hosting {
     /// Why the world does not let this player in.
     turned_away: Option<String>,
     waiting: Vec<String>,
-    disk_stalled: bool,
+    is_joining: bool,
+    has_forked: bool,
+    /// A stalled disk, and alarms.
+    problems: Vec<String>,
     unconfirmed: bool,
     restored: Option<Restored>,
 }
@@ -65,6 +73,9 @@ pub struct NewWorld {
     name: String,
     /// An exported key, whose avatar to play.
     key: Option<String>,
+    /// Of the backup, as the player knows it.
+    #[serde(default)]
+    pub file_name: String,
     settings: Settings,
 }
 
@@ -73,6 +84,8 @@ pub struct NewWorld {
 enum Origin {
     Found,
     Invite(String),
+    /// The same, but in a new folder even if one has this world and key.
+    Afresh(String),
     /// The backup that was last uploaded.
     Backup,
 }
@@ -96,22 +109,41 @@ impl Launcher {
         let hosting =
             if life == Life::Running { timeout(STATUS_WITHIN, self.hosting(number)).await.ok() } else { None };
         let (folder, settings) = (dir.display().to_string(), settings.unwrap_or_default());
-        Listing { number, folder, settings, life, trouble, about, hosting: hosting.and_then(Result::ok) }
+        Listing {
+            number,
+            folder,
+            settings,
+            life,
+            trouble,
+            is_unused: super::parting::is_unused(&dir),
+            about,
+            hosting: hosting.and_then(Result::ok),
+        }
     }
 
     async fn hosting(&self, number: Number) -> Result<Hosting> {
         let dir = self.folders.path(number);
         let (status, output): (Status, _) = (Client::in_folder(&dir).await?.status().await?, self.peers.output(number));
         let is_turned_away = matches!(status.admission, Admission::Rejected { .. } | Admission::Expelled { .. });
-        let applying = matches!(status.admission, Admission::Applying { .. }).then(|| status.admission.to_string());
+        let silence = Silence::of(&status, &dir, self.app.game);
+        let mut waiting = waiting::sentences(&status, silence, &Reader::Launcher);
+        // Nothing waits until a player asks for their avatar, unless the peer has yet to be let in.
+        if waiting.is_empty() && status.hosted.is_empty() && status.admission == Admission::Admitted {
+            waiting.extend(silence.map(|it| it.sentence(&Reader::Launcher)));
+        }
         Ok(Hosting {
             cells: status.hosted.len(),
             peers: status.partners.saturating_sub(status.partners_down),
             verdict: output.split("\n\n").find(|words| words.contains(VERDICT)).map(|it| it.replace('\n', " ")),
             losses: losses_in(&output),
             turned_away: is_turned_away.then(|| status.admission.to_string()),
-            waiting: waiting::sentences(&status).chain(applying).collect(),
-            disk_stalled: status.disk_stalled,
+            waiting,
+            has_forked: status.waiting.iter().any(|it| it.cause == Cause::TwoHistories)
+                || status.alarms.iter().any(|it| it.trouble == Trouble::Forked),
+            is_joining: matches!(status.admission, Admission::Applying { .. }),
+            problems: alarms(&status, &Reader::Launcher)
+                .chain(status.disk_stalled.then(|| stalled(&Reader::Launcher)))
+                .collect(),
             unconfirmed: status.hosted.iter().any(|cell| cell.role == Role::Unconfirmed),
             restored: status.restored,
         })
@@ -122,17 +154,19 @@ impl Launcher {
     pub async fn add(&self, new: NewWorld) -> Result<Number> {
         let (_turn, game) = (self.turn.lock().await, self.app.game);
         let mut identity = new.key.as_deref().map(key::parse).transpose()?;
-        let mut command = self.peers.command();
+        let (mut command, name) = (self.peers.command(), format!("--name={}", new.name.trim()));
         match &new.origin {
             Origin::Found => _ = command.arg("new"),
-            Origin::Invite(pasted) => {
+            Origin::Invite(pasted) | Origin::Afresh(pasted) => {
                 let invite: Invite = pasted.parse()?;
                 // Other users of the machine can read a command's arguments, but not its environment.
                 command.arg("join").env("DRIFTMOOR_INVITE", invite.to_string());
                 let player = identity.as_ref().map(Identity::id);
                 if let Some(number) = self.folders.find(invite.world, game, player) {
-                    self.peers.stop(number).await;
-                    return self.peers.start(number, &self.folders.path(number), &mut command).await.map(|()| number);
+                    if matches!(new.origin, Origin::Invite(_)) {
+                        return self.join_again(number, new.settings, command.arg(name)).await.map(|()| number);
+                    }
+                    self.set_aside(number).await?;
                 }
             }
             Origin::Backup => {
@@ -141,7 +175,7 @@ impl Launcher {
                 identity = identity.or(old.and_then(|old| store::read_identity(&self.folders.path(old)).ok()?));
             }
         }
-        command.arg(format!("--name={}", new.name.trim()));
+        command.arg(name);
         command.args(self.listen.map(|addr| format!("--listen={addr}")));
 
         let number = self.folders.unused();
@@ -151,6 +185,15 @@ impl Launcher {
             let _ = std::fs::remove_dir_all(self.folders.path(number));
         }
         started.map(|()| number)
+    }
+
+    /// What the form has left blank stays as it was.
+    async fn join_again(&self, number: Number, chosen: Settings, command: &mut Command) -> Result<()> {
+        let dir = self.folders.path(number);
+        let settings = chosen.or(Settings::read(&dir)?);
+        settings.config(&dir)?;
+        self.peers.stop(number).await;
+        self.start_new(number, &settings, None, command).await
     }
 
     async fn start_new(

@@ -409,7 +409,7 @@ async fn a_lone_voters_world_is_founded_anew_from_its_damaged_log_before_or_afte
         if is_set_aside {
             old.start(0, &["run"]);
             eventually("the peer to start", async || old.client(0).status().await.ok()).await;
-            assert!(old.cli(0, &["doctor"]).await.out.contains("--from"));
+            assert!(old.cli(0, &["doctor"]).await.out.contains("refound --dir"));
         }
         let new = refound(&old, &[&path(folder.clone())]).await;
         belongings.check(new.client(0)).await;

@@ -110,8 +110,8 @@ impl Internet {
         Some(Self { houses: Vec::new(), backbone, root: TempDir::with_prefix("driftmoor-").unwrap() })
     }
 
-    /// Builds a house, whose outside address ends in its number plus one, and runs `driftmoor` there.
-    pub fn settle(&mut self, line: Line, arguments: &[&str]) -> usize {
+    /// Builds a house, whose outside address ends in its number plus one.
+    pub fn build(&mut self, line: Line) -> usize {
         let (house, machine) = (self.houses.len(), self.backbone.another());
         let router = matches!(line, Line::PortRestricted | Line::Symmetric).then(|| self.backbone.another());
         let edge = router.as_ref().unwrap_or(&machine);
@@ -138,6 +138,12 @@ impl Internet {
             machine.run("ip route add default via 192.168.1.1");
         }
         self.houses.push(House { peer: None, machine, router });
+        house
+    }
+
+    /// Builds a house, and runs `driftmoor` there until it is in play.
+    pub fn settle(&mut self, line: Line, arguments: &[&str]) -> usize {
+        let house = self.build(line);
         self.start(house, arguments);
         eventually(&format!("peer {house} to be in play"), || self.status(house)?.cell.and(self.cli(house, &["look"])));
         house
@@ -182,7 +188,7 @@ impl Internet {
         self.root.path().join(house.to_string())
     }
 
-    fn driftmoor(&self, house: usize, arguments: &[&str]) -> Command {
+    pub fn driftmoor(&self, house: usize, arguments: &[&str]) -> Command {
         let (machine, hosts) = (&self.houses[house].machine, self.root.path().join("hosts"));
         let mut command = machine.command(if hosts.exists() { "unshare" } else { "env" });
         if hosts.exists() {

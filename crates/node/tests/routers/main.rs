@@ -2,6 +2,7 @@
 
 mod discovery;
 mod internet;
+mod silence;
 
 use api::Status;
 use internet::{Internet, Line, eventually};

@@ -29,7 +29,8 @@ pub fn create_private_dir(path: &Path) -> io::Result<()> {
 }
 
 pub fn cure_for_exposure(path: &Path) -> io::Result<Option<String>> {
-    Ok((path.metadata()?.mode() & 0o077 != 0).then(|| format!("chmod 600 {}", path.display())))
+    Ok((path.metadata()?.mode() & 0o077 != 0)
+        .then(|| format!("chmod 600 {}", crate::shell_word(&path.to_string_lossy()))))
 }
 
 pub fn have_one_owner(file: &Path, other: &Path) -> io::Result<bool> {

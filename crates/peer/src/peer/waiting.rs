@@ -32,6 +32,7 @@ impl Peer {
                 None if matches!(cause, Cause::Unknown | Cause::Lost) && self.may_wait_for_a_fork(cell) => {
                     (Cause::TwoHistories, 0, Vec::new(), None)
                 }
+                None if cause == Cause::Unknown && self.is_isolated(cell) => (Cause::Isolated, 0, absent, None),
                 None => (cause, needed, absent, None),
             };
             let mut absent: Vec<_> = absent.into_iter().map(|peer| self.friends.get(peer)).collect();
@@ -77,6 +78,13 @@ impl Peer {
         }
         let other = ways.iter().find_map(|&way| self.stall_on_the_way_to(way, &[]));
         other.or(own).or(Some((cell, Stall::of(Cause::Unknown))))
+    }
+
+    /// Whether the cell is hosted only by others, of whom nobody is heard.
+    fn is_isolated(&self, cell: CellId) -> bool {
+        let net = &self.env.net;
+        let known = net.overlay.closest(overlay::Key::of_peer(net.me.id), net.overlay.len());
+        self.host.hint(net, cell).is_none() && !known.iter().any(|it| is_online(net, it.id))
     }
 
     /// An alarm stays until the peer stops, also for the history that goes on.

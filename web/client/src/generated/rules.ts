@@ -126,8 +126,7 @@ export const troubles: Record<Trouble, string> = {
   "chunk_lost": "a page, mural or patch of ground is damaged, and no peer that is online has it. The rest of the cell is safe. Ask friends who have played there to come online, or restore the file from a backup of the `chunks` folder",
   "disputed": "the hosts' copies differ, and no majority shows which is right. Test both machines' memory, and report a bug if that is sound",
   "diverged": "this peer's copy differed from that of most hosts, so it stopped using it, and they replace it. Test this machine's memory, and report a bug if that is sound",
-  "forged": "a peer that had no seat has replaced it by a copy of its own making. This peer has kept the true one. To go back to that, and give up what was done there since, all who see this run `driftmoor vouch --accept-loss` within a week. If the game then stops, restart the peer",
-  "forked": "there are two histories, most likely because a whole disk was rolled back. They are never merged. Agree which to keep, and have those who hold the other join again in a new folder, with `driftmoor key export` and `import`. But if one was given up with `vouch --accept-loss`, this is settled once all play together again, and a restart then clears this alarm",
+  "forked": "there are two histories, most likely because a whole disk was rolled back. They are never merged. Agree which to keep, and have those who hold the other join afresh, with the same key in a new folder",
   "unreadable": "this peer could not read its copy, and stopped using it. The other hosts, if they can read theirs, replace it. Check that all run the same release"
 };
 

@@ -73,7 +73,7 @@ export type BuildingId = number;
 
 export type Catalog = { kinds: Array<KindInfo>, recipes: Array<Recipe>, biomes: Array<BiomeInfo>, designs: Array<DesignInfo>, surfaces: Array<SurfaceInfo>, };
 
-export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown";
+export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown" | "isolated";
 
 /**
  * A cell's place in the world's grid, counted row by row.
@@ -593,7 +593,7 @@ cell?: CellId, } | { "type": "look", tag: number, } | { "type": "audit", tag: nu
  */
 nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, options?: InviteOptions, } | { "type": "invitations", tag: number, maker: PeerId, } | { "type": "withdraw", tag: number, maker: PeerId, invite: Branch, } | { "type": "expel", tag: number, maker: PeerId, invite: Branch, guest: PeerId | null, } | { "type": "vouch", tag: number,
 /**
- * Instead: it may be an old copy, and cells with no other voters are to go on from it, losing whatever came later.
+ * A request with this is refused, and gives no word: a world is never rolled back.
  */
 accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, };
 
@@ -774,7 +774,7 @@ export type Tick = number;
  */
 export type Tile = number;
 
-export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost" | "forged";
+export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost";
 
 export type Uplink = {
 /**

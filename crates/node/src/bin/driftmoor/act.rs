@@ -200,7 +200,7 @@ pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
             return 3.into();
         }
         Err(Unsent::Unreachable(why)) => {
-            complain(&format!("nothing was done: {why}"));
+            complain(&format!("nothing was done: {}", driftmoor::cli::reader::explain(&why.into(), dir)));
             return 3.into();
         }
     };

@@ -1,10 +1,13 @@
 //! `driftmoor look`.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use api::{Scene, Staleness, Status};
+use driftmoor::cli::reader::Reader;
+use driftmoor::cli::silence::Silence;
 use driftmoor::cli::text::{Sheet, list};
 use driftmoor::cli::waiting;
 use rules::{Building, Item, Kind, Spot, View};
@@ -19,7 +22,10 @@ const NOTHING_TO_SHOW: Duration = Duration::from_secs(5);
 const MAX_ROWS: usize = 12;
 
 /// Returns what to print.
-pub async fn look(client: &Client, as_json: bool) -> Result<String> {
+pub async fn look(dir: &Path, as_json: bool) -> Result<String> {
+    let client = Client::in_folder(dir).await?;
+    let why =
+        |status: &_| waiting::sentences(status, Silence::of(status, dir, &rules::Driftmoor), &Reader::of(dir)).concat();
     let awaited = async || {
         let mut status = client.status().await.ok()?;
         status.waiting.retain(|waiting| waiting.stops_play);
@@ -31,10 +37,14 @@ pub async fn look(client: &Client, as_json: bool) -> Result<String> {
     };
     let scene = tokio::select! {
         scene = client.look() => scene?,
-        Some(status) = waiting => return Err(anyhow!(String::from_iter(waiting::sentences(&status)))),
+        Some(status) = waiting => return Err(anyhow!(why(&status))),
     };
     let (player, status) = (client.player(), if scene.stale.is_some() { awaited().await } else { None });
-    Ok(if as_json { json(&scene, player, status).to_string() } else { describe(&scene, player, status) })
+    Ok(if as_json {
+        json(&scene, player, status).to_string()
+    } else {
+        describe(&scene, player, status.as_ref().map(why))
+    })
 }
 
 pub async fn letters(client: &Client) -> Result<String> {
@@ -83,7 +93,7 @@ fn json(scene: &Scene, player: PlayerId, status: Option<Status>) -> Value {
     })
 }
 
-fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
+fn describe(scene: &Scene, player: PlayerId, awaited: Option<String>) -> String {
     let Scene { cell, epoch, version, tick, view, satchel, .. } = scene;
     let mut sheet = Sheet::default();
     sheet.line(&format!("{}, cell {cell}", view.biome.info().name));
@@ -94,9 +104,9 @@ fn describe(scene: &Scene, player: PlayerId, status: Option<Status>) -> String {
     if let Some(festival) = view.festival_at(*tick) {
         sheet.line(&format!("{} has called a festival", festival.host));
     }
-    if let Some(status) = status {
+    if let Some(why) = awaited {
         sheet.line("STALE: this is the island as it was last seen.");
-        waiting::rows(&status).iter().for_each(|row| sheet.line(row));
+        driftmoor::cli::text::wrap(&why).iter().for_each(|row| sheet.line(row));
     } else if let Some(why) = scene.stale {
         sheet.line(&format!("STALE: {why}."));
     }

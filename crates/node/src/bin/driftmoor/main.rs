@@ -50,7 +50,7 @@ impl Play for Command {
     async fn run(self, dir: &Path) -> anyhow::Result<ExitCode> {
         match self {
             Self::Look { json } => {
-                print(&look::look(&Client::in_folder(dir).await?, json).await?);
+                print(&look::look(dir, json).await?);
                 Ok(ExitCode::SUCCESS)
             }
             Self::Letters => {

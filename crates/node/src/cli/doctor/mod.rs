@@ -12,8 +12,10 @@ use crate::cli::Client;
 use anyhow::{Context, Result};
 use diagnosis::{Finding, Gravity, Storage};
 use game::Game;
-use protocol::Status;
+use protocol::{Admission, Status};
 
+use super::reader::{Reader, explain};
+use super::silence::{Silence, lacks_network};
 use super::status::alarms;
 use super::text::{Sheet, wrap};
 use super::{print, waiting};
@@ -45,8 +47,8 @@ pub async fn doctor(dir: &Path, game: &dyn Game) -> ExitCode {
 
 async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
     let profile = store::read_profile(dir, game)?.with_context(|| crate::host::no_world(dir))?;
-    store::read_identity(dir)?
-        .context("the key is gone. Restore it from a backup, or join afresh in another folder")?;
+    store::read_identity(dir)?.with_context(|| crate::host::no_key(dir))?;
+    let reader = &Reader::of(dir);
     Options::in_folder(dir)?;
     let storage = Storage {
         free: os::free_space(dir)?,
@@ -57,21 +59,38 @@ async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
     let set_back = written.ok().and_then(|written| written.duration_since(SystemTime::now()).ok());
 
     let mut findings = vec![diagnosis::release(game.id())];
-    findings.extend(diagnosis::disk(&storage));
+    findings.extend(diagnosis::disk(&storage, reader));
     let (answer, damaged_log) = (ask(dir).await, dir.join(store::DAMAGED_LOG_FILE));
-    findings.extend(damaged_log.exists().then(|| diagnosis::damage(dir, answer.as_ref().ok())));
+    findings.extend(damaged_log.exists().then(|| diagnosis::damage(dir, answer.as_ref().ok(), reader)));
     findings.push(diagnosis::clock(set_back.unwrap_or_default()));
     match answer {
         Ok(status) => {
             let others: Vec<_> = status.contact_addrs.iter().map(|addr| addr.ip()).collect();
-            findings.push(diagnosis::reach(&status, &others, profile.listen.port(), profile.invite.is_some()));
-            findings.extend(diagnosis::dht(&status));
-            findings.push(diagnosis::uplink(&status));
-            findings.push(diagnosis::hosting(&status));
-            findings.extend(waiting::sentences(&status).map(|words| Finding::problem("Waiting", words)));
-            findings.extend(alarms(&status).map(|alarm| Finding::problem("History", alarm)));
+            let is_offline = lacks_network(&profile);
+            findings.push(match Silence::of(&status, dir, game) {
+                Some(silence) => diagnosis::silence(&status, silence, reader),
+                None if is_offline => diagnosis::no_network(),
+                None => diagnosis::reach(&status, &others, profile.listen, reader),
+            });
+            findings.extend(diagnosis::dht(&status, reader).filter(|_| !is_offline));
+            findings.push(diagnosis::uplink(&status, reader));
+            findings.push(diagnosis::hosting(&status, profile.invite.is_some(), reader));
+            if let Admission::Rejected { .. } | Admission::Expelled { .. } = status.admission {
+                findings.push(Finding::problem("Invited", format!("Not let in: {}.", status.admission)));
+            }
+            findings.extend(
+                waiting::sentences(&status, None, reader).into_iter().map(|words| Finding::problem("Waiting", words)),
+            );
+            findings.extend(alarms(&status, reader).map(|alarm| Finding::problem("History", alarm)));
         }
-        Err(error) => findings.push(Finding::problem("Peer", format!("{error}."))),
+        Err(error) if matches!(error.downcast_ref(), Some(client::Error::TimedOut)) => {
+            let words = format!(
+                "It does not answer: it is paused, or this machine is overloaded. If that lasts, {}.",
+                reader.restart()
+            );
+            findings.push(Finding::problem("Peer", words))
+        }
+        Err(error) => findings.push(Finding::problem("Peer", format!("{}.", explain(&error, dir)))),
     }
     Ok(findings)
 }

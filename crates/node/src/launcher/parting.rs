@@ -1,0 +1,75 @@
+//! Parting with a world: taking one's avatar to another machine, and taking a folder off the list.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+
+use super::Launcher;
+use super::folders::Number;
+use super::peers::becomes_free;
+use crate::cli::{Client, key};
+
+/// The list is asked for every second or two, and a log that is longer has cells in it.
+const LONGEST_UNUSED_LOG: u64 = 1 << 20;
+
+/// What the other machine needs.
+#[derive(Serialize)]
+pub struct Move {
+    key: String,
+    /// None if the peer was not running, or could make none.
+    invite: Option<String>,
+}
+
+impl Launcher {
+    /// Says goodbye first, since two peers with one key stall each other. `None`, with nothing done, if the world cannot
+    /// do without this machine just now.
+    pub async fn move_away(&self, number: Number) -> Result<Option<Move>> {
+        let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
+        let client = Client::in_folder(&dir).await.ok();
+        let status = async { client.as_ref()?.status().await.ok() }.await;
+        let is_needed =
+            |records: Vec<_>| peer::stored::is_only_copy(&records) || peer::stored::cells_that_depend_on(&records) > 0;
+        if !status.is_some_and(|it| key::has_company(&it))
+            && store::read_whole(&dir).is_ok_and(|it| is_needed(Vec::from_iter(it.0)))
+        {
+            return Ok(None);
+        }
+        let invite = self.peers.ask(&dir, &["invite", "--uses", "1", "--for", "my other machine"]).await?;
+        self.stop_for_good(number).await?;
+        let key = self.peers.ask(&dir, &["key", "export"]).await?;
+        ensure!(key.succeeded, "{}", key.err.trim_start_matches("error: "));
+        Ok(Some(Move { key: key.out, invite: invite.succeeded.then_some(invite.out) }))
+    }
+
+    /// For a join that has led to nothing.
+    pub async fn remove(&self, number: Number) -> Result<()> {
+        let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
+        ensure!(is_unused(&dir), "you have got into this world, so it stays on the list");
+        self.set_aside(number).await
+    }
+
+    /// The folder is kept, since it may have the only copy of a key or of a history.
+    pub async fn set_aside(&self, number: Number) -> Result<()> {
+        self.stop_for_good(number).await?;
+        Ok(std::fs::rename(
+            self.folders.path(number),
+            self.folders.own().join(format!("removed-{:.8}", client::proof::draw())),
+        )?)
+    }
+
+    async fn stop_for_good(&self, number: Number) -> Result<()> {
+        self.peers.stop(number).await;
+        ensure!(
+            becomes_free(&self.folders.path(number)).await,
+            "this world was started outside the launcher. Stop it there first"
+        );
+        Ok(())
+    }
+}
+
+pub fn is_unused(dir: &Path) -> bool {
+    store::left_of_a_world(dir).is_none()
+        && dir.join(store::LOG_FILE).metadata().is_ok_and(|log| log.len() <= LONGEST_UNUSED_LOG)
+        && store::read_whole(dir).is_ok_and(|records| peer::stored::is_unused(&Vec::from_iter(records.0)))
+}

@@ -1,0 +1,99 @@
+/** Keeping one's avatar, by doing just what the launcher says. */
+
+import { existsSync, readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { expect, test } from "vitest";
+import { button } from "./browser";
+import { Machine, twoFriends } from "./machine";
+
+async function more(machine: Machine, title: string, name: string): Promise<void> {
+  await machine.press(title, "Settings");
+  await machine.page.getByText("More", { exact: true }).click();
+  await button(machine.page, name).click();
+}
+
+async function move(machine: Machine, title: string): Promise<void> {
+  await more(machine, title, "Move my avatar to another machine");
+  await button(machine.page, "Leave, and show my key").click();
+}
+
+async function carryKey(from: Machine, to: Machine): Promise<void> {
+  await to.page.getByLabel("Avatar").selectOption("One from another machine");
+  await to.page.getByLabel("Secret key").fill(await from.page.getByLabel("Secret key").inputValue());
+  await to.submit();
+}
+
+test("a lone founder moves, and takes her world along", async () => {
+  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
+  const { player } = await ada.say("before");
+  await move(ada, "Skyhaven");
+  await ada.page.getByRole("dialog").getByText("no friend is here").waitFor();
+  await ada.screenshot("move-alone");
+  const [backup] = await Promise.all([
+    ada.page.waitForEvent("download"),
+    button(ada.page, "Leave, and back it up").click(),
+  ]);
+  await laptop.fill("Found a world from a backup", { "Your name": "Ada" });
+  await laptop.page.locator("input[type=file]").setInputFiles(await backup.path());
+  await carryKey(ada, laptop);
+  expect(await laptop.say("after")).toEqual({ player, chat: ["before", "after"] });
+});
+
+test("beside a friend, the old machine leaves by itself, and the new one plays at once", async () => {
+  const [[ada, bo], laptop] = [await twoFriends(), await new Machine(3).start()];
+  const { player } = await ada.say("before");
+  await move(ada, "Skyhaven");
+  const invite = await ada.page.getByRole("textbox", { name: "Invite" }).inputValue();
+  await ada.card("Skyhaven").getByText("Not hosting").waitFor();
+  await ada.screenshot("move");
+  await laptop.fill("Join a world", { "Your name": "Ada" });
+  await laptop.page.getByLabel("Invite").focus();
+  await laptop.page.keyboard.insertText(`${invite.replace(/.{1,60}/g, "> $&\n")}see you`);
+  await carryKey(ada, laptop);
+  expect(await laptop.say("after")).toEqual({ player, chat: ["before", "after"] });
+  await bo.say("welcome back");
+});
+
+test("whoever left last is told in the dialog that the world needs this machine, and is shown no key", async () => {
+  const [ada, bo] = await twoFriends();
+  await bo.post("worlds/1/leave", null);
+  await ada.post("worlds/1/leave", null);
+  await move(ada, "Skyhaven");
+  await ada.page.getByRole("dialog").getByText("cannot go on without this machine").waitFor();
+  expect(await ada.page.getByLabel("Secret key").count()).toBe(0);
+});
+
+test("joining a world that one has already says so, and saves the settings that were chosen beside the others", async () => {
+  const [ada, bo] = await twoFriends();
+  await ada.fill("Join a world", { Invite: await bo.invite("Ada's"), "World's title": "Ours" });
+  await ada.page.getByLabel("Disk at most").selectOption("2 GB");
+  await button(ada.page, "Join").click();
+  await ada.page.getByRole("dialog", { name: "You are in this world already" }).waitFor();
+  await ada.card("Ours").waitFor();
+  const config = readFileSync(join(ada.folder(), "config.toml"), "utf8").trim().split("\n");
+  expect(config.sort()).toEqual(["always-on = true", 'max-disk = "2GB"', 'max-upload = "2mbit"']);
+});
+
+test("a machine that is said to hold another history joins afresh, with its avatar, and keeps the old folder", async () => {
+  const [ada, bo] = await twoFriends();
+  const { player } = await bo.say("before");
+  // A real fork takes a whole disk that is rolled back, so the page is only told of one.
+  await bo.page.route("**/api/worlds", async (route) => {
+    if (route.request().method() !== "GET") return route.continue();
+    const response = await route.fetch({
+      url: route
+        .request()
+        .url()
+        .replace(/\w+\.localhost/, "127.0.0.1"),
+    });
+    await route.fulfill({ body: (await response.text()).replace('"has_forked":false', '"has_forked":true') });
+  });
+  const invite = await ada.invite("Skyhaven");
+  await more(bo, "Ada's", "Join afresh");
+  await bo.page.getByRole("textbox", { name: "Invite" }).fill(invite);
+  await bo.page.unrouteAll({ behavior: "wait" });
+  await bo.submit();
+  expect(await bo.say("after")).toEqual({ player, chat: ["before", "after"] });
+  const [kept] = readdirSync(bo.folder("-launcher")).filter((name) => name.startsWith("removed-"));
+  expect(existsSync(join(bo.folder("-launcher"), kept!, "log"))).toBe(true);
+});
