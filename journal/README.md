@@ -332,7 +332,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 252: [Fewer than 1,024 expulsions were kept (open beyond 4,500 inviters)](bug-252-fewer-expulsions-were-kept.md)
 - 253: [A caller whom a lonely peer had dialled gave it a false address](bug-253-dialled-caller-names-the-address.md)
 - 254: [A replica from before the annals raises a false alarm (open)](bug-254-false-alarm-beyond-the-annals.md)
-- 255: [An expelled only guest's new key played while the maker's home was silent (open for open invites)](bug-255-new-key-while-the-home-is-silent.md)
+- 255: [An expelled only guest's new key played while the maker's home was silent](bug-255-new-key-while-the-home-is-silent.md)
 - 256: [A player who met his own copy had every item twice](bug-256-copies-that-meet-double-their-items.md)
 - 257: [`expel` on a full disk did not say why it failed](bug-257-expel-on-a-full-disk.md)
 - 258: [A cell that had once been too big for a peer was refused for good](bug-258-too-big-for-good.md)
@@ -368,7 +368,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 288: [`expel` spared in words whom it put out](bug-288-forecast-differs-from-the-expulsion.md)
 - 289: [`invites --json` passed a part for the whole](bug-289-invites-in-json-hid-a-gap.md)
 - 290: [A letter went to whoever's key began with the word](bug-290-any-word-began-a-key.md)
-- 291: [A key that moved by an unrecorded long invite is called expelled, and plays on (open)](bug-291-unrecorded-move-escapes-expel.md)
+- 291: [A key that moved by an unrecorded long invite was called expelled, and played on](bug-291-unrecorded-move-escapes-expel.md)
 - 292: [A voter that was shed unawares says that a stall has no known cause (open)](bug-292-shed-voter-knows-no-cause.md)
 - 293: [A transfer that was delivered has not ended at its source](bug-293-delivered-transfer-has-not-ended.md)
 - 292: [A voter that was shed unawares says that a stall has no known cause](bug-292-shed-voter-knows-no-cause.md)

@@ -21,4 +21,4 @@ the command succeeds, but it says "Out, unless they also came by another invite"
 
 **Cost.** The API has a new request, and a guest has a new field, `has_moved`. Every expulsion reads the whole tree, for 10 s at most, so in a large world it always has the caveat. With all cells silent `expel` takes 16 s.
 
-**What is left** is [bug 291](bug-291-unrecorded-move-escapes-expel.md).
+**What was left** is [bug 291](bug-291-unrecorded-move-escapes-expel.md).

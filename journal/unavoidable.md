@@ -121,9 +121,9 @@ The only known guest of an open invite has been expelled, and the maker's home c
 - In one past, it is a friend whom the cell admitted while the signer was away. It must play, and its votes may be what that cell needs to answer again.
 - In the other, the expelled guest has signed it.
 
-The two lineages are alike, and only the cell knows. So the key plays until the cell answers. A signer who would rather lose such a friend can expel the whole invite.
+The two lineages are alike, and only the cell knows. So until it answers, the key waits if the signer had followed that cell in its present run, and plays otherwise. A signer who would rather lose such a friend can expel the whole invite.
 
-`expulsions::so_does_that_of_an_open_one` shows the new key, and is expected to fail. `a_fellow_guest_who_came_while_the_signer_was_away_is_not_expelled_with_one_who_seems_the_only_one` shows the other past.
+`expulsions::so_does_that_of_an_open_one` shows the new key. `a_fellow_guest_who_came_while_the_signer_was_away_is_not_expelled_with_one_who_seems_the_only_one` shows the other past.
 
 ## An item whose departure was given up
 

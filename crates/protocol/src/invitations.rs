@@ -67,6 +67,8 @@ pub struct Forecast {
     pub uncertain: Vec<Guest>,
     /// They are put out, but also came by another invite, which may let them back in.
     pub may_return: Vec<Guest>,
+    /// All the tree was read, and they did not answer. An invite by which they have begun to join may let them in.
+    pub unconfirmed: Vec<Guest>,
     /// The places to which guests of the targets have moved, and which `expel` takes too.
     pub followed: Vec<Expellee>,
     /// False if some of the tree could not be read in time. Then more may go, and any who seem `gone` may stay.
@@ -83,7 +85,7 @@ pub enum Admission {
     #[error("{why}. Ask for a new invite, and join with that")]
     Rejected { why: Rejection },
     #[error(
-        "player {by:.8} has expelled you, or somebody through whom you were invited. Only another invite lets you back in"
+        "player {by:.8} has expelled you, or somebody through whom you were invited. Ask for a new invite to come back"
     )]
     Expelled { by: PeerId },
 }
@@ -104,4 +106,6 @@ pub enum Rejection {
     Expelled,
     #[error("the cell that keeps your invite has no room for more of its maker's guests")]
     Full,
+    #[error("your invite was made before you were expelled")]
+    Outdated,
 }

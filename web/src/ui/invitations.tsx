@@ -31,12 +31,13 @@ const CLOSED: Record<Rejection, string> = {
   withdrawn: "withdrawn",
   expelled: "closed by an expulsion",
   full: "full",
+  outdated: "older than your expulsion",
 };
 
 /** Why this peer may not play. */
 export function notAdmitted(admission: Admission): string {
   if (admission.state === "expelled")
-    return "You have been expelled from this world, or somebody through whom you came has. Only another invite lets you back in.";
+    return "You have been expelled from this world, or somebody through whom you came has. Ask for a new invite to come back.";
   if (admission.state === "rejected")
     return `Your invite is ${CLOSED[admission.why]}. Ask for a new one, and join with that.`;
   return "Waiting for your invite to be accepted…";
@@ -227,6 +228,7 @@ function caveat(forecast: Forecast | null): string {
       "also came by another invite, and plays on by that if they use it, which is not known",
     ),
     ...each(forecast?.may_return, "is out, but also came by another invite, which may let them back in"),
+    ...each(forecast?.unconfirmed, "did not answer, and is out unless they have begun to join by another invite"),
     ...(forecast?.is_complete ? [] : [doubt]),
   ].join(" ");
 }

@@ -117,8 +117,9 @@ async fn expel(client: &Client, tree: &Tree, who: &str, yes: bool) -> Result<Str
     targets.retain(|(invite, _)| invite.is_below_you);
     ensure!(!targets.is_empty(), "only whoever invited them can expel them, or somebody above");
     let target = |&(invite, guest): &(&Invitation, _)| Expellee { maker: invite.maker, invite: invite.id, guest };
-    let Forecast { gone, staying, uncertain, may_return, followed, is_complete } =
+    let Forecast { gone, staying, uncertain, may_return, mut unconfirmed, followed, is_complete } =
         client.forecast(targets.iter().map(target).collect()).await?;
+    unconfirmed.retain(|guest| gone.iter().any(|it| it.peer == guest.peer));
     let names = if gone.is_empty() { "nobody so far".into() } else { list(gone.iter().map(named)) };
     let invites = targets.iter().map(|(invite, _)| invite.id).chain(followed.iter().map(|it| it.invite));
     let invites = list(invites.map(|id| format!("{:.8}", id.0)));
@@ -135,7 +136,8 @@ async fn expel(client: &Client, tree: &Tree, who: &str, yes: bool) -> Result<Str
                  plays on by that{doubt}. See `driftmoor invites --all`"
             );
         }
-        let fate = if is_complete { "Expelled" } else { "Out, unless they also came by another invite" };
+        let is_certain = is_complete && unconfirmed.is_empty();
+        let fate = if is_certain { "Expelled" } else { "Out, unless they also came by another invite" };
         sheet.line(&format!("{fate}: {names}. Invite {invites} is closed."));
         sheet.line("Keep this peer online for a minute, so that the others hear of it.");
     } else {
@@ -150,6 +152,7 @@ async fn expel(client: &Client, tree: &Tree, who: &str, yes: bool) -> Result<Str
     }
     for (guests, fate) in [
         (may_return, "Put out, but they also came by another invite, which may let them back in"),
+        (unconfirmed, "They did not answer, so they may have begun to join by another invite, which would let them in"),
         (staying, "Not expelled, since they play by another invite"),
         (uncertain, "Out, unless they use another invite that they also came by, which is not known"),
     ] {

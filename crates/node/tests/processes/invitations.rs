@@ -362,6 +362,26 @@ async fn nobody_is_called_expelled_while_the_cell_of_its_other_invite_is_silent(
 }
 
 #[tokio::test]
+async fn an_absent_player_is_called_expelled_only_if_no_older_invite_lets_its_key_in() {
+    let mut world = World::of(3).await;
+    let guest = world.join(2).await;
+    let (older, key) = (invite(&world, 1, &[]).await, world.client(guest).player().to_string());
+    world.stop(guest, Signal::TERM).await;
+    let ran = world.cli(2, &["expel", &key]).await;
+    assert!(ran.out.contains("may have begun to join by another invite"), "{ran:?}");
+    let ran = world.cli(0, &["expel", &key, "--yes"]).await;
+    assert!(ran.out.contains("Expelled: P3 (") && !ran.out.contains("another invite"), "{ran:?}");
+
+    std::fs::remove_file(world.folder(guest).join(store::LOG_FILE)).unwrap();
+    world.start(guest, &["join", &older]);
+    wait_until_expelled(&world, guest).await;
+    world.stop(guest, Signal::TERM).await;
+    let newer = invite(&world, 1, &[]).await;
+    world.start(guest, &["join", &newer]);
+    eventually("a pardon", async || (verdict_on(&world, guest).await == Admission::Admitted).then_some(())).await;
+}
+
+#[tokio::test]
 async fn a_list_of_invites_in_json_says_that_there_may_be_more() {
     let mut world = World::of(3).await;
     world.settled(0).await;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use protocol::Rejection;
-use wire::{CellId, Chain, Code, Invite, Lineage, Stub, Time};
+use wire::{CellId, Chain, Code, Invite, Lineage, PeerId, Stub, Time};
 
 use crate::cell::{MAX_LABEL, tree};
 use crate::env::Env;
@@ -34,10 +34,9 @@ impl Applicant {
     pub fn new(net: &Net, invite: &Invite, name: &str) -> Option<Self> {
         let (maker, code, name) = (invite.maker()?, invite.code, name.chars().take(MAX_LABEL).collect());
         let (proof, permit) = (code.prove(net.me.id), invite.permit.clone());
-        let (cell, application) =
-            (tree::home_of(&net.world, maker), Application { maker, code: code.id(), proof, name, permit });
+        let application = Application { maker, code: code.id(), proof, name, permit, pardoned: invite.expelled };
         Some(Self {
-            cell,
+            cell: tree::home_of(&net.world, maker),
             code,
             application,
             rejection: None,
@@ -65,6 +64,18 @@ impl Applicant {
         (self.rejection, self.is_unanswered, self.wake) = (Some(why), false, now + ASK_AFTER_REJECTION);
     }
 
+    /// Who has expelled this key since the invite was made, if that bars it from the invite.
+    pub fn expeller(&self, net: &Net) -> Option<PeerId> {
+        let barring = |maker| net.lineages.expulsions.unpardoned(net.me.id, self.application.pardoned, maker);
+        let any = barring(None)?.by;
+        // Only the cell knows who is above the maker of a short invite.
+        let Some(permit) = &self.application.permit else {
+            return (self.rejection == Some(Rejection::Outdated)).then_some(any);
+        };
+        let maker = permit.maker.verify(&net.world)?;
+        barring(Some(&maker)).map(|it| it.by)
+    }
+
     /// Puts the halves together.
     pub fn sign(&self, net: &Net, maker: &Chain, stub: &Stub) -> Option<Lineage> {
         stub.admit(&net.world, &maker.verify(&net.world)?, self.code, net.me.id)
@@ -73,7 +84,7 @@ impl Applicant {
     /// A lineage from a long invite, once it is plain that the cell does not answer.
     pub fn go_ahead(&mut self, net: &Net) -> Option<Lineage> {
         let is_due = net.now >= net.booted + PATIENCE && self.rejection.is_none() && !self.has_gone_ahead;
-        let permit = self.application.permit.as_ref().filter(|_| is_due)?;
+        let permit = self.application.permit.as_ref().filter(|_| is_due && self.expeller(net).is_none())?;
         self.sign(net, &permit.maker, &permit.stub).inspect(|_| self.has_gone_ahead = true)
     }
 }

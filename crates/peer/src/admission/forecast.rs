@@ -2,7 +2,8 @@
 //!
 //! An expulsion takes a place in the tree of invites, and a key may have several. The lineage that it last showed this peer
 //! does not tell, for it may have moved since. So every maker's home cell is asked, from the founder down.
-//! The cells know which places a key has. Only its own peer knows which it uses, so that is asked too.
+//! The cells know which places a key has. Only its own peer knows which it uses, and whether it has begun to join by an
+//! invite that has yet to record it, so that is asked too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -84,9 +85,10 @@ impl Walk {
         self.questioned.contains_key(&peer) && self.shown.insert(peer)
     }
 
-    /// Asks those who lose one place and keep another which they use. Returns whether an answer is still awaited.
+    /// Asks those who lose a place which they use. Returns whether an answer is still awaited.
     pub fn question(&mut self, net: &mut Net) -> bool {
-        for Guest { peer, .. } in self.forecast(&net.lineages).uncertain {
+        let Forecast { uncertain, unconfirmed, .. } = self.forecast(&net.lineages);
+        for Guest { peer, .. } in uncertain.into_iter().chain(unconfirmed) {
             let is_due = self.questioned.len() < MAX_QUESTIONED && !self.questioned.contains_key(&peer);
             if let Some(contact) = net.links.contact(peer).filter(|_| is_due) {
                 self.questioned.insert(peer, net.now);
@@ -111,14 +113,14 @@ impl Walk {
     pub fn forecast(&self, lineages: &Lineages) -> Forecast {
         let followed = self.followed(lineages);
         let targets = [&self.targets[..], &followed].concat();
-        let (mut losers, mut controllers) = (Vec::new(), BTreeSet::new());
+        let (mut losers, mut with_a_place_left) = (Vec::new(), BTreeSet::new());
         for (maker, invite) in &self.invites {
             let is_maker_taken = takes_lineage(&targets, maker);
             for guest in &invite.guests {
                 if is_maker_taken || takes(&targets, invite.id, guest.peer) {
                     losers.push(guest);
                 } else if guest.expelled_by.is_none() {
-                    controllers.insert(guest.peer);
+                    with_a_place_left.insert(guest.peer);
                 }
             }
         }
@@ -126,6 +128,12 @@ impl Walk {
         // Whoever is below this peer could push out an expulsion that it has signed, so that one is worth repeating.
         let is_final = |by| own.is_some_and(|own| own.passes_through(by));
         let is_complete = self.asked.iter().chain(&self.unasked).all(|maker| self.answered.contains(maker));
+        // An expulsion bars the key that it names from the older invites below its signer, and all are below the founder.
+        let is_barred = |peer| {
+            let founder = own.filter(|own| own.inviter().is_none()).map(Lineage::peer);
+            let mut naming = targets.iter().filter(|it| it.guest == Some(peer));
+            founder.is_some_and(|me| naming.any(|it| !lineages.expulsions.could_be_mistaken(me, it.invite, peer)))
+        };
         let mut forecast = Forecast { followed, is_complete, ..Forecast::default() };
         for guest @ &Guest { peer, .. } in losers {
             let is_last_shown_left =
@@ -134,7 +142,7 @@ impl Walk {
             let is_founder =
                 own.is_some_and(|own| own.ancestry().any(|it| it.inviter().is_none() && it.peer() == peer));
             let is_known = self.shown.contains(&peer) || own.is_some_and(|own| own.peer() == peer);
-            let has_another = is_last_shown_left || controllers.contains(&peer);
+            let has_another = is_last_shown_left || with_a_place_left.contains(&peer);
             let name_in = |list: &mut Vec<Guest>| {
                 if list.iter().all(|it| it.peer != peer) {
                     list.push(guest.clone());
@@ -145,6 +153,7 @@ impl Walk {
             } else if has_another && !is_known {
                 name_in(&mut forecast.uncertain);
             } else {
+                (is_complete && !is_known && !is_barred(peer)).then(|| name_in(&mut forecast.unconfirmed));
                 has_another.then(|| name_in(&mut forecast.may_return));
                 (!guest.expelled_by.is_some_and(is_final)).then(|| name_in(&mut forecast.gone));
             }

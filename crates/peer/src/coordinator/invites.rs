@@ -8,7 +8,7 @@ use wire::{Chain, CodeId, Contact, PeerId, Permit, Stub};
 
 use super::{Coordinator, Desk, Question};
 use crate::cell::{Command, InviteChange, MAX_LABEL, tree};
-use crate::message::{Answer, Application, InviteRequest};
+use crate::message::{AdmissionTalk, Answer, Application, InviteRequest, Message};
 
 impl Coordinator {
     pub(super) fn on_invite_request(&mut self, desk: &mut Desk, from: Contact, serial: u32, request: InviteRequest) {
@@ -63,14 +63,18 @@ impl Coordinator {
     }
 
     pub(super) fn on_application(&mut self, desk: &mut Desk, from: Contact, application: Application) {
-        let Application { maker, code, proof, name, permit } = application;
+        let Application { maker, code, proof, name, permit, pardoned } = application;
         let is_waiting =
             |(asker, it, _): &(Contact, _, _)| asker.id == from.id && matches!(it, Question::Admission(..));
         if self.questions.iter().any(is_waiting) || !code.is_held_by(from.id, &proof) {
             return;
         }
         let is_its_own = |it: &Permit| it.stub.code == code && it.maker.peer() == maker;
-        let verdict = match (verdict(desk, from.id, maker, code), permit.filter(|permit| is_its_own(permit))) {
+        let permit = permit.filter(|permit| is_its_own(permit));
+        let chain =
+            desk.state.invites.find(maker, code).map(|(chain, _)| chain).or(permit.as_ref().map(|it| &it.maker));
+        let lineage = chain.and_then(|chain| chain.verify(&desk.env.net.world));
+        let verdict = match (verdict(desk, from.id, maker, code), permit) {
             (Some(Err(Rejection::Unknown)), Some(permit)) => self.record(desk, permit).err().map(Err),
             // A new coordinator may have yet to apply the permit.
             (Some(Err(Rejection::Unknown)), None) => None,
@@ -78,6 +82,16 @@ impl Coordinator {
         };
         if let Some(verdict) = verdict {
             return desk.env.net.answer(&from, self.cell, Answer::Admission(verdict));
+        }
+        let net = &mut desk.env.net;
+        if let Some(expulsion) = net.lineages.expulsions.unpardoned(from.id, pardoned, lineage.as_ref()) {
+            // A peer without a lineage hears no gossip.
+            net.send(
+                &from,
+                Message::Admission(AdmissionTalk::Expulsions { expulsions: vec![expulsion], is_news: true }),
+            );
+            let why = if lineage.is_some() { Rejection::Outdated } else { Rejection::Unknown };
+            return net.answer(&from, self.cell, Answer::Admission(Err(why)));
         }
         let (now, date, name) = (desk.env.net.now, desk.env.net.date(), name.chars().take(MAX_LABEL).collect());
         let change = InviteChange::Use { maker, code, guest: from.id, name, date: date.as_secs() };

@@ -172,6 +172,11 @@ impl Host {
         self.replicas.get(&cell).is_some_and(|replica| replica.group.config().on_peer(peer).is_some())
     }
 
+    /// Whether our replica's log has grown in this run, as it does not while its group is out of reach.
+    pub fn has_followed(&self, cell: CellId) -> bool {
+        self.replicas.get(&cell).is_some_and(|replica| replica.group.last_index() > replica.first_end)
+    }
+
     pub fn on_peers_found(&mut self, env: &mut Env, lookup: LookupId, quest: Quest, closest: Vec<Contact>) {
         match quest {
             Quest::Recruits(cell) => {

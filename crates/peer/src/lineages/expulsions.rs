@@ -9,9 +9,6 @@ use wire::{Branch, Hash, Identity, Lineage, Map, PeerId, World, encode, encoded_
 use super::tree::{StoredTree, Tree};
 use crate::message::{Expulsion, ExpulsionId};
 
-const PURPOSE: &str = "driftmoor expulsion";
-/// The same, by a signer who knew of no other guest of the invite, and could not ask its cell.
-const PURPOSE_TO_REVIEW: &str = "driftmoor expulsion to review";
 /// Every peer keeps them all. Beyond this, the branch that has signed the most loses one.
 const MAX_EXPULSIONS: usize = 1024;
 /// In the lineages of their makers, each counted once. With this many the set fills 1 MB.
@@ -25,17 +22,55 @@ pub(crate) struct StoredExpulsions {
     all: Vec<Expulsion<usize>>,
 }
 
+/// An invite, and one who came by it or else all.
 type Target = (Branch, Option<PeerId>);
+/// Whom an expulsion takes, and if that is more than the guest whom it names, that guest and why.
+type Key = (Target, Option<(PeerId, Scope)>);
+
+/// What an expulsion of a guest does to the other keys of its invite. Only the signature says which, so that it outlasts
+/// the signer's disk, and nobody else can change it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub(crate) enum Scope {
+    /// Nothing.
+    Named,
+    /// Nothing yet. The signer takes them too, unless the invite's cell has recorded another guest.
+    ToReview,
+    /// The same, but they are refused until the signer has asked that cell.
+    Suspending,
+    /// They go with it.
+    WithInvite,
+}
+
+impl Scope {
+    const ALL: [Self; 4] = [Self::Named, Self::WithInvite, Self::ToReview, Self::Suspending];
+
+    fn purpose(self) -> &'static str {
+        match self {
+            Self::Named => "driftmoor expulsion",
+            Self::ToReview => "driftmoor expulsion to review",
+            Self::Suspending => "driftmoor expulsion that suspends its invite",
+            Self::WithInvite => "driftmoor expulsion with its invite",
+        }
+    }
+}
 
 impl ExpulsionId {
-    fn of(target: Target, depth: usize) -> Self {
-        Self(Hash::of(&encode(&(target, depth))).0.as_chunks().0[0])
+    fn of(key: Key, depth: usize) -> Self {
+        Self(Hash::of(&encode(&(key, depth))).0.as_chunks().0[0])
     }
 }
 
 /// Its part of a [filter](Expulsions::filter).
 fn bits_of(target: &Target) -> u64 {
     Hash::of(&encode(target)).0[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
+}
+
+fn filter_of<'a>(expulsions: impl Iterator<Item = &'a Verified>) -> u64 {
+    expulsions.fold(0, |bits, it| bits | bits_of(&it.named))
+}
+
+fn is_in(filter: u64, target: &Target) -> bool {
+    bits_of(target) & !filter == 0
 }
 
 /// The two that would take this peer itself.
@@ -55,15 +90,16 @@ struct Verified {
     depth: usize,
     /// What it costs to pass on, in bytes.
     weight: usize,
-    is_to_review: bool,
+    scope: Scope,
+    named: Target,
     signed: Expulsion<Lineage>,
 }
 
 #[derive(Default)]
 pub(crate) struct Expulsions {
-    all: BTreeMap<Target, Verified>,
+    all: BTreeMap<Key, Verified>,
     /// In the order in which they are passed on.
-    turns: Vec<Target>,
+    turns: Vec<Key>,
     digest: Option<Hash>,
 }
 
@@ -76,31 +112,27 @@ impl<Maker> Expulsion<Maker> {
 impl Expulsion {
     /// It counts only if `by` is in the maker's lineage.
     pub fn sign(by: &Identity, maker: &Lineage, invite: PeerId, guest: Option<PeerId>) -> Self {
-        Self::sign_for(PURPOSE, by, maker, invite, guest)
+        Self::sign_with(Scope::Named, by, maker, invite, guest)
     }
 
-    /// Of one guest, whose whole invite is to follow unless its cell has recorded another. The signature keeps that
-    /// intention, so it outlasts the signer's disk, and nobody else can add it.
-    pub fn sign_to_review(by: &Identity, maker: &Lineage, invite: PeerId, guest: PeerId) -> Self {
-        Self::sign_for(PURPOSE_TO_REVIEW, by, maker, invite, Some(guest))
-    }
-
-    fn sign_for(purpose: &str, by: &Identity, maker: &Lineage, invite: PeerId, guest: Option<PeerId>) -> Self {
-        let signature = by.sign(purpose, &encode(&(maker.branch_of(invite), guest)));
+    pub fn sign_with(scope: Scope, by: &Identity, maker: &Lineage, invite: PeerId, guest: Option<PeerId>) -> Self {
+        let signature = by.sign(scope.purpose(), &encode(&(maker.branch_of(invite), guest)));
         Self { maker: maker.chain(), invite, guest, by: by.id(), signature }
     }
 
-    fn verify(&self, world: &World) -> Option<(Target, Verified)> {
+    fn verify(&self, world: &World) -> Option<(Key, Verified)> {
         let Self { invite, guest, by, signature, .. } = *self;
         let maker = self.maker.verify(world)?;
-        let target = (maker.branch_of(invite), guest);
+        let named @ (branch, _) = (maker.branch_of(invite), guest);
         let signer = maker.ancestry().filter(|lineage| lineage.peer() == by).last()?.clone();
-        let depth = signer.depth();
-        let id = ExpulsionId::of(target, depth);
-        let purpose =
-            [PURPOSE, PURPOSE_TO_REVIEW].into_iter().find(|it| by.signed(it, &encode(&target), &signature))?;
-        let (weight, is_to_review) = (encoded_len(self).max(SHARE), purpose == PURPOSE_TO_REVIEW);
-        Some((target, Verified { id, signer, depth, weight, is_to_review, signed: self.with(maker) }))
+        let scope = Scope::ALL.into_iter().find(|it| by.signed(it.purpose(), &encode(&named), &signature))?;
+        let key = match scope {
+            Scope::Named | Scope::ToReview => (named, None),
+            Scope::Suspending | Scope::WithInvite => ((branch, None), Some((guest?, scope))),
+        };
+        let (depth, weight) = (signer.depth(), encoded_len(self).max(SHARE));
+        let id = ExpulsionId::of(key, depth);
+        Some((key, Verified { id, signer, depth, weight, scope, named, signed: self.with(maker) }))
     }
 }
 
@@ -130,18 +162,44 @@ impl Expulsions {
 
     /// Nobody below that one can push its expulsion out.
     fn highest_signer(&self, targets: impl Iterator<Item = Target>) -> Option<PeerId> {
-        targets.filter_map(|target| self.all.get(&target)).min_by_key(|it| it.depth).map(|it| it.signed.by)
+        targets.flat_map(|target| self.taking(target)).min_by_key(|it| it.depth).map(|it| it.signed.by)
+    }
+
+    fn taking(&self, target: Target) -> impl Iterator<Item = &Verified> {
+        self.all.range((target, None)..).take_while(move |((it, _), _)| *it == target).map(|(_, it)| it)
+    }
+
+    /// If this lineage is refused only until a maker's home cell has answered, that maker.
+    pub fn suspended_under(&self, lineage: &Lineage) -> Option<PeerId> {
+        let taking = || targets_of(lineage).flat_map(|target| self.taking(target));
+        let may_spare = |it: &Verified| it.scope == Scope::Suspending && targets_of(lineage).all(|own| own != it.named);
+        taking().next().filter(|_| taking().all(may_spare)).map(|it| it.signed.maker.peer())
     }
 
     /// Whether anybody who came by this invite has been expelled. It admits no more then, since that peer has its code.
     pub fn closes(&self, branch: Branch) -> bool {
-        self.all.range((branch, None)..).next().is_some_and(|((first, _), _)| *first == branch)
+        self.all.range(((branch, None), None)..).next().is_some_and(|(_, it)| it.named.0 == branch)
     }
 
-    /// The maker, the invite's key and the guest of each that `signer` has signed to review.
-    pub fn to_review(&self, signer: PeerId) -> impl Iterator<Item = (&Lineage, PeerId, PeerId)> {
-        let own = self.all.values().filter(move |it| it.is_to_review && it.signed.by == signer);
-        own.filter_map(|it| Some((&it.signed.maker, it.signed.invite, it.signed.guest?)))
+    /// An expulsion that keeps `key` from coming in by an invite: one that names it, that is not in the invite's
+    /// [`filter`](Self::filter), and whose signer is the invite's maker or above. With no `maker`, any signer counts.
+    pub fn unpardoned(&self, key: PeerId, filter: u64, maker: Option<&Lineage>) -> Option<Expulsion> {
+        let mut own = self.all.values().filter(|it| it.signed.guest == Some(key) && !is_in(filter, &it.named));
+        let found = own.find(|it| maker.is_none_or(|maker| maker.passes_through(it.signed.by)))?;
+        Some(found.signed.with(found.signed.maker.chain()))
+    }
+
+    /// Whether an invite from before `signer` expelled this guest may pass for a later one, by a false hit in its filter.
+    pub fn could_be_mistaken(&self, signer: PeerId, branch: Branch, guest: PeerId) -> bool {
+        let named = (branch, Some(guest));
+        is_in(filter_of(self.all.values().filter(|it| (it.named, it.signed.by) != (named, signer))), &named)
+    }
+
+    /// The maker, the invite's key, the guest and the scope of each that `signer` has yet to ask a cell about.
+    pub fn to_review(&self, signer: PeerId) -> impl Iterator<Item = (&Lineage, PeerId, PeerId, Scope)> {
+        let is_open = |it: &Verified| matches!(it.scope, Scope::ToReview | Scope::Suspending);
+        let own = self.all.values().filter(move |it| is_open(it) && it.signed.by == signer);
+        own.filter_map(|it| Some((&it.signed.maker, it.signed.invite, it.signed.guest?, it.scope)))
     }
 
     /// The same at any two peers that know the same. `None` in a world where nobody has been expelled.
@@ -151,12 +209,12 @@ impl Expulsions {
 
     /// A Bloom filter, short enough for an invite. With ten in it, it takes one in twenty others for its own.
     pub fn filter(&self) -> u64 {
-        self.all.keys().fold(0, |bits, target| bits | bits_of(target))
+        filter_of(self.all.values())
     }
 
     /// Whether whoever made `filter` may have known this lineage to be expelled.
     pub fn may_be_in(filter: u64, lineage: &Lineage) -> bool {
-        targets_of(lineage).map(|target| bits_of(&target)).any(|bits| filter & bits == bits)
+        targets_of(lineage).any(|target| is_in(filter, &target))
     }
 
     pub fn ids(&self) -> Vec<ExpulsionId> {
@@ -167,7 +225,7 @@ impl Expulsions {
 
     /// Those of the branches that have signed least come first, so that a flood holds up only itself.
     pub fn in_turn(&self, is_wanted: impl Fn(&ExpulsionId) -> bool) -> impl Iterator<Item = (ExpulsionId, Expulsion)> {
-        let wanted = self.turns.iter().map(|target| &self.all[target]).filter(move |it| is_wanted(&it.id));
+        let wanted = self.turns.iter().map(|key| &self.all[key]).filter(move |it| is_wanted(&it.id));
         wanted.map(|it| (it.id, it.signed.with(it.signed.maker.chain())))
     }
 
@@ -179,9 +237,9 @@ impl Expulsions {
     /// Returns those that are new. It stops at a forgery, so a sender's signatures are checked in vain only once.
     pub fn merge(&mut self, world: &World, expulsions: &[Expulsion]) -> Vec<Expulsion> {
         let (before, mut has_changed) = (self.ids(), false);
-        for (target, verified) in expulsions.iter().map_while(|expulsion| expulsion.verify(world)) {
-            if self.all.get(&target).is_none_or(|known| verified.depth < known.depth) {
-                self.all.insert(target, verified);
+        for (key, verified) in expulsions.iter().map_while(|expulsion| expulsion.verify(world)) {
+            if self.all.get(&key).is_none_or(|known| verified.depth < known.depth) {
+                self.all.insert(key, verified);
                 has_changed = true;
             }
         }
@@ -189,8 +247,8 @@ impl Expulsions {
             return Vec::new();
         }
         self.drop_the_moot();
-        while let Some(target) = self.one_too_many() {
-            self.all.remove(&target);
+        while let Some(key) = self.one_too_many() {
+            self.all.remove(&key);
         }
         self.turns = self.ranked(Vec::from_iter(self.all.values().map(|it| it.weight)));
         self.digest = Some(Hash::of(&encode(&self.ids())));
@@ -204,23 +262,29 @@ impl Expulsions {
         (tree, places)
     }
 
-    /// An expulsion inside a branch that has been expelled says nothing more. But a signer can push out its own, so
-    /// it must not stand in for that of anybody above it.
+    /// An expulsion of an invite inside a branch that has been expelled says nothing more. One that names a key also bars it
+    /// from other invites, so it stays until its signer is out, or it has been reviewed. But a signer can push out its own,
+    /// so none stands in for that of anybody above its signer.
     fn drop_the_moot(&mut self) {
         let (tree, places) = self.makers();
-        let depth_of = |target| self.all.get(&target).map(|it| it.depth);
-        let highest = Vec::from_iter(tree.lineages().map(|it| own_targets_of(it).filter_map(depth_of).min()));
-        let is_moot = |((&(branch, guest), it), place): ((&Target, &Verified), usize)| {
-            let wider = tree.path(place).map(|place| highest[place]).chain(guest.map(|_| depth_of((branch, None))));
-            wider.flatten().any(|depth| depth <= it.depth).then_some((branch, guest))
+        let lasting = |target| self.taking(target).filter(|it| it.scope != Scope::Suspending);
+        let highest_signer = |it| own_targets_of(it).flat_map(lasting).map(|it| it.depth).min();
+        let expelled = Vec::from_iter(tree.lineages().map(|it| highest_signer(it).map(|by| (it.depth(), by))));
+        let is_moot = |((&key, it), place): ((&Key, &Verified), usize)| {
+            let mut above = tree.path(place).filter_map(|place| expelled[place]);
+            let (branch, Some(_)) = it.named else { return above.any(|(_, by)| by <= it.depth).then_some(key) };
+            let mut alike = [(branch, None), it.named].into_iter().flat_map(lasting);
+            let settles = |other: &Verified| other.named == it.named && other.id != it.id && other.depth <= it.depth;
+            let is_settled = it.scope != Scope::WithInvite && alike.any(settles);
+            (is_settled || above.any(|(depth, _)| depth <= it.depth)).then_some(key)
         };
-        for target in Vec::from_iter(self.all.iter().zip(places).filter_map(is_moot)) {
-            self.all.remove(&target);
+        for key in Vec::from_iter(self.all.iter().zip(places).filter_map(is_moot)) {
+            self.all.remove(&key);
         }
     }
 
     /// It is of the branch that has most of what there is too much of.
-    fn one_too_many(&self) -> Option<Target> {
+    fn one_too_many(&self) -> Option<Key> {
         if self.all.len() > MAX_EXPULSIONS {
             return self.ranked(vec![1; self.all.len()]).pop();
         }
@@ -232,7 +296,7 @@ impl Expulsions {
 
     /// By the weight of all that has been signed in each branch that the signer is in, from the founder down, and then by
     /// the signer. So a peer that signs without end, with any number of keys, comes last with its own alone.
-    fn ranked(&self, weights: Vec<usize>) -> Vec<Target> {
+    fn ranked(&self, weights: Vec<usize>) -> Vec<Key> {
         let mut tree = Tree::default();
         let places = Vec::from_iter(self.all.values().map(|it| tree.add(&it.signer)));
         let (mut of_branch, mut of_signer) = (Map::<_, usize>::default(), Map::<_, usize>::default());
@@ -243,15 +307,15 @@ impl Expulsions {
             *of_branch.entry(lineage.branch()).or_default() += total;
         }
         let of_place = Vec::from_iter(tree.lineages().map(|it| of_branch[&it.branch()]));
-        let rank = |((&target, it), place): ((&Target, &Verified), usize)| {
+        let rank = |((&key, it), place): ((&Key, &Verified), usize)| {
             let upwards = [of_signer[&it.signed.by]].into_iter().chain(tree.path(place).map(|place| of_place[place]));
             let mut rank = Vec::from_iter(upwards);
             rank.reverse();
-            (rank, target)
+            (rank, key)
         };
         let mut ranks = Vec::from_iter(self.all.iter().zip(places).map(rank));
         ranks.sort();
-        ranks.into_iter().map(|(_, target)| target).collect()
+        ranks.into_iter().map(|(_, key)| key).collect()
     }
 }
 
@@ -284,8 +348,13 @@ mod tests {
         }
 
         fn expel(&self, by: u32, peers: &[u32]) -> Expulsion {
+            self.expel_with(Scope::Named, by, peers)
+        }
+
+        fn expel_with(&self, scope: Scope, by: u32, peers: &[u32]) -> Expulsion {
             let guest = self.line(peers);
-            Expulsion::sign(&identity(by), guest.inviter().unwrap(), guest.invite_key().unwrap(), Some(guest.peer()))
+            let (maker, invite) = (guest.inviter().unwrap(), guest.invite_key().unwrap());
+            Expulsion::sign_with(scope, &identity(by), maker, invite, Some(guest.peer()))
         }
     }
 
@@ -326,6 +395,59 @@ mod tests {
             set.digest()
         });
         assert!(digests.iter().all(|digest| *digest == digests[0]));
+    }
+
+    #[test]
+    fn a_review_ends_a_suspension_one_way_or_the_other_whichever_comes_first() {
+        let (family, guests) = (Family::new(), [[1, 2], [1, 3]]);
+        for (review, is_fellow_out) in [(Scope::Named, false), (Scope::WithInvite, true)] {
+            let [suspension, review] = [Scope::Suspending, review].map(|scope| [family.expel_with(scope, 0, &[1, 2])]);
+            let mut set = Expulsions::default();
+            set.merge(&family.0, &suspension);
+            assert_eq!(guests.map(|it| set.suspended_under(&family.line(&it))), [None, Some(identity(1).id())]);
+            assert_eq!([&review, &suspension].map(|it| set.merge(&family.0, it).len()), [1, 0]);
+            let set = Expulsions::load(&family.0, set.stored());
+            assert_eq!(guests.map(|it| set.expeller(&family.line(&it)).is_some()), [true, is_fellow_out]);
+            assert_eq!((set.ids().len(), set.to_review(identity(0).id()).count()), (1, 0));
+        }
+    }
+
+    #[test]
+    fn a_suspension_is_lifted_by_nobody_below_its_signer_and_takes_no_other_expulsion_with_it() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        let suspension = family.expel_with(Scope::Suspending, 0, &[1, 2]);
+        set.merge(&family.0, &[suspension, family.expel(1, &[1, 2]), family.expel(3, &[1, 3, 4])]);
+        assert!(set.expeller(&family.line(&[1, 3])).is_some());
+        set.merge(&family.0, &[family.expel(0, &[1, 2])]);
+        assert_eq!([&[1, 3][..], &[1, 3, 4]].map(|it| set.expeller(&family.line(it)).is_some()), [false, true]);
+    }
+
+    #[test]
+    fn a_key_is_barred_from_the_older_invites_below_its_expeller_and_from_no_other() {
+        let (family, mut set) = (Family::new(), Expulsions::default());
+        let older = set.filter();
+        // The second takes a branch that the key was in.
+        set.merge(&family.0, &[family.expel_with(Scope::WithInvite, 1, &[1, 2, 3]), family.expel(1, &[1, 2])]);
+        let bars = |key, filter, maker: &[u32]| {
+            set.unpardoned(identity(key).id(), filter, Some(&family.line(maker))).is_some()
+        };
+        assert!(bars(3, older, &[1]) && bars(3, older, &[1, 4]));
+        assert!(!bars(3, set.filter(), &[1]) && !bars(3, older, &[]) && !bars(3, older, &[5]) && !bars(6, older, &[1]));
+    }
+
+    #[test]
+    fn the_signer_knows_whenever_an_older_invite_would_pass_for_a_pardon() {
+        let (family, mut set, mut mistaken) = (Family::new(), Expulsions::default(), 0);
+        for guest in 1..60 {
+            let (older, key) = (set.filter(), identity(guest).id());
+            let branch = family.line(&[guest]).branch().unwrap();
+            let before = set.could_be_mistaken(identity(0).id(), branch, key);
+            set.merge(&family.0, &[family.expel(0, &[guest])]);
+            let passes = set.unpardoned(key, older, None).is_none();
+            assert_eq!([before, set.could_be_mistaken(identity(0).id(), branch, key)], [passes; 2]);
+            mistaken += usize::from(passes);
+        }
+        assert!(mistaken > 0, "the filter has not filled");
     }
 
     #[test]

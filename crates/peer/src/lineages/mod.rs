@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use wire::{Bytes, Chain, Lineage, Map, PeerId, Time, World, decode};
 
-pub(crate) use self::expulsions::Expulsions;
 #[cfg(test)]
 pub(crate) use self::expulsions::StoredExpulsions;
+pub(crate) use self::expulsions::{Expulsions, Scope};
 
 /// As many as a peer can have links.
 const MAX_ACQUAINTANCES: usize = 8192;

@@ -11,6 +11,8 @@ pub(crate) struct Application {
     pub name: String,
     /// From a long invite.
     pub permit: Option<Box<Permit>>,
+    /// The invite's filter of the expulsions that its maker knew of.
+    pub pardoned: u64,
 }
 
 /// Each is answered with all of one maker's invites.

@@ -18,6 +18,7 @@ use crate::cell::{MAX_LABEL, Maker, Recorded, State, tree};
 use crate::disk::{Record, Waiter};
 use crate::env::Env;
 use crate::friends::Friends;
+use crate::lineages::Scope;
 use crate::message::{CellRequest, Expulsion, InviteRequest};
 use crate::net::Net;
 use crate::{ClientId, Peer};
@@ -95,19 +96,6 @@ struct Found<'a> {
     recorded: Option<&'a Recorded>,
 }
 
-impl Found<'_> {
-    /// An only guest goes with its whole invite, and so with any key that it has yet to bring. One with a known fellow
-    /// goes alone, whatever is learned later.
-    fn expulsion(&self, net: &Net, guest: Option<PeerId>, knows_all_guests: bool) -> Expulsion {
-        let (by, maker, key) = (&net.identity, &self.maker, self.key);
-        match guest {
-            Some(_) if self.guests.len() > 1 => Expulsion::sign(by, maker, key, guest),
-            Some(guest) if !knows_all_guests => Expulsion::sign_to_review(by, maker, key, guest),
-            _ => Expulsion::sign(by, maker, key, None),
-        }
-    }
-}
-
 impl Requests {
     pub fn load(spared: Option<&Bytes>) -> Self {
         Self { spared: spared.and_then(|it| decode(it).ok()).unwrap_or_default(), ..Self::default() }
@@ -132,7 +120,8 @@ impl Requests {
     pub(super) fn begin_reviews(&mut self, net: &mut Net) {
         let is_admitted = net.lineages.is_admitted(net.me.id);
         let own = net.lineages.expulsions.to_review(net.me.id);
-        for (maker, branch, guest) in Vec::from_iter(own.map(|(it, key, guest)| (it.peer(), it.branch_of(key), guest)))
+        for (maker, branch, guest) in
+            Vec::from_iter(own.map(|(it, key, guest, _)| (it.peer(), it.branch_of(key), guest)))
         {
             let is_open = |it: &Request| matches!(it.task, Task::Review(of, whom) if (of, whom) == (branch, guest));
             let is_due = !self.reviewed.contains(&(branch, guest)) && !self.open.iter().any(is_open);
@@ -322,9 +311,11 @@ impl Peer {
         let net = &self.env.net;
         let recorded = find(net, maker, makers).remove(&branch).and_then(|it| it.recorded);
         let has_no_other = recorded.is_none_or(|it| it.guests.iter().all(|(it, _)| *it == guest));
-        let own = net.lineages.expulsions.to_review(net.me.id).find(|(it, key, _)| it.branch_of(*key) == branch);
-        if let Some((maker, key, _)) = own.filter(|_| has_no_other) {
-            let (me, expulsion) = (net.me, Expulsion::sign(&net.identity, maker, key, None));
+        let verdict = if has_no_other { Scope::WithInvite } else { Scope::Named };
+        let is_it = |&(it, key, named, _): &(&Lineage, _, _, _)| (it.branch_of(key), named) == (branch, guest);
+        let own = net.lineages.expulsions.to_review(net.me.id).find(is_it);
+        if let Some((maker, key, ..)) = own.filter(|&(.., scope)| has_no_other || scope == Scope::Suspending) {
+            let (me, expulsion) = (net.me, Expulsion::sign_with(verdict, &net.identity, maker, key, Some(guest)));
             self.on_expulsions(me, &[expulsion], true);
         }
         self.requests.begin_reviews(&mut self.env.net);
@@ -349,24 +340,37 @@ impl Peer {
         is_open
     }
 
-    /// Whether our own replica of the maker's home shows, however old it is, that the cell can have recorded no other guest.
-    fn has_room_for_no_other(&self, invite: &Found, guest: PeerId) -> bool {
+    /// An only guest goes with its whole invite, and so with any key that it has yet to bring. One with a known fellow
+    /// goes alone, whatever is learned later. While the maker's home is silent, our own replica of it has to tell.
+    fn scope(&self, invite: &Found, guest: PeerId, has_cell_answered: bool) -> Scope {
+        if invite.guests.len() > 1 {
+            return Scope::Named;
+        } else if has_cell_answered {
+            return Scope::WithInvite;
+        }
         let (maker, chain) = (invite.maker.peer(), invite.maker.chain());
-        let is_closed = |it: &Recorded| {
-            (it.is_withdrawn || it.stub.terms.uses == Some(1)) && it.guests.iter().all(|(it, _)| *it == guest)
-        };
-        let shows_it = |state: &State| {
+        let home = tree::home_of(&self.env.net.world, maker);
+        let judge = |state: &State| {
             let mut invites = state.invites.of(maker).filter(|it| it.lineage == chain).flat_map(|it| &it.invites);
-            invites.any(|it| it.stub.grant.key == invite.key && is_closed(it))
+            let recorded = invites.find(|it| it.stub.grant.key == invite.key);
+            match recorded.filter(|it| it.guests.iter().all(|(it, _)| *it == guest)) {
+                // However old the replica is, the cell can have recorded no other.
+                Some(it) if it.is_withdrawn || it.stub.terms.uses == Some(1) => Scope::WithInvite,
+                // A fellow would have had to come since we lost touch, so any other key is likelier the guest's own.
+                Some(_) if self.host.has_followed(home) => Scope::Suspending,
+                _ => Scope::ToReview,
+            }
         };
-        self.host.read(&self.env, tree::home_of(&self.env.net.world, maker), shows_it) == Some(true)
+        self.host.read(&self.env, home, judge).unwrap_or(Scope::ToReview)
     }
 
     fn expel(&mut self, invite: &Found, guest: Option<PeerId>, has_cell_answered: bool) {
         let (net, maker, branch) = (&self.env.net, invite.maker.peer(), invite.maker.branch_of(invite.key));
-        let knows_all_guests =
-            has_cell_answered || guest.is_some_and(|guest| self.has_room_for_no_other(invite, guest));
-        let (me, expulsion) = (net.me, invite.expulsion(net, guest, knows_all_guests));
+        let (me, by) = (net.me, &net.identity);
+        let expulsion = match guest.map(|guest| self.scope(invite, guest, has_cell_answered)) {
+            Some(scope) => Expulsion::sign_with(scope, by, &invite.maker, invite.key, guest),
+            None => Expulsion::sign(by, &invite.maker, invite.key, None),
+        };
         let is_unrecorded = |fellow: &&PeerId| {
             guest.is_some_and(|guest| guest != **fellow) && invite.recorded.is_none_or(|it| !it.has_guest(**fellow))
         };

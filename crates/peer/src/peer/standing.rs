@@ -5,6 +5,7 @@ use wire::{Blob, Chain, Contact, Hash, Invite, Lineage, encode};
 
 use crate::Peer;
 use crate::admission::{self, Applicant};
+use crate::cell::tree;
 use crate::disk::Record;
 use crate::lineages::Expulsions;
 use crate::message::{AdmissionTalk, Expulsion};
@@ -74,6 +75,9 @@ impl Peer {
             self.host.stir_all(false);
             let is_out = !self.env.net.lineages.is_admitted(self.env.net.me.id);
             self.applicant = self.gate.reserve.take_if(|_| is_out).map(|(it, _)| it).or(self.applicant.take());
+            if self.applicant.as_ref().is_some_and(|it| it.has_gone_ahead && it.expeller(&self.env.net).is_some()) {
+                self.env.net.lineages.own = None;
+            }
             self.mind_own_standing();
         }
     }
@@ -124,14 +128,18 @@ impl Peer {
     }
 
     pub fn admission(&self) -> Admission {
-        let lineages = &self.env.net.lineages;
+        let (net, lineages) = (&self.env.net, &self.env.net.lineages);
         match (&self.applicant, lineages.own.as_ref().map(|own| lineages.expulsions.expeller(own))) {
             (_, Some(None)) => Admission::Admitted,
+            (Some(applicant), _) if let Some(by) = applicant.expeller(net) => Admission::Expelled { by },
             (Some(applicant), _) if applicant.rejection.is_none() && !applicant.has_gone_ahead => {
                 Admission::Applying { cell: applicant.cell }
             }
             (Some(applicant), None) if let Some(why) = applicant.rejection => Admission::Rejected { why },
-            (_, Some(Some(by))) => Admission::Expelled { by },
+            (_, Some(Some(by))) => match self.lineage().and_then(|own| lineages.expulsions.suspended_under(own)) {
+                Some(maker) => Admission::Applying { cell: tree::home_of(&net.world, maker) },
+                None => Admission::Expelled { by },
+            },
             _ => Admission::Rejected { why: Rejection::Unknown },
         }
     }

@@ -264,6 +264,10 @@ uncertain: Array<Guest>,
  */
 may_return: Array<Guest>,
 /**
+ * All the tree was read, and they did not answer. An invite by which they have begun to join may let them in.
+ */
+unconfirmed: Array<Guest>,
+/**
  * The places to which guests of the targets have moved, and which `expel` takes too.
  */
 followed: Array<Expellee>,
@@ -546,7 +550,7 @@ export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" |
 /**
  * Why an invite admits no new key.
  */
-export type Rejection = "unknown" | "expired" | "used_up" | "withdrawn" | "expelled" | "full";
+export type Rejection = "unknown" | "expired" | "used_up" | "withdrawn" | "expelled" | "full" | "outdated";
 
 /**
  * What an abandoned homestead leaves on common land. Anybody may harvest what was ripe by then, and no more ripens.

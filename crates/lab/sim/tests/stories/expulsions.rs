@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use api::{Reply, Request};
 use driftmoor_sim::{Sim, Verdict};
-use stage::scenario::DiskFate;
+use stage::scenario::{Direction, DiskFate};
 use stage::{FOUNDER, PeerNo};
 use wire::{Blob, CellId, Hash, Identity, Lane, Lineage, MAX_DEPTH, Packet, PeerId};
 
@@ -176,9 +176,8 @@ fn the_only_guest_of_an_invite_that_admits_no_more_goes_with_its_branch_while_th
 }
 
 #[test]
-#[should_panic(expected = "known issue 255: a new key plays")]
 fn so_does_that_of_an_open_one() {
-    assert!(refuses_a_new_key_at_once(None, false), "known issue 255: a new key plays");
+    assert!(refuses_a_new_key_at_once(None, false), "a new key plays");
 }
 
 #[test]
@@ -202,6 +201,37 @@ fn a_fellow_guest_who_came_while_the_signer_was_away_is_not_expelled_with_one_wh
         let expelled = expel(&mut sim, FOUNDER, rogue);
         assert!(knows(&sim, FOUNDER, &expelled) && !knows(&sim, FOUNDER, &fellows));
     }
+}
+
+#[test]
+fn one_who_came_while_the_signer_was_cut_off_waits_for_the_makers_home_helps_it_to_answer_and_plays_on() {
+    let (mut sim, friends) = (world_of(8), [1, 2, 3, 4, 5, 6, 7].map(PeerNo));
+    let invite = sim.invite(FOUNDER);
+    let rogue = sim.join_with(invite.clone());
+    sim.gets_through(20, rogue);
+    sim.run_for(secs(10));
+    let cut = sim.partition(&[FOUNDER], Direction::Both);
+    let fellow = sim.join_with(invite);
+    sim.gets_through(40, fellow);
+    let expelled = expel(&mut sim, FOUNDER, rogue);
+    let home = peer::genesis::home_of(sim.population().world(), sim.id(FOUNDER));
+    sim.run_for(secs(60));
+    sim.judge();
+    assert!(sim.voters(home).contains(&fellow), "the scene is not set");
+    let absent = sim.majority_of(home, &[FOUNDER, fellow, rogue]);
+    absent.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    sim.mend(cut);
+    sim.within(60, "it waits", |sim| sim.admission(fellow) == api::Admission::Applying { cell: home });
+    sim.run_for(secs(20));
+
+    // With these, a majority needs the fellow's vote.
+    let needed = 2 * absent.len() - sim.voters(home).len();
+    absent[..needed].iter().for_each(|&peer| sim.restart(peer));
+    sim.within(60, "it is let in again", |sim| sim.admission(fellow) == api::Admission::Admitted);
+    absent[needed..].iter().for_each(|&peer| sim.restart(peer));
+    sim.gets_through(60, fellow);
+    assert!(friends.iter().all(|&peer| knows(&sim, peer, &expelled)));
+    sim.assert_promises_kept();
 }
 
 #[test]

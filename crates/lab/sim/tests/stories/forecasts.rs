@@ -46,7 +46,9 @@ fn numbers(sim: &Sim, guests: &[Guest]) -> Vec<PeerNo> {
 
 /// Who is gone, staying, uncertain and may return, where it follows to, and whether it is complete.
 fn digest(sim: &mut Sim, asker: PeerNo, target: Expellee) -> ([Vec<PeerNo>; 4], Vec<Expellee>, bool) {
-    let Forecast { gone, staying, uncertain, may_return, followed, is_complete } = whole_forecast(sim, asker, target);
+    let Forecast { gone, staying, uncertain, may_return, unconfirmed, followed, is_complete } =
+        whole_forecast(sim, asker, target);
+    assert_eq!(unconfirmed, []);
     ([gone, staying, uncertain, may_return].map(|guests| numbers(sim, &guests)), followed, is_complete)
 }
 
@@ -137,7 +139,6 @@ fn a_forecast_is_complete_among_more_makers_than_are_asked_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 291")]
 fn nor_is_a_key_that_has_moved_to_a_long_invite_which_no_cell_has_recorded() {
     let (mut sim, maker) = (world_of(4), PeerNo(2));
     let guest = guest_of(&mut sim, FOUNDER);
@@ -159,5 +160,60 @@ fn nor_is_a_key_that_has_moved_to_a_long_invite_which_no_cell_has_recorded() {
     sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest: key });
     sim.restart(guest);
     sim.run_for(secs(30));
-    assert!(said != (vec![guest], vec![], true) || is_out(&sim, guest), "known issue 291: it is gone, and plays on");
+    assert!(said != (vec![guest], vec![], true) || is_out(&sim, guest), "it is gone, and plays on");
+}
+
+fn expel(sim: &mut Sim, signer: PeerNo, Expellee { maker, invite, guest }: Expellee) {
+    let reply = sim.ask(signer, |tag| Request::Expel { tag, maker, invite, guest });
+    assert!(matches!(reply, Reply::Invitations { .. }), "{reply:?}");
+}
+
+#[test]
+fn an_expelled_key_is_let_in_by_no_invite_from_before_and_by_one_from_after() {
+    for long in [Some(true), None] {
+        let (mut sim, maker) = (world_of(4), PeerNo(2));
+        let guest = guest_of(&mut sim, FOUNDER);
+        let options = api::InviteOptions { long, ..Default::default() };
+        let Reply::Invite { invite, .. } = sim.ask(maker, |tag| Request::Invite { tag, options }) else { panic!() };
+        let target = place_of(&sim, guest);
+        sim.crash(guest, DiskFate::Empty);
+        assert_eq!(forecast(&mut sim, FOUNDER, target), (vec![guest], vec![], true));
+        expel(&mut sim, FOUNDER, target);
+        sim.restart_with(guest, invite.parse().unwrap());
+        sim.run_for(secs(30));
+        assert!(is_out(&sim, guest) && !sim.is_in_play(guest));
+
+        let other = sim.join_with(invite.parse().unwrap());
+        sim.gets_through(30, other);
+        move_key(&mut sim, guest, maker);
+    }
+}
+
+#[test]
+fn a_key_that_has_gone_ahead_on_such_an_invite_stops_when_it_hears_though_no_cell_answers() {
+    let (mut sim, maker) = (world_of(7), PeerNo(2));
+    let guest = guest_of(&mut sim, FOUNDER);
+    let (target, long) = (place_of(&sim, guest), sim.invite(maker));
+    sim.crash(guest, DiskFate::Empty);
+    expel(&mut sim, FOUNDER, target);
+    sim.run_for(secs(10));
+    sim.all_but(&[maker, guest]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.run_for(secs(20));
+    sim.restart_with(guest, long);
+    sim.run_for(secs(30));
+    assert!(is_out(&sim, guest));
+}
+
+#[test]
+fn an_absent_key_that_an_unrecorded_invite_could_still_let_in_is_called_unconfirmed() {
+    let (mut sim, maker) = (world_of(5), PeerNo(2));
+    let guest = guest_of(&mut sim, maker);
+    let below = guest_of(&mut sim, guest);
+    let target = place_of(&sim, guest);
+    let unconfirmed = |sim: &mut Sim| {
+        [maker, FOUNDER].map(|asker| whole_forecast(sim, asker, target)).map(|it| numbers(sim, &it.unconfirmed))
+    };
+    assert_eq!(unconfirmed(&mut sim), [[], []]);
+    [guest, below].into_iter().for_each(|peer| sim.leave(peer));
+    assert_eq!(unconfirmed(&mut sim), [vec![guest, below], vec![below]]);
 }

@@ -49,6 +49,8 @@ pub(super) struct Replica {
     loaded: Option<Time>,
     /// When it last applied an entry, took a snapshot or was loaded.
     pub changed: Time,
+    /// Where its log ended when it was loaded or made.
+    pub first_end: Index,
     pub pulse: Pulse,
     /// At most one of these two. With neither, the cell sleeps.
     awake: Option<Box<Awake>>,
@@ -108,6 +110,7 @@ impl Replica {
         let now = env.net.now;
         let mut replica = Self {
             cell,
+            first_end: group.last_index(),
             group,
             clock,
             loaded: Some(now),
