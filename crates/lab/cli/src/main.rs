@@ -18,6 +18,8 @@ use sim::{Options, Sim};
 
 /// Runs with more peers than this are not recorded unless that is asked for: their facts take gigabytes.
 const RECORDED_PEERS: u32 = 1000;
+/// The same for the breakdown, which takes a sixth more memory. See journal/breakdown.md.
+const TRACED_PEERS: u32 = 10_000;
 
 /// Plays scenarios on Driftmoor, and checks every promise.
 ///
@@ -45,9 +47,9 @@ enum Command {
         /// Run a light model in place of QUIC and TLS [default: true for over 4,000 peers]
         #[arg(long, value_name = "BOOL")]
         model_quic: Option<bool>,
-        /// Report where the actions' time went. The run itself is the same either way
-        #[arg(long, value_name = "BOOL", default_value_t = true, action = clap::ArgAction::Set)]
-        breakdown: bool,
+        /// Report where the actions' time went. The run itself is the same either way [default: true for up to 10,000 peers]
+        #[arg(long, value_name = "BOOL")]
+        breakdown: Option<bool>,
     },
     /// Run a scenario with one real `driftmoor` process for each peer, behind emulated home links
     Live(live::Live),
@@ -80,7 +82,7 @@ fn run(command: Command) -> anyhow::Result<bool> {
         Command::Sim { play, threads, record, seek, model_quic, breakdown } => {
             allocator::suit_to_large_worlds();
             rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build_global()?;
-            simulate(&play, record, Options { seek, model_quic, breakdown, ..Options::default() })?
+            simulate(&play, record, breakdown, Options { seek, model_quic, ..Options::default() })?
         }
         Command::Live(live) => return live.run(),
         Command::Swarm(swarm) => return swarm.run(),
@@ -99,11 +101,12 @@ fn run(command: Command) -> anyhow::Result<bool> {
     Ok(report.passed())
 }
 
-fn simulate(play: &Play, record: Option<bool>, options: Options) -> anyhow::Result<Report> {
+fn simulate(play: &Play, record: Option<bool>, breakdown: Option<bool>, options: Options) -> anyhow::Result<Report> {
     let (scenario, setup) = play.prepare(Mode::Sim)?;
     let record = record.unwrap_or(scenario.peers.online <= RECORDED_PEERS).then(|| play.out.clone());
+    let breakdown = breakdown.unwrap_or(scenario.peers.online <= TRACED_PEERS);
     let (progress, before) = (Progress::new(&scenario), ::live::Processors::read());
-    let mut sim = Sim::new(&scenario, setup, Options { record, ..options })?;
+    let mut sim = Sim::new(&scenario, setup, Options { record, breakdown, ..options })?;
     sim.play(|now| progress.reach(now));
     let report = sim.finish_on(Some(::live::Processors::read().busy_since(before)))?;
     play.publish(&report)?;

@@ -1,19 +1,21 @@
 //! Reads the list of the gate's runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use stage::{Overrides, Scenario};
+use stage::{Director, NoGroups, Order, Overrides, Population, Scenario};
+use wire::Time;
 
 use super::RUNS;
 use super::miss::LEEWAY;
 
 #[derive(Default)]
 pub struct List {
-    /// Those that need most threads come first.
+    /// Those that need most threads come first, and then the longest, so that no long one has to wait for a core.
     pub runs: Vec<Run>,
     /// The scenarios that the lab refuses, by name, each with its reason.
     pub unplayable: BTreeMap<String, String>,
@@ -53,8 +55,28 @@ pub fn read(root: &Path) -> Result<List> {
         let added = entry.try_into().map_err(anyhow::Error::from).and_then(|entry| list.add(root, &name, entry));
         added.with_context(|| format!("cannot use the run `{name}` of {RUNS}"))?;
     }
-    list.runs.sort_by_key(|run| std::cmp::Reverse(run.threads));
+    list.runs.sort_by_cached_key(|run| std::cmp::Reverse((run.threads, peer_time(&run.scenario))));
     Ok(list)
+}
+
+/// How long all peers together play, by which the work of simulating them roughly goes.
+fn peer_time(scenario: &Scenario) -> Duration {
+    let population = Population::new(scenario);
+    let (mut director, mut running) = (Director::new(&population), BTreeSet::from_iter(population.seeded()));
+    let (mut now, mut total) = (Time(0), Duration::ZERO);
+    while now < scenario.settles_at() {
+        let next = director.next_at();
+        total += (next - now) * running.len() as u32;
+        now = next;
+        for order in director.advance(now, &NoGroups) {
+            match order {
+                Order::Start { peer, .. } => _ = running.insert(peer),
+                Order::Vanish(peer) => _ = running.remove(&peer),
+                _ => {}
+            }
+        }
+    }
+    total
 }
 
 impl Run {
@@ -100,6 +122,14 @@ impl List {
 mod tests {
     use super::super::{KEPT, Kept};
     use super::*;
+
+    #[test]
+    fn a_world_that_starts_small_weighs_as_much_as_all_who_come() {
+        let text = "warmup = '0s'\nduration = '100s'\npeers.online = 2\nchurn.median_session = 'never'\n\
+                    event = [{ at = '50s', kind = 'login', share = 10 }]";
+        let scenario = Scenario::parse(text, Overrides::default()).unwrap();
+        assert_eq!(peer_time(&scenario), Duration::from_secs(2 * 100 + 20 * 50));
+    }
 
     #[test]
     fn every_scenario_has_a_run_and_so_has_every_kept_result() {
