@@ -46,6 +46,15 @@ export function button(page: Page, name: string) {
   return page.getByRole("button", { name, exact: true }).first();
 }
 
+/** A calm page moves its camera in one leap, up to a fifth of a second later, and so perhaps in the middle of the next click. */
+export async function toggleOverview(page: Page): Promise<void> {
+  await page.locator(".tag.mine").waitFor({ state: "attached" });
+  const zoom = () => page.locator("#overlay").evaluate((it) => it.style.getPropertyValue("--unscale"));
+  const before = await zoom();
+  await button(page, "Overview").click();
+  while ((await zoom()) === before) await page.waitForTimeout(50);
+}
+
 /** The saved contents of the satchel, as the page shows them. */
 export async function satchel(page: Page): Promise<Record<string, number>> {
   const stacks = page.locator(".satchel button[data-kind]:not(.pending)");

@@ -18,7 +18,7 @@ import {
 } from "@driftmoor/client/node";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, test } from "vitest";
-import { button, launch, newPage, satchel } from "./browser";
+import { button, launch, newPage, satchel, toggleOverview } from "./browser";
 import { built } from "./repo";
 import { World } from "./world";
 
@@ -38,7 +38,7 @@ beforeAll(async () => {
     );
   });
   await Promise.all([ada.goto(world.visit), bob.goto(world.page(1))]);
-  for (const page of [ada, bob]) await button(page, "Overview").click();
+  for (const page of [ada, bob]) await toggleOverview(page);
   hearth = (await adas.until()).cell;
   haven = hearth + 1;
 });

@@ -3,7 +3,7 @@
 import { biomeOf, catalog, type Client, inFolder, isSaved } from "@driftmoor/client/node";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, expect, test } from "vitest";
-import { button, launch, newPage, satchel } from "./browser";
+import { button, launch, newPage, satchel, toggleOverview } from "./browser";
 import { World } from "./world";
 
 let world: World, browser: Browser, ada: Page, bob: Page, adas: Client, bobs: Client, meadow: number;
@@ -14,7 +14,7 @@ beforeAll(async () => {
   [adas, bobs] = [inFolder(world.folder(0)), inFolder(world.folder(1))];
   [ada, bob] = [await newPage(browser, faults), await newPage(browser, faults)];
   await Promise.all([ada.goto(world.visit), bob.goto(world.page(1))]);
-  for (const page of [ada, bob]) await button(page, "Overview").click();
+  for (const page of [ada, bob]) await toggleOverview(page);
   for (meadow = (await adas.until()).cell + 1; biomeOf(adas.hello!.world, meadow) !== "meadow";) meadow++;
 });
 afterEach(() => expect(faults.splice(0)).toEqual([]));

@@ -3,7 +3,7 @@
 import { type Client, inFolder } from "@driftmoor/client/node";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, beforeEach, describe, expect, onTestFinished, test } from "vitest";
-import { button, launch, newPage, satchel, staleMark } from "./browser";
+import { button, launch, newPage, satchel, staleMark, toggleOverview } from "./browser";
 import { World } from "./world";
 
 let world: World, browser: Browser, ada: Page, bob: Page, auditor: Client;
@@ -14,7 +14,7 @@ beforeAll(async () => {
   auditor = inFolder(world.folder(0));
   [ada, bob] = [await newPage(browser, faults), await newPage(browser, faults)];
   await Promise.all([ada.goto(world.visit), bob.goto(world.page(1))]);
-  for (const page of [ada, bob]) await button(page, "Overview").click();
+  for (const page of [ada, bob]) await toggleOverview(page);
 });
 beforeEach(() => world.mend());
 afterEach(() => expect(faults.splice(0)).toEqual([]));

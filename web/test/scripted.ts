@@ -2,7 +2,7 @@
 
 import type { Browser, Page } from "playwright-core";
 import { afterAll, afterEach, beforeAll, beforeEach, expect } from "vitest";
-import { button, launch, newPage } from "./browser";
+import { button, launch, newPage, toggleOverview } from "./browser";
 import { ME, Puppet } from "./puppet";
 
 export let page: Page, peer: Puppet;
@@ -17,7 +17,7 @@ export function playWithPuppet(): void {
     [peer, page] = [await Puppet.start(), await newPage(browser, faults)];
     await page.goto(peer.page);
     await page.locator(".tag").waitFor({ state: "attached" });
-    await button(page, "Overview").click();
+    await toggleOverview(page);
   });
   afterEach(async () => {
     await page.context().close();

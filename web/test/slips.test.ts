@@ -2,7 +2,7 @@
 
 import type { Locator } from "playwright-core";
 import { expect, test } from "vitest";
-import { button } from "./browser";
+import { button, toggleOverview } from "./browser";
 import { actionsSoFar, BO, carry, click, outcome, page, peer, picture, playWithPuppet, settle } from "./scripted";
 
 playWithPuppet();
@@ -62,7 +62,8 @@ test.each([
   ["Build", "Build Signpost"],
 ])("a double click in %s on %s does nothing to the island behind", async (window, name) => {
   carry("plank");
-  await click("Overview", window);
+  await toggleOverview(page);
+  await click(window);
   await slowDoubleClick(button(page, name));
   expect(await actionsSoFar()).toEqual([]);
 });
