@@ -1,8 +1,6 @@
 # Upgrading a world while it runs: a design
 
-**None of this is built, and nothing here is measured.** Today a change of rules or format is refused ([versions.md](versions.md)). The switch of rules was
-to be built first, as the part that depends on no format. It does depend on them: it changes the log's entries, the checkpoint and the handshake, and
-without the handshake no two builds meet, so nothing could reach it.
+**Only a part is built:** stored data opens, and a cell switches its rules by an entry, with no order ([stored-worlds.md](stored-worlds.md)). Nothing else here is built or measured.
 
 ## What has a version
 

@@ -57,7 +57,8 @@ pub trait Game: Send + Sync {
         &[]
     }
 
-    /// A cell that nobody has entered.
+    /// A cell that nobody has entered, under the *first* rules that were released. Its founders each make it, and an
+    /// upgrade may come between two of them.
     fn create(&self, world: &World, cell: CellId) -> Box<dyn Cell>;
 
     /// Undoes [`Cell::save`].
@@ -106,6 +107,15 @@ impl std::fmt::Debug for dyn Game {
 
 /// One cell's state, on a replica. A call that names a player is made only while the cell holds that player's avatar.
 pub trait Cell: Send + Sync {
+    /// The rules that follow the cell's own, unless it has the [latest](Game::id). Until it is upgraded it must do and
+    /// save exactly what its own did, since each replica applies the log from another checkpoint.
+    fn next_rules(&self) -> Option<RulesId> {
+        None
+    }
+
+    /// Takes up the [next rules](Self::next_rules). Every replica does so at the same place in the log.
+    fn upgrade(&mut self, _out: &mut Effects) {}
+
     /// Lets time pass, up to `to`. One long step must equal many short ones, for a cell sleeps while nobody is there.
     fn advance(&mut self, to: Tick, out: &mut Effects);
 

@@ -45,6 +45,12 @@ fn a_log_and_what_it_comes_to_change_only_with_the_version_of_the_rules() {
     formats::check!("cell", rules::limits::RULES_VERSION, format!("{schema}\nrandom log {:.16}\n", random_log()));
 }
 
+/// The hash is the one that the release of those rules recorded. It is never renewed.
+#[test]
+fn a_log_without_an_upgrade_comes_to_the_bytes_that_it_did_under_rules_17() {
+    assert_eq!(format!("{:.16}", random_log()), "dd9561da96d04fd8");
+}
+
 /// A hash of every state and event on the way through a fixed log, in which five players come and go among three cells.
 fn random_log() -> Hash {
     let (world, mut rng) =

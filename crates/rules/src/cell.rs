@@ -28,10 +28,10 @@ pub struct Effects {
 
 /// One island and all that is on it. The same calls in the same order always give the same cell and effects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cell {
+pub struct Cell<V = View> {
     grid: Grid,
     tick: Tick,
-    view: View,
+    view: V,
     residents: BTreeMap<PlayerId, Resident>,
     /// The crafts in progress, soonest first, so that time passes without a look at any avatar.
     due: BTreeSet<(Tick, Slot, Item)>,
@@ -94,7 +94,15 @@ impl From<SavedResident> for Resident {
     }
 }
 
+impl<V> Cell<V> {
+    pub(crate) fn map_view<W>(self, convert: impl FnOnce(V) -> W) -> Cell<W> {
+        let Self { grid, tick, view, residents, due, open_page, mail, era } = self;
+        Cell { grid, tick, view: convert(view), residents, due, open_page, mail, era }
+    }
+}
+
 impl Cell {
+    /// Under the latest rules.
     pub fn new(world: &World, id: CellId) -> Self {
         Self {
             grid: Grid::of(world),
@@ -105,6 +113,13 @@ impl Cell {
             open_page: OpenPage::default(),
             mail: Mailboxes::default(),
             era: 0,
+        }
+    }
+
+    /// See [`game::Cell::upgrade`].
+    pub fn upgrade(&mut self, out: &mut Effects) {
+        if let Some(next) = crate::id::after(self.view.rules) {
+            self.emit(Event::Upgraded { rules: next.version }, out);
         }
     }
 
@@ -124,6 +139,7 @@ impl Cell {
         self.view.serial = serial::salvaged(self.view.serial, world);
         self.view.pages.retain(|page| !loss.chunks.contains(page));
         self.view.mural.take_if(|mural| loss.chunks.contains(mural));
+        self.view.painter.take_if(|_| self.view.mural.is_none());
         for patch in &mut self.view.terrain {
             patch.chunk.take_if(|chunk| loss.chunks.contains(chunk));
         }
@@ -377,8 +393,9 @@ impl Cell {
 
     /// Writes in the logbook, and names the page if that sealed one.
     fn inscribe(&mut self, by: PlayerId, on: Option<BuildingId>, data: &Data, out: &mut Effects) -> Option<ChunkRef> {
+        let player = self.view.author(self.slot_of(by)?);
         let by = self.residents.get(&by).filter(|_| !data.0.is_empty())?.name.clone();
-        let page = self.open_page.write(&Inscription { tick: self.tick, by, on, data: data.clone() })?;
+        let page = self.open_page.write(&Inscription { tick: self.tick, by, player, on, data: data.clone() })?;
         let name = logbook::name_of(&page);
         out.sealed.push((name, page));
         Some(name)

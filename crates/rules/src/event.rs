@@ -212,6 +212,10 @@ pub enum Event {
         patch: PatchId,
         chunk: ChunkRef,
     },
+    /// The cell is under these rules from now on.
+    Upgraded {
+        rules: u16,
+    },
 }
 
 impl Event {
@@ -259,6 +263,7 @@ impl Event {
             | Self::Painted { who, .. } => Some(*who),
             Self::Returned { slot, .. } | Self::Left { slot, .. } => Some(*slot),
             Self::Arrived { slot, .. } | Self::Departed { slot, .. } => *slot,
+            Self::Upgraded { .. } => None,
         }
     }
 

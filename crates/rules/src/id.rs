@@ -7,6 +7,11 @@ use wire::{Hash, RulesId};
 use crate::limits::RULES_VERSION;
 use crate::{Catalog, catalog};
 
+/// Every cell begins under these rules.
+pub(crate) const FIRST: u16 = RELEASED[0].version;
+/// From these rules on, whatever is said, written or painted has its author's key.
+pub(crate) const AUTHORS: u16 = 18;
+
 /// The rules of each earlier release.
 pub(crate) const RELEASED: [RulesId; 1] = [RulesId { version: 17, fingerprint: [0xc1, 0xc6, 0xf8, 0x0c, 0xf3, 0xf1] }];
 
@@ -14,6 +19,11 @@ pub(crate) const RELEASED: [RulesId; 1] = [RulesId { version: 17, fingerprint: [
 pub fn id() -> RulesId {
     static ID: LazyLock<RulesId> = LazyLock::new(|| id_of(catalog(), include_str!("limits.rs")));
     *ID
+}
+
+/// The rules that came after those of `version`.
+pub(crate) fn after(version: u16) -> Option<RulesId> {
+    RELEASED.into_iter().chain([id()]).find(|rules| rules.version > version)
 }
 
 /// The limits are taken from their source, since a list of them could miss one. Comments and layout do not count.

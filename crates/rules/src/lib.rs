@@ -44,6 +44,7 @@ mod receipts;
 mod serial;
 mod shore;
 mod site;
+mod stored;
 mod terrain;
 mod view;
 mod works;

@@ -5,28 +5,46 @@
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
-use wire::{Blob, Bytes, ChunkRef, Data, Malformed, Tick};
+use wire::{Blob, Bytes, ChunkRef, Data, Malformed, PlayerId, Tick};
 
 use crate::BuildingId;
 use crate::limits::PAGE_BYTES;
 
-/// One entry of a logbook. A page is a run of these, each in postcard.
+/// One entry of a logbook.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Inscription {
     pub tick: Tick,
-    /// The writer's name.
+    /// The writer's name, as it was then. Anybody can take any name.
     pub by: String,
+    /// The writer. Null if it was written before rules 18.
+    pub player: Option<PlayerId>,
     /// The building that it is carved on, if any.
     pub on: Option<BuildingId>,
     pub data: Data,
+}
+
+/// A page is a run of these, each in postcard. One page may have entries of several rules.
+type Entry<Name = String> = (Tick, Name, Details, Data);
+
+/// Under rules 17 this was an optional building.
+#[derive(Serialize, Deserialize)]
+enum Details {
+    None,
+    On(BuildingId),
+    By(PlayerId, Option<BuildingId>),
 }
 
 /// The entries of a page, open or sealed.
 pub fn read_page(mut page: &[u8]) -> Result<Vec<Inscription>, Malformed> {
     let mut entries = Vec::new();
     while !page.is_empty() {
-        let (entry, rest) = postcard::take_from_bytes(page).map_err(|_| Malformed)?;
-        entries.push(entry);
+        let ((tick, by, details, data), rest): (Entry, _) = postcard::take_from_bytes(page).map_err(|_| Malformed)?;
+        let (player, on) = match details {
+            Details::None => (None, None),
+            Details::On(building) => (None, Some(building)),
+            Details::By(player, on) => (Some(player), on),
+        };
+        entries.push(Inscription { tick, by, player, on, data });
         page = rest;
     }
     Ok(entries)
@@ -39,7 +57,12 @@ pub(crate) struct OpenPage(Vec<u8>);
 impl OpenPage {
     /// Appends an entry, and hands over the page if that filled it.
     pub fn write(&mut self, entry: &Inscription) -> Option<Bytes> {
-        self.0.extend_from_slice(&wire::encode(entry));
+        let details = match entry.player {
+            Some(player) => Details::By(player, entry.on),
+            None => entry.on.map_or(Details::None, Details::On),
+        };
+        let entry: Entry<&str> = (entry.tick, &entry.by, details, entry.data.clone());
+        self.0.extend_from_slice(&wire::encode(&entry));
         (self.0.len() >= PAGE_BYTES).then(|| std::mem::take(&mut self.0).into())
     }
 

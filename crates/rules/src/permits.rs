@@ -26,6 +26,10 @@ impl View {
                 require(*to != self.cell, "an avatar departed for the cell that it was in")?;
                 require(self.slot_of(*player) == *slot, "an avatar departed from a slot that was not its own")
             }
+            Event::Upgraded { rules } => require(
+                crate::id::after(self.rules).is_some_and(|next| next.version == *rules),
+                "those rules are not next",
+            ),
             Event::Left { slot, player } => {
                 require(self.player_at(*slot) == Some(*player), "an avatar left a slot that was not its own")
             }
@@ -152,6 +156,7 @@ impl View {
                 allowed(self.may_settle(who, patch))
             }
             Event::Arrived { .. } | Event::Departed { .. } | Event::Returned { .. } | Event::Left { .. } => Ok(()),
+            Event::Upgraded { .. } => Ok(()),
         }
     }
 

@@ -8,10 +8,10 @@ use wire::{Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World, d
 
 use crate::decide::require;
 use crate::limits::{MAX_DATA, MAX_NAME};
-use crate::{Action, Avatar, Breach, Cell, Effects, Event, PATCH_BYTES, PenFriend, Satchel, Slot, View};
+use crate::{Action, Avatar, Breach, Cell, Effects, Event, PATCH_BYTES, PenFriend, Satchel, Slot, View, stored};
 
-/// The most that an inscription takes in a page beside its data: a name, and four numbers.
-const INSCRIPTION_OVERHEAD: usize = MAX_NAME + 32;
+/// The most that an inscription takes in a page beside its data: a name, a key, and five numbers.
+const INSCRIPTION_OVERHEAD: usize = MAX_NAME + 65;
 /// Twice the longest action that carries no writing, mural or patch.
 const MAX_SHORT_ACTION: usize = 1 << 10;
 
@@ -39,11 +39,11 @@ impl Game for Driftmoor {
     }
 
     fn create(&self, world: &World, cell: CellId) -> Box<dyn game::Cell> {
-        Box::new(Cell::new(world, cell))
+        Box::new(Cell::new(world, cell).map_view(|view| View { rules: crate::id::FIRST, ..view }))
     }
 
     fn load(&self, saved: &Saved) -> Result<Box<dyn game::Cell>, Malformed> {
-        let mut cell: Cell = decode(&saved.state)?;
+        let mut cell = stored::load(&saved.state)?;
         let (mural, rest) = (cell.as_view().mural, Vec::from_iter(cell.chunks()));
         let pages = saved.chunks.strip_suffix(rest.as_slice()).ok_or(Malformed)?;
         cell.furnish(pages.to_vec(), mural);
@@ -116,6 +116,14 @@ impl Game for Driftmoor {
 }
 
 impl game::Cell for Cell {
+    fn next_rules(&self) -> Option<RulesId> {
+        crate::id::after(self.as_view().rules)
+    }
+
+    fn upgrade(&mut self, out: &mut game::Effects) {
+        step(out, |out| self.upgrade(out));
+    }
+
     fn advance(&mut self, to: Tick, out: &mut game::Effects) {
         step(out, |out| self.advance(to, out));
     }
@@ -182,7 +190,7 @@ impl game::Cell for Cell {
         let (chunks, view) = (self.chunks().collect(), self.as_view());
         let (pages, mural) = (view.pages.clone(), view.mural);
         self.furnish(Vec::new(), mural);
-        let state = encode(self);
+        let state = stored::save(self);
         self.furnish(pages, mural);
         Saved { state, chunks }
     }

@@ -10,7 +10,7 @@ use wire::{CellId, ChunkRef, PlayerId, Tick, World};
 use crate::decide::require;
 use crate::limits::{
     FESTIVAL_TICKS, MAX_BUILDINGS, MAX_CHAT, MAX_CHESTS, MAX_HOME_CHESTS, MAX_LITTER, MAX_LOGBOOK, MAX_YIELDING,
-    OFFER_TICKS,
+    OFFER_TICKS, RULES_VERSION,
 };
 use crate::{
     Biome, Breach, Dab, Design, Event, Festival, Homestead, Item, ItemId, Kind, Node, Patch, Shape, Slot, Spot, Walk,
@@ -29,6 +29,8 @@ pub struct OfferId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct View {
+    /// The version of the rules that the cell is under.
+    pub rules: u16,
     pub cell: CellId,
     pub biome: Biome,
     pub shape: Shape,
@@ -46,6 +48,8 @@ pub struct View {
     /// The logbook's sealed pages, which are read on demand.
     pub pages: Vec<ChunkRef>,
     pub mural: Option<ChunkRef>,
+    /// Who painted the mural. Null if that was before rules 18.
+    pub painter: Option<PlayerId>,
     /// The number that the next item, building or offer made here will have.
     #[ts(type = "number")]
     pub serial: u64,
@@ -123,8 +127,11 @@ impl Building {
 /// A line of chat.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Line {
+    /// As it was then. Anybody can take any name.
     pub name: String,
     pub text: String,
+    /// Who said it. Null if that was before rules 18.
+    pub player: Option<PlayerId>,
 }
 
 /// Avatars that are shown from afar.
@@ -139,6 +146,7 @@ impl View {
         let buildings =
             Vec::from_iter(shared.map(|design| Building { id, design, at: Spot::SPIRE, items: Vec::new() }));
         Self {
+            rules: RULES_VERSION,
             cell,
             biome,
             shape,
@@ -150,6 +158,7 @@ impl View {
             chat: Vec::new(),
             pages: Vec::new(),
             mural: None,
+            painter: None,
             serial: id.0 + buildings.len() as u64,
             buildings,
             homestead: None,
@@ -172,6 +181,7 @@ impl View {
             chat: Vec::new(),
             pages: Vec::new(),
             mural: None,
+            painter: None,
             homestead: homestead.map(Box::new),
             remains: None,
             terrain: Vec::new(),
@@ -191,6 +201,11 @@ impl View {
 
     pub fn player_at(&self, slot: Slot) -> Option<PlayerId> {
         self.figure(slot).map(|figure| figure.player)
+    }
+
+    /// The key that goes with what the avatar in `slot` says or writes.
+    pub(crate) fn author(&self, slot: Slot) -> Option<PlayerId> {
+        self.player_at(slot).filter(|_| self.rules >= crate::id::AUTHORS)
     }
 
     /// This searches. A slot stays the same until its avatar leaves or departs, so it can be remembered.
@@ -260,6 +275,9 @@ impl View {
 
     /// Brings the view up to date with the cell's next event. What makes no sense in this view is passed over.
     pub fn apply(&mut self, tick: Tick, event: &Event) {
+        if let &Event::Upgraded { rules } = event {
+            self.rules = rules;
+        }
         let Some(slot) = event.subject() else { return };
         let goal = self.change(slot, tick, event);
         let Some(figure) = self.figure_mut(slot) else { return };
@@ -281,7 +299,7 @@ impl View {
                 return node.spot(self.shape, tick);
             }
             Event::CraftBegun { item, .. } => self.serial = item.id.serial.saturating_add(1),
-            Event::Crafted { .. } => {}
+            Event::Crafted { .. } | Event::Upgraded { .. } => {}
             Event::Built { building, design, at, crumbled, sealed, .. } => {
                 self.serial = building.0.saturating_add(1);
                 let haste = self.haste();
@@ -329,11 +347,11 @@ impl View {
                 if self.chat.len() >= MAX_CHAT {
                     self.chat.remove(0);
                 }
-                self.chat.push(Line { name, text: text.clone() });
+                self.chat.push(Line { name, text: text.clone(), player: self.author(slot) });
             }
             Event::Wrote { sealed, .. } => self.pages.extend(sealed),
             Event::Renamed { name, .. } => self.figure_mut(slot)?.name.clone_from(name),
-            Event::Painted { mural, .. } => self.mural = Some(*mural),
+            Event::Painted { mural, .. } => (self.mural, self.painter) = (Some(*mural), self.author(slot)),
             Event::Arrived { player, name, at, .. } | Event::Returned { player, name, at, .. } => {
                 let walk = Walk { from: *at, to: *at, since: tick };
                 self.seat(slot, Figure { player: *player, name: name.clone(), walk, offer: None });
@@ -341,7 +359,8 @@ impl View {
             Event::Departed { .. } | Event::Left { .. } => self.vacate(slot),
             Event::Used { item, .. } if item.kind.info().festive => {
                 let ends = Tick(tick.0.saturating_add(FESTIVAL_TICKS));
-                self.festival = Some(Festival { host: self.figure(slot)?.name.clone(), ends });
+                self.festival =
+                    Some(Festival { host: self.figure(slot)?.name.clone(), ends, player: self.author(slot) });
             }
             Event::Used { .. } => {}
             Event::Gave { building, used, .. } => {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
-use wire::Tick;
+use wire::{PlayerId, Tick};
 
 use crate::{BuildingId, Item, Kind, Stage, View};
 
@@ -21,6 +21,8 @@ pub struct Festival {
     /// The name of whoever called it.
     pub host: String,
     pub ends: Tick,
+    /// Their key. Null if it was called before rules 18.
+    pub player: Option<PlayerId>,
 }
 
 impl View {

@@ -1,6 +1,6 @@
 //! `--max-disk`, as a wall: room is taken before it is written to, and a write that finds none fails as on a full disk.
 //!
-//! The peer is told how much it has, and keeps well away from the wall (`peer/src/host/limits.rs`). The wall is here so
+//! The peer is told how much it has, and keeps well away from the wall (`peer/src/host/storage/limits.rs`). The wall is here so
 //! that the limit holds whatever the peer, or those who write to its cells, may do.
 
 use std::path::Path;

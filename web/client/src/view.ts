@@ -19,7 +19,13 @@ export function flat<T extends object>(variant: T): Flat<T> {
 
 /** The present avatar that an event is about, whether or not it acted. */
 export function subject(event: Flat<Event>): Slot | null {
-  return "who" in event ? event.who : event.slot;
+  if ("who" in event) return event.who;
+  return "slot" in event ? event.slot : null;
+}
+
+/** The key that goes with what an avatar says or writes. Rules 17 kept none. */
+function author(view: View, slot: Slot): View["painter"] {
+  return view.rules > 17 ? (view.avatars[slot]?.player ?? null) : null;
 }
 
 /** The items that leave the actor's satchel. */
@@ -44,6 +50,7 @@ export function offerOf(view: View, slot: Slot, tick: Tick): Offer | null {
 
 /** Brings a view up to date with the cell's next event. What makes no sense in this view is passed over. */
 export function applyToView(view: View, tick: Tick, event: Flat<Event>): void {
+  if ("rules" in event) view.rules = event.rules;
   const slot = subject(event);
   if (slot === null) return;
   const goal = change(view, slot, tick, event);
@@ -72,6 +79,7 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
       view.serial = after(event.item);
       return;
     case "crafted":
+    case "upgraded":
       return;
     case "built": {
       view.serial = event.building + 1;
@@ -115,13 +123,17 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
       if (figure) figure.offer = null;
       return;
     case "said":
-      if (figure) view.chat = [...view.chat, { name: figure.name, text: event.text }].slice(-limits.MAX_CHAT);
+      if (figure) {
+        const line = { name: figure.name, text: event.text, player: author(view, slot) };
+        view.chat = [...view.chat, line].slice(-limits.MAX_CHAT);
+      }
       return;
     case "wrote":
       if (event.sealed) view.pages.push(event.sealed);
       return;
     case "painted":
       view.mural = event.mural;
+      view.painter = author(view, slot);
       return;
     case "renamed":
       if (figure) figure.name = event.name;
@@ -138,7 +150,7 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
       return;
     case "used":
       if (figure && kindInfo(event.item.kind).festive)
-        view.festival = { host: figure.name, ends: tick + limits.FESTIVAL_TICKS };
+        view.festival = { host: figure.name, ends: tick + limits.FESTIVAL_TICKS, player: author(view, slot) };
       return;
     case "gave":
       give(view, event.building, event.used);

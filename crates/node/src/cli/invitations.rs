@@ -70,7 +70,7 @@ pub struct Top {
 
 impl Command {
     /// Returns what to print.
-    pub async fn run(self, dir: &Path) -> Result<String> {
+    pub async fn run<P: super::Play>(self, dir: &Path) -> Result<String> {
         let client = &Client::in_folder(dir.to_owned()).await?;
         let below = async |top: Top| Tree::below(client, top.of.unwrap_or(client.player())).await;
         match self {
@@ -107,15 +107,16 @@ impl Command {
                 client.withdraw(invitation).await?;
                 Ok(format!("Invite {:.8} admits nobody more. Those who came by it stay.", invitation.id.0))
             }
-            Self::Expel { who, yes, top } => expel(client, &below(top).await?, &who, yes).await,
+            Self::Expel { who, yes, top } => expel::<P>(client, dir, &below(top).await?, &who, yes).await,
         }
     }
 }
 
-async fn expel(client: &Client, tree: &Tree, who: &str, yes: bool) -> Result<String> {
+async fn expel<P: super::Play>(client: &Client, dir: &Path, tree: &Tree, who: &str, yes: bool) -> Result<String> {
     let mut targets = tree.find(who, true)?;
     targets.retain(|(invite, _)| invite.is_below_you);
     ensure!(!targets.is_empty(), "only whoever invited them can expel them, or somebody above");
+    let is_by_name = super::names::check::<P>(dir, who, &targets).await?;
     let target = |&(invite, guest): &(&Invitation, _)| Expellee { maker: invite.maker, invite: invite.id, guest };
     let Forecast { gone, staying, uncertain, may_return, mut unconfirmed, followed, is_complete } =
         client.forecast(targets.iter().map(target).collect()).await?;
@@ -143,6 +144,9 @@ async fn expel(client: &Client, tree: &Tree, who: &str, yes: bool) -> Result<Str
     } else {
         sheet.line(&format!("This would expel {names}, and close invite {invites}."));
         sheet.line("It cannot be undone, though anybody can invite them anew. To do it, add --yes.");
+        if is_by_name {
+            sheet.line("Anybody can take any name. Compare the key with the one beside what was said or written.");
+        }
     }
     for (invite, guest) in targets.iter().filter_map(|&(invite, guest)| Some((invite, guest?))) {
         tree.fate_of_fellows(invite, guest, &[&gone[..], &uncertain].concat()).inspect(|fate| sheet.line(fate));

@@ -3,6 +3,7 @@
 mod doctor;
 mod invitations;
 pub mod key;
+mod names;
 mod plain;
 pub mod reader;
 pub mod silence;
@@ -32,6 +33,11 @@ pub(crate) type Client = client::Client<protocol::Opaque>;
 /// A game's own subcommands. [`Plain`] will do for any.
 pub trait Play: Subcommand {
     fn run(self, dir: &Path) -> impl Future<Output = Result<ExitCode>>;
+
+    /// Adds each name that this player is shown, with the key that goes with it. It may be cut short.
+    fn names_shown(_dir: &Path, _names: &mut Vec<(wire::PlayerId, String)>) -> impl Future<Output = Result<()>> {
+        async { Ok(()) }
+    }
 }
 
 #[derive(Parser)]
@@ -178,7 +184,7 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         }
         Command::Run(options) => host(app, &dir, Start::Run, options).await?,
         Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
-        Command::Invitations(command) => print(&command.run(&dir).await?),
+        Command::Invitations(command) => print(&command.run::<P>(&dir).await?),
         Command::Status { json } => {
             let status = Client::in_folder(&dir).await?.status().await?;
             let words = || status::describe(&status, silence::Silence::of(&status, &dir, app.game), &Reader::of(&dir));

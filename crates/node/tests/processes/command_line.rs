@@ -123,7 +123,10 @@ async fn invite_status_and_look_print_what_scripts_rely_on() {
     assert_eq!((&look["cell"], &look["stale"]), (&scene.cell.0.into(), &false.into()));
     assert!(look["epoch"].is_u64() && look["version"].is_u64() && look["inventory"][0]["id"].is_string());
     assert!([&me, &look["coordinator"]].iter().all(|peer| look["voters"].as_array().unwrap().contains(peer)));
-    assert_eq!(look["chat"], serde_json::json!([{ "name": "P0", "text": "hello" }]));
+    assert_eq!(
+        look["chat"],
+        serde_json::json!([{ "name": "P0", "text": "hello", "player": world.client(0).player() }])
+    );
     assert!(world.cli(1, &["look"]).await.out.contains("P0: hello"));
     assert!(world.cli(1, &["status"]).await.out.contains(me.as_str().unwrap()));
 }

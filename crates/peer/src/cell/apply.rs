@@ -128,6 +128,7 @@ impl State {
                 self.custody.obey(ward, command, setting.planted);
                 setting.out.facts.push(Fact::Thaw(ward));
             }
+            Command::Upgrade(next) => self.play(setting, None, |game, effects| game.upgrade(next, effects)),
             Command::Invites(change) => self.invites.apply(change),
         }
     }

@@ -27,8 +27,11 @@ impl Proposal {
             _ => return Ok(None),
         };
         for command in &proposal.commands {
-            if let Command::Act { action, .. } | Command::Depart { action, .. } = command {
-                rules.inspect(action)?;
+            match command {
+                Command::Act { action, .. } | Command::Depart { action, .. } => _ = rules.inspect(action)?,
+                // To pass over it would be to apply later entries by the wrong rules.
+                Command::Upgrade(next) => rules.opens(*next).map_err(|_| Malformed)?,
+                _ => {}
             }
         }
         Ok(Some(proposal))
@@ -103,6 +106,8 @@ pub(crate) enum Command {
     Adopt(CellId),
     /// This copy of the avatar is the one that is played in this era.
     Date(PlayerId, Era),
+    /// The cell goes on under these rules, if they are the next after its own.
+    Upgrade(wire::RulesId),
 }
 
 /// A relay's place in the tree that carries the cell's events.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use game::{Arrival, Breach, Cell, Effects, Game, Loss, Saved};
 use group::Era;
 use serde::{Serialize, Serializer};
-use wire::{Bytes, CellId, Malformed, PlayerId, Tick, World};
+use wire::{Bytes, CellId, Malformed, PlayerId, RulesId, Tick, World};
 
 pub(crate) struct Instance {
     rules: &'static dyn Game,
@@ -77,6 +77,12 @@ impl Instance {
 
     pub(super) fn set_era(&mut self, era: Era) {
         self.cell.set_era(era.0);
+    }
+
+    pub(super) fn upgrade(&mut self, next: RulesId, out: &mut Effects) {
+        if self.cell.next_rules() == Some(next) {
+            self.cell.upgrade(out);
+        }
     }
 
     pub(super) fn advance(&mut self, to: Tick, out: &mut Effects) {

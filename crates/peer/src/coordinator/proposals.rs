@@ -74,7 +74,10 @@ impl Coordinator {
             fits
         };
         let count = self.queue.iter().take_while(fits).count();
-        let proposal = Proposal { tick: desk.clock.tick_at(now), commands: self.queue.drain(..count).collect() };
+        // It heads every entry until it is applied, so that nothing new is done under earlier rules.
+        let upgrade = desk.state.game.cell().next_rules().map(Command::Upgrade);
+        let commands = upgrade.into_iter().chain(self.queue.drain(..count)).collect();
+        let proposal = Proposal { tick: desk.clock.tick_at(now), commands };
         let data = encode(&proposal);
 
         let members = desk.group.config().members.len() - 1;

@@ -1,5 +1,6 @@
 //! The game, through its public face.
 
+mod authors;
 mod careless;
 mod copies;
 mod eras;

@@ -72,6 +72,15 @@ fn replicas_with_different_checkpoints_and_entries_after_them_come_to_one_state(
     let friends = |reply| if let Reply::Peek { scene, .. } = reply { Some(scene.friends) } else { None };
     let friends = world.ask(ANN, |tag| Request::Peek { tag, cell: None }, friends);
     assert_eq!((friends[0].player, &*friends[0].received[0].text), (world.id(BO), "a letter"));
+
+    // That seals a page which has entries of both rules.
+    world.saves(BO, Action::Say { text: "with a key".into() });
+    (0..5).for_each(|_| world.saves(BO, Action::Write { data: wire::Data(vec![7; 14_000].into()) }));
+    let view = world.look(CY).view;
+    let page = rules::read_page(&world.read(CY, ISLAND, view.pages[1].hash)).unwrap();
+    let authors = |old, new| [vec![None; old], vec![Some(world.id(BO)); new]].concat();
+    assert_eq!(Vec::from_iter(view.chat.iter().map(|line| line.player)), authors(9, 1));
+    assert_eq!(Vec::from_iter(page.iter().map(|entry| entry.player)), authors(2, 5));
     world.assert_replicas_agree(BO);
     world.assert_plays_on(&FRIENDS);
 }

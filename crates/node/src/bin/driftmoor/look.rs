@@ -72,6 +72,22 @@ pub async fn letters(client: &Client) -> Result<String> {
     Ok(sheet.0)
 }
 
+/// On the island, in its logbook's open page and in the mailbox.
+pub async fn names(client: &Client, names: &mut Vec<(PlayerId, String)>) -> Result<()> {
+    let View { cell, avatars, chat, homestead, festival, .. } = client.look().await?.view;
+    names.extend(avatars.into_iter().flatten().map(|it| (it.player, it.name)));
+    names.extend(chat.into_iter().filter_map(|it| Some((it.player?, it.name))));
+    names.extend(festival.and_then(|it| Some((it.player?, it.host))));
+    let keepers = homestead.into_iter().flat_map(|home| home.friends.into_iter().chain([home.owner]));
+    names.extend(keepers.map(|it| (it.player, it.name)));
+
+    let entries = rules::read_page(&client.audit(cell).await?.ledger.open_page.0).unwrap_or_default();
+    names.extend(entries.into_iter().filter_map(|it| Some((it.player?, it.by))));
+    let writers = client.peek(None).await?.friends.into_iter().filter(|it| !it.received.is_empty());
+    names.extend(writers.map(|it| (it.player, it.name)));
+    Ok(())
+}
+
 fn json(scene: &Scene, player: PlayerId, status: Option<Status>) -> Value {
     json!({
         "player": player,
@@ -102,7 +118,7 @@ fn describe(scene: &Scene, player: PlayerId, awaited: Option<String>) -> String 
         sheet.line(&format!("{}, {}'s homestead{}", home.title, home.owner.name, String::from_iter(friends)));
     }
     if let Some(festival) = view.festival_at(*tick) {
-        sheet.line(&format!("{} has called a festival", festival.host));
+        sheet.line(&format!("{} has called a festival", author(festival.player, &festival.host)));
     }
     if let Some(why) = awaited {
         sheet.line("STALE: this is the island as it was last seen.");
@@ -120,6 +136,8 @@ fn describe(scene: &Scene, player: PlayerId, awaited: Option<String>) -> String 
     });
     let more = (figures.len() > MAX_ROWS).then(|| format!("and {} more", figures.len() - MAX_ROWS));
     sheet.section("Here", people.chain(more));
+    let keepers = view.homestead.iter().flat_map(|home| [&home.owner].into_iter().chain(&home.friends));
+    sheet.section("Keepers", keepers.map(|keeper| author(Some(keeper.player), &keeper.name)));
 
     let nodes = view.nodes.iter().enumerate().map(|(id, node)| format!("{id} {}", node.kind)).collect::<Vec<_>>();
     sheet.section("Nodes", [list(nodes)]);
@@ -142,7 +160,13 @@ fn describe(scene: &Scene, player: PlayerId, awaited: Option<String>) -> String 
     let me = view.slot_of(player);
     let offers = figures.iter().filter_map(|(slot, figure)| {
         let offer = view.offer(*slot, *tick).filter(|offer| me.is_some_and(|me| me == *slot || offer.is_for(me)))?;
-        Some(format!("{}: {} gives {} for {}", offer.id.0, figure.name, kinds(&offer.give), list(&offer.want)))
+        Some(format!(
+            "{}: {} gives {} for {}",
+            offer.id.0,
+            author(Some(figure.player), &figure.name),
+            kinds(&offer.give),
+            list(&offer.want)
+        ))
     });
     sheet.section("Offers", offers.take(MAX_ROWS));
 
@@ -157,14 +181,20 @@ fn describe(scene: &Scene, player: PlayerId, awaited: Option<String>) -> String 
     sheet.section("Wind", (!view.sandbox).then(|| format!("{} leagues", satchel.wind)));
     sheet.section("Home", satchel.home.map(|home| format!("cell {home}")));
 
+    sheet.section("Mural", view.painter.map(|painter| format!("by [{painter:.8}]")));
     let chat = view.chat.iter().skip(view.chat.len().saturating_sub(MAX_ROWS));
-    sheet.section("Chat", chat.map(|line| format!("{}: {}", line.name, line.text)));
+    sheet.section("Chat", chat.map(|line| format!("{}: {}", author(line.player, &line.name), line.text)));
 
     sheet.line("");
     let coordinator = scene.coordinator.map_or("nobody".into(), |peer| format!("{peer:.8}"));
     let voters = scene.voters.len();
     sheet.line(&format!("Version {version}, epoch {epoch}. Voters: {voters}, coordinated by {coordinator}."));
     sheet.0
+}
+
+/// The key comes first, where no name can pass for it.
+fn author(key: Option<PlayerId>, name: &str) -> String {
+    key.map_or_else(|| format!("[no key] {name}"), |key| format!("[{key:.8}] {name}"))
 }
 
 fn at_home(view: &View, Building { id, design, at, .. }: &Building, tick: Tick) -> String {

@@ -60,6 +60,10 @@ impl Play for Command {
             Self::Act { json, verb } => Ok(act::act(dir, verb, json).await),
         }
     }
+
+    async fn names_shown(dir: &Path, names: &mut Vec<(wire::PlayerId, String)>) -> anyhow::Result<()> {
+        look::names(&Client::in_folder(dir).await?, names).await
+    }
 }
 
 // `Built`: the game and the atlas, out of the binary itself.
