@@ -56,3 +56,12 @@ test("namesakes are shown with as much of their keys as tells them apart", async
   await texts(".proposal option:not([value=''])").toEqual(plain);
   await picture("trade");
 });
+
+test("what is said under a borrowed name keeps its speaker's key", async () => {
+  settle("cairn");
+  peer.arrive(BO, "Bo");
+  peer.commit([{ said: { who: 0, text: "good evening" } }, { renamed: { who: 1, name: "Ada" } }]);
+  peer.commit([{ said: { who: 1, text: "an insult" } }, { renamed: { who: 1, name: "Bo" } }]);
+  await texts(".chat li").toEqual(["Ada 11111111 good evening", "Ada 22222222 an insult"]);
+  await picture("borrowed-name");
+});

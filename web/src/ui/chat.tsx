@@ -1,6 +1,7 @@
 import { limits } from "@driftmoor/client";
 import { hashOf } from "../art/pen";
 import { type Props, useDraft } from "./parts";
+import { Author } from "./people";
 
 export function Chat({ game }: Props) {
   const draft = useDraft(game, "chat", limits.MAX_SAY);
@@ -10,9 +11,12 @@ export function Chat({ game }: Props) {
   };
   // The list is laid out from the bottom up, which keeps it scrolled to the newest line.
   const lines = [
-    ...game.scene.view.chat.map(({ name, text }) => (
+    ...game.scene.view.chat.map(({ name, text, player }) => (
       <li>
-        <bdi style={{ color: `hsl(${hashOf(name) % 360} 85% 80%)` }}>{name}</bdi> <bdi>{text}</bdi>
+        <span style={{ color: `hsl(${hashOf(player ?? name) % 360} 85% 80%)` }}>
+          <Author player={player} name={name} />
+        </span>{" "}
+        <bdi>{text}</bdi>
       </li>
     )),
     ...game.attempts.awaited("say").map(({ text }) => <li class="pending">{text}</li>),

@@ -18,6 +18,7 @@ import { Build, Craft } from "./making";
 import { WorldMap } from "./map";
 import { Banner, Outcomes } from "./notices";
 import type { Props } from "./parts";
+import { Author } from "./people";
 import { designPicture, itemPicture } from "./pictures";
 import { Satchel } from "./satchel";
 import { Trade } from "./trade";
@@ -101,8 +102,8 @@ function Place({ game }: Props) {
       </p>
       {festival && (
         <p class="festival">
-          <bdi>{festival.host}</bdi>'s festival, for {span(festival.ends - game.tick)}: in company, all work goes twice
-          as fast
+          <Author player={festival.player} name={festival.host} />
+          's festival, for {span(festival.ends - game.tick)}: in company, all work goes twice as fast
         </p>
       )}
       {missing > 0 && (

@@ -1,5 +1,6 @@
 /** Showing players, and choosing among them. */
 
+import type { PeerId } from "@driftmoor/client";
 import { useState } from "preact/hooks";
 import { meet, type Person, shortKey } from "../game/people";
 
@@ -14,6 +15,11 @@ export function Who({ person }: { person: Person }) {
       <bdi>{person.name}</bdi> <code>{shortKey(person.player)}</code>
     </span>
   );
+}
+
+/** Who said or wrote something. What an earlier release stored has no key, and so proves nothing. */
+export function Author({ player, name }: { player: PeerId | null; name: string }) {
+  return player ? <Who person={{ player, name }} /> : <bdi title="No key was kept">{name}</bdi>;
 }
 
 /** Any one of a crowd can be found, by name or by key. */

@@ -6,7 +6,9 @@ import { MURAL_HEIGHT, MURAL_WIDTH, paintMural, PALETTE } from "../art/mural";
 import { clamp } from "../art/pen";
 import { HEADINGS } from "../game/keys";
 import { designInfo, sentence } from "../game/names";
+import { shortKey } from "../game/people";
 import { type Props, useDraft, Window } from "./parts";
+import { Author } from "./people";
 
 /** The least time between two readings of the open page. */
 const REREAD_MS = 250;
@@ -47,13 +49,13 @@ export function Logbook({ game }: Props) {
   const place = number ?? view.pages.length;
 
   const write = draft.submit((text) => game.act({ write: { data: toData(text) } }));
-  const entry = ({ by, on, data }: Inscription) => {
+  const entry = ({ by, player, on, data }: Inscription) => {
     const design = view.buildings.find(({ id }) => id === on)?.design;
     return (
       <li>
         <p>{legible(data) ?? <em>In a script that you cannot read.</em>}</p>
         <small>
-          <bdi>{by}</bdi>
+          <Author player={player} name={by} />
           {on !== null && `, carved on ${design ? `the ${designInfo(design).name}` : "something that has crumbled"}`}
         </small>
       </li>
@@ -137,11 +139,12 @@ export function Mural({ game }: Props) {
     "--y": brush.y,
     "--across": MURAL_WIDTH,
   };
+  const { painter, homestead } = game.scene.view;
   return (
     <Window
       game={game}
       title="The island's mural"
-      about={game.scene.view.homestead ? "Its keepers may paint over it." : "Anybody may paint over it."}
+      about={`${painter ? `Painted by ${shortKey(painter)}. ` : ""}${homestead ? "Its keepers" : "Anybody"} may paint over it.`}
     >
       <div
         class="easel"
