@@ -77,7 +77,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 
 ## Bugs
 
-Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones are in [bugs.md](bugs.md), and those that are open in the README's [known issues](../README.md#known-issues).
+Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones are in [bugs.md](bugs.md), and those that are open in the [known issues](../docs/KNOWN-ISSUES.md).
 
 - 1: [Two requests shared one outcome](bug-01-shared-ids.md)
 - 2: [The original of a moved folder forked every cell](bug-02-original-of-a-moved-folder.md)

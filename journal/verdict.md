@@ -33,7 +33,7 @@ At `6a4f53d` it had none in 45,479. A tester then found a third way to 287, whic
 
 ## What is left, and what was tried
 
-Each but 287 has an expected failure, and each a row in the README's [known issues](../README.md#known-issues).
+Each but 287 has an expected failure, and each a row in the [known issues](../docs/KNOWN-ISSUES.md).
 
 | | what | what was tried |
 | --- | --- | --- |

@@ -9,7 +9,7 @@ from asyncio import sleep
 
 from .stage import Friend, trial
 
-REPLACED_S = 2  # The README says about 1.2 s. This is the audit's number, for the median.
+REPLACED_S = 2  # PERFORMANCE.md says about 1.2 s. This is the audit's number, for the median.
 
 
 @trial

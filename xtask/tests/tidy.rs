@@ -2,11 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use syn::UseTree;
 use syn::punctuated::Punctuated;
 use syn::visit::{self, Visit};
+
+use self::files::{crates, files_under, sources_under};
+
+mod files;
 
 /// In the order in which they may import each other: each only those before it.
 const CORE: &str = "wire game protocol link overlay group peer rules bot api";
@@ -34,20 +38,6 @@ const QUIC_LIBRARIES: [&str; 3] = ["quinn-proto", "ring", "rustls"];
 const QUIC_FILE: &str = "link/src/transport/quic.rs";
 const QUIC_WORDS: [&str; 3] = ["Instant", "SystemTime", "UNIX_EPOCH"];
 const LONGEST_FILE: usize = 700;
-
-fn crates() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("crates")
-}
-
-fn files_under(dir: &Path) -> Vec<PathBuf> {
-    let entries = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
-    entries.flat_map(|path| if path.is_dir() && !path.is_symlink() { files_under(&path) } else { vec![path] }).collect()
-}
-
-fn sources_under(dir: &Path) -> impl Iterator<Item = (PathBuf, String)> {
-    let sources = files_under(dir).into_iter().filter(|path| path.extension().is_some_and(|end| end == "rs"));
-    sources.map(|path| (path.clone(), fs::read_to_string(path).unwrap()))
-}
 
 fn dependencies(folder: &str) -> toml::Table {
     let manifest: toml::Table = fs::read_to_string(crates().join(folder).join("Cargo.toml")).unwrap().parse().unwrap();
