@@ -29,6 +29,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Installing from source: who builds the page](installing-from-source.md)
 - [Advice that fits its reader](advice.md)
 - [Personal invitations](invitations.md)
+- [Public links](public-links.md)
 - [Layers in `peer`, and the field's words](layers-of-the-peer.md)
 - [The transport and the log: what we took, and what we wrote](libraries.md)
 - [The owner's limits](limits.md)

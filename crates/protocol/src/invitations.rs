@@ -32,6 +32,8 @@ pub struct Invitation {
     pub expires: Option<u64>,
     /// Why it admits nobody more.
     pub closed: Option<Rejection>,
+    /// It has no limit, and so many have come that `guests` has only the first, and some whom this peer has met.
+    pub is_public: bool,
     pub guests: Vec<Guest>,
     /// This peer is its maker or above them, and so may withdraw it and expel its guests.
     pub is_below_you: bool,
@@ -71,7 +73,8 @@ pub struct Forecast {
     pub unconfirmed: Vec<Guest>,
     /// The places to which guests of the targets have moved, and which `expel` takes too.
     pub followed: Vec<Expellee>,
-    /// False if some of the tree could not be read in time. Then more may go, and any who seem `gone` may stay.
+    /// False if some of the tree could not be read in time, or a public link hides it. Then more may go, and any who
+    /// seem `gone` may stay.
     pub is_complete: bool,
 }
 

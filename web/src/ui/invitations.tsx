@@ -237,8 +237,9 @@ function nameOf(peer: PeerId, name: string | null): string {
   return name ? withKey({ player: peer, name }) : `Player ${shortKey(peer)}`;
 }
 
-function terms({ uses, expires, closed, guests }: Invitation): string {
+function terms({ uses, expires, closed, is_public, guests }: Invitation): string {
   const date = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
   const state = closed ? CLOSED[closed] : expires ? `open until ${date.format(expires * 1000)}` : "open";
+  if (is_public) return `${state}, a public link that lists only some guests`;
   return uses && !closed ? `${state}, ${guests.length} of ${uses} used` : state;
 }

@@ -20,6 +20,8 @@ const ASKED_AT_ONCE: usize = 16;
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Print a new invite. Whoever has it can join, also while you are offline, and starts beside you
+    ///
+    /// One without --uses becomes a public link once 40 have come by it. It then admits any number, and lists no more.
     Invite {
         /// How many players it admits [default: any number]
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
@@ -51,7 +53,8 @@ pub enum Command {
     },
     /// Expel somebody whom you invited, or anybody below them, with all whom they invited
     Expel {
-        /// A player's name or key, or for all who came by one invite, its label or id
+        /// A player's name or key, or for all who came by one invite, its label or id. A public link's guest
+        /// whom `invites` does not list is named by its whole key
         who: String,
         /// Do it. Without this, it only says who would go
         #[arg(long)]
@@ -225,6 +228,9 @@ impl Tree {
                 "Invite {id:.8} has no other known guest, so any key that came by it goes too{when}."
             ));
         }
+        if invite.is_public {
+            return Some(format!("The other guests of invite {id:.8} stay."));
+        }
         let is_spared = |it: &&Guest| it.expelled_by.is_none() && gone.iter().all(|gone| gone.peer != it.peer);
         let spared = Vec::from_iter(invite.guests.iter().filter(is_spared).map(named));
         (!spared.is_empty()).then(|| format!("The other guests of invite {id:.8} stay: {}.", list(spared)))
@@ -243,6 +249,10 @@ impl Tree {
             found.extend(guests.map(|guest| (invite, Some(guest.peer))));
             let is_pasted = code.is_some() && invite.code == code;
             found.extend(((is_it || is_pasted) && found.len() == before).then_some((invite, None)));
+        }
+        if let Some(key) = words.parse().ok().filter(|_| with_players && found.is_empty()) {
+            let links = self.invites.values().flatten().filter(|it| it.is_public);
+            found.extend(links.map(|link| (link, Some(key))));
         }
         let ids = found.iter().map(|(invite, guest)| guest.map_or(invite.id.0, |guest| wire::Hash(guest.0)));
         let ids = BTreeSet::from_iter(ids);
@@ -281,12 +291,13 @@ fn named(guest: &Guest) -> String {
     player(guest.peer, guest.name.as_deref())
 }
 
-fn terms(Invitation { id, label, uses, expires, closed, guests, .. }: &Invitation) -> String {
+fn terms(Invitation { id, label, uses, expires, closed, is_public, guests, .. }: &Invitation) -> String {
     let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
     let state = match (closed, expires) {
         (Some(Rejection::Withdrawn), _) => "withdrawn".into(),
         (Some(Rejection::UsedUp), _) => "used up".into(),
         (Some(Rejection::Expired), _) => "expired".into(),
+        (Some(Rejection::Full), _) => "full".into(),
         (Some(_), _) => "closed".into(),
         (None, None) => "open".into(),
         (None, Some(expires)) => {
@@ -296,5 +307,6 @@ fn terms(Invitation { id, label, uses, expires, closed, guests, .. }: &Invitatio
     };
     let label = if label.is_empty() { String::new() } else { format!(" for {label}") };
     let uses = uses.map(|uses| format!(", {} of {uses} used", guests.len())).unwrap_or_default();
-    format!("invite {:.8}{label}: {state}{uses}", id.0)
+    let public = if *is_public { ", a public link that lists only some guests" } else { "" };
+    format!("invite {:.8}{label}: {state}{uses}{public}", id.0)
 }

@@ -67,7 +67,14 @@ impl Walk {
         self.answered.insert(maker);
     }
 
-    pub fn note_invite(&mut self, maker: Lineage, invite: Invitation) {
+    pub fn note_invite(&mut self, maker: Lineage, mut invite: Invitation) {
+        for peer in
+            self.targets.iter().filter(|it| invite.is_public && it.invite == invite.id).filter_map(|it| it.guest)
+        {
+            if invite.guests.iter().all(|it| it.peer != peer) {
+                invite.guests.push(Guest { peer, name: None, expelled_by: None, has_moved: None });
+            }
+        }
         let is_maker_taken = takes_lineage(&self.targets, &maker);
         for guest in &invite.guests {
             if is_maker_taken || takes(&self.targets, invite.id, guest.peer) {
@@ -127,7 +134,8 @@ impl Walk {
         let own = lineages.own.as_ref();
         // Whoever is below this peer could push out an expulsion that it has signed, so that one is worth repeating.
         let is_final = |by| own.is_some_and(|own| own.passes_through(by));
-        let is_complete = self.asked.iter().chain(&self.unasked).all(|maker| self.answered.contains(maker));
+        let is_complete = self.asked.iter().chain(&self.unasked).all(|maker| self.answered.contains(maker))
+            && self.invites.iter().all(|(_, it)| !it.is_public);
         // An expulsion bars the key that it names from the older invites below its signer, and all are below the founder.
         let is_barred = |peer| {
             let founder = own.filter(|own| own.inviter().is_none()).map(Lineage::peer);

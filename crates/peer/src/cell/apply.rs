@@ -130,6 +130,7 @@ impl State {
             }
             Command::Upgrade(next) => self.play(setting, None, |game, effects| game.upgrade(next, effects)),
             Command::Invites(change) => self.invites.apply(change),
+            Command::InvitesOfFormat16(change) => self.invites.apply_as_format_16(change),
         }
     }
 

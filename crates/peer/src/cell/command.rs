@@ -98,8 +98,8 @@ pub(crate) enum Command {
     Mail(Contact, protocol::Tag, Box<Mail>),
     /// At a custodian, about this ward.
     Thaw(CellId, ThawCommand),
-    /// At the home of an invite's maker.
-    Invites(InviteChange),
+    /// Only in logs of disk format 16.
+    InvitesOfFormat16(InviteChange),
     /// At an avatar's home.
     EndSearch(Box<Finding>),
     /// This child runs, though its birth was given up.
@@ -108,6 +108,8 @@ pub(crate) enum Command {
     Date(PlayerId, Era),
     /// The cell goes on under these rules, if they are the next after its own.
     Upgrade(wire::RulesId),
+    /// At the home of an invite's maker.
+    Invites(InviteChange),
 }
 
 /// A relay's place in the tree that carries the cell's events.

@@ -2,6 +2,7 @@
 //!
 //! The coordinator gives a key its half of an invite only once the applied state lists it as a guest. So no invite admits more than its
 //! terms allow, whoever coordinates, and a guest that has lost its lineage can always have it again.
+//! A public link has no limit to keep. Its guest waits only for an entry that shows the link not to have been withdrawn.
 
 use protocol::Rejection;
 use wire::{Chain, CodeId, Contact, PeerId, Permit, Stub};
@@ -36,9 +37,7 @@ impl Coordinator {
     }
 
     pub(super) fn list_invites(&self, desk: &mut Desk, asker: Contact, serial: u32, maker: PeerId) {
-        let (makers, is_full) =
-            (desk.state.invites.of(maker).cloned().collect(), desk.state.invites.is_full_for(maker));
-        desk.env.net.answer(&asker, self.cell, Answer::Invites { serial, makers, is_full });
+        desk.env.net.answer(&asker, self.cell, Answer::Invites(serial, desk.state.invites.listing(maker)));
     }
 
     /// Anybody may bring a permit, since its maker has signed it. It is judged by its maker's standing. One that an
@@ -95,15 +94,24 @@ impl Coordinator {
         }
         let (now, date, name) = (desk.env.net.now, desk.env.net.date(), name.chars().take(MAX_LABEL).collect());
         let change = InviteChange::Use { maker, code, guest: from.id, name, date: date.as_secs() };
-        self.submit(now, Command::Invites(change));
+        if public_link(desk, maker, code).is_none() {
+            self.submit(now, Command::Invites(change));
+        }
         self.ask(now, from, Question::Admission(maker, code));
     }
 
     pub(super) fn answer_application(&self, desk: &mut Desk, applicant: Contact, maker: PeerId, code: CodeId) {
-        if let Some(verdict) = verdict(desk, applicant.id, maker, code) {
+        if let Some(verdict) =
+            verdict(desk, applicant.id, maker, code).or_else(|| public_link(desk, maker, code).map(Ok))
+        {
             desk.env.net.answer(&applicant, self.cell, Answer::Admission(verdict));
         }
     }
+}
+
+fn public_link(desk: &Desk, maker: PeerId, code: CodeId) -> Option<Box<(Chain, Stub)>> {
+    let (chain, invite) = desk.state.invites.find(maker, code)?;
+    invite.is_public().then(|| Box::new((chain.clone(), invite.stub.clone())))
 }
 
 /// `None` if the invite would admit this key, and has yet to.
@@ -128,5 +136,6 @@ fn verdict(
     }
     let is_closed = above.is_some() || expulsions.closes(branch);
     let rejection = is_closed.then_some(Rejection::Expelled).or(invite.rejection(net.date().as_secs()));
-    rejection.or(invites.is_full_for(maker).then_some(Rejection::Full)).map(Err)
+    let is_full = !invite.is_public() && invites.lacks_room(maker)(invite);
+    rejection.or(is_full.then_some(Rejection::Full)).map(Err)
 }

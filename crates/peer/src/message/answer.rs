@@ -7,7 +7,7 @@ use wire::{ActionId, Bytes, CellId, Chain, Epoch, Tick, Version};
 
 use super::{Hint, Wants};
 use crate::backup::{Patch, Snapshot};
-use crate::cell::{Login, Maker, Report, RequestKey, Whereabouts};
+use crate::cell::{Listing, Login, Report, RequestKey, Whereabouts};
 
 /// From a cell to a player.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,11 +48,8 @@ pub(crate) enum Answer {
     },
     /// The maker's lineage, and the half of the invite's key that the applicant lacks.
     Admission(Result<Box<(Chain, wire::Stub)>, Rejection>),
-    Invites {
-        serial: u32,
-        makers: Vec<Maker>,
-        is_full: bool,
-    },
+    /// With the request's number.
+    Invites(u32, Listing),
     /// One member's committed log, as a snapshot.
     Copy(Tag, Box<Patch>),
     /// This copy of a long action was not proposed, since its player has had its share of the uplink. A later one may be.

@@ -148,9 +148,7 @@ impl Peer {
             }
             Message::Admission(talk) => self.on_admission_talk(from, talk),
             Message::Answer(cell, Answer::Admission(verdict)) => self.on_verdict(cell, verdict),
-            Message::Answer(cell, Answer::Invites { serial, makers, is_full }) => {
-                self.on_invites(cell, serial, &makers, is_full)
-            }
+            Message::Answer(cell, Answer::Invites(serial, listing)) => self.on_invites(cell, serial, &listing),
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
             Message::Providers(None) => env.net.serve_providers(from),
             Message::Providers(Some(table)) => env.take_providers(table),

@@ -9,12 +9,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use protocol::{Guest, Invitation, Reply, Tag};
+use protocol::{Guest, Invitation, Rejection, Reply, Tag};
 use serde::{Deserialize, Serialize};
 use wire::{Branch, Bytes, CodeId, Invite, Lineage, MAX_DEPTH, PeerId, Permit, Terms, Time, decode, encode};
 
 use crate::admission::Walk;
-use crate::cell::{MAX_LABEL, Maker, Recorded, State, tree};
+use crate::cell::{Listing, MAX_LABEL, MAX_USES, Maker, Recorded, State, tree};
 use crate::disk::{Record, Waiter};
 use crate::env::Env;
 use crate::friends::Friends;
@@ -36,6 +36,8 @@ const MAX_OPEN: usize = 64;
 /// A forecast is answered with what has been found by then, for a client waits only 13 s.
 const WALK_FOR: Duration = Duration::from_secs(10);
 const VISITS_AT_ONCE: usize = 16;
+/// Of a public link's unlisted guests, a list names so many whom this peer has met. Clients ask each one's home in turn.
+const MAX_MET: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Requests {
@@ -94,6 +96,14 @@ struct Found<'a> {
     key: PeerId,
     guests: Vec<PeerId>,
     recorded: Option<&'a Recorded>,
+    is_full: bool,
+}
+
+impl Found<'_> {
+    /// Then anybody may be its guest.
+    fn is_public(&self) -> bool {
+        self.recorded.is_some_and(Recorded::is_public)
+    }
 }
 
 impl Requests {
@@ -107,6 +117,11 @@ impl Requests {
     }
 
     pub fn begin(&mut self, net: &mut Net, asker: (ClientId, Tag), maker: PeerId, task: Task) {
+        if matches!(&task, Task::Make { terms, .. } if terms.uses > Some(MAX_USES)) {
+            let why =
+                format!("an invite counts at most {MAX_USES} uses. Make one without a limit, and withdraw it later");
+            return fail(net, Some(asker), &why);
+        }
         if self.open.len() >= MAX_OPEN {
             match self.open.iter().position(|request| request.asker.is_none()) {
                 Some(answered) => _ = self.open.remove(answered),
@@ -266,26 +281,27 @@ impl Peer {
         true
     }
 
-    /// `makers` is what the cell has answered, if it has.
-    fn end_visit(&mut self, forecast: u32, maker: PeerId, makers: Option<&[Maker]>) {
+    /// `listing` is what the cell has answered, if it has.
+    fn end_visit(&mut self, forecast: u32, maker: PeerId, listing: Option<&Listing>) {
         let (env, requests) = (&self.env, &mut self.requests);
         let Some(request) = requests.open.iter_mut().find(|it| it.serial == forecast) else { return };
         let Task::Forecast(walk) = &mut request.task else { return };
-        for (branch, invite) in find(&env.net, maker, makers.unwrap_or_default()) {
+        for (branch, invite) in find(&env.net, maker, listing) {
             walk.note_invite(invite.maker.clone(), describe(env, &self.friends, branch, invite));
         }
-        if makers.is_some() {
+        if listing.is_some() {
             walk.note_answer(maker);
         }
         (request.next, requests.wake) = (env.net.now, Some(env.net.now));
     }
 
-    pub(super) fn on_invites(&mut self, cell: wire::CellId, serial: u32, makers: &[Maker], is_full: bool) {
+    pub(super) fn on_invites(&mut self, cell: wire::CellId, serial: u32, listing: &Listing) {
         let (net, open) = (&mut self.env.net, &mut self.requests.open);
         let is_it = |it: &mut Request| it.serial == serial && tree::home_of(&net.world, it.maker) == cell;
         let Some(mut request) = open.extract_if(.., is_it).next() else { return };
         let is_open = match &request.task {
             Task::Record(invite) => {
+                let &Listing { ref makers, is_full, .. } = listing;
                 let is_recorded = makers.iter().flat_map(|it| &it.invites).any(|it| it.stub.code == invite.code.id());
                 if is_recorded {
                     let invite = Invite { permit: None, ..Invite::clone(invite) }.to_string();
@@ -295,9 +311,9 @@ impl Peer {
                 }
                 !is_recorded && !is_full
             }
-            &Task::Review(branch, guest) => return self.review(request.maker, branch, guest, makers),
-            Task::Spare(..) => self.spare(&mut request, makers, is_full),
-            _ => self.conclude(&mut request, Some(makers)),
+            &Task::Review(branch, guest) => return self.review(request.maker, branch, guest, listing),
+            Task::Spare(..) => self.spare(&mut request, listing),
+            _ => self.conclude(&mut request, Some(listing)),
         };
         if is_open {
             self.requests.wake = Some(self.requests.wake().min(request.next));
@@ -306,10 +322,10 @@ impl Peer {
     }
 
     /// Keys that the cell has not recorded are no reason to spare the invite: the guest may have signed them.
-    fn review(&mut self, maker: PeerId, branch: Branch, guest: PeerId, makers: &[Maker]) {
+    fn review(&mut self, maker: PeerId, branch: Branch, guest: PeerId, listing: &Listing) {
         self.requests.reviewed.insert((branch, guest));
         let net = &self.env.net;
-        let recorded = find(net, maker, makers).remove(&branch).and_then(|it| it.recorded);
+        let recorded = find(net, maker, Some(listing)).remove(&branch).and_then(|it| it.recorded);
         let has_no_other = recorded.is_none_or(|it| it.guests.iter().all(|(it, _)| *it == guest));
         let verdict = if has_no_other { Scope::WithInvite } else { Scope::Named };
         let is_it = |&(it, key, named, _): &(&Lineage, _, _, _)| (it.branch_of(key), named) == (branch, guest);
@@ -322,13 +338,16 @@ impl Peer {
     }
 
     /// Returns whether any of the invite's spared guests can still be recorded, and has yet to be.
-    fn spare(&mut self, request: &mut Request, makers: &[Maker], is_full: bool) -> bool {
+    fn spare(&mut self, request: &mut Request, listing: &Listing) -> bool {
         let (net, spared) = (&self.env.net, &mut self.requests.spared);
         let Task::Spare(branch, code) = &mut request.task else { return false };
-        let Some(invite) = find(net, request.maker, makers).remove(branch).and_then(|it| it.recorded) else {
+        let Some(Found { recorded: Some(invite), is_full, .. }) =
+            find(net, request.maker, Some(listing)).remove(branch)
+        else {
             return true;
         };
-        let (before, is_hopeless) = (spared.len(), is_full || invite.rejection(net.date().as_secs()).is_some());
+        let is_hopeless = is_full || invite.is_public() || invite.rejection(net.date().as_secs()).is_some();
+        let before = spared.len();
         spared.retain(|it| it.invite != *branch || !is_hopeless && !invite.has_guest(it.guest));
         let (has_progressed, is_open) = (spared.len() < before, spared.iter().any(|it| it.invite == *branch));
         if code.replace(invite.stub.code).is_none() || has_progressed {
@@ -372,7 +391,8 @@ impl Peer {
             None => Expulsion::sign(by, &invite.maker, invite.key, None),
         };
         let is_unrecorded = |fellow: &&PeerId| {
-            guest.is_some_and(|guest| guest != **fellow) && invite.recorded.is_none_or(|it| !it.has_guest(**fellow))
+            guest.is_some_and(|guest| guest != **fellow)
+                && invite.recorded.is_none_or(|it| !it.is_public() && !it.has_guest(**fellow))
         };
         let fellows = invite.guests.iter().filter(is_unrecorded).map(|&guest| Spared { maker, invite: branch, guest });
         let fellows = Vec::from_iter(fellows.filter(|it| !self.requests.spared.contains(it)));
@@ -385,18 +405,19 @@ impl Peer {
     }
 
     /// Does what the cell's list allows, or without one, what the lineages that we know do. Returns whether it is still open.
-    fn conclude(&mut self, request: &mut Request, makers: Option<&[Maker]>) -> bool {
+    fn conclude(&mut self, request: &mut Request, listing: Option<&Listing>) -> bool {
         if let Task::Visit(forecast) = request.task {
-            self.end_visit(forecast, request.maker, makers);
+            self.end_visit(forecast, request.maker, listing);
             return false;
         }
         let net = &mut self.env.net;
-        let found = find(net, request.maker, makers.unwrap_or_default());
+        let found = find(net, request.maker, listing);
         if let Task::Withdraw(branch, _) | Task::Expel(branch, _) = request.task {
             let guest = if let Task::Expel(_, guest) = request.task { guest } else { None };
-            let invite = found.get(&branch).filter(|it| guest.is_none_or(|guest| it.guests.contains(&guest)));
+            let invite =
+                found.get(&branch).filter(|it| guest.is_none_or(|guest| it.is_public() || it.guests.contains(&guest)));
             let Some(invite) = invite.filter(|it| it.maker.passes_through(net.me.id)) else {
-                let why = match (invite, makers) {
+                let why = match (invite, listing) {
                     (Some(_), _) => "only the maker of that invite can do that, or somebody above them",
                     (None, Some(_)) => "there is no such invite, or it has no such guest",
                     (None, None) => {
@@ -415,7 +436,7 @@ impl Peer {
                 }
                 (Task::Withdraw(..), _) => {}
                 _ => {
-                    self.expel(invite, guest, makers.is_some());
+                    self.expel(invite, guest, listing.is_some());
                     if let Some((Err(message), (client, tag))) = guest.map(|it| self.follow(it)).zip(request.asker) {
                         self.env.disk.wait(Waiter::Reply(client, Box::new(Reply::Error { tag: Some(tag), message })));
                         return false;
@@ -425,7 +446,7 @@ impl Peer {
         }
         let invites = found.into_iter().map(|(branch, it)| describe(&self.env, &self.friends, branch, it)).collect();
         if let Some((client, tag)) = request.asker {
-            let reply = Reply::Invitations { tag, invites, is_complete: makers.is_some() };
+            let reply = Reply::Invitations { tag, invites, is_complete: listing.is_some() };
             self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
         }
         false
@@ -435,7 +456,7 @@ impl Peer {
     fn follow(&mut self, guest: PeerId) -> Result<(), String> {
         let net = &self.env.net;
         let Some(shown) = net.lineages.of(guest).filter(|_| net.lineages.is_admitted(guest)) else { return Ok(()) };
-        match shown.inviter().and_then(|maker| find(net, maker.peer(), &[]).remove(&shown.branch()?)) {
+        match shown.inviter().and_then(|maker| find(net, maker.peer(), None).remove(&shown.branch()?)) {
             Some(invite) if invite.maker.passes_through(net.me.id) => {
                 self.expel(&invite, Some(guest), false);
                 Ok(())
@@ -459,27 +480,39 @@ impl Peer {
     }
 }
 
-fn find<'a>(net: &Net, maker: PeerId, makers: &'a [Maker]) -> BTreeMap<Branch, Found<'a>> {
+fn find<'a>(net: &Net, maker: PeerId, listing: Option<&'a Listing>) -> BTreeMap<Branch, Found<'a>> {
     let mut found = BTreeMap::new();
-    for Maker { lineage, invites } in makers {
+    for Maker { lineage, invites } in listing.iter().flat_map(|it| &it.makers) {
         let Some(maker) = lineage.verify(&net.world) else { continue };
         for recorded in invites {
             let (key, guests) = (recorded.stub.grant.key, recorded.guests.iter().map(|(guest, _)| *guest).collect());
-            found.insert(maker.branch_of(key), Found { maker: maker.clone(), key, guests, recorded: Some(recorded) });
+            let is_full = listing.is_some_and(|it| it.full.contains(&recorded.stub.code));
+            let invite = Found { maker: maker.clone(), key, guests, recorded: Some(recorded), is_full };
+            found.insert(maker.branch_of(key), invite);
         }
     }
     // This also brings to light any guest that has signed for itself.
     for guest in net.lineages.known().chain(&net.lineages.own).flat_map(Lineage::ancestry) {
         if let Some((inviter, key)) = guest.inviter().filter(|it| it.peer() == maker).zip(guest.invite_key()) {
-            let unrecorded = || Found { maker: inviter.clone(), key, guests: Vec::new(), recorded: None };
-            let guests = &mut found.entry(inviter.branch_of(key)).or_insert_with(unrecorded).guests;
-            guests.extend(Some(guest.peer()).filter(|guest| !guests.contains(guest)));
+            let unrecorded =
+                || Found { maker: inviter.clone(), key, guests: Vec::new(), recorded: None, is_full: false };
+            let invite = found.entry(inviter.branch_of(key)).or_insert_with(unrecorded);
+            let is_enough =
+                invite.recorded.is_some_and(|it| it.is_public() && invite.guests.len() >= it.guests.len() + MAX_MET);
+            if !is_enough && !invite.guests.contains(&guest.peer()) {
+                invite.guests.push(guest.peer());
+            }
         }
     }
     found
 }
 
-fn describe(env: &Env, friends: &Friends, id: Branch, Found { maker, guests, recorded, .. }: Found) -> Invitation {
+fn describe(
+    env: &Env,
+    friends: &Friends,
+    id: Branch,
+    Found { maker, guests, recorded, is_full, .. }: Found,
+) -> Invitation {
     let (net, expulsions) = (&env.net, &env.net.lineages.expulsions);
     let above = expulsions.expeller(&maker);
     let guest = |peer| {
@@ -489,7 +522,7 @@ fn describe(env: &Env, friends: &Friends, id: Branch, Found { maker, guests, rec
         Guest { peer, name, expelled_by: expulsions.expeller_of_guest(&maker, id, peer), has_moved }
     };
     let Terms { uses, expires, label } = recorded.map(|it| it.stub.terms.clone()).unwrap_or_default();
-    let closed = (above.is_some() || expulsions.closes(id)).then_some(protocol::Rejection::Expelled);
+    let closed = (above.is_some() || expulsions.closes(id)).then_some(Rejection::Expelled);
     Invitation {
         id,
         maker: maker.peer(),
@@ -497,7 +530,10 @@ fn describe(env: &Env, friends: &Friends, id: Branch, Found { maker, guests, rec
         label: plain(&label),
         uses,
         expires,
-        closed: closed.or(recorded.and_then(|it| it.rejection(net.date().as_secs()))),
+        closed: closed
+            .or(recorded.and_then(|it| it.rejection(net.date().as_secs())))
+            .or(is_full.then_some(Rejection::Full)),
+        is_public: recorded.is_some_and(Recorded::is_public),
         guests: guests.into_iter().map(guest).collect(),
         is_below_you: maker.passes_through(net.me.id),
     }

@@ -276,7 +276,8 @@ unconfirmed: Array<Guest>,
  */
 followed: Array<Expellee>,
 /**
- * False if some of the tree could not be read in time. Then more may go, and any who seem `gone` may stay.
+ * False if some of the tree could not be read in time, or a public link hides it. Then more may go, and any who
+ * seem `gone` may stay.
  */
 is_complete: boolean, };
 
@@ -340,7 +341,11 @@ expires: number | null,
 /**
  * Why it admits nobody more.
  */
-closed: Rejection | null, guests: Array<Guest>,
+closed: Rejection | null,
+/**
+ * It has no limit, and so many have come that `guests` has only the first, and some whom this peer has met.
+ */
+is_public: boolean, guests: Array<Guest>,
 /**
  * This peer is its maker or above them, and so may withdraw it and expel its guests.
  */

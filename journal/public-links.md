@@ -1,0 +1,26 @@
+# Public links
+
+## The problem
+
+On real processes, one invite without a limit admitted 3,421 players and rejected the rest. Its cell listed every guest, in the same 128 KB as its maker's invites.
+So the founder could never invite again. And `invites` called the link open, since the list did not say that it was full.
+
+## Who keeps the guests
+
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| More room | A million keys are 32 MB in one cell's state, which every recruit copies. |
+| The list in chunks, or spread over the guests' homes | Nothing reads it. A lineage already proves by which invite a key came, and an expulsion needs only that key. |
+| A second kind of invite, `--public` | Whoever posts the default invite meets the same wall, and the links that are out already stay shut. |
+| **List the first 40, and nobody after them** | Chosen. Among friends nothing changes. The list's length says that a link is public, so no stored type changes. |
+
+A public link's guest adds no command to the log. It still waits for an entry, which all who apply together share, so that a deposed coordinator cannot admit by a withdrawn link.
+
+An invite with a limit lists every key, or one that applied twice would count twice. Its guests beyond the first 40 have room of their own, so they cannot stop their maker from inviting.
+
+## A trap
+
+The first plan changed how `Use` is applied. But a wave that meets the old wall leaves entries that were refused as they were applied. One replica would have them behind its checkpoint,
+and another would apply them anew under the new rule, to a different state. So the old command keeps the old rule, and new entries have a command of their own.
