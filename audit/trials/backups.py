@@ -72,7 +72,6 @@ async def friends_move_to_a_new_world(stage):
         await heir.write("<in the new world>")
     stage.expect("K7", "the old folders are unchanged", folders == [contents(friend.folder) for friend in friends])
     await heirs[0].leave()
-    stage.expect("K7", "an old folder takes no new invite", await friends[0].start("join", new_invite).exit_code(20))
     stage.expect("K7", "a new folder takes no old invite", await heirs[0].start("join", old_invite).exit_code(20))
     heirs[0].host = friends[0].host  # Where the old world's peers will call.
     heirs[0].start()
@@ -81,6 +80,10 @@ async def friends_move_to_a_new_world(stage):
     for friend in friends[1:]:
         cell = (await friend.write("<in the old world>"))["cell"]
         stage.expect("K7", "the two worlds do not talk", "new world" not in await friend.logbook(cell) and "old world" not in await founder.logbook(cell))
+    await asyncio.gather(heirs[1].leave(), friends[1].leave())
+    await friends[1].start("join", new_invite).plays()
+    has_followed = "new world" in await friends[1].logbook(before[friends[1]][0])
+    stage.expect("K7", "an old folder follows by a new invite, with its avatar", has_followed and await friends[1].items() == before[friends[1]][1])
 
 
 @trial

@@ -200,6 +200,11 @@ impl<D: Dialect> Client<D> {
         data_of(self.question(|tag| Request::Copy { tag, cell, have: wire::Data(have) }).await?)
     }
 
+    /// For a successor: who is online, and what one of them has.
+    pub async fn collect(&self, what: Bytes) -> Result<Bytes, Error> {
+        data_of(self.question(|tag| Request::Collect { tag, what: wire::Data(what) }).await?)
+    }
+
     /// One of a cell's chunks.
     pub async fn read(&self, cell: CellId, hash: Hash) -> Result<Bytes, Error> {
         data_of(self.question(|tag| Request::Read { tag, cell, hash }).await?)

@@ -45,7 +45,7 @@ use std::time::Duration;
 pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Stay, Usage, Vitals};
 pub use messages::Care;
 pub use trace::Traced;
-pub use transport::{MAX_DATAGRAM, connection, hostile};
+pub use transport::{MAX_DATAGRAM, WorldFilter, connection, hostile};
 use wire::{Contact, Identity, PeerId, Rng, RulesId, Time, World};
 
 use crate::bucket::Bucket;

@@ -19,8 +19,9 @@ use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
 use crate::cli::reader::{self, Reader};
 use crate::clock::Clock;
-use crate::event_loop::{self, EventLoop};
+use crate::event_loop::EventLoop;
 use crate::founder::WayIn;
+use crate::hosting::Hosting;
 use crate::http::site::Site;
 use crate::http::tabs::Tabs;
 use crate::mail::{self, Mail};
@@ -37,14 +38,22 @@ const NETWORK_GLANCE: Duration = Duration::from_secs(2);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 pub enum Start {
-    New { cells: u32, admission: Admission, sandbox: bool, thaws: bool, providers: Option<ProviderTable> },
+    New {
+        cells: u32,
+        admission: Admission,
+        sandbox: bool,
+        thaws: bool,
+        providers: Option<ProviderTable>,
+    },
     Refound(Box<Refounding>),
     Join(Box<Invite>),
     Run,
+    /// The same, for a moment and without a greeting, on the way to a successor.
+    Visit,
 }
 
-/// Hosts in the foreground, until it is asked to stop.
-pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Result<()> {
+/// One run, until the peer has left.
+pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting: &Hosting) -> Result<()> {
     let rules = app.game.id();
     let options = options.or(Options::in_folder(dir)?);
     let log = options.log_format.unwrap_or_default();
@@ -61,6 +70,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     store::read_profile(dir, app.game)?;
     let folder = Arc::new(Folder::lock(dir)?);
     folder.clear_unfinished_founding()?;
+    folder.settle_succession()?;
     let (remembered, identity) = (store::read_profile(dir, app.game)?, store::read_identity(dir)?);
     if identity.is_none() && remembered.is_some() {
         bail!(no_key(dir));
@@ -97,8 +107,11 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         bail!("the key in {} was made for a local world, and this is none. Join in another --dir", dir.display());
     }
     let is_founding = matches!(start, Start::New { .. } | Start::Refound(_));
-    if is_founding {
-        profile.world = profile.world.founded_by(identity.id());
+    let is_visit = matches!(start, Start::Visit);
+    match &start {
+        Start::New { .. } => profile.world = profile.world.founded_by(identity.id()),
+        Start::Refound(refounding) => profile.world = refounding.world_of(identity.id()),
+        Start::Join(_) | Start::Run | Start::Visit => {}
     }
     // The same after a restart, so that programs and open pages can reconnect. It opens no other world in which the key plays.
     let secret = [identity.secret(), profile.world.id().0];
@@ -115,7 +128,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
     let providers = match &start {
         Start::New { providers, .. } => providers.clone(),
         Start::Refound(refounding) => refounding.providers.clone(),
-        Start::Join(_) | Start::Run => None,
+        Start::Join(_) | Start::Run | Start::Visit => None,
     };
     if let Start::Refound(refounding) = start {
         let founder = Contact::new(identity.id(), addr);
@@ -130,11 +143,12 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
             folder.save_profile(&profile)?;
         }
         folder.save(URL_FILE, format!("{address}\n").as_bytes())?;
-        let (mail, founded, dir) = (mail.clone(), founded.clone(), folder.path().to_owned());
+        // The disk's threads may write on after the peer has left, so they keep the folder locked.
+        let (mail, founded, held) = (mail.clone(), founded.clone(), folder.clone());
         let done = move |input| {
             // The first batch has the root and the providers. The peer acknowledges nothing until it hears of it.
             if matches!(input, Input::Written { .. }) && !*founded.borrow() {
-                finish_founding(&dir);
+                finish_founding(held.path());
                 founded.send_replace(true);
             }
             mail.blocking_send(Mail::Input(input)).unwrap_or(())
@@ -175,30 +189,30 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options) -> Resul
         upload_kbit: max_upload_kbit.map(|max| max - discovery::dht_kbit(&profile, max)),
     });
 
-    let out_of_time = tokio::spawn(event_loop::leave_on_request(mail.clone(), options.leave_with_input)?);
-    greet(dir, &identity, &profile.world, addr, &app.how_to_play(tabs.page()));
-    let (world, copies) = (profile.world, disk.copies());
-    Keeping { game: app.game, world, dir: folder.path().to_owned(), address: address.clone(), copies }.start()?;
+    let out_of_time = tokio::spawn(hosting.attend(mail.clone())?);
+    if !is_visit {
+        greet(dir, &identity, &profile.world, addr, &app.how_to_play(tabs.page()));
+        tokio::spawn(warn_if_alone(invited_by.clone(), mail.clone()));
+        open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), Reader::of(dir), mail.clone());
+    }
+    let (world, copies, to_peer) = (profile.world, disk.copies(), mail.clone());
+    Keeping { game: app.game, world, folder: folder.clone(), address: address.clone(), copies }
+        .start(async move { to_peer.closed().await })?;
     if advertised.is_none() {
         tokio::spawn(follow_the_network(udp.addr, addr, invited_by.clone(), mail.clone()));
     }
-    tokio::spawn(warn_if_alone(invited_by, mail.clone()));
-    open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), Reader::of(dir), mail.clone());
     tokio::spawn(tell_of_admission(mail.clone()));
-    discovery::start(&profile, max_upload_kbit, &mail);
+    discovery::start(&profile, peer.sought_ancestor(), max_upload_kbit, &mail);
     tokio::spawn(async move {
         // Whoever gets an answer may take it that the folder holds a world.
         let _ = has_world.wait_for(|has_world| *has_world).await;
         http::serve(app, listener, tabs, mail).await
     });
     let event_loop = EventLoop { peer, clock, udp, disk, clients: Map::default(), log, new_invite };
-    let ended = tokio::select! {
+    tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
         ended = out_of_time => ended.map_err(Into::into),
-    };
-    // The disk's threads may still be writing, so the folder stays locked until the process is gone.
-    std::mem::forget(folder);
-    ended
+    }
 }
 
 /// A name that is out of date or cannot be resolved does no lasting harm, since other peers say where they see this one.
@@ -236,7 +250,7 @@ fn open_the_way_in(profile: &Profile, addr: SocketAddr, mut when: MapPort, reade
 fn open_outside(folder: &Folder, peer: PeerId, world: &World, marks: Marks, state: Option<PathBuf>) -> Result<Outside> {
     let place = if let Marks::Dir(dir) = &marks { dir.display().to_string() } else { "memory".into() };
     let unusable = || format!("cannot keep a mark in {place}. Name another folder with --marks");
-    let mark = marks.open(peer, folder.path()).with_context(unusable)?;
+    let mark = marks.open(peer, world, folder.path()).with_context(unusable)?;
     // A service may have no home to write in, and the other witnesses still stand.
     let counter = state.and_then(|state| {
         let advice = "so a restored backup is less sure to be noticed. Name another folder with --state";
@@ -262,8 +276,8 @@ fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Pr
     };
     let shown = dir.display();
     let profile = match (start, remembered) {
-        (Start::Run, None) => bail!(no_world(dir)),
-        (Start::Run, Some(profile)) => profile,
+        (Start::Run | Start::Visit, None) => bail!(no_world(dir)),
+        (Start::Run | Start::Visit, Some(profile)) => profile,
         (Start::New { .. } | Start::Refound(_), Some(_)) => {
             bail!(
                 "{shown} already holds a world. To come back to it, {}. Or choose another --dir",

@@ -19,6 +19,7 @@ mod discovery;
 mod event_loop;
 mod founder;
 mod host;
+mod hosting;
 mod http;
 mod launcher;
 mod logging;

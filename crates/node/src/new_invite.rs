@@ -12,10 +12,8 @@ use std::sync::Arc;
 
 use peer::Peer;
 use protocol::Admission;
-use store::{Folder, Profile};
+use store::{Folder, NEW_INVITE_FILE as FILE, Profile};
 use wire::{Branch, Invite, Lineage};
-
-const FILE: &str = "invite.new";
 
 pub struct NewInvite {
     folder: Arc<Folder>,

@@ -19,7 +19,7 @@ use crate::quantities::{Size, Upload};
 pub const CONFIG_FILE: &str = "config.toml";
 
 /// Addresses, the ways to be found and the name are remembered, and need be given only to change them.
-#[derive(Default, clap::Args, Deserialize)]
+#[derive(Clone, Default, clap::Args, Deserialize)]
 #[command(after_help = "Any of these can be kept in config.toml in the data folder, as in: listen = \"0.0.0.0:7470\"")]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 pub struct Options {

@@ -41,6 +41,8 @@ pub(crate) enum Record {
     Expulsions,
     Shown,
     Spared,
+    Successors,
+    Announcements,
 }
 
 impl Record {

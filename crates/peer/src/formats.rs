@@ -35,6 +35,7 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<wire::Chain>().with::<crate::lineages::StoredExpulsions>();
     let schema = schema.with::<crate::peer::habit::Habit>().with::<crate::cell::Clocks>().with::<crate::cell::Bond>();
     let schema = schema.with::<Referrals>().with::<Mandate>().with::<Vec<crate::peer::Spared>>();
+    let schema = schema.with::<Vec<crate::message::Notice>>().with::<Vec<crate::succession::Announcement>>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }
 

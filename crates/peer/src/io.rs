@@ -105,6 +105,8 @@ pub enum Input {
     Mapped(Option<SocketAddr>),
     /// Peers of this world may be at these addresses. See [`Outlook`](crate::Outlook).
     Discovered(Vec<Contact>),
+    /// The same, for its [ancestor](crate::Peer::sought_ancestor).
+    DiscoveredInAncestor(Vec<Contact>),
     /// The shell has had a round with BitTorrent's DHT, on a socket of its own, in which it sent about so many bytes.
     DhtRound {
         answered: bool,

@@ -18,6 +18,7 @@
 //! | `player`                                      | finding the avatar, retries, and what a client may be shown      |
 //! | `host`                                        | replicas: membership, leadership, storage, recovery and thaws    |
 //! | `admission`                                   | who belongs to the world, and who no longer does                 |
+//! | `succession`                                  | going on in a successor, and the news of one                     |
 //! | `peer`                                        | starting, and passing each input to the part that it concerns    |
 //!
 //! Each imports only those above it.
@@ -51,6 +52,7 @@ mod player;
 mod routes;
 mod sizes;
 pub mod stored;
+pub mod succession;
 
 pub use discovery::{Outlook, SearchSchedule};
 pub use io::{

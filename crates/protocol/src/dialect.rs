@@ -106,6 +106,7 @@ impl<A: Serialize> Request<A> {
             Self::Look { tag } => Request::Look { tag },
             Self::Audit { tag, cell } => Request::Audit { tag, cell },
             Self::Snapshot { tag, cell } => Request::Snapshot { tag, cell },
+            Self::Collect { tag, what } => Request::Collect { tag, what },
             Self::Changes { tag } => Request::Changes { tag },
             Self::Copy { tag, cell, have } => Request::Copy { tag, cell, have },
             Self::Read { tag, cell, hash } => Request::Read { tag, cell, hash },

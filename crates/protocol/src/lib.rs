@@ -10,6 +10,7 @@ mod dialect;
 mod invitations;
 mod outcome;
 mod status;
+mod successor;
 
 use std::sync::Arc;
 
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use status::{
     Alarm, Cause, Dominated, Friend, Hosted, Limit, NO_ROLLBACK, Restored, Role, Status, Thaw, Trouble, Uplink, Waiting,
 };
+pub use successor::{AvatarFate, Successor, SuccessorLoss};
 use ts_rs::TS;
 use wire::{ActionId, Branch, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
 
@@ -112,6 +114,12 @@ pub enum Request<A = Bytes> {
         tag: Tag,
         cell: CellId,
         have: Data,
+    },
+    /// For a successor: who is online, and what one of them has.
+    #[ts(skip)]
+    Collect {
+        tag: Tag,
+        what: Data,
     },
     /// A chunk of any cell.
     Read {

@@ -57,6 +57,8 @@ pub struct Status {
     pub unsettled: bool,
     /// The branches that have a majority in cells that this peer hosts, the one with most cells first.
     pub dominated: Vec<Dominated>,
+    /// Worlds that members have founded from copies of this one. Nobody follows them but by choice.
+    pub successors: Vec<crate::Successor>,
 }
 
 /// Cells in which most voters came by one invite, or by invites of those who did. They freeze if those all leave.

@@ -5,7 +5,8 @@
 //! ```
 //!
 //! The manifest lists the chunks in order, and each is checked against its name, so no byte goes unchecked. It has the
-//! world's secret, as an invite does, and nobody's key.
+//! world's secret, as an invite does, and nobody's key. It may end with the records that a successor would
+//! [inherit](Inheritance).
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -14,7 +15,9 @@ use std::path::{Path, PathBuf};
 
 use game::Game;
 use os::Positioned;
+use peer::Key;
 use peer::backup::{Salvage, Snapshot};
+use peer::succession::Inheritance;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash, Index, RulesId, World};
 
@@ -29,7 +32,7 @@ const TRAILER: usize = 8 + 32;
 /// More than any system follows, so a ring of links fails when it is opened.
 const MAX_LINKS: usize = 100;
 /// How the names begin that a peer uses in its folder.
-const OWN_NAMES: [&str; 12] = [
+const OWN_NAMES: [&str; 13] = [
     KEY_FILE,
     PROFILE_FILE,
     LOG_FILE,
@@ -37,6 +40,7 @@ const OWN_NAMES: [&str; 12] = [
     CHUNKS_DIR,
     COPIES_DIR,
     DAMAGED_DIR,
+    crate::ANCESTORS_DIR,
     "anchor",
     "api",
     "config",
@@ -56,6 +60,8 @@ pub(crate) struct Manifest {
 pub struct Source {
     pub world: World,
     pub snapshots: Vec<Snapshot>,
+    /// Those of its peer's own records that a successor would [inherit](Inheritance).
+    pub own_records: Vec<(Key, Bytes)>,
     /// Only a source that was [salvaged](Self::salvage) has any.
     pub damage: Vec<Damage>,
     path: PathBuf,
@@ -74,6 +80,12 @@ enum Shelf {
     /// Where each chunk begins, and its length.
     File(File, BTreeMap<Hash, (u64, u32)>),
     Folder([Chunks; 2]),
+}
+
+impl Shelf {
+    fn of(folder: &Path) -> Self {
+        Self::Folder([Chunks::of(folder), Copies::of(folder).chunks()])
+    }
 }
 
 impl Source {
@@ -107,6 +119,7 @@ impl Source {
             let remains = Remains::of(&log).at(&log)?;
             let Salvage { snapshots, reached } = remains.salvage();
             self.snapshots.extend(snapshots);
+            self.own_records.extend(remains.own_records());
             self.damage.push(Damage { log, unreadable_bytes: remains.unreadable, reached });
         }
         Ok(self)
@@ -115,8 +128,13 @@ impl Source {
     fn open_folder(path: &Path, world: World, records: Records) -> Result<Self, Error> {
         let (records, copies) = (Vec::from_iter(records.0), Copies::of(path));
         let snapshots = Snapshot::all_in(&records).chain(copies.snapshots().at(path)?).collect();
-        let chunks = Shelf::Folder([Chunks::of(path), copies.chunks()]);
-        Ok(Self { world, snapshots, damage: Vec::new(), path: path.to_owned(), chunks })
+        let own_records = records.into_iter().filter(|(key, _)| Inheritance::includes(*key)).collect();
+        Ok(Self { world, snapshots, own_records, damage: Vec::new(), path: path.to_owned(), chunks: Shelf::of(path) })
+    }
+
+    /// For a folder, whose chunks are read only when they are asked for.
+    pub fn has_moved_to(&mut self, path: &Path) {
+        (self.path, self.chunks) = (path.to_owned(), Shelf::of(path));
     }
 
     fn open_file(path: &Path, game: &dyn Game) -> Result<Self, Error> {
@@ -138,7 +156,9 @@ impl Source {
         if !DISK_VERSIONS.contains(&version) {
             return Err(Error::OtherVersion { path: path.to_owned(), version });
         }
-        let Manifest { rules: found, world, snapshots, chunks } = wire::decode(&manifest).map_err(|_| damaged())?;
+        let (Manifest { rules: found, world, snapshots, chunks }, own_records) = wire::decode(&manifest)
+            .or_else(|_| wire::decode(&manifest).map(|it| (it, Vec::new())))
+            .map_err(|_| damaged())?;
         game.opens(found).map_err(|cause| Error::OtherRules { path: path.to_owned(), cause })?;
         let (mut places, mut offset) = (BTreeMap::new(), HEADER as u64);
         for ChunkRef { hash, len } in chunks {
@@ -151,7 +171,14 @@ impl Source {
         if offset != start || world.width == 0 || world.cells == 0 {
             return Err(damaged());
         }
-        Ok(Self { world, snapshots, damage: Vec::new(), path: path.to_owned(), chunks: Shelf::File(file, places) })
+        Ok(Self {
+            world,
+            snapshots,
+            own_records,
+            damage: Vec::new(),
+            path: path.to_owned(),
+            chunks: Shelf::File(file, places),
+        })
     }
 
     /// `None` unless it has a sound one.
@@ -168,6 +195,9 @@ impl Source {
 }
 
 fn world_in(folder: &Path, game: &dyn Game) -> Result<World, Error> {
+    if crate::ancestors::is_changing_worlds(folder) {
+        return Err(Error::ChangingWorlds(folder.to_owned()));
+    }
     Ok(read_profile(folder, game)?.ok_or_else(|| Error::NoBackup(folder.to_owned()))?.world)
 }
 
@@ -182,6 +212,7 @@ fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
 /// it began with, and then renames its own. So none replaces a file that it has not seen, wherever it is held up.
 /// Two that end together may remove each other's, and then neither is saved.
 pub struct Draft {
+    pub own_records: Vec<(Key, Bytes)>,
     file: File,
     path: PathBuf,
     draft: PathBuf,
@@ -216,7 +247,8 @@ impl Draft {
         let file = files::write(&draft, &header()).at(path)?;
         // It only shows that the draft is not abandoned.
         let _ = file.try_lock();
-        Ok(Self { file, path: path.to_owned(), draft, chunks: Vec::new(), replaces, replaces_damaged: false })
+        let (own_records, chunks) = Default::default();
+        Ok(Self { own_records, file, path: path.to_owned(), draft, chunks, replaces, replaces_damaged: false })
     }
 
     /// The backup that this would replace. A damaged one cannot be compared, so it is set aside and not replaced.
@@ -241,7 +273,8 @@ impl Draft {
 
     /// Returns the file's length.
     pub fn finish(mut self, rules: RulesId, world: World, snapshots: Vec<Snapshot>) -> Result<u64, Error> {
-        let manifest = wire::encode(&Manifest { rules, world, snapshots, chunks: std::mem::take(&mut self.chunks) });
+        let manifest = Manifest { rules, world, snapshots, chunks: std::mem::take(&mut self.chunks) };
+        let manifest = wire::encode(&(manifest, &self.own_records));
         let (length, hash) = ((manifest.len() as u64).to_le_bytes(), Hash::of_both(&header(), &manifest));
         let mut finish = || {
             self.file.write_all(&[&manifest[..], &length, &hash.0].concat())?;

@@ -92,9 +92,10 @@ impl Disk {
             Contents { records, kept: chunks_to_keep(folder, &stored), chunks: stored, guard, room: None };
         let mut quota = Quota::default();
         if let Some(limit) = limit {
-            let [of_chunks, of_copies, of_log] =
-                [CHUNKS_DIR, COPIES_DIR, LOG_FILE].map(|it| taken_by(&folder.join(it)));
-            let of_the_rest = taken_by(folder).saturating_sub(of_chunks + of_copies + of_log);
+            let [of_chunks, of_copies, of_log, of_ancestors] =
+                [CHUNKS_DIR, COPIES_DIR, LOG_FILE, crate::ANCESTORS_DIR].map(|it| taken_by(&folder.join(it)));
+            // An old world may have filled the limit by itself.
+            let of_the_rest = taken_by(folder).saturating_sub(of_chunks + of_copies + of_log + of_ancestors);
             quota = log.limit(limit, of_chunks + of_copies + of_the_rest);
             contents.room = Some(limit.saturating_sub(of_the_rest + log::OVERHEAD));
         }

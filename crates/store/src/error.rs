@@ -34,6 +34,8 @@ pub enum Error {
     Overtaken(PathBuf),
     #[error("another backup to {} removed this one's draft, so this one was not saved. Try again", .0.display())]
     DraftRemoved(PathBuf),
+    #[error("{} was stopped on its way to a successor. Start its peer once, which settles that", .0.display())]
+    ChangingWorlds(PathBuf),
     #[error("cannot use {}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
 }

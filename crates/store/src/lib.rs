@@ -12,6 +12,8 @@
 //! | `copies/` | in a small world, every cell ([`Copies`]) | made again |
 //! | `anchor-NUMBER` | nothing; one of the two shows that the folder is no copy | the folder counts as a copy |
 //! | `lock` | nothing; a running peer holds a lock on it | |
+//! | `lock.loan` | nothing; whoever wants a [`Loan`] of the folder holds a lock on it | |
+//! | `ancestors/ID/` | the data folder of a world that this one has left for a successor | |
 //!
 //! The rest of the rollback guard lives [`Outside`] the folder.
 //!
@@ -19,6 +21,7 @@
 //! outside: [`Seed`] writes a stopped peer's folder, and [`Tail`] reads a running one's. A [`Source`] is a folder or a
 //! backup file from which a new world is made, and a [`Draft`] writes such a file.
 
+mod ancestors;
 mod backup;
 mod chunks;
 mod copies;
@@ -27,6 +30,7 @@ mod error;
 mod files;
 mod folder;
 mod guard;
+mod loan;
 mod log;
 mod medium;
 mod place;
@@ -34,6 +38,7 @@ mod quota;
 mod records;
 mod seed;
 
+pub use ancestors::has_left;
 pub use backup::{Damage, Draft, Source};
 pub use chunks::Chunks;
 pub use copies::Copies;
@@ -41,6 +46,7 @@ pub use disk::{Contents, Disk};
 pub use error::Error;
 pub use folder::{Dht, Discovery, Folder, Profile, finish_founding, left_of_a_world, read_identity, read_profile};
 pub use guard::{CounterFile, MarkFile, Marks, Outside};
+pub use loan::Loan;
 pub use log::{Log, News, Tail, read_whole};
 pub use records::Records;
 pub use seed::Seed;
@@ -51,5 +57,7 @@ pub const LOG_FILE: &str = "log";
 pub const LOCK_FILE: &str = "lock";
 pub const DAMAGED_LOG_FILE: &str = "log.damaged";
 pub const DAMAGED_DIR: &str = "damaged";
+pub const NEW_INVITE_FILE: &str = "invite.new";
+pub const ANCESTORS_DIR: &str = "ancestors";
 pub const CHUNKS_DIR: &str = "chunks";
 pub const COPIES_DIR: &str = "copies";

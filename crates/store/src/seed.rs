@@ -36,6 +36,6 @@ impl Seed<'_> {
         }
         files::write(&folder.join(LOG_FILE), &log::image(self.records).at(folder)?).at(folder)?;
         let Some((marks, mark)) = self.mark else { return Ok(()) };
-        marks.open(self.identity.id(), folder).and_then(|file| file.keep(mark)).at(folder)
+        marks.open(self.identity.id(), &self.profile.world, folder).and_then(|file| file.keep(mark)).at(folder)
     }
 }

@@ -31,11 +31,12 @@ export interface World {
     problems: string[];
     unconfirmed: boolean;
     restored: "copied" | "outdated" | null;
+    successors: [id: string, words: string][];
   } | null;
 }
 
 export interface NewWorld {
-  origin: "found" | "backup" | { invite: string } | { afresh: string };
+  origin: "found" | "backup" | "backup-as-newcomer" | { invite: string } | { afresh: string };
   name: string;
   key: string | null;
   file_name?: string;
@@ -48,6 +49,8 @@ export interface Move {
   key: string;
   invite: string | null;
 }
+
+export type Step = "refound" | { follow: string };
 
 export interface Output {
   succeeded: boolean;
@@ -97,4 +100,11 @@ export async function ask(number: number, question: Question): Promise<Output> {
   const output = await post<Output>(`worlds/${number}/ask`, question);
   if (!output.out) throw new Error(output.err.replace(/^error: /, ""));
   return output;
+}
+
+/** Returns the report. */
+export async function succeed(number: number, step: Step): Promise<string> {
+  const { succeeded, out, err } = await post<Output>(`worlds/${number}/succeed`, step);
+  if (!succeeded) throw new Error(err.replace(/^error: /, ""));
+  return out.split("\n\n")[0]!;
 }

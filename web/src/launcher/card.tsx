@@ -7,6 +7,7 @@ import { JoinAfresh, WorldSettings } from "./forms";
 import { Moving } from "./moving";
 import { Copyable, Dialog, Failure, sentence, titleOf, useWork } from "./parts";
 import { islandPicture } from "./pictures";
+import { KeyToKeep, Successors } from "./successors";
 
 export function Card({ world, refresh }: { world: api.World; refresh: () => Promise<void> }) {
   const { number, hosting, about } = world;
@@ -56,6 +57,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
       <>
         <p class="about">Keep it on another disk. Whoever has it can read the whole world.</p>
         <pre>{out}</pre>
+        <KeyToKeep number={number} />
       </>
     );
     show({ title: succeeded ? "Backed up" : "Backed up, in part", body });
@@ -119,6 +121,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
             </button>
           </p>
         )}
+        <Successors world={world} refresh={refresh} />
         <Failure words={error || world.trouble || hosting?.turned_away || null} />
         <footer>
           {about && button("Play", play, "primary")}

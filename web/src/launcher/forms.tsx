@@ -22,7 +22,7 @@ const WAYS: Record<Way, { title: string; verb: string; about: string }> = {
   backup: {
     title: "Found a world from a backup",
     verb: "Found it",
-    about: "For when a world cannot go on. This is a new world with the old one's things, so friends need new invites.",
+    about: "For when a world cannot go on. This is its successor, with the same things, and friends can follow.",
   },
 };
 const UPLOADS = {
@@ -57,11 +57,14 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
     localStorage.setItem("name", name);
     if (way === "backup") await api.upload(form.get("backup") as File);
     const oldKey = async () => (await api.ask(Number(avatar), "key-for-successor")).out;
-    const key = avatar === "key" ? String(form.get("key")) : avatar ? await oldKey() : null;
-    const origin = way === "join" ? { invite: String(form.get("invite")) } : way;
+    const key = avatar === "key" ? String(form.get("key")) : Number(avatar) ? await oldKey() : null;
+    const origin =
+      way === "join" ? { invite: String(form.get("invite")) } : avatar === "new" ? "backup-as-newcomer" : way;
     const file_name = (form.get("backup") as File | null)?.name;
     const number = await api.add({ origin, name, key, file_name, settings: settingsIn(form) });
-    known.current = worlds.find((world) => world.number === number && !world.is_unused);
+    // An invite to a successor changes the world of a card that was there.
+    const id = (await api.list()).find((world) => world.number === number)?.about?.world;
+    known.current = worlds.find((world) => world.number === number && !world.is_unused && world.about?.world === id);
   }
   if (rejoined) {
     return (
@@ -85,9 +88,10 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
         <input name="name" required maxLength={limits.MAX_NAME} defaultValue={localStorage.getItem("name") ?? ""} />
       </Field>
       {way !== "found" && (
-        <Field label="Avatar" hint="A world that was founded from a backup knows you by your key in the old one.">
+        <Field label="Avatar" hint="A successor knows you by your key in the old world.">
           <select value={avatar} onChange={({ currentTarget }) => setAvatar(currentTarget.value)}>
-            <option value="">{way === "join" ? "A new one" : "Mine, if I played that world here"}</option>
+            <option value="">Mine, if I played that world here</option>
+            {way === "backup" && <option value="new">A new one</option>}
             {worlds.map((world) => (
               <option value={world.number}>The one I had in {titleOf(world)}</option>
             ))}

@@ -8,6 +8,7 @@ import { notAdmitted } from "./invitations";
 import { brushName } from "./ground";
 import type { Props } from "./parts";
 import { awaited, useStatus } from "./status";
+import { SuccessorNotice } from "./successors";
 
 const NO_PEER = "Your own peer is not answering. This page carries on by itself once the peer is running again.";
 const WAY_IN = "Each start has a new address: press Play in the launcher, or open the one that your peer printed.";
@@ -25,7 +26,8 @@ function waitingFor(why: Wait): string {
 
 /** Until there is a first scene. */
 export function Splash({ client }: { client: Client | null }) {
-  const friends = awaited(useStatus(client));
+  const status = useStatus(client);
+  const friends = awaited(status);
   const words = !client
     ? WAY_IN
     : client.trouble
@@ -37,6 +39,7 @@ export function Splash({ client }: { client: Client | null }) {
     <main class="splash">
       <h1>Driftmoor</h1>
       <p>{words}</p>
+      <SuccessorNotice status={status} />
     </main>
   );
 }
@@ -94,6 +97,7 @@ export function Banner({ game }: Props) {
           )}
         </p>
       )}
+      <SuccessorNotice status={status} />
       <AlarmNotice alarms={status?.alarms ?? []} />
     </div>
   );

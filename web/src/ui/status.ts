@@ -49,8 +49,12 @@ export function awaited(status: Status | undefined): string | undefined {
 
 function describe({ peer, name, last_seen }: Friend): string {
   const who = name ? nameOf({ player: peer, name }) : `peer ${shortKey(peer)}`;
-  if (last_seen === null) return who;
-  const seconds = Date.now() / 1000 - last_seen;
+  return last_seen === null ? who : `${who} (last seen ${ago(last_seen)})`;
+}
+
+/** `then` is in seconds since 1970. */
+export function ago(then: number): string {
+  const seconds = Date.now() / 1000 - then;
   const unit = UNITS.find(([length]) => seconds >= 2 * length);
-  return `${who} (last seen ${unit ? `${Math.floor(seconds / unit[0])} ${unit[1]} ago` : "just now"})`;
+  return unit ? `${Math.floor(seconds / unit[0])} ${unit[1]} ago` : "just now";
 }

@@ -31,6 +31,7 @@ mod session;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod world_filter;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -51,6 +52,7 @@ use smallvec::{SmallVec, smallvec};
 use wire::{
     Admission, Blob, Contact, Identity, Lane, Malformed, Map, Packet, PeerId, RulesId, Set, Time, WIRE_VERSION, World,
 };
+pub use world_filter::WorldFilter;
 
 use crate::bucket::Bucket;
 use crate::trace::{Trace, Traced};

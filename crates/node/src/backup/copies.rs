@@ -4,14 +4,14 @@
 //! fetches what it lacks. So where everybody hosts everything, this sends no packet.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use client::Address;
 use game::Game;
 use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey, Tip};
-use store::{Copies, Source};
+use store::{Copies, Folder, Source};
 use tokio::time::{Instant, sleep};
 use wire::{CellId, World};
 
@@ -40,16 +40,19 @@ fn is_small(survey: &Survey) -> bool {
 pub struct Keeping {
     pub game: &'static dyn Game,
     pub world: World,
-    pub dir: PathBuf,
+    pub folder: Arc<Folder>,
     pub address: Address,
     pub copies: Copies,
 }
 
 impl Keeping {
     /// On a thread of its own, since it reads the disk and replays logs.
-    pub fn start(self) -> std::io::Result<()> {
+    pub fn start(self, until: impl Future<Output = ()> + Send + 'static) -> std::io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        std::thread::Builder::new().name("copies".into()).spawn(move || runtime.block_on(self.run())).map(drop)
+        let work = async move {
+            tokio::select! { () = self.run() => {}, () = until => {} }
+        };
+        std::thread::Builder::new().name("copies".into()).spawn(move || runtime.block_on(work)).map(drop)
     }
 
     async fn run(self) {
@@ -75,7 +78,7 @@ impl Keeping {
             return Ok(Size::Crowded);
         }
         let (kept, hosted) = (newest(copies.snapshots()?), BTreeSet::from_iter(status.hosted.iter().map(|it| it.cell)));
-        let look = || anyhow::Ok(newest(Source::open(&self.dir, game)?.snapshots));
+        let look = || anyhow::Ok(newest(Source::open(self.folder.path(), game)?.snapshots));
         let mut gathering =
             Gathering { game, world, client, newest: look()?, passed_over: BTreeSet::new(), purpose: Purpose::Copies };
         if !is_small(&gathering.survey()?) {

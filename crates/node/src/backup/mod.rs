@@ -1,10 +1,12 @@
-//! `driftmoor backup`, `driftmoor new --from`, and the copies that every peer of a small world keeps.
+//! `driftmoor backup`, `refound`, `follow` and `new --from`, and the copies that every peer of a small world keeps.
 //!
 //! [`peer::backup`] says which copies fit together. This gets them from a running peer, and moves the bytes.
 
+mod collect;
 pub mod copies;
 pub mod refound;
 pub mod save;
+pub mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -102,7 +104,7 @@ fn newest(snapshots: impl IntoIterator<Item = Snapshot>) -> BTreeMap<CellId, Sna
 }
 
 /// Such as "3, 4, 5, and 20 more".
-fn some_of<T: ToString>(all: impl ExactSizeIterator<Item = T>) -> String {
+pub fn some_of<T: ToString>(all: impl ExactSizeIterator<Item = T>) -> String {
     let more = (all.len() > MAX_LISTED).then(|| format!("and {} more", all.len() - MAX_LISTED));
     list(all.take(MAX_LISTED).map(|it| it.to_string()).chain(more))
 }

@@ -1,63 +1,126 @@
-//! `driftmoor new --from FILE...`.
+//! A new world that is made of copies, for `driftmoor refound` and `new --from`, and the report of what it lacks.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use game::Game;
+use peer::Key;
 use peer::backup::{Losses, NewWorld, Snapshot, Survey};
+use peer::succession::{Inheritance, age_of};
 use store::{Chunks, Damage, Marks, Profile, Seed, Source};
-use wire::{Admission, Bytes, Contact, Hash, Identity, Secrets, World};
+use wire::{Admission, Bytes, Contact, Hash, Identity, PeerId, ProviderTable, Secrets, World};
 
 use super::some_of;
-use crate::cli::text::{Sheet, wrap};
+use crate::cli::text::{Sheet, ago, wrap};
 use crate::random;
+
+pub(super) const EXPELLED: &str = "this key has been expelled, so nobody would hear of its successor. `driftmoor new --from` makes a world of your own";
+const NEWCOMER: &str = "This folder's key has no avatar in these copies, so you play as a newcomer. A backup holds nobody's \
+    key. If you have played, your avatar waits here for the key that you had then.";
+const FOLLOW: &str = "They are told when their peers next meet this one, and each may follow with their own avatar. Old \
+    invites admit nobody new.";
+const NO_EXPULSIONS: &str = "This backup does not say who was expelled. The first friend to follow brings that.";
+const INVITE: &str = "Each needs a new invite, and keeps their avatar by joining with it in their old folder.";
+
+/// Who belongs to the new world.
+pub enum Members<'a> {
+    /// Those of the old one, on the word of this one of them, who has this name. Its settings stay too.
+    Kept(&'a Identity, &'a str),
+    /// Only its founder. It admits keys as the old one did, unless it is `local`.
+    New { local: bool, thaws: bool, providers: Option<ProviderTable> },
+}
 
 /// A new world, and where its chunks are.
 pub struct Refounding {
     new: NewWorld,
-    sources: Vec<Source>,
-    pub providers: Option<wire::ProviderTable>,
+    pub(super) sources: Vec<Source>,
+    pub providers: Option<ProviderTable>,
+    /// The founder's own records, if the world has the old one's members.
+    inherited: Option<Vec<(Key, Bytes)>>,
+    /// Since the copies were last played in.
+    age: Option<Duration>,
+}
+
+/// Reads and checks everything.
+pub fn read_sources(game: &'static dyn Game, paths: &[PathBuf]) -> Result<Vec<Source>> {
+    let mut sources = Vec::<Source>::new();
+    for path in paths {
+        let source = Source::salvage(path, game)?;
+        let (path, first) = (path.display(), paths[0].display());
+        let is_alike = sources.first().is_none_or(|first| first.world == source.world);
+        ensure!(is_alike, "{path} is of another world than {first}, and worlds never mix. Nothing was changed");
+        Survey::of(game, source.world, &source.snapshots).with_context(|| format!("{path} is damaged"))?;
+        sources.push(source);
+    }
+    Ok(sources)
+}
+
+pub(super) fn inheritance_in(sources: &[Source], heir: PeerId) -> Inheritance {
+    Inheritance::of(sources[0].world, heir, sources.iter().flat_map(|it| it.own_records.clone()).collect())
+}
+
+/// Durably gives a folder its first log, which proves itself current.
+pub(super) fn write_log(
+    folder: &Path,
+    identity: &Identity,
+    profile: &Profile,
+    mut records: Vec<(Key, Bytes)>,
+    marks: &Marks,
+) -> Result<()> {
+    let (own, mark) = peer::genesis::first_records(u64::from_le_bytes(random()));
+    records.extend(own);
+    let seed = Seed { identity, profile, records, mark: Some((marks, mark)) };
+    seed.write_log(folder).with_context(|| unwritable(folder))?;
+    os::sync_tree(folder).with_context(|| unwritable(folder))
+}
+
+fn unwritable(folder: &Path) -> String {
+    format!("cannot write the world into {}. Make room, and try again", folder.display())
 }
 
 impl Refounding {
-    /// Reads and checks everything, and writes nothing. The world admits keys as the old one did, unless it is `local`.
-    /// Whether it has `thaws` is chosen afresh.
-    pub fn from(
-        game: &'static dyn Game,
-        paths: &[PathBuf],
-        local: bool,
-        thaws: bool,
-        providers: Option<wire::ProviderTable>,
-    ) -> Result<Self> {
-        let mut sources = Vec::<Source>::new();
-        for path in paths {
-            let source = Source::salvage(path, game)?;
-            let (path, first) = (path.display(), paths[0].display());
-            let is_alike = sources.first().is_none_or(|first| first.world == source.world);
-            ensure!(is_alike, "{path} is of another world than {first}, and worlds never mix. Nothing was changed");
-            Survey::of(game, source.world, &source.snapshots).with_context(|| format!("{path} is damaged"))?;
-            sources.push(source);
-        }
+    /// Writes nothing.
+    pub fn of(game: &'static dyn Game, sources: Vec<Source>, members: Members) -> Result<Self> {
         let snapshots: Vec<_> = sources.iter().flat_map(|source| &source.snapshots).collect();
         ensure!(!snapshots.is_empty(), "these hold no copy of any cell. Add the backups or folders of other friends");
         let mut at_hand = BTreeSet::new();
         for chunk in BTreeSet::from_iter(snapshots.iter().flat_map(|snapshot| snapshot.chunks())) {
             at_hand.extend(find(&sources, chunk.hash)?.map(|_| chunk.hash));
         }
-        let old = sources[0].world;
-        let world = World {
-            admission: if local { Admission::Relaxed } else { old.admission },
-            thaws,
-            providers: providers.as_ref().map(wire::ProviderTable::hash),
-            ..old.succeeded_by(random())
+        let (old, date) = (sources[0].world, UNIX_EPOCH.elapsed().unwrap_or_default());
+        let survey = Survey::of_fitting(game, old, snapshots)?;
+        let mut new = survey.refound(old.succeeded_by(random()), |hash| at_hand.contains(&hash));
+        let age = age_of(&new, sources.iter().flat_map(|it| &it.own_records), date);
+        let (inherited, providers) = match members {
+            Members::Kept(founder, name) => {
+                let inheritance = inheritance_in(&sources, founder.id());
+                ensure!(!inheritance.is_expelled(), EXPELLED);
+                (inheritance.found(&mut new, founder, name, date), None)
+            }
+            Members::New { local, thaws, providers } => {
+                let admission = if local { Admission::Relaxed } else { old.admission };
+                new.world =
+                    World { admission, thaws, providers: providers.as_ref().map(ProviderTable::hash), ..new.world };
+                (None, providers)
+            }
         };
-        let new = Survey::of_fitting(game, old, snapshots)?.refound(world, |hash| at_hand.contains(&hash));
-        Ok(Self { new, sources, providers })
+        Ok(Self { new, sources, providers, inherited, age })
     }
 
     pub fn world(&self) -> World {
         self.new.world
+    }
+
+    /// The same, once the folder's key is known.
+    pub fn world_of(&self, founder: PeerId) -> World {
+        if self.inherited.is_some() { self.new.world } else { self.new.world.founded_by(founder) }
+    }
+
+    /// Whether the copies show this key to have been in the old world.
+    pub fn knows(&self, player: PeerId) -> bool {
+        self.inherited.is_some() || self.new.avatars.contains_key(&player)
     }
 
     /// Durably writes the cells into a folder whose founding has begun, and returns the report for its founder.
@@ -72,8 +135,7 @@ impl Refounding {
         // No cell depends on the founder's key, which was not known until now.
         self.new.world = profile.world;
         let (mut records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&random::<32>()));
-        let unwritable = || format!("cannot write the world into {}. Make room, and try again", folder.display());
-        let (store, sync) = (Chunks::of(folder), || os::sync_tree(folder));
+        let (store, unwritable) = (Chunks::of(folder), || unwritable(folder));
         store.create_dir().with_context(unwritable)?;
         for chunk in chunks {
             let contents =
@@ -81,14 +143,13 @@ impl Refounding {
             let contents = contents.context("a copy has changed while it was read. Stop its peer, and try again")?;
             store.seed(chunk.hash, &contents).with_context(unwritable)?;
         }
-        sync().with_context(unwritable)?;
-        let (own, mark) = peer::genesis::first_records(u64::from_le_bytes(random()));
-        records.extend(own);
-        Seed { identity, profile, records, mark: Some((marks, mark)) }.write_log(folder).with_context(unwritable)?;
-        sync().with_context(unwritable)?;
+        os::sync_tree(folder).with_context(unwritable)?;
+        records.extend(self.inherited.iter().flatten().cloned());
+        write_log(folder, identity, profile, records, marks)?;
 
         let (mut sheet, new, old) = (Sheet::default(), &self.new, self.sources[0].world.id());
         let size = format!("{} cells and {} avatars", new.cells(), new.avatars.len());
+        let size = self.age.map_or(size.clone(), |age| format!("{size}, last played in {}", ago(age.as_secs())));
         sheet.section("Founded", [format!("world {:.8} from the copies of world {old:.8}", new.world.id()), size]);
         describe(&new.losses, &mut sheet);
         let damage = self.sources.iter().flat_map(|source| &source.damage);
@@ -98,13 +159,16 @@ impl Refounding {
         let words = "The old world had accepted a loss. If only some cells went back, an item that was used up may be \
                      there again, beside what was made of it. The copies cannot show that.";
         sheet.section("Note", wrap(words).into_iter().filter(|_| new.follows_a_loss));
-        let own = match new.avatars.get(&identity.id()) {
-            Some(cell) => format!("Yours is in cell {cell}."),
-            None => "This folder's key has none, so it plays as a newcomer.".into(),
+        match new.avatars.get(&identity.id()) {
+            Some(cell) => sheet.section("Avatars", [format!("Yours is in cell {cell}.")]),
+            None => sheet.section("No avatar", wrap(NEWCOMER)),
+        }
+        let friends = match self.inherited {
+            Some(_) if self.sources.iter().all(|it| it.own_records.is_empty()) => format!("{FOLLOW} {NO_EXPULSIONS}"),
+            Some(_) => FOLLOW.into(),
+            None => INVITE.into(),
         };
-        let advice = "Friends keep theirs by moving their keys to new folders before they join:";
-        let moving = "driftmoor key export --anyway --dir OLD | driftmoor key import --dir NEW".into();
-        sheet.section("Avatars", wrap(&format!("{own} {advice}")).into_iter().chain([moving]));
+        sheet.section("Friends", wrap(&friends));
         Ok(sheet.0)
     }
 }
@@ -119,7 +183,7 @@ pub fn losses_in(report: &str) -> Vec<String> {
             None => sections.push((label.trim(), words.into())),
         }
     }
-    let losses = sections.into_iter().filter(|(label, _)| !["Founded", "Lost", "Avatars"].contains(label));
+    let losses = sections.into_iter().filter(|(label, _)| !["Founded", "Lost", "Avatars", "Friends"].contains(label));
     losses.map(|(_, words)| words).collect()
 }
 

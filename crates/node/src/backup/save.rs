@@ -14,6 +14,7 @@ use store::{Draft, Folder, Source};
 use wire::CellId;
 
 use super::{ASKED_AT_ONCE, Gathering, Purpose, newest, some_of};
+use crate::cli::reader::Reader;
 use crate::cli::text::{Sheet, bytes, wrap};
 use crate::cli::{Client, print};
 
@@ -126,10 +127,15 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     }
     let mut damage = Sheet::default();
     let has_all_entries = super::refound::describe_damage(&folder.damage, snapshots.iter(), &mut damage);
+    draft.own_records = folder.own_records;
     let len = draft.finish(game.id(), world, snapshots)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
     sheet.section("Saved", [format!("world {:.8} in {}", world.id(), file.display()), size]);
+    let show = Reader::of(dir).run("key export --anyway", "press “Show my secret key”");
+    let words =
+        format!("It is not in the backup, and nothing else opens your avatar. To keep a copy of it too, {show}.");
+    sheet.section("Your key", wrap(&words));
     if is_stopped {
         sheet.section("Note", wrap("The peer is not running, so this is the world as it last saw it."));
     } else if client.is_none() {

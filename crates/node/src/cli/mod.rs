@@ -8,6 +8,7 @@ mod plain;
 pub mod reader;
 pub mod silence;
 pub(crate) mod status;
+pub mod successors;
 pub mod text;
 mod vouch;
 pub mod waiting;
@@ -21,9 +22,11 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 pub use self::plain::Plain;
 use self::reader::Reader;
-use crate::backup::refound::Refounding;
+use crate::backup::refound::{Members, Refounding, read_sources};
 use crate::backup::save::save;
-use crate::host::{Start, host};
+use crate::backup::succession;
+use crate::host::Start;
+use crate::hosting::Hosting;
 use crate::options::Options;
 use crate::{App, launcher};
 
@@ -78,7 +81,7 @@ enum Command<P: Play> {
         /// time. In return, a bare majority that is back may have to wait for a second cell. It cannot be changed later
         #[arg(long)]
         thaws: bool,
-        /// Make it of the best copies in these backups or data folders, when their own world cannot go on
+        /// Make it of the best copies in these backups or data folders. Unlike with `refound`, everybody needs a new invite
         #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "cells")]
         from: Vec<PathBuf>,
         // Gains a spread over providers that have many address blocks. Spreading took `blackout` from 502 frozen cells
@@ -101,6 +104,28 @@ enum Command<P: Play> {
     },
     /// Come back to the folder's world, on the same addresses unless others are given
     Run(Options),
+    /// When this folder's world cannot go on: found its successor, with the same islands, avatars and members. A running
+    /// peer moves there, and otherwise this hosts it in the foreground. Nothing is erased
+    Refound {
+        /// Backups or data folders to use, beside this folder and the copies of friends who are online
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        from: Vec<PathBuf>,
+        // Gains a choice of successors; there is nothing to measure. Off, since two of them split the friends. Give it if
+        // your copies are much the better. See journal/successor-worlds.md.
+        /// Even if a friend has founded one already
+        #[arg(long)]
+        anyway: bool,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Go on with your avatar in the successor that a friend has founded. `status` says what you would lose. A running peer
+    /// moves there, and otherwise this hosts it in the foreground. Nothing is erased
+    Follow {
+        /// The beginning of its id, if there are several
+        world: Option<String>,
+        #[command(flatten)]
+        options: Options,
+    },
     /// Print the address of the game's page, which is new at each start
     Page,
     #[command(flatten)]
@@ -175,14 +200,18 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
             let start = if from.is_empty() {
                 Start::New { cells, admission, sandbox, thaws, providers }
             } else {
-                Start::Refound(Box::new(Refounding::from(app.game, &from, local, thaws, providers)?))
+                let members = Members::New { local, thaws, providers };
+                Start::Refound(Box::new(Refounding::of(app.game, read_sources(app.game, &from)?, members)?))
             };
-            host(app, &dir, start, options).await?
+            Hosting::new(app, &dir, options).run(start).await?
         }
         Command::Join { invite, options } => {
-            host(app, &dir, Start::Join(Box::new(invite.join(" ").parse()?)), options).await?
+            let start = succession::before_joining(app, &dir, invite.join(" ").parse()?, &options).await?;
+            Hosting::new(app, &dir, options).run(start).await?
         }
-        Command::Run(options) => host(app, &dir, Start::Run, options).await?,
+        Command::Run(options) => Hosting::new(app, &dir, options).run(Start::Run).await?,
+        Command::Refound { from, anyway, options } => succession::refound(app, &dir, &from, anyway, options).await?,
+        Command::Follow { world, options } => succession::follow(app, &dir, world.as_deref(), options).await?,
         Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
         Command::Invitations(command) => print(&command.run::<P>(&dir).await?),
         Command::Status { json } => {

@@ -86,7 +86,7 @@ impl Reader {
     }
 
     pub fn refound(&self) -> String {
-        self.run("refound", "press “Back up”, and then “Found a world from a backup”")
+        self.run("refound", "press “Found a successor”")
     }
 
     pub fn set(&self, Setting { name, label }: Setting, value: impl Display) -> String {

@@ -19,6 +19,9 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
     sheet.section("Reach", reach(status));
     sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
     sheet.section("Waiting", super::waiting::sentences(status, silence, reader).iter().flat_map(|it| wrap(it)));
+    for successor in &status.successors {
+        sheet.section("Successor", wrap(&super::successors::with_advice(successor, reader)));
+    }
 
     let Status { contacts, partners, partners_down, .. } = status;
     let round_trip = status.round_trip_ms.map(|ms| format!(", {ms} ms away")).unwrap_or_default();
@@ -39,7 +42,7 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
     let stalled = wrap(&format!("STALLED: {}", stalled(reader))).into_iter().filter(|_| status.disk_stalled);
     let disk = [format!("{} of chunks", bytes(status.chunk_bytes))];
     sheet.section("Disk", disk.into_iter().chain(stalled));
-    sheet.section("Folder", status.restored.into_iter().flat_map(|why| wrap(restored(why))));
+    sheet.section("Folder", status.restored.into_iter().flat_map(|why| wrap(&restored(why, reader))));
     sheet.section("Limit", status.at_limit.into_iter().flat_map(|limit| wrap(&at_limit(limit, reader))));
     sheet.section("Warning", status.dominated.first().into_iter().flat_map(|it| wrap(&dominated(it))));
     sheet.section("Copying", (!status.copying.is_empty()).then(|| format!("cells {}", list(&status.copying))));
@@ -86,19 +89,19 @@ pub fn alarms(status: &Status, reader: &Reader) -> impl Iterator<Item = String> 
     })
 }
 
-pub fn restored(why: Restored) -> &'static str {
-    match why {
+pub fn restored(why: Restored, reader: &Reader) -> String {
+    let words = match why {
         Restored::Copied => {
             "This folder has been copied, moved or restored since it last ran, so it saves nothing until other voters \
-             confirm it. If it was the last to leave there are none: `driftmoor refound` then goes on from it, in a \
-             successor world."
+             confirm it. If it was the last to leave there are none."
         }
         Restored::Outdated => {
             "This folder is an old copy, or has lost its log. It saves nothing until other voters confirm it. Put the \
              newest copy back, or ask your friends to come online: it takes all that they have. If it still waits after \
-             that, nobody can show that they have everything, and `driftmoor refound` goes on from it in a successor world."
+             that, nobody can show that they have everything."
         }
-    }
+    };
+    format!("{words} Then {} to go on from it in a successor world.", reader.refound())
 }
 
 fn dominated(Dominated { invited_by, cells, .. }: &Dominated) -> String {

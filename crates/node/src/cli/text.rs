@@ -49,6 +49,12 @@ pub fn list<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
     if items.is_empty() { "nothing".into() } else { items.join(", ") }
 }
 
+pub fn ago(seconds: u64) -> String {
+    let units = [(24 * 3600, "days"), (3600, "hours"), (60, "minutes")];
+    let unit = units.into_iter().find(|(length, _)| seconds >= 2 * length);
+    unit.map_or("just now".into(), |(length, unit)| format!("{} {unit} ago", seconds / length))
+}
+
 pub fn bytes(count: u64) -> String {
     match count {
         ..1_000_000 => format!("{:.1} kB", count as f64 / 1e3),

@@ -4,6 +4,8 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 
+use super::reader::Reader;
+use super::status::restored;
 use super::text::list;
 use crate::cli::Client;
 
@@ -14,8 +16,8 @@ pub async fn vouch(dir: &Path, wants_rollback: bool) -> Result<String> {
     let client = Client::in_folder(dir).await?;
     let cells = client.vouch().await?;
     if cells.is_empty() {
-        let why = client.status().await?.restored.map_or("None is waiting for it.", super::status::restored);
-        return Ok(format!("No cell took your word. {why}"));
+        let why = client.status().await?.restored.map(|why| restored(why, &Reader::of(dir)));
+        return Ok(format!("No cell took your word. {}", why.as_deref().unwrap_or("None is waiting for it.")));
     }
     Ok(format!(
         "{} cells took your word, among them {}. Each resumes once a majority of its voters is up, and the owners of any \

@@ -101,11 +101,7 @@ fn explain(cause: Cause, status: &Status, reader: &Reader) -> Option<String> {
 fn describe(Friend { peer, name, last_seen }: &Friend, now: u64) -> String {
     let name = name.clone().unwrap_or_else(|| format!("peer {peer:.8}"));
     let Some(seconds) = last_seen.map(|then| now.saturating_sub(then)) else { return name };
-    let units = [(24 * 3600, "days"), (3600, "hours"), (60, "minutes")];
-    match units.into_iter().find(|(length, _)| seconds >= 2 * length) {
-        Some((length, unit)) => format!("{name} (last seen {} {unit} ago)", seconds / length),
-        None => format!("{name} (last seen just now)"),
-    }
+    format!("{name} (last seen {})", super::text::ago(seconds))
 }
 
 #[cfg(test)]

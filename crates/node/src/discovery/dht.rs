@@ -210,7 +210,7 @@ mod tests {
         let entry = net.bootstrap.iter().map(|node| node.parse().unwrap()).collect();
         let mut rendezvous = Rendezvous::new(me.addr, entry, Keys::of(&World::new([world; 32], 0, 1)));
         let (mail, _mailbox) = crate::mail::mailbox();
-        rendezvous.round(day, &[me], &PeerHandle(mail)).await.expect("the test network answers")
+        rendezvous.round(day, &[me], &PeerHandle(mail, Input::Discovered)).await.expect("the test network answers")
     }
 
     #[tokio::test]
@@ -227,7 +227,13 @@ mod tests {
         let (net, me, (mail, mut mailbox)) = (testnet(), contact(1, 1000), crate::mail::mailbox());
         let entry = net.bootstrap.iter().map(|node| node.parse().unwrap()).collect();
         let (began, kbit) = (Instant::now(), 20);
-        tokio::spawn(search(me.addr, entry, Keys::of(&World::new([1; 32], 0, 1)), Some(kbit), PeerHandle(mail)));
+        tokio::spawn(search(
+            me.addr,
+            entry,
+            Keys::of(&World::new([1; 32], 0, 1)),
+            Some(kbit),
+            PeerHandle(mail, Input::Discovered),
+        ));
         let (mut rounds, mut first) = (0, 0);
         while rounds < 2 {
             match mailbox.recv().await.unwrap() {

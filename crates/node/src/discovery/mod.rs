@@ -22,7 +22,7 @@ use peer::{Input, Outlook, SearchSchedule};
 use store::{Dht, Profile};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
-use wire::{Admission, Contact, HostName, Time};
+use wire::{Admission, Contact, HostName, Time, World};
 
 use crate::mail::Mail;
 use record::Keys;
@@ -35,14 +35,21 @@ pub fn dht_kbit(profile: &Profile, max_upload_kbit: u32) -> u32 {
 }
 
 /// Starts every search that the owner allows. They end when the peer does.
-pub fn start(profile: &Profile, max_upload_kbit: Option<u32>, mail: &mpsc::Sender<Mail>) {
-    let (listen, keys, peer) = (profile.listen, Keys::of(&profile.world), PeerHandle(mail.clone()));
-    tokio::spawn(names::search(listen, peer.clone()));
+pub fn start(profile: &Profile, ancestor: Option<World>, max_upload_kbit: Option<u32>, mail: &mpsc::Sender<Mail>) {
+    let dht_kbit = max_upload_kbit.map(|max| dht_kbit(profile, max) / (1 + u32::from(ancestor.is_some())));
+    let peer = PeerHandle(mail.clone(), Input::Discovered);
+    tokio::spawn(names::search(profile.listen, peer.clone()));
+    seek(&profile.world, profile, dht_kbit, peer);
+    ancestor.inspect(|world| seek(world, profile, dht_kbit, PeerHandle(mail.clone(), Input::DiscoveredInAncestor)));
+}
+
+fn seek(world: &World, profile: &Profile, dht_kbit: Option<u32>, peer: PeerHandle) {
+    let (listen, keys) = (profile.listen, Keys::of(world));
     if profile.discovery.lan && !is_confined(profile) {
         tokio::spawn(lan::search(listen, keys.clone(), peer.clone()));
     }
     if let Some(entry) = dht_entry(profile) {
-        tokio::spawn(dht::search(listen, entry, keys, max_upload_kbit.map(|max| dht_kbit(profile, max)), peer));
+        tokio::spawn(dht::search(listen, entry, keys, dht_kbit, peer));
     }
 }
 
@@ -68,7 +75,7 @@ fn dht_entry(profile: &Profile) -> Option<Vec<HostName>> {
 
 /// All that a search has to do with the peer. Each call gives `None` once that has ended.
 #[derive(Clone)]
-struct PeerHandle(mpsc::Sender<Mail>);
+struct PeerHandle(mpsc::Sender<Mail>, fn(Vec<Contact>) -> Input);
 
 impl PeerHandle {
     async fn outlook(&self) -> Option<Outlook> {
@@ -78,7 +85,7 @@ impl PeerHandle {
     }
 
     async fn dial(&self, contacts: Vec<Contact>) -> Option<()> {
-        self.tell(Input::Discovered(contacts)).await
+        self.tell(self.1(contacts)).await
     }
 
     async fn tell(&self, input: Input) -> Option<()> {
@@ -113,7 +120,7 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
-    use wire::{RulesId, World};
+    use wire::RulesId;
 
     use super::*;
 

@@ -19,6 +19,7 @@ use serde::Deserialize;
 use super::folders::{Number, Settings};
 use super::parting::Move;
 use super::peers::Output;
+use super::successors::Step;
 use super::worlds::{Listing, NewWorld};
 use super::{Launcher, PAGE};
 use crate::http::listener::Caller;
@@ -52,6 +53,7 @@ pub fn router(launcher: Arc<Launcher>) -> Router {
         .route("/api/worlds/{number}/download", post(download))
         .route("/api/worlds/{number}/move", post(move_away))
         .route("/api/worlds/{number}/remove", post(remove))
+        .route("/api/worlds/{number}/succeed", post(succeed))
         .route("/api/upload", put(upload))
         .route("/api/quit", post(quit))
         .route_layer(middleware::from_fn_with_state(launcher.clone(), require_token))
@@ -120,6 +122,10 @@ async fn move_away(State(launcher): Shared, Path(number): Path<Number>) -> Answe
 
 async fn remove(State(launcher): Shared, Path(number): Path<Number>) -> Answer<()> {
     to_the_end(async move { launcher.remove(number).await }).await
+}
+
+async fn succeed(State(launcher): Shared, Path(number): Path<Number>, Json(step): Json<Step>) -> Answer<Output> {
+    to_the_end(async move { launcher.succeed(number, step).await }).await
 }
 
 async fn leave(State(launcher): Shared, Path(number): Path<Number>) -> Json<()> {

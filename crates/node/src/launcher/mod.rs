@@ -14,6 +14,7 @@ mod api;
 mod folders;
 mod parting;
 mod peers;
+mod successors;
 mod worlds;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -29,6 +30,7 @@ use tokio::time::timeout;
 use self::access::Access;
 use self::folders::Folders;
 use self::peers::Peers;
+pub use self::successors::ancestors_folder;
 use crate::App;
 use crate::cli::print;
 use crate::http::listener::Caller;

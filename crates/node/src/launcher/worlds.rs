@@ -64,6 +64,8 @@ struct Hosting {
     problems: Vec<String>,
     unconfirmed: bool,
     restored: Option<Restored>,
+    /// The id of each, and what following would mean.
+    successors: Vec<(wire::Hash, String)>,
 }
 
 #[derive(Deserialize)]
@@ -88,6 +90,9 @@ enum Origin {
     Afresh(String),
     /// The backup that was last uploaded.
     Backup,
+    /// The same, for one who has no key for it.
+    #[serde(rename = "backup-as-newcomer")]
+    BackupAsNewcomer,
 }
 
 impl Launcher {
@@ -146,6 +151,7 @@ impl Launcher {
                 .collect(),
             unconfirmed: status.hosted.iter().any(|cell| cell.role == Role::Unconfirmed),
             restored: status.restored,
+            successors: status.successors.iter().map(|it| (it.world, crate::cli::successors::describe(it))).collect(),
         })
     }
 
@@ -162,17 +168,20 @@ impl Launcher {
                 // Other users of the machine can read a command's arguments, but not its environment.
                 command.arg("join").env("DRIFTMOOR_INVITE", invite.to_string());
                 let player = identity.as_ref().map(Identity::id);
-                if let Some(number) = self.folders.find(invite.world, game, player) {
+                let known = self.folders.find(invite.world, game, player);
+                if let Some(number) = known.or_else(|| self.folders.ancestor_of(&invite.world, game, player)) {
                     if matches!(new.origin, Origin::Invite(_)) {
                         return self.join_again(number, new.settings, command.arg(name)).await.map(|()| number);
                     }
                     self.set_aside(number).await?;
                 }
             }
+            Origin::BackupAsNewcomer => _ = command.args(["new", "--from"]).arg(self.upload()),
             Origin::Backup => {
-                command.args(["new", "--from"]).arg(self.upload());
+                command.args(["refound", "--from"]).arg(self.upload());
                 let old = self.folders.find(Source::open(&self.upload(), game)?.world, game, None);
                 identity = identity.or(old.and_then(|old| store::read_identity(&self.folders.path(old)).ok()?));
+                ensure!(identity.is_some(), super::successors::NO_KEY);
             }
         }
         command.arg(name);

@@ -101,7 +101,9 @@ async fn friends_whose_last_voter_is_gone_for_good_go_on_in_a_new_world_with_all
     belongings.check(new.client(2)).await;
 
     let new_invite = new.client(1).invite().await.unwrap();
-    assert_fails(old.cli(1, &["join", &new_invite]).await, 1, "another world");
+    old.start(0, &["join", &new_invite]);
+    old.reconnect_in_successor(0).await;
+    belongings.check_player(old.client(0)).await;
     assert_fails(new.cli(0, &["join", &invite]).await, 1, "another world");
     assert_fails(new.cli(5, &["new", "--from", &file, &path(new.folder(0))]).await, 1, "worlds never mix");
 }

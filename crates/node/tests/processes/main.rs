@@ -20,6 +20,7 @@ mod players;
 mod releases;
 mod restores;
 mod scribe;
+mod successors;
 mod survival;
 mod thaws;
 mod waiting;

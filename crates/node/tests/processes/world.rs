@@ -104,6 +104,13 @@ impl World {
         &self.peers[peer].client
     }
 
+    /// A client stays with its world, so a successor needs a new one.
+    pub async fn reconnect_in_successor(&mut self, peer: usize) {
+        let old = self.client(peer).world().id;
+        let connect = async || Client::in_folder(self.folder(peer)).await.ok().filter(|it| it.world().id != old);
+        self.peers[peer].client = eventually("a successor", connect).await;
+    }
+
     pub fn running(&self) -> Vec<usize> {
         (0..self.peers.len()).filter(|peer| self.peers[*peer].process.is_some()).collect()
     }

@@ -82,12 +82,21 @@ impl Snapshot {
 
     /// What a running replica knows to be committed, for anybody to see. `None` if it cannot be read.
     pub(crate) fn of(cell: CellId, group: &Group) -> Option<Self> {
-        let entries: Vec<_> = group.history().map(redact_entry).collect::<Option<_>>()?;
-        let openings = Some(group.checkpoint().openings_with(&Vec::from_iter(group.history().cloned())));
+        Self::of_entries(cell, group, Vec::from_iter(group.history().cloned()))
+    }
+
+    /// The same, with the entries that may have been committed without its knowing.
+    pub(crate) fn of_whole_log(cell: CellId, group: &Group) -> Option<Self> {
+        Self::of_entries(cell, group, Vec::from_iter(group.entries().cloned()))
+    }
+
+    fn of_entries(cell: CellId, group: &Group, logged: Vec<Entry>) -> Option<Self> {
+        let entries: Vec<_> = logged.iter().map(redact_entry).collect::<Option<_>>()?;
+        let openings = Some(group.checkpoint().openings_with(&logged));
         Some(Self {
             cell,
             checkpoint: redact_checkpoint(group.checkpoint())?,
-            committed: entries.len(),
+            committed: group.history().count(),
             entries,
             openings,
         })

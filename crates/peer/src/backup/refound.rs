@@ -1,15 +1,16 @@
 //! From a survey to the cells of a new world.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use game::{Arrival, Effects, Game, Loss};
 use group::records::Stored;
 use group::{Configuration, LogSnapshot};
-use wire::{Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, PlayerId, Secrets, World};
+use wire::{Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, PlayerId, Secrets, Tick, Version, World};
 
 use super::survey::{Newest, Survey, latest};
 use crate::Key;
-use crate::cell::{Instance, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, tree};
+use crate::cell::{Clocks, Instance, Invites, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, tree};
 
 /// A world that has yet to be given to its founder.
 pub struct NewWorld {
@@ -24,6 +25,10 @@ pub struct NewWorld {
     /// Whether emptying has taken anything, or any avatar was among the emptied.
     pub(super) has_forfeited: bool,
     pub(super) cells: BTreeMap<CellId, State>,
+    /// How many events of each old cell it has.
+    pub(crate) versions: BTreeMap<CellId, Version>,
+    /// Those of the old world.
+    invites: BTreeMap<CellId, Invites>,
     /// The chunks that need not be looked for, since the snapshots' entries had them.
     stored: BTreeMap<Hash, Bytes>,
 }
@@ -107,12 +112,15 @@ impl Survey {
         travellers.retain(is_readable);
         let travellers = keep_later(&mut places, travellers);
         let mut cells = Cells { rules, world, games: BTreeMap::new(), effects: Effects::default() };
+        let (mut versions, mut invites) = (BTreeMap::new(), BTreeMap::new());
         for (cell, mut state) in chosen {
             for (player, _) in state.residents().filter(|(player, at)| places[player] != *at).collect::<Vec<_>>() {
                 state.game.depart(player, cell, &mut cells.effects);
                 doubled_avatars.extend(Some(player).filter(|_| shows_a_loss && !outdated.contains(&cell)));
             }
             cells.games.insert(cell, state.game);
+            versions.insert(cell, state.version);
+            invites.insert(cell, state.invites);
         }
         travellers.into_iter().for_each(|body| cells.put(body));
 
@@ -167,6 +175,8 @@ impl Survey {
             follows_a_loss: shows_a_loss,
             lacking,
             has_forfeited,
+            versions,
+            invites,
             stored,
         }
     }
@@ -243,6 +253,21 @@ impl Cells {
 impl NewWorld {
     pub fn cells(&self) -> usize {
         self.cells.len()
+    }
+
+    /// Keeps the record of who came by which invite. None admits anybody new, since it may have been withdrawn or used up
+    /// after these copies were made.
+    pub(crate) fn keep_guests(&mut self) {
+        for (cell, mut invites) in std::mem::take(&mut self.invites) {
+            invites.withdraw_all();
+            self.cells.entry(cell).and_modify(|state| state.invites = invites);
+        }
+    }
+
+    /// How long before `date` its cells were last played in, by a peer that hosted them. It is never over a month.
+    pub(crate) fn age(&self, clocks: Clocks, date: Duration) -> Option<Duration> {
+        let idle = |(cell, now): (CellId, Tick)| Some(now.0.saturating_sub(self.cells.get(&cell)?.game.tick().0));
+        clocks.at(date).filter_map(idle).min().map(|ticks| Duration::from_secs(ticks / Tick::PER_SECOND))
     }
 
     /// Each avatar's private state.

@@ -187,6 +187,11 @@ impl Survey {
         latest(bodies.into_iter())
     }
 
+    /// How many events the newest copy of each cell is known to have committed.
+    pub fn versions(&self) -> BTreeMap<CellId, wire::Version> {
+        self.cells.iter().map(|(&cell, newest)| (cell, newest.committed.version)).collect()
+    }
+
     /// How many cells are known to have been born.
     pub fn born(&self) -> usize {
         self.cells.len() + self.missing().len()

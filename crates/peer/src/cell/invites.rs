@@ -125,6 +125,10 @@ impl Invites {
         Listing { makers: self.of(maker).cloned().collect(), is_full: self.is_full_for(maker), full: full.collect() }
     }
 
+    pub fn withdraw_all(&mut self) {
+        self.0.iter_mut().flat_map(|maker| &mut maker.invites).for_each(|invite| invite.is_withdrawn = true);
+    }
+
     pub fn apply(&mut self, change: InviteChange) {
         let has_room = match &change {
             InviteChange::Record(permit) => !self.is_full_for(permit.maker.peer()),

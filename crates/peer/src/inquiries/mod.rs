@@ -2,6 +2,7 @@
 //! same way.
 
 mod changes;
+mod collecting;
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use protocol::{Audit, Reply, Scene, Staleness, Tag};
 use wire::{Blob, CellId, Data, Epoch, Hash, PeerId, Time};
 
 use self::changes::Changes;
+pub use self::collecting::Collect;
 use crate::ClientId;
 use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{Mail, tree};
@@ -70,6 +72,7 @@ pub(crate) enum Subject {
     Chunk(Hash),
     StaleRead,
     Mail(Box<Mail>),
+    Collect(Box<Collect>),
 }
 
 impl Inquiries {
@@ -173,14 +176,14 @@ impl Inquiries {
     }
 
     pub fn on_chunk(&mut self, net: &mut Net, hash: Hash, contents: &Blob) {
-        if self.open.iter().all(|inquiry| inquiry.subject != Subject::Chunk(hash)) || contents.name().hash != hash {
+        if self.open.iter().all(|inquiry| inquiry.subject.chunk() != Some(hash)) || contents.name().hash != hash {
             return;
         }
         let data = match contents {
             Blob::Bytes(bytes) => Data(bytes.clone()),
             Blob::StandIn(_) => Data::default(),
         };
-        for Inquiry { client, tag, .. } in self.open.extract_if(.., |inquiry| inquiry.subject == Subject::Chunk(hash)) {
+        for Inquiry { client, tag, .. } in self.open.extract_if(.., |inquiry| inquiry.subject.chunk() == Some(hash)) {
             net.reply(client, Reply::Read { tag, data: data.clone() });
         }
     }
@@ -223,6 +226,7 @@ impl Inquiries {
                     let me = env.net.me;
                     env.net.send(&me, Message::Chunk(hash, ChunkTalk::Want { ahead: URGENCY }));
                 }
+                Subject::Collect(ref what) => what.ask(&mut env.net, inquiry.serial),
                 Subject::Changes => self.changes.ask(&mut env.net),
                 // The coordinator's is the newest, but any voter's will do.
                 Subject::Copy(ref outline) if !unknown => {
@@ -240,7 +244,7 @@ impl Inquiries {
             }
             match inquiry.subject {
                 _ if !unknown && inquiry.tries == 0 => {}
-                Subject::Changes => {}
+                Subject::Changes | Subject::Collect(_) => {}
                 // A late copy says nothing against the coordinator.
                 Subject::Copy(_) => env.routes.search(&mut env.net, inquiry.cell),
                 // Looking at a cell is no reason for it to be born, and one that was not found is sought only once.
@@ -253,6 +257,7 @@ impl Inquiries {
             let patience = match inquiry.subject {
                 Subject::Changes => CHANGES_WITHIN,
                 Subject::Copy(_) if !unknown => ASK_AGAIN_FOR_A_COPY,
+                Subject::Collect(_) => ASK_AGAIN_FOR_A_COPY,
                 _ => ASK_AGAIN,
             };
             (inquiry.tries, inquiry.next) = (inquiry.tries + 1, now + patience);

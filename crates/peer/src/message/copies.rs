@@ -12,11 +12,29 @@ use crate::backup::Outline;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CopyTalk {
     /// Which of your replicas have changed since you last told me?
-    Ask { since: Option<Moment> },
+    Ask {
+        since: Option<Moment>,
+    },
     /// With the last entry that each has applied.
-    Tell { until: Moment, cells: Vec<(CellId, crate::backup::Tip)> },
+    Tell {
+        until: Moment,
+        cells: Vec<(CellId, crate::backup::Tip)>,
+    },
     /// To any member: bring my copy of this cell up to date.
-    Want { cell: CellId, serial: Tag, have: Outline },
+    Want {
+        cell: CellId,
+        serial: Tag,
+        have: Outline,
+    },
+    /// For a successor: give me your replica of this cell, whatever its state, or without one, the tips of all.
+    Collect {
+        serial: Tag,
+        cell: Option<CellId>,
+    },
+    Collected {
+        serial: Tag,
+        data: wire::Bytes,
+    },
 }
 
 /// A time on one peer's clock, which means nothing in another run of it.

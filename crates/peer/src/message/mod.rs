@@ -13,6 +13,7 @@ mod referrals;
 mod request;
 mod route;
 mod seat;
+mod successor;
 mod thaw;
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,7 @@ pub(crate) use self::referrals::{Referral, Referrals};
 pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
 pub(crate) use self::route::{Footing, Hint, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
+pub(crate) use self::successor::{Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,6 +67,7 @@ pub(crate) enum Message {
     },
     Admission(AdmissionTalk),
     Copies(CopyTalk),
+    Successor(SuccessorTalk),
 }
 
 /// What a sender must have shown for its message to count.
@@ -92,7 +95,7 @@ impl Message {
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn needs(&self) -> Needs {
         match self {
-            Self::Overlay(_) | Self::Providers(Some(_)) => Needs::Nothing,
+            Self::Overlay(_) | Self::Providers(Some(_)) | Self::Successor(_) => Needs::Nothing,
             // Silence would tell an old folder that it is current, and the answer is only a number.
             Self::Poll(_, PollTalk::Ask(_)) => Needs::Nothing,
             Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
@@ -171,7 +174,7 @@ impl Message {
                 None
             }
             Self::Poll(..) | Self::Friends { .. } | Self::HostName(_) | Self::Providers(_) | Self::Admission(_) => None,
-            Self::Copies(_) => None,
+            Self::Copies(_) | Self::Successor(_) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }

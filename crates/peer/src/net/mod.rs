@@ -328,7 +328,7 @@ fn class_of(message: &Message) -> Class {
         // A peer that can bear nothing else can still play.
         Message::Request(_, CellRequest::Act { .. } | CellRequest::Enter(_) | CellRequest::Stay) => Class::Vote,
         Message::Group(..) | Message::Request(_, CellRequest::FromCell { .. }) => Class::Commit,
-        Message::Copies(_) => Class::Lookup,
+        Message::Copies(_) | Message::Successor(_) => Class::Lookup,
         Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,

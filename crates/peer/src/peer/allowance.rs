@@ -41,6 +41,7 @@ impl Allowances {
             Message::Request(_, CellRequest::Thaw(_, ThawTalk::Promise(_) | ThawTalk::Cede(..))) => MAX_PROMISE,
             Message::Admission(AdmissionTalk::Have { .. }) => 2 * MAX_REQUEST,
             Message::Request(..) | Message::Admission(_) => MAX_REQUEST,
+            Message::Successor(_) => crate::message::Notice::MAX_LEN,
             _ => link::MAX_MESSAGE,
         };
         let chunks = chunks_named(message);
@@ -121,9 +122,11 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Friends { .. } => 250,
         Message::Route(_, RouteTalk::Afar(_)) | Message::Request(_, CellRequest::Mail(..)) => 100,
         // A cell to hash. What is sent of it is paced as chunks are.
-        Message::Copies(CopyTalk::Want { .. }) => 20,
+        Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { cell: Some(_), .. }) => 20,
         // A look at every replica.
-        Message::Copies(CopyTalk::Ask { .. }) => 250,
+        Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Collect { .. }) => 250,
+        // A lineage to check, and an inventory to hash.
+        Message::Successor(_) => 250,
         // A write to the disk.
         Message::HostName(_) => 1000,
         // Up to half a megabyte to send, or to hash.

@@ -25,6 +25,7 @@ use crate::lineages::Lineages;
 use crate::net::{Net, Providers, RendezvousPeers};
 use crate::player::Player;
 use crate::routes::Routes;
+use crate::succession::{Announcer, Heard};
 use crate::{Boot, Origin};
 
 impl Peer {
@@ -126,6 +127,7 @@ impl Peer {
         player.recall(last_seen, record(Record::Shown));
         let inquiries = Inquiries::new(&mut env.net);
         let chores_at = now + CHORES * rng.u32(..100) / 100;
+        let announcer = Announcer::load(&env.net, game.id(), record(Record::Announcements));
         let mut peer = Self {
             env,
             host,
@@ -133,6 +135,8 @@ impl Peer {
             inquiries,
             friends,
             host_names,
+            announcer,
+            successors: Heard::load(&world, record(Record::Successors)),
             allowances: Allowances::default(),
             applicant,
             gate: Gate::default(),

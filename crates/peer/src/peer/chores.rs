@@ -62,6 +62,7 @@ impl Peer {
         self.remember((self.rounds + 1).is_multiple_of(5));
         let name = self.player.name(&self.env);
         self.friends.tend(&mut self.env, name);
+        self.successors.tend(&mut self.env, &self.host);
         self.env.net.ask_for_providers();
         self.host.do_chores(&mut self.env);
     }
@@ -80,6 +81,7 @@ impl Peer {
 
     pub(super) fn save_contacts_and_clocks(&mut self) {
         self.friends.save(&mut self.env);
+        self.successors.save(&mut self.env);
         self.save_clocks();
         let Env { net: Net { overlay, .. }, disk, .. } = &mut self.env;
         (self.saved_contacts, self.saved_addresses) = (overlay.len(), overlay.address_book().len());

@@ -67,6 +67,10 @@ impl Peer {
                 let subject = Subject::Copy(wire::decode(&have.0).unwrap_or_default());
                 self.inquiries.begin(&mut env.net, client, tag, cell, subject)
             }
+            Request::Collect { tag, what } => match wire::decode(&what.0) {
+                Ok(what) => self.inquiries.collect(&mut env.net, client, tag, what),
+                Err(error) => env.net.reply(client, Reply::Error { tag: Some(tag), message: error.to_string() }),
+            },
             Request::Changes { tag } => self.inquiries.begin(&mut env.net, client, tag, tree::ROOT, Subject::Changes),
             Request::Peek { tag, cell } => {
                 let cell = cell.unwrap_or(tree::home_of(&env.net.world, env.net.me.id));
@@ -219,6 +223,7 @@ impl Peer {
                 is_shared: net.links.is_uplink_shared(),
                 sent,
             },
+            successors: self.successors.status(net),
             dominated: net.dominated(&hosted),
             hosted,
             copying,

@@ -90,6 +90,7 @@ impl Peer {
                 link::Output::Reset(peer) => self.host.on_peer(peer, true),
                 link::Output::Restarted(peer) => {
                     self.friends.on_restart(peer);
+                    self.successors.on_restart(peer);
                     net.lineages.on_restart(peer);
                     self.host.on_peer(peer, true)
                 }
@@ -146,6 +147,7 @@ impl Peer {
                 env.net.overlay.receive_from(env.net.now, from, is_trusted, message, |_| hint);
                 self.host_names.tell(&mut env.net, &from);
             }
+            Message::Successor(talk) => self.successors.on_talk(env, host, from, talk),
             Message::Admission(talk) => self.on_admission_talk(from, talk),
             Message::Answer(cell, Answer::Admission(verdict)) => self.on_verdict(cell, verdict),
             Message::Answer(cell, Answer::Invites(serial, listing)) => self.on_invites(cell, serial, &listing),
@@ -232,6 +234,8 @@ impl Peer {
         match talk {
             CopyTalk::Ask { since } => self.host.tell_changes(net, from, since),
             CopyTalk::Tell { until, cells } => self.inquiries.changes.on_told(net, from.id, until, cells),
+            CopyTalk::Collect { serial, cell } => self.host.serve_collector(net, from, serial, cell),
+            CopyTalk::Collected { serial, data } => self.inquiries.on_collected(net, from.id, serial, data),
             CopyTalk::Want { cell, serial, have } => self.host.serve_copy(net, from, cell, serial, &have),
         }
     }

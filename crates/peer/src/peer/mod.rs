@@ -38,6 +38,7 @@ use crate::host::Host;
 use crate::inquiries::Inquiries;
 use crate::net::{Goodbye, RendezvousPeers};
 use crate::player::Player;
+use crate::succession::{Announcer, Heard};
 use crate::{Batch, Effect, Input};
 
 /// The one periodic timer of an idle peer.
@@ -54,6 +55,8 @@ pub struct Peer {
     inquiries: Inquiries,
     friends: Friends,
     host_names: HostNames,
+    announcer: Option<Box<Announcer>>,
+    successors: Heard,
     allowances: Allowances,
     applicant: Option<Box<Applicant>>,
     gate: Gate,
@@ -124,6 +127,9 @@ impl Peer {
     /// Takes a UDP datagram from anybody at all.
     pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
         self.set_time(now);
+        if self.announcer.as_mut().is_some_and(|it| it.receive(&mut self.env.net, from, datagram)) {
+            return;
+        }
         self.env.net.links.receive_among(now, from, datagram, |peer| self.env.net.lineages.is_admitted(peer));
         self.drain_links();
     }
@@ -153,6 +159,9 @@ impl Peer {
                 }
             }
             Input::Discovered(contacts) => contacts.into_iter().for_each(|contact| discovery::dial(net, contact)),
+            Input::DiscoveredInAncestor(found) => {
+                self.announcer.iter_mut().for_each(|it| it.on_discovered(net, &found))
+            }
             Input::DhtRound { answered, sent } => {
                 self.dht = DhtUse { answers: Some(answered), sent: self.dht.sent.saturating_add(sent) }
             }
@@ -192,6 +201,7 @@ impl Peer {
             self.unsynced.push((now + UNSYNCED, batch));
         }
         effects.extend(self.unsynced.extract_if(.., |(due, _)| now >= *due).map(|(_, batch)| Effect::Write(batch)));
+        self.announcer.iter_mut().for_each(|it| it.flush(&mut self.env.net));
         effects.append(&mut self.env.net.effects);
         effects.extend(self.env.net.links.flush(now).map(|(to, datagram)| Effect::Transmit { to, datagram }));
         if now >= self.exit_at() {
@@ -210,6 +220,7 @@ impl Peer {
             .into_iter()
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
+            .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .fold(self.chores_at, Time::min)
     }
 

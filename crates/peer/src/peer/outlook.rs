@@ -16,6 +16,11 @@ impl Peer {
         self.host_names.own = host;
     }
 
+    /// An earlier world, whose peers the shell should look for too, so that they hear of this one.
+    pub fn sought_ancestor(&self) -> Option<wire::World> {
+        self.announcer.as_ref()?.sought(&self.env.net)
+    }
+
     pub fn outlook(&self) -> Outlook {
         let Net { overlay, world, .. } = &self.env.net;
         let is_alone = overlay.is_empty() || !overlay.is_joined();

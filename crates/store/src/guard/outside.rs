@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use os::Volatile;
 use peer::{Counter, Mark};
-use wire::{Hash, PeerId};
+use wire::{Hash, PeerId, World};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Where a machine's marks are kept. A reboot must empty it, and no backup may hold it.
@@ -26,7 +26,9 @@ impl Default for Marks {
 
 impl Marks {
     /// The mark of this peer's `folder`, which must hold its key.
-    pub fn open(&self, peer: PeerId, folder: &Path) -> io::Result<MarkFile> {
+    pub fn open(&self, peer: PeerId, world: &World, folder: &Path) -> io::Result<MarkFile> {
+        // A successor takes its ancestor's place in a folder, where that one's mark would make a copy of it.
+        let peer = world.ancestor.map_or(peer, |_| PeerId(Hash::of_both(&peer.0, &world.id().0).0));
         match self {
             Self::Dir(marks) => MarkFile::open(marks, peer, folder),
             Self::Volatile => Ok(MarkFile(Arc::new(Place::Volatile(Volatile::open(&mark_name(peer, folder)?)?)))),

@@ -38,6 +38,8 @@ export type Audit = { cell: CellId, version: Version, view: View, ledger: Ledger
  */
 outbound: Array<Outbound>, };
 
+export type AvatarFate = "kept" | "empty_handed" | "missing";
+
 /**
  * What an island is like, such as `"meadow"`.
  */
@@ -767,7 +769,42 @@ unsettled: boolean,
 /**
  * The branches that have a majority in cells that this peer hosts, the one with most cells first.
  */
-dominated: Array<Dominated>, };
+dominated: Array<Dominated>,
+/**
+ * Worlds that members have founded from copies of this one. Nobody follows them but by choice.
+ */
+successors: Array<Successor>, };
+
+export type Successor = { world: Hash,
+/**
+ * A member who has not been expelled, as far as this peer knows. All else is on their signed word.
+ */
+founder: PeerId, founder_name: string,
+/**
+ * In seconds since 1970.
+ */
+founded: number,
+/**
+ * When the copies that it was made from were last played in, if they showed that.
+ */
+last_played: number | null,
+/**
+ * What this player would lose by following. A very large world does not say.
+ */
+loss: SuccessorLoss | null, };
+
+/**
+ * It counts only the cells that this peer has.
+ */
+export type SuccessorLoss = {
+/**
+ * These have saved events that the successor lacks, so many in all.
+ */
+cells_ahead: Array<CellId>, events: number,
+/**
+ * In the successor these have lost all that can be carried away.
+ */
+cells_emptied: Array<CellId>, avatar: AvatarFate, };
 
 /**
  * What a tile is laid with, such as `"cobbles"`.

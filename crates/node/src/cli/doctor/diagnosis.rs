@@ -237,7 +237,7 @@ pub fn hosting(status: &Status, invited: bool, reader: &Reader) -> Finding {
     let said = if status.disk_stalled {
         (Problem, stalled(reader))
     } else if let Some(why) = status.restored {
-        (Problem, restored(why).into())
+        (Problem, restored(why, reader))
     } else if !frozen.is_empty() {
         let cells = list(frozen.iter().take(8));
         let words = "Keep this peer running: they resume when their other hosts return.";
@@ -300,6 +300,7 @@ mod tests {
             waiting: Vec::new(),
             unsettled: false,
             dominated: Vec::new(),
+            successors: Vec::new(),
         }
     }
 

@@ -82,6 +82,8 @@ async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
                 waiting::sentences(&status, None, reader).into_iter().map(|words| Finding::problem("Waiting", words)),
             );
             findings.extend(alarms(&status, reader).map(|alarm| Finding::problem("History", alarm)));
+            let note = |words| Finding { subject: "Successor", gravity: Gravity::Notable, words };
+            findings.extend(status.successors.iter().map(|it| note(super::successors::with_advice(it, reader))));
         }
         Err(error) if matches!(error.downcast_ref(), Some(client::Error::TimedOut)) => {
             let words = format!(

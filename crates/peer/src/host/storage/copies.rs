@@ -1,6 +1,7 @@
 //! A host's part in the copies that friends keep of a small world: saying which cells have changed, and how.
 //!
-//! Neither wakes a cell or costs an entry. Both answers get only what the uplink can spare, and are not given at all
+//! It also gives its replicas to whoever founds a successor. None of that wakes a cell or costs an entry. The answers
+//! get only what the uplink can spare, and are not given at all
 //! while others still wait for that, since whoever needs them asks again.
 
 use std::time::Duration;
@@ -10,7 +11,7 @@ use link::Class;
 use protocol::Tag;
 use wire::{Blob, CellId, Contact, Time, encode};
 
-use crate::backup::{Outline, Patch, Snapshot};
+use crate::backup::{Outline, Patch, Snapshot, Tip};
 use crate::host::Host;
 use crate::host::replica::Replica;
 use crate::message::{Answer, CopyTalk, Message, Moment};
@@ -28,6 +29,24 @@ impl Host {
                 self.replicas.values().filter(|replica| replica.changed >= since && !replica.group.is_halted());
             let cells = changed.map(|replica| (replica.cell, Snapshot::tip_of(&replica.group))).collect();
             net.send_as(Class::Repair, &to, Message::Copies(CopyTalk::Tell { until, cells }), Blob::default());
+        }
+    }
+
+    /// Where each log ends, committed or not.
+    pub fn tips(&self) -> Vec<(CellId, Tip)> {
+        self.replicas.values().filter(|it| !it.group.is_halted()).map(|it| (it.cell, it.group.end())).collect()
+    }
+
+    /// Even an unconfirmed replica is a true copy of its cell, and may be the best that is left.
+    pub fn serve_collector(&self, net: &mut Net, to: Contact, serial: Tag, cell: Option<CellId>) {
+        let log = |cell| {
+            let group = &self.replicas.get(&cell).filter(|it| !it.group.is_halted())?.group;
+            Snapshot::of_whole_log(cell, group).map(|it| encode(&it))
+        };
+        if has_room(net)
+            && let Some(data) = cell.map_or_else(|| Some(encode(&self.tips())), log)
+        {
+            net.send_as(Class::Repair, &to, Message::Copies(CopyTalk::Collected { serial, data }), Blob::default());
         }
     }
 

@@ -1,0 +1,43 @@
+//! What a player is told of a successor, in the same words wherever it is shown.
+
+use protocol::{AvatarFate, Successor, SuccessorLoss};
+
+use super::invitations::player;
+use super::reader::Reader;
+use super::text::ago;
+use crate::backup::some_of;
+
+/// Who founded it, from what, and what following would lose.
+pub fn describe(successor: &Successor) -> String {
+    let Successor { world, founder, founder_name, founded, last_played, loss } = successor;
+    let founder = player(*founder, Some(founder_name.as_str()).filter(|name| !name.is_empty()));
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let when = |then: u64| ago(now.saturating_sub(then));
+    let copies = last_played.map(|then| format!(" that were last played in {}", when(then))).unwrap_or_default();
+    let loss = loss.as_ref().map_or("The world is too large to say what they lack.".into(), describe_loss);
+    format!(
+        "{founder} founded a successor {}, world {world:.8}, from copies of this one{copies}. {loss}",
+        when(*founded)
+    )
+}
+
+pub fn with_advice(successor: &Successor, reader: &Reader) -> String {
+    let follow = reader.run(&format!("follow {:.8}", successor.world), "press “Follow”");
+    format!("{} To go on there, {follow}.", describe(successor))
+}
+
+fn describe_loss(SuccessorLoss { cells_ahead, events, cells_emptied, avatar }: &SuccessorLoss) -> String {
+    let avatar = match avatar {
+        AvatarFate::Kept => "Your avatar is there, as those copies had it.",
+        AvatarFate::EmptyHanded => "Your avatar is there, but has lost all that it carried.",
+        AvatarFate::Missing => "Your avatar is not there, so you would begin again.",
+    };
+    let cells = some_of(cells_ahead.iter());
+    let history = match events {
+        0 => "It lacks no event that your copies have.".into(),
+        1 => format!("It lacks the last event that you have of cell {cells}."),
+        _ => format!("It lacks the last {events} events that you have of cells {cells}."),
+    };
+    let emptied = format!(" Cells {} have lost all that can be carried away.", some_of(cells_emptied.iter()));
+    format!("{avatar} {history}{}", if cells_emptied.is_empty() { "" } else { &emptied })
+}

@@ -1,0 +1,56 @@
+//! Founding a successor, following one, and finding the avatar for it.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use game::Game;
+use peer::succession::Inheritance;
+use serde::Deserialize;
+use store::Source;
+use wire::{Hash, PeerId, World};
+
+use super::Launcher;
+use super::folders::{Folders, Number};
+use super::peers::Output;
+
+pub const NO_KEY: &str = "this machine has no key for that world, and a backup holds none. Under “Avatar”, choose “One from \
+    another machine” and paste your secret key to get your avatar back, or choose a new avatar";
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Step {
+    Refound,
+    Follow(Hash),
+}
+
+impl Launcher {
+    /// The world's peer moves to the successor, so its card leads there from now on.
+    pub async fn succeed(&self, number: Number, step: Step) -> Result<Output> {
+        self.play(number).await?;
+        let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
+        // If the peer has failed meanwhile, the command is not to host in its place.
+        match step {
+            Step::Refound => self.peers.ask(&dir, &["refound", "--leave-with-input"]).await,
+            Step::Follow(world) => self.peers.ask(&dir, &["follow", &world.to_string(), "--leave-with-input"]).await,
+        }
+    }
+}
+
+impl Folders {
+    /// The latest that holds a world which this one succeeds, and this player's key if one is named.
+    pub fn ancestor_of(&self, world: &World, game: &dyn Game, player: Option<PeerId>) -> Option<Number> {
+        let generation = |number| {
+            let (dir, own) = (self.path(number), self.player(number).filter(|own| player.is_none_or(|it| it == *own))?);
+            let old = store::read_profile(&dir, game).ok()?.filter(|old| old.world.seed == world.seed)?.world;
+            let inheritance = Inheritance::of(old, own, Source::salvage(&dir, game).ok()?.own_records);
+            inheritance.leads_to(world).then_some((old.generation, number))
+        };
+        self.list().into_iter().filter_map(generation).max().map(|(_, number)| number)
+    }
+}
+
+/// The same, among the folders of a launcher whose `first` this is.
+pub fn ancestors_folder(first: &Path, game: &dyn Game, world: &World) -> Option<PathBuf> {
+    let folders = Folders::beside(first).ok()?;
+    folders.ancestor_of(world, game, None).map(|number| folders.path(number))
+}

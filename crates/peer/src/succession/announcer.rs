@@ -1,0 +1,190 @@
+//! Tells the peers of earlier worlds that this one has succeeded theirs.
+//!
+//! It does so in *rounds*, each with links of its own under the old world's secret, on the peer's one socket. A round
+//! begins when an old peer calls, or when it is time to call some who have yet to hear. An old peer takes anybody who
+//! answers for online, and might count on its vote. So a round is short, and whoever has heard then gets silence.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use link::{Class, Links, WorldFilter};
+use serde::{Deserialize, Serialize};
+use wire::{Blob, Bytes, Contact, Map, PeerId, RulesId, Set, Time, World, decode, encode};
+
+use crate::Effect;
+use crate::message::{Message, Notice, SuccessorTalk};
+use crate::net::Net;
+
+/// After the last notice has left. Time for a handshake through a third peer, and a packet or two that are lost.
+const ROUND: Duration = Duration::from_secs(4);
+/// Callers cannot keep a round open for longer.
+const LONGEST_ROUND: Duration = Duration::from_secs(60);
+/// Then a caller is told again, in case it has lost its disk.
+const SILENCE: Duration = Duration::from_secs(600);
+/// Those who have yet to hear are called after a gap that grows by half, from the first of these to the second.
+const GAPS: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(600));
+const CALLS_A_ROUND: usize = 8;
+/// After so long, old peers are only answered.
+const CALL_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
+/// A round's packets do not pass the peer's scheduler, so they get a small part of the slowest line.
+const MAX_KBIT: u32 = 100;
+/// Of those to call, of those who have heard, and of those in one round.
+pub(super) const MAX_PEERS: usize = 256;
+
+/// As it is stored.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Announcement {
+    pub ancestor: World,
+    pub notice: Notice,
+    /// Peers of that world, in the order in which they are to be called.
+    pub to_call: Vec<Contact>,
+}
+
+pub(crate) struct Announcer {
+    own_world: WorldFilter,
+    /// The nearest first.
+    ancestors: Vec<Audience>,
+}
+
+/// The peers of one earlier world.
+struct Audience {
+    announcement: Announcement,
+    rules: RulesId,
+    filter: WorldFilter,
+    /// Where and when each has said so.
+    have_heard: Map<PeerId, (SocketAddr, Time)>,
+    round: Option<Round>,
+    call_at: Time,
+    gap: Duration,
+}
+
+struct Round {
+    links: Links,
+    began: Time,
+    ends: Time,
+    told: Set<PeerId>,
+    /// Even one who has heard may be the way to another.
+    called: Set<SocketAddr>,
+}
+
+impl Announcer {
+    pub fn load(net: &Net, rules: RulesId, record: Option<&Bytes>) -> Option<Box<Self>> {
+        let audience = |announcement: Announcement| Audience {
+            filter: WorldFilter::new(&net.identity, &announcement.ancestor),
+            announcement,
+            rules,
+            have_heard: Map::default(),
+            round: None,
+            call_at: net.now,
+            gap: GAPS.0,
+        };
+        let ancestors = decode::<Vec<Announcement>>(record?).ok()?.into_iter().map(audience).collect();
+        Some(Box::new(Self { own_world: WorldFilter::new(&net.identity, &net.world), ancestors }))
+    }
+
+    /// The world whose peers the shell should look for too.
+    pub fn sought(&self, net: &Net) -> Option<World> {
+        self.ancestors.first().filter(|it| it.still_calls(net)).map(|it| it.announcement.ancestor)
+    }
+
+    /// The shell has found these in that world. They may be calling us at this moment, which opens both routers.
+    pub fn on_discovered(&mut self, net: &mut Net, contacts: &[Contact]) {
+        self.ancestors.iter_mut().take(1).for_each(|it| it.call(net, contacts));
+    }
+
+    /// Returns whether the datagram is of an earlier world.
+    pub fn receive(&mut self, net: &mut Net, from: SocketAddr, datagram: &[u8]) -> bool {
+        let audience = self.ancestors.iter_mut().find(|it| it.filter.passes(datagram));
+        audience.filter(|_| !self.own_world.passes(datagram)).map(|it| it.receive(net, from, datagram)).is_some()
+    }
+
+    pub fn flush(&mut self, net: &mut Net) {
+        self.ancestors.iter_mut().for_each(|it| it.flush(net));
+    }
+
+    pub fn wake(&self) -> Time {
+        let rounds = self.ancestors.iter().filter_map(|it| it.round.as_ref());
+        let wakes = rounds.map(|round| round.ends.min(round.links.next_wake()));
+        wakes.chain(self.ancestors.iter().map(|it| it.call_at)).fold(Time::NEVER, Time::min)
+    }
+}
+
+impl Audience {
+    fn still_calls(&self, net: &Net) -> bool {
+        net.date().saturating_sub(Duration::from_secs(self.announcement.notice.news.date)) < CALL_FOR
+    }
+
+    fn round(&mut self, net: &mut Net) -> &mut Round {
+        self.round.get_or_insert_with(|| {
+            let mut links = Links::new(&net.identity, &self.announcement.ancestor, self.rules, net.rng.fork(), net.now);
+            links.set_max_kbit(net.now, Some(MAX_KBIT));
+            Round { links, began: net.now, ends: net.now + ROUND, told: Set::default(), called: Set::default() }
+        })
+    }
+
+    fn receive(&mut self, net: &mut Net, from: SocketAddr, datagram: &[u8]) {
+        let has_heard = self.have_heard.values().any(|&(addr, when)| addr == from && net.now - when < SILENCE);
+        if !has_heard || self.round.as_ref().is_some_and(|round| round.called.contains(&from)) {
+            self.round(net).links.receive(net.now, from, datagram);
+        }
+    }
+
+    fn call(&mut self, net: &mut Net, contacts: &[Contact]) {
+        // One who has shown its lineage here has followed.
+        let knows = |peer| self.have_heard.contains_key(&peer) || net.lineages.of(peer).is_some();
+        for contact in Vec::from_iter(contacts.iter().filter(|it| !knows(it.id)).take(CALLS_A_ROUND)) {
+            self.tell(net, contact);
+        }
+    }
+
+    fn tell(&mut self, net: &mut Net, to: &Contact) {
+        let round = self.round(net);
+        if round.told.len() < MAX_PEERS && round.told.insert(to.id) {
+            let mut notice = self.announcement.notice.clone();
+            notice.contacts.insert(0, net.me);
+            let (head, round) = (encode(&Message::Successor(SuccessorTalk::Notice(Box::new(notice)))), self.round(net));
+            round.links.send(net.now, to, Class::Lookup, head, Blob::default());
+            round.ends = net.now + ROUND;
+        }
+    }
+
+    fn flush(&mut self, net: &mut Net) {
+        let now = net.now;
+        if now >= self.call_at && !self.still_calls(net) {
+            self.call_at = Time::NEVER;
+        } else if now >= self.call_at {
+            let mut to_call = std::mem::take(&mut self.announcement.to_call);
+            self.call(net, &to_call);
+            let turn = CALLS_A_ROUND.min(to_call.len());
+            to_call.rotate_left(turn);
+            (self.announcement.to_call, self.call_at, self.gap) =
+                (to_call, now + self.gap, GAPS.1.min(self.gap * 3 / 2));
+        }
+        self.round.iter_mut().for_each(|round| round.links.tick(now));
+        while let Some(output) = self.round.as_mut().and_then(|round| round.links.poll()) {
+            if let link::Output::Message { from, head, .. } = output {
+                self.on_message(net, from, &head);
+            }
+        }
+        let Some(round) = &mut self.round else { return };
+        for (to, datagram) in round.links.flush(now) {
+            round.called.extend(Some(to).filter(|_| round.called.len() < MAX_PEERS));
+            net.effects.push(Effect::Transmit { to, datagram });
+        }
+        if now >= round.ends && round.links.backlog(Class::Lookup) + round.links.backlog(Class::View) > 0 {
+            round.ends = now + ROUND;
+        }
+        self.round.take_if(|round| now >= round.ends.min(round.began + LONGEST_ROUND));
+    }
+
+    /// Whatever else an old peer says, the news is the answer. It is not even read.
+    fn on_message(&mut self, net: &mut Net, from: Contact, head: &Bytes) {
+        if *head != encode(&Message::Successor(SuccessorTalk::Heard)) {
+            return self.tell(net, &from);
+        }
+        if self.have_heard.len() >= MAX_PEERS {
+            self.have_heard.clear();
+        }
+        self.have_heard.insert(from.id, (from.addr, net.now));
+    }
+}

@@ -1,0 +1,182 @@
+//! The successors that a peer has heard of. It shows them to its player and tells its friends, and does nothing else.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use link::Class;
+use protocol::{AvatarFate, Successor, SuccessorLoss};
+use wire::{Blob, Bytes, CellId, Contact, Lineage, PeerId, Set, Time, Version, World, decode, encode};
+
+use crate::backup::Tip;
+use crate::disk::Record;
+use crate::env::Env;
+use crate::friends::is_online;
+use crate::host::Host;
+use crate::lineages::Expulsions;
+use crate::message::{Inventory, Message, News, Notice, SuccessorTalk};
+use crate::net::Net;
+use crate::sizes::SMALL_WORLD;
+
+/// Each founder has one place, and those nearest to the root of the invitation tree keep theirs.
+const MAX_SUCCESSORS: usize = 4;
+const MAX_CONTACTS: usize = 8;
+const MAX_NAME: usize = 40;
+/// A member can sign news without end, and each is a write.
+const BETWEEN_WRITES: Duration = Duration::from_secs(10);
+/// To read a sleeping cell is to replay its log.
+const READS_A_ROUND: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Heard {
+    /// With their founders.
+    notices: Vec<(Lineage, Notice)>,
+    /// The friends who have them all.
+    told: Set<PeerId>,
+    /// How far each replica had got when it was last read.
+    versions: BTreeMap<CellId, (Tip, Version)>,
+    has_read_all: bool,
+    is_unwritten: bool,
+    write_at: Time,
+}
+
+impl Heard {
+    pub fn load(world: &World, record: Option<&Bytes>) -> Self {
+        let notices: Vec<Notice> = record.and_then(|it| decode(it).ok()).unwrap_or_default();
+        Self {
+            notices: notices.into_iter().filter_map(|it| Some((it.verify(world)?, it))).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// An expulsion may come after the news.
+    pub fn notices<'a>(&'a self, expulsions: &'a Expulsions) -> impl Iterator<Item = &'a Notice> {
+        self.notices.iter().filter(|(founder, _)| expulsions.expeller(founder).is_none()).map(|(_, notice)| notice)
+    }
+
+    pub fn on_talk(&mut self, env: &mut Env, host: &Host, from: Contact, talk: SuccessorTalk) {
+        match talk {
+            SuccessorTalk::Heard if env.net.lineages.is_admitted(from.id) && self.told.len() < 2 * SMALL_WORLD => {
+                self.told.insert(from.id);
+            }
+            SuccessorTalk::Heard => {}
+            SuccessorTalk::Notice(notice) => {
+                env.net.send(&from, Message::Successor(SuccessorTalk::Heard));
+                if self.learn(&env.net, from, *notice) {
+                    self.is_unwritten = true;
+                    self.tend(env, host);
+                }
+            }
+        }
+    }
+
+    /// Returns whether anything was new.
+    fn learn(&mut self, net: &Net, from: Contact, mut notice: Notice) -> bool {
+        let is_member = |founder: &Lineage| net.lineages.expulsions.expeller(founder).is_none();
+        let Some(founder) = notice.verify(&net.world).filter(is_member) else { return false };
+        // A teller who is alone in its world does not know where others see it.
+        if notice.contacts.first().is_some_and(|it| it.id == from.id && it.via.is_none()) {
+            notice.contacts[0] = from;
+        }
+        let earlier = self.notices.iter().map(|(_, it)| it).find(|it| it.news.founder.peer() == founder.peer());
+        let recency = |it: &Notice| (it.news.successor.generation, it.news.date, it.news.successor.id());
+        if earlier.is_some_and(|it| recency(it) > recency(&notice)) {
+            return false;
+        }
+        let known = earlier.filter(|it| it.news == notice.news);
+        let kept = known.map_or(&[][..], |it| &it.contacts);
+        // Nobody signs the addresses, so only the founder can displace any.
+        let mut contacts =
+            if from.id == founder.peer() { [&notice.contacts, kept] } else { [kept, &notice.contacts] }.concat();
+        let mut seen = Set::default();
+        contacts.retain(|it| seen.insert(it.id) && seen.len() <= MAX_CONTACTS);
+        notice.contacts = contacts;
+        match known {
+            Some(known) if *known == notice => return false,
+            Some(_) => {}
+            None => self.told.clear(),
+        }
+        self.notices.retain(|(other, _)| other.peer() != founder.peer() && is_member(other));
+        self.notices.push((founder, notice));
+        self.notices.sort_by_key(|(founder, _)| founder.depth());
+        self.notices.truncate(MAX_SUCCESSORS);
+        true
+    }
+
+    /// It may have lost what it was told.
+    pub fn on_restart(&mut self, peer: PeerId) {
+        self.told.remove(&peer);
+    }
+
+    /// A round of chores.
+    pub fn tend(&mut self, env: &mut Env, host: &Host) {
+        if self.notices.is_empty() {
+            return;
+        }
+        if env.net.now >= self.write_at {
+            self.save(env);
+        }
+        let mut unread = host.tips();
+        unread.retain(|(cell, tip)| self.versions.get(cell).is_none_or(|(read, _)| read != tip));
+        env.net.rng.shuffle(&mut unread);
+        for &(cell, tip) in unread.iter().take(READS_A_ROUND) {
+            self.versions.insert(cell, (tip, host.read(env, cell, |state| state.version).unwrap_or_default()));
+        }
+        self.has_read_all |= unread.iter().all(|(cell, _)| self.versions.contains_key(cell));
+        self.tell_a_friend(&mut env.net);
+    }
+
+    pub fn save(&mut self, env: &mut Env) {
+        if std::mem::take(&mut self.is_unwritten) {
+            env.disk.put_casually(Record::Successors, encode(&Vec::from_iter(self.notices.iter().map(|(_, it)| it))));
+            env.disk.hurry();
+            self.write_at = env.net.now + BETWEEN_WRITES;
+        }
+    }
+
+    /// Among strangers one guest could put a notice before thousands, so there it reaches only those whom its peers meet.
+    fn tell_a_friend(&self, net: &mut Net) {
+        if net.overlay.len() >= SMALL_WORLD || !net.links.wait(net.now, Class::Repair).is_zero() {
+            return;
+        }
+        let mut untold = net.overlay.contacts();
+        untold.retain(|it| !self.told.contains(&it.id) && is_online(net, it.id) && net.lineages.is_admitted(it.id));
+        let Some(friend) = net.rng.choice(untold) else { return };
+        for notice in Vec::from_iter(self.notices(&net.lineages.expulsions).cloned()) {
+            let message = Message::Successor(SuccessorTalk::Notice(Box::new(notice)));
+            net.send_as(Class::Repair, &friend, message, Blob::default());
+        }
+    }
+
+    /// None until it can say all that following would lose.
+    pub fn status(&self, net: &Net) -> Vec<Successor> {
+        let versions = || self.versions.iter().map(|(&cell, &(_, version))| (cell, version)).collect();
+        let is_shown = self.has_read_all && net.lineages.is_admitted(net.me.id);
+        let shown = self.notices(&net.lineages.expulsions).filter(|_| is_shown);
+        shown.map(|it| describe(&it.news, net.me.id, &versions())).collect()
+    }
+}
+
+/// `versions` says how far the player's own copies have got.
+pub(super) fn describe(news: &News, player: PeerId, versions: &BTreeMap<CellId, Version>) -> Successor {
+    let loss = |Inventory { cells, emptied_cells, avatars }: &Inventory| {
+        let lead = |cell: &CellId| versions[cell].0.saturating_sub(cells.get(cell).map_or(0, |theirs| theirs.0));
+        SuccessorLoss {
+            cells_ahead: versions.keys().copied().filter(|cell| lead(cell) > 0).collect(),
+            events: versions.keys().map(lead).sum(),
+            cells_emptied: emptied_cells.iter().copied().collect(),
+            avatar: match avatars.get(&Inventory::key_of(player)) {
+                Some(true) => AvatarFate::Kept,
+                Some(false) => AvatarFate::EmptyHanded,
+                None => AvatarFate::Missing,
+            },
+        }
+    };
+    Successor {
+        world: news.successor.id(),
+        founder: news.founder.peer(),
+        founder_name: news.name.chars().filter(|&it| wire::printable(it)).take(MAX_NAME).collect(),
+        founded: news.date,
+        last_played: news.last_played,
+        loss: news.inventory.as_ref().map(loss),
+    }
+}

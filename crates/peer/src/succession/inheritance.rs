@@ -1,0 +1,181 @@
+//! What a peer takes into a successor beside the cells: its lineage, the expulsions, and whom it knows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use protocol::{Friend, Successor};
+use serde::de::DeserializeOwned;
+use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, PeerId, Set, Version, World, decode, encode};
+
+use super::announcer::{Announcement, MAX_PEERS};
+use super::heard::{Heard, describe};
+use crate::Key;
+use crate::backup::{MAX_COPIED_CELLS, NewWorld};
+use crate::disk::Record;
+use crate::lineages::{Expulsions, Lineages};
+use crate::message::{Inventory, News, Notice};
+
+/// A friend who has missed more successions than this needs an invite.
+const MAX_ANCESTORS: usize = 4;
+/// With more, the news has no inventory.
+const MAX_LISTED_AVATARS: usize = 5000;
+
+type Records = Vec<(Key, Bytes)>;
+
+/// What one key has in an old world.
+pub struct Inheritance {
+    world: World,
+    me: PeerId,
+    records: Records,
+    lineage: Option<Lineage>,
+    expulsions: Expulsions,
+}
+
+impl Inheritance {
+    /// Whether a successor has any use for this record.
+    pub fn includes(key: Key) -> bool {
+        crate::stored::outlives_the_log(key)
+            || [Record::Clocks, Record::Successors, Record::Announcements].map(Record::key).contains(&key)
+    }
+
+    /// The `records` may be those of several folders, one after the other, with this key's own first.
+    pub fn of(world: World, me: PeerId, records: Records) -> Self {
+        let mut this = Self { world, me, records, lineage: None, expulsions: Expulsions::default() };
+        let own = |chain| Lineages::load(&world, me, chain, None).own;
+        let lineage = this.each(Record::Lineage).map(Some).chain([None]).find_map(own);
+        this.lineage = lineage;
+        for stored in this.decoded(Record::Expulsions) {
+            this.expulsions.merge(&world, &Vec::from_iter(Expulsions::load(&world, stored).except(&[])));
+        }
+        this
+    }
+
+    pub fn is_expelled(&self) -> bool {
+        self.lineage.as_ref().is_some_and(|own| self.expulsions.expeller(own).is_some())
+    }
+
+    pub fn acquaintances(&self) -> usize {
+        self.contacts(&[]).len()
+    }
+
+    /// Whether `world` was made from this one, or from the same ancestor.
+    pub fn leads_to(&self, world: &World) -> bool {
+        world.ancestor.is_some_and(|it| it.id == self.world.id())
+            || world.generation >= self.world.generation && *world != self.world && self.is_member_of(world)
+    }
+
+    pub fn is_member_of(&self, world: &World) -> bool {
+        self.lineage.as_ref().is_some_and(|own| own.chain().verify(world).as_ref() == Some(own))
+    }
+
+    /// Gives `new` the old world's members, and returns its founder's own records. `None` if the founder cannot show that it
+    /// is one of them, and `new` is then left as it is.
+    pub fn found(&self, new: &mut NewWorld, founder: &Identity, name: &str, date: Duration) -> Option<Records> {
+        let lineage = self.lineage.as_ref().filter(|_| !self.is_expelled())?;
+        let providers = self.world.providers.filter(|_| self.each(Record::Providers).next().is_some());
+        new.world = World { providers, ..new.world }.with_members_of(lineage);
+        new.keep_guests();
+        let news = News {
+            successor: new.world,
+            founder: lineage.chain(),
+            name: self.name().unwrap_or(name.into()),
+            date: date.as_secs(),
+            last_played: age_of(new, &self.records, date).map(|age| date.saturating_sub(age).as_secs()),
+            inventory: inventory_of(new),
+        };
+        // Whoever is still in an earlier world comes straight here, and loses what the first successor of that lacked.
+        let earlier = self.announcements().into_iter().map(|earlier| {
+            let News { last_played, inventory, .. } = earlier.notice.news;
+            let inventory = inventory.zip(news.inventory.as_ref()).map(|(first, next)| first.and_then(next));
+            let notice = Notice::sign(founder, &earlier.ancestor, News { last_played, inventory, ..news.clone() });
+            Announcement { notice, ..earlier }
+        });
+        Some(self.records_with(Notice::sign(founder, &self.world, news.clone()), earlier))
+    }
+
+    /// Those that this key's peer has heard of. `versions` says how far its copies have got.
+    pub fn successors(&self, versions: &BTreeMap<CellId, Version>) -> Vec<Successor> {
+        self.notices().iter().map(|it| describe(&it.news, self.me, versions)).collect()
+    }
+
+    /// One of those, by its id.
+    pub fn successor(&self, id: Hash) -> Option<World> {
+        self.notices().iter().map(|it| it.news.successor).find(|it| it.id() == id)
+    }
+
+    /// This key's own records in a world that it [leads to](Self::leads_to).
+    pub fn follow(&self, world: &World) -> Records {
+        match self.notices().into_iter().find(|it| it.news.successor == *world) {
+            // Of earlier worlds' news, only a founder can sign what is true now.
+            Some(notice) => self.records_with(notice, []),
+            None if self.is_member_of(world) => self.own_records(&[]),
+            None => Vec::new(),
+        }
+    }
+
+    fn records_with(&self, notice: Notice, earlier: impl IntoIterator<Item = Announcement>) -> Records {
+        let mut records = self.own_records(&notice.contacts);
+        let all =
+            [Announcement { ancestor: self.world, notice, to_call: self.contacts(&[]) }].into_iter().chain(earlier);
+        records.push((Record::Announcements.key(), encode(&Vec::from_iter(all.take(MAX_ANCESTORS)))));
+        records
+    }
+
+    fn own_records(&self, contacts: &[Contact]) -> Records {
+        let unchanged =
+            [Record::Friends, Record::HostNames, Record::Providers].map(|it| (it, self.each(it).next().cloned()));
+        let made = [
+            (Record::Contacts, Some(encode(&self.contacts(contacts)))),
+            (Record::Lineage, self.lineage.as_ref().map(|own| encode(&own.chain()))),
+            (Record::Expulsions, Some(encode(&self.expulsions.stored()))),
+        ];
+        unchanged.into_iter().chain(made).filter_map(|(record, value)| Some((record.key(), value?))).collect()
+    }
+
+    /// `first`, and then the others that the records name.
+    fn contacts(&self, first: &[Contact]) -> Vec<Contact> {
+        let known = [Record::Contacts, Record::AddressBook].map(|it| self.decoded::<Vec<Contact>>(it).concat());
+        let mut seen = Set::from_iter([self.me]);
+        first.iter().copied().chain(known.concat()).filter(|it| seen.insert(it.id)).take(MAX_PEERS).collect()
+    }
+
+    /// That of this key's avatar, when its peer last saw it.
+    fn name(&self) -> Option<String> {
+        self.decoded::<Vec<Friend>>(Record::Friends).concat().into_iter().find(|it| it.peer == self.me)?.name
+    }
+
+    fn notices(&self) -> Vec<Notice> {
+        Heard::load(&self.world, self.each(Record::Successors).next()).notices(&self.expulsions).cloned().collect()
+    }
+
+    fn announcements(&self) -> Vec<Announcement> {
+        self.decoded(Record::Announcements).into_iter().next().unwrap_or_default()
+    }
+
+    fn each(&self, record: Record) -> impl Iterator<Item = &Bytes> {
+        self.records.iter().filter(move |(key, _)| *key == record.key()).map(|(_, value)| value)
+    }
+
+    fn decoded<T: DeserializeOwned>(&self, record: Record) -> Vec<T> {
+        self.each(record).filter_map(|value| decode(value).ok()).collect()
+    }
+}
+
+/// How long before `date` the cells of `new` were last played in, if the records of those who had them can tell.
+pub fn age_of<'a>(
+    new: &NewWorld,
+    records: impl IntoIterator<Item = &'a (Key, Bytes)>,
+    date: Duration,
+) -> Option<Duration> {
+    let clocks = records.into_iter().filter(|(key, _)| *key == Record::Clocks.key());
+    clocks.filter_map(|(_, clocks)| new.age(decode(clocks).ok()?, date)).min()
+}
+
+fn inventory_of(new: &NewWorld) -> Option<Inventory> {
+    let fate = |player: &PeerId| (Inventory::key_of(*player), !new.losses.emptied_avatars.contains(player));
+    (new.cells() <= MAX_COPIED_CELLS && new.avatars.len() <= MAX_LISTED_AVATARS).then(|| Inventory {
+        cells: new.versions.clone(),
+        emptied_cells: new.losses.emptied_cells.clone(),
+        avatars: new.avatars.keys().map(fate).collect(),
+    })
+}

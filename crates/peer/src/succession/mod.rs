@@ -1,0 +1,29 @@
+//! Going on in a successor: a new world with the old one's cells and members. A world is never rolled back in place.
+//!
+//! ```text
+//!   a member's folder ── copies of cells, lineage, expulsions ──> successor ── signed news ──> peers of the old world
+//!                                                                     ^───────── follow, each by choice ───────┘
+//! ```
+//!
+//! The two worlds have different secrets, so no vote, entry or avatar can pass between them. They share one tree of
+//! invites, so whoever belonged to the old world needs only the new secret, which is in the news.
+//!
+//! | module | what it does |
+//! | --- | --- |
+//! | `inheritance` | Makes a founder's or a follower's own records in the successor from those in the old world. |
+//! | `announcer` | In the successor: speaks the old world's handshake, for the news alone. |
+//! | `heard` | In the old world: keeps the news, passes it on, and works out what following would lose. |
+//!
+//! The cells are [`backup`](crate::backup)'s work. `journal/successor-worlds.md` has the alternatives.
+
+mod announcer;
+mod heard;
+mod inheritance;
+
+#[cfg(test)]
+pub(crate) use announcer::Announcement;
+pub(crate) use announcer::Announcer;
+pub(crate) use heard::Heard;
+pub use inheritance::{Inheritance, age_of};
+
+pub use crate::inquiries::Collect;

@@ -1,0 +1,42 @@
+//! News of a world that was made from copies of this one.
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::{CellId, Hash, PeerId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Successor {
+    pub world: Hash,
+    /// A member who has not been expelled, as far as this peer knows. All else is on their signed word.
+    pub founder: PeerId,
+    pub founder_name: String,
+    /// In seconds since 1970.
+    #[ts(type = "number")]
+    pub founded: u64,
+    /// When the copies that it was made from were last played in, if they showed that.
+    #[ts(type = "number | null")]
+    pub last_played: Option<u64>,
+    /// What this player would lose by following. A very large world does not say.
+    pub loss: Option<SuccessorLoss>,
+}
+
+/// It counts only the cells that this peer has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct SuccessorLoss {
+    /// These have saved events that the successor lacks, so many in all.
+    pub cells_ahead: Vec<CellId>,
+    #[ts(type = "number")]
+    pub events: u64,
+    /// In the successor these have lost all that can be carried away.
+    pub cells_emptied: Vec<CellId>,
+    pub avatar: AvatarFate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum AvatarFate {
+    /// As it was in those copies.
+    Kept,
+    EmptyHanded,
+    Missing,
+}

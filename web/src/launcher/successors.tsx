@@ -1,0 +1,71 @@
+/** Going on in a successor: founding one, or following a friend's. The card leads there afterwards. */
+
+import { useState } from "preact/hooks";
+import * as api from "./api";
+import { Copyable, Dialog, Failure, useWork } from "./parts";
+
+const ABOUT = `A successor is a new world with this one’s islands, avatars and members, made from your copy and those of
+  friends who are online. Friends are told, and can follow. Nothing is erased.`;
+
+export function Successors({ world, refresh }: { world: api.World; refresh: () => Promise<void> }) {
+  const { number, hosting } = world;
+  const { busy, error, attempt } = useWork();
+  const [report, setReport] = useState("");
+  const take = (step: api.Step) => () => void attempt(() => api.succeed(number, step).then(setReport).finally(refresh));
+  const button = (words: string, step: api.Step) => (
+    <button class="plain" onClick={take(step)}>
+      {words}
+    </button>
+  );
+  const offer = (
+    <>
+      <p>{ABOUT}</p>
+      {button("Found a successor", "refound")}
+    </>
+  );
+  const successors = hosting?.successors ?? [];
+  const mayFound = hosting && !hosting.turned_away && successors.length === 0;
+  if (busy) return <p class="note">Moving to the successor…</p>;
+  return (
+    <>
+      {successors.map(([id, words]) => (
+        <div key={id} class="note successor">
+          <p>{words}</p>
+          {button("Follow", { follow: id })}
+        </div>
+      ))}
+      {mayFound && hosting.restored && <div class="note successor">{offer}</div>}
+      {/* Most waits end when a friend comes online, so the offer is not pressed on those. */}
+      {mayFound && !hosting.restored && hosting.waiting.length > 0 && (
+        <details class="successor">
+          <summary>If they are gone for good</summary>
+          {offer}
+        </details>
+      )}
+      <Failure words={error} />
+      {report && (
+        <Dialog title="You are in the successor" close={() => setReport("")}>
+          <p class="about">Press Play to go on.</p>
+          <pre>{report}</pre>
+        </Dialog>
+      )}
+    </>
+  );
+}
+
+/** A backup holds nobody's key. */
+export function KeyToKeep({ number }: { number: number }) {
+  const { error, attempt } = useWork();
+  const [key, setKey] = useState("");
+  const show = () => void attempt(async () => setKey((await api.ask(number, "key-for-successor")).out));
+  return key ? (
+    <Copyable label="Secret key" text={key} />
+  ) : (
+    <>
+      <button class="plain" onClick={show}>
+        Show my secret key
+      </button>
+      <Failure words={error} />
+    </>
+  );
+}

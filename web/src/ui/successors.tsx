@@ -1,0 +1,38 @@
+/** The news that a friend has founded a successor of this world. Nobody follows but by choice. */
+
+import type { AvatarFate, Status, Successor } from "@driftmoor/client";
+import { useState } from "preact/hooks";
+import { shortKey } from "../game/people";
+import { ago } from "./status";
+
+const FATES: Record<AvatarFate, string> = {
+  kept: "Your avatar is there.",
+  empty_handed: "Your avatar is there, but has lost all that it carried.",
+  missing: "Your avatar is not there, so you would begin again.",
+};
+const islands = (count: number) => (count === 1 ? "1 island" : `${count} islands`);
+
+function describe({ founder, founder_name, last_played, loss }: Successor): string {
+  const played = last_played === null ? "" : `, last played in ${ago(last_played)}`;
+  const sentences = [`${founder_name} (${shortKey(founder)}) has made a new world from copies of this one${played}.`];
+  if (loss) sentences.push(FATES[loss.avatar]);
+  if (loss?.events)
+    sentences.push(`It lacks the latest events on ${islands(loss.cells_ahead.length)}: ${loss.events}.`);
+  if (loss?.cells_emptied.length)
+    sentences.push(`All loose things are gone from ${islands(loss.cells_emptied.length)}.`);
+  return sentences.join(" ");
+}
+
+export function SuccessorNotice({ status }: { status: Status | undefined }) {
+  const [dismissed, setDismissed] = useState<string[]>([]);
+  const successor = status?.successors.find(({ world }) => !dismissed.includes(world));
+  return successor ? (
+    <p class="glass warning alarm">
+      <strong>A successor</strong> {describe(successor)} To go on there, press Follow in the launcher, or run “driftmoor
+      follow”.
+      <button class="plain" onClick={() => setDismissed([...dismissed, successor.world])}>
+        Later
+      </button>
+    </p>
+  ) : null;
+}

@@ -1,0 +1,65 @@
+/** Founding a successor and following one, in the launcher and the game. */
+
+import { cpSync, existsSync, rmSync } from "node:fs";
+import { join } from "node:path";
+import { expect, test } from "vitest";
+import { button } from "./browser";
+import { Machine, twoFriends } from "./machine";
+
+async function closeReport(machine: Machine, words: string) {
+  await machine.page.getByRole("dialog", { name: "You are in the successor" }).getByText(words).waitFor();
+  await machine.screenshot("successor-report");
+  await button(machine.page, "Close").click();
+}
+
+test("a moved folder goes on with one click, and a friend is told in the game and follows with another", async () => {
+  const [ada, bo] = await twoFriends();
+  const players = [(await ada.say("mine")).player, (await bo.say("ours")).player];
+  await bo.post("worlds/1/leave", null);
+  await ada.post("worlds/1/leave", null);
+  cpSync(ada.folder(), ada.folder("-7"), { recursive: true });
+  rmSync(ada.folder(), { recursive: true });
+  await ada.page.reload();
+  await ada.play("Skyhaven", []);
+  await button(ada.page, "Found a successor").waitFor();
+  await ada.screenshot("successor-offer");
+  await ada.press("Skyhaven", "Found a successor");
+  await closeReport(ada, "nothing that the copies show");
+  await ada.play("Skyhaven", ["Ada"]);
+
+  const [game] = await Promise.all([bo.page.waitForEvent("popup"), bo.press("Ada's", "Play")]);
+  await game.getByText(/Ada \(\w+\) has made a new world.*Your avatar is there\./).waitFor();
+  if (process.env.SCREENS) await game.screenshot({ path: join(process.env.SCREENS, "successor-notice.png") });
+  await game.close();
+  await bo.card("Ada's").getByText("It lacks no event that your copies have").waitFor();
+  await bo.screenshot("successor-news");
+  await bo.press("Ada's", "Follow");
+  await closeReport(bo, "Nothing of it was erased");
+  await bo.play("Ada's", ["Ada", "--Bo"]);
+  expect(await bo.say("again")).toEqual({ player: players[1], chat: ["mine", "ours", "again"] });
+  expect((await ada.say("welcome", "-7")).player).toBe(players[0]);
+});
+
+test("a backup on a fresh machine asks for the key, and a friend's invite to it leads to their own avatar", async () => {
+  const [[ada, bo], laptop] = [await twoFriends(), await new Machine(3).start()];
+  const players = [(await ada.say("mine")).player, (await bo.say("ours")).player];
+  const [download] = await Promise.all([ada.page.waitForEvent("download"), ada.press("Skyhaven", "Back up")]);
+  await button(ada.page, "Show my secret key").click();
+  const key = await ada.page.getByRole("textbox", { name: "Secret key" }).inputValue();
+  await bo.post("worlds/1/leave", null);
+  await ada.post("worlds/1/leave", null);
+
+  await laptop.fill("Found a world from a backup", { "Your name": "Ada", "World's title": "Again" });
+  await laptop.page.locator("input[type=file]").setInputFiles(await download.path());
+  await button(laptop.page, "Found it").click();
+  await laptop.page.getByRole("alert").getByText("no key for that world").waitFor();
+  expect(existsSync(laptop.folder())).toBe(false);
+  await laptop.page.getByLabel("Avatar").selectOption("One from another machine");
+  await laptop.page.getByLabel("Secret key").fill(key);
+  await laptop.submit();
+  expect((await laptop.say("back")).player).toBe(players[0]);
+
+  await bo.fill("Join a world", { Invite: await laptop.invite("Again") });
+  await bo.submit();
+  expect(await bo.say("me too")).toEqual({ player: players[1], chat: ["mine", "ours", "back", "me too"] });
+});
