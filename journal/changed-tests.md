@@ -587,3 +587,8 @@ A twelfth reader found that the helper of `forecasts::` no longer compared the w
 - **The swarm** starts one open peer for the recovery if the judge finds such a cell. It waives nothing for it, and its limits, timing, workload and seeds are the same. With that peer running,
   the judge's new rule no longer applies, so a transfer that is still open fails the seed.
 - `a_delivered_transfer_ends_at_its_source_in_a_world_with_thaws` was expected to fail. Renamed, it demands that the same seed passes with no excuse.
+
+### Scenes that ran a known copy
+
+Five tests in `restores::` set the original folder aside and let a plain copy of it play on, which only a leftover mark allowed (294). The copy now gets an anchor of its own (`hide_the_copy`), as after the rollback
+of a whole disk. What they demand of the folder that is put back is the same, but that the advice must name `refound` where it named `vouch`.

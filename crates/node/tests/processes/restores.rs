@@ -54,6 +54,9 @@ impl Friends {
             Restore::RenamedBack => set_aside(&folder, &backup),
             Restore::WholeDisk => set_aside(&disk, &backup),
         }
+        if matches!(how, Restore::RenamedBack | Restore::WholeDisk) {
+            world.hide_the_copy(LAST);
+        }
 
         (0..=LAST).for_each(|peer| world.start(peer, &["run"]));
         let item = fresh(world.client(0)).await.satchel.items[0].id;
@@ -119,7 +122,7 @@ async fn assert_saves_nothing(world: &World, says: &str) {
     assert_eq!(doctor.code, 1);
     for ran in [status, doctor] {
         let words = ran.out.split_whitespace().collect::<Vec<_>>().join(" ");
-        assert!(words.contains(says) && words.contains("driftmoor vouch"), "{ran:?}");
+        assert!(words.contains(says) && words.contains("refound"), "{ran:?}");
     }
 }
 
