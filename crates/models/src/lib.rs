@@ -1,4 +1,4 @@
-//! Small, exhaustive models of the three protocols whose mistakes could not be undone.
+//! Small, exhaustive models of the protocols whose mistakes could not be undone.
 //!
 //! - [`transfer`]: an avatar crosses between cells, and is in exactly one of them at every moment.
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
@@ -6,11 +6,13 @@
 //! - [`restart::marked`]: its original catches up from another member, and is not confirmed.
 //! - [`restart::thaw`]: a custodian gives that group a successor, and nothing is lost or forked.
 //! - [`ring`]: custodians that are in each other's care never wait for each other.
+//! - [`certificates`]: signatures show only committed changes of a group, and every commit yields them.
 //!
 //! Each model names its *guards*, and can run with any one of them removed. The tests show that it holds with all of
 //! them and fails without each. The models share no code with the peer: they check the rules, and the lab checks the
 //! code. `journal/model-checking.md` tells the counterexamples and what is left out.
 
+pub mod certificates;
 pub mod restart;
 pub mod ring;
 pub mod transfer;
@@ -26,6 +28,7 @@ pub trait Checkable:
 {
 }
 
+impl Checkable for certificates::Certificates {}
 impl Checkable for restart::Restarts {}
 impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::marked::CatchingUp {}
