@@ -49,7 +49,7 @@ struct Waiting {
 }
 
 /// The restart rule counts on two voters needing each other, once they have settled. Until then they may go back.
-fn can_go_ahead(applied: &Configuration, logged: &Configuration) -> bool {
+pub(crate) fn can_go_ahead(applied: &Configuration, logged: &Configuration) -> bool {
     let goes_back = |id| applied.get(id).zip(logged.get(id)).is_some_and(|(now, next)| now.voter != next.voter);
     applied.voters().count() > 2 || applied.changed.is_some_and(goes_back)
 }
@@ -89,7 +89,9 @@ impl Group {
     /// look again.
     pub(crate) fn resume_change(&mut self, now: Time, peers: &impl Liveness) -> Time {
         self.bear_out();
-        if self.config().unsettled {
+        // A group that was stored without certificates, or that a thaw has founded, signs its first link the same way.
+        let is_unsigned = self.config().index > Index(1) && self.chain.last_link() < Some(self.config().index);
+        if self.config().unsettled || is_unsigned {
             self.change(Change::Settle);
         }
         let Some((mut waiting, call)) = self.spacing().and_then(|it| Some((it.waiting.take()?, it.fence.next())))
@@ -196,13 +198,7 @@ impl Group {
     /// Every configuration that may be in force: the applied one, and those that later entries would make.
     pub(crate) fn configs(&self) -> Vec<Configuration> {
         let log = self.node.store();
-        let mut configs = vec![log.config.clone()];
-        for (index, entry) in log.after(log.applied) {
-            if let Payload::Change(change) = &entry.payload {
-                configs.extend(configs.last().and_then(|config| config.after(index, **change)));
-            }
-        }
-        configs
+        log.config.and_those_after(log.after(log.applied))
     }
 
     /// The other voters that this member may go by.
@@ -225,6 +221,7 @@ impl Group {
         let before = std::mem::replace(&mut self.node.store_mut().config, config.clone());
         self.outputs.push(Output::Put(CONFIGURATION, config_record(self.me, &config)));
         self.outputs.push(Output::ConfigurationChanged);
+        self.chain.on_applied(index);
         // One that has acknowledged nothing may hold another history, which it must not give up on our word alone.
         let has_our_log = matches!(change, Change::Remove(member) if self.node.progress(member).is_some_and(|it| it.matched > Index(0)));
         self.node.count_by(&config);

@@ -3,7 +3,7 @@
 //! It is most of what an idle replica holds, so it is held once: its parts are slices of the record that went to disk.
 
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, ChunkRef, Epoch, Index, decode, encode, encoded_len};
+use wire::{Bytes, ChunkRef, Epoch, Hash, Index, decode, encode, encoded_len};
 
 use crate::{Entry, EpochHistory, LogHash};
 
@@ -37,6 +37,12 @@ impl Checkpoint {
             }
         }
         openings
+    }
+
+    /// What voters sign. The epoch history is left out: where it is cut off depends on when earlier checkpoints were taken.
+    pub(crate) fn hash(&self) -> Hash {
+        let head = Hash::of(&encode(&(self.index, self.epoch, self.chain, &self.openings, &self.chunks.0)));
+        Hash::of_both(&head, &self.state)
     }
 
     /// Encodes it for the disk.
@@ -104,7 +110,6 @@ impl FromIterator<ChunkRef> for ChunkList {
 
 #[cfg(test)]
 mod tests {
-    use wire::Hash;
 
     use super::*;
 

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use wire::{Contact, Index, MemberId, PeerId};
 
+use crate::{Entry, Payload};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub id: MemberId,
@@ -96,7 +98,7 @@ impl Configuration {
         self.unsettled && self.joined() != Some(member)
     }
 
-    pub(crate) fn has_only(&self, voter: MemberId) -> bool {
+    pub fn has_only(&self, voter: MemberId) -> bool {
         self.voters().map(|it| it.id).eq([voter])
     }
 
@@ -118,6 +120,17 @@ impl Configuration {
         self.members.len() <= Self::MAX
             && self.voters().next().is_some()
             && self.members.iter().enumerate().all(distinct)
+    }
+
+    /// This one, and each that these later entries would make.
+    pub(crate) fn and_those_after<'a>(&self, entries: impl Iterator<Item = (Index, &'a Entry)>) -> Vec<Self> {
+        let mut configs = vec![self.clone()];
+        for (index, entry) in entries {
+            if let Payload::Change(change) = &entry.payload {
+                configs.extend(configs.last().and_then(|config| config.after(index, **change)));
+            }
+        }
+        configs
     }
 
     /// The configuration after `change`, or `None` if the change makes no sense here.

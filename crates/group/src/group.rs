@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Time};
 
+use crate::certificate::{Chain, Evidence, Exchange, Round};
 use crate::election::Candidacy;
 use crate::history::{LogAnchor, Relation};
 use crate::lack::Excuses;
@@ -15,10 +16,10 @@ use crate::records::{self, HardState, Repute, Stored};
 use crate::renunciation::Renunciation;
 use crate::replication::Reign;
 use crate::restart::{Confirmation, Incarnations};
-use crate::{Checkpoint, ChunkList, Configuration, Entry, Liveness, LogSnapshot, Message, Notable, Output, Payload};
-
-/// Members outside our configuration whose addresses we keep in order to answer them.
-const MAX_STRANGERS: usize = 4;
+use crate::{
+    Checkpoint, ChunkList, Configuration, Entry, Liveness, LogSnapshot, Message, Notable, Output, Payload, Signer,
+    Verdict,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -41,11 +42,15 @@ pub struct Group {
     /// Raft's number for entries that are durable, and wait for the next write to [seal](crate::ready) them.
     pub(crate) unsealed: Option<u64>,
     pub(crate) outputs: Vec<Output>,
-    strangers: Vec<(MemberId, Contact)>,
+    pub(crate) signer: Signer,
+    pub(crate) chain: Chain,
+    pub(crate) exchange: Exchange,
+    /// The checkpoint that is being agreed on.
+    pub(crate) round: Option<Box<Round>>,
     /// The first to say that this member has been removed.
-    dismissed_by: Option<MemberId>,
+    pub(crate) dismissed_by: Option<MemberId>,
     /// The last configuration of its own that the group was shown to have gone on from, without it.
-    left_behind_at: Index,
+    pub(crate) left_behind_at: Index,
     /// It has committed the loss of its own vote, as one of two, and the other has yet to show that it knows.
     pub(crate) has_untold_successor: bool,
     /// A bit for each place in the configuration whose peer has said that it has no such seat.
@@ -76,8 +81,8 @@ pub(crate) enum Phase {
 
 impl Group {
     /// A replica read from disk. It is unconfirmed unless the disk is `proven` to be the one that it last wrote.
-    pub fn resume(now: Time, stored: Stored, proven: bool, rng: Rng, planted: Planted) -> Self {
-        let Stored { me, snapshot, hard_state, config_written } = stored;
+    pub fn resume(now: Time, stored: Stored, proven: bool, signer: Signer, rng: Rng, planted: Planted) -> Self {
+        let Stored { me, snapshot, hard_state, config_written, chain, predates_certificates } = stored;
         let mut group = Self {
             me,
             node: Node::new(me, snapshot, hard_state.epoch, hard_state.vote),
@@ -88,7 +93,10 @@ impl Group {
             held: VecDeque::new(),
             unsealed: None,
             outputs: Vec::new(),
-            strangers: Vec::new(),
+            signer,
+            chain,
+            exchange: Exchange::default(),
+            round: None,
             dismissed_by: None,
             left_behind_at: Index(0),
             has_untold_successor: false,
@@ -106,6 +114,10 @@ impl Group {
         if config_written < group.config().index {
             // The next checkpoint erases the entries that the configuration was brought up to date from.
             group.outputs.push(Output::Put(records::CONFIGURATION, records::config_record(me, group.config())));
+        }
+        if predates_certificates {
+            // From now on, no change that comes into the log passes for an old one.
+            group.outputs.extend(group.chain.slots().map(|(slot, value)| Output::Put(slot, value)));
         }
         match group.persisted.repute {
             _ if planted.has(Bug::TrustOldDisk) => {}
@@ -126,17 +138,20 @@ impl Group {
         me: MemberId,
         snapshot: LogSnapshot,
         proven: bool,
+        signer: Signer,
         rng: Rng,
         planted: Planted,
     ) -> Option<Self> {
-        if !Self::can_fill(me, &snapshot) {
-            return None;
-        }
-        let mut stored = Stored::fresh(me, snapshot);
+        Self::can_fill(me, &snapshot)
+            .then(|| Self::restore(now, Stored::fresh(me, snapshot), proven, signer, rng, planted))
+    }
+
+    /// The same as [`resume`](Self::resume), for a replica whose slots have yet to be written.
+    pub fn restore(now: Time, mut stored: Stored, proven: bool, signer: Signer, rng: Rng, planted: Planted) -> Self {
         let puts: Vec<_> = stored.slots().into_iter().map(|(slot, value)| Output::Put(slot, value)).collect();
-        let mut group = Self::resume(now, stored, proven, rng, planted);
+        let mut group = Self::resume(now, stored, proven, signer, rng, planted);
         group.outputs.splice(..0, puts);
-        Some(group)
+        group
     }
 
     pub fn can_fill(me: MemberId, snapshot: &LogSnapshot) -> bool {
@@ -148,29 +163,27 @@ impl Group {
         let snapshot = self.snapshot();
         Stored {
             hard_state: HardState { committed: snapshot.committed, ..self.hard_state() },
+            chain: self.chain.clone(),
             ..Stored::fresh(self.me, snapshot)
         }
     }
 
     /// Takes a message that the transport has shown to come from `sender`.
-    pub fn step(&mut self, now: Time, sender: Contact, message: Message, peers: &impl Liveness) {
-        if message.to != self.me || message.from == self.me || !message.is_sound() {
+    pub fn step(&mut self, now: Time, sender: Contact, mut message: Message, peers: &impl Liveness) {
+        if !self.screen(sender, &mut message) {
             return;
         }
-        if self.config().get(message.from).is_some_and(|member| member.contact.id != sender.id)
-            || message.passes_for_another(sender.id)
+        let certificate = message.evidence.take().and_then(|evidence| evidence.checkpoint);
+        self.obey(now, sender, message, peers);
+        self.certify_commits();
+        if let Some(certificate) =
+            certificate.filter(|it| it.index == self.checkpoint().index && !self.has_certified_checkpoint())
         {
-            return;
+            self.chain.set_checkpoint(&certificate, &mut self.outputs);
         }
-        // Before all else, since even who is a member differs between two histories.
-        match self.relation_to(&message) {
-            Relation::Compatible => {}
-            Relation::Irrelevant => return,
-            Relation::Forked => return self.outputs.push(Output::Forked(sender)),
-        }
-        if !self.admits(sender, &message) || self.is_from_an_earlier_era(&message) {
-            return;
-        }
+    }
+
+    fn obey(&mut self, now: Time, sender: Contact, message: Message, peers: &impl Liveness) {
         if self.is_halted() && !matches!(message.body, Body::Removed { .. }) {
             return self.outbox.extend(message.bounce(false).map(|vacant| (sender, vacant)));
         }
@@ -184,19 +197,13 @@ impl Group {
         if !self.reconcile_incarnations(now, &message) {
             return;
         }
-        if let Body::ProbeCoordinator { committed } | Body::Vouch { committed, .. } | Body::HandOver { committed, .. } =
-            message.body
-        {
+        if let Some(committed) = message.body.committed_beside_raft() {
             self.learn_committed(committed);
         }
         let from = message.from;
         match message.body {
-            Body::Removed { seconded }
-                if message.config > self.config().index || self.config().get(self.me).is_none() =>
-            {
-                self.on_removed(from, seconded)
-            }
-            Body::Removed { .. } | Body::Suspended => {}
+            Body::Removed { seconded } => self.on_removed(from, seconded),
+            Body::Suspended => {}
             Body::Confirm { .. } => {
                 self.tell(from, self.vouch());
                 self.ask_caller(&message);
@@ -211,6 +218,10 @@ impl Group {
             Body::Unbound { config } => self.on_unbound(&message, config),
             _ if matches!(self.phase, Phase::Unconfirmed(_)) => self.ask_caller(&message),
             _ if self.is_from_a_later_era(&message) && !self.enter_era(&message) => {}
+            Body::Checkpoint { at, verdict } => self.on_checkpoint_call(from, at, verdict),
+            Body::CheckpointSigned { index, hash, signature } => {
+                self.on_checkpoint_signed(from, index, hash, *signature)
+            }
             Body::Renounce => self.on_renounce(from),
             Body::ProbeCoordinator { .. } => self.on_probe(from),
             Body::NotCoordinating => self.on_disclaimer(from, message.epoch),
@@ -234,6 +245,8 @@ impl Group {
             Phase::Coordinating(_) => self.mind_members(now, peers),
         }
         self.track_role(now);
+        self.call_the_silent(now, peers);
+        self.hand_down_chain(peers);
     }
 
     pub fn next_wake(&self) -> Time {
@@ -241,7 +254,7 @@ impl Group {
             _ if let Some(due) = self.halted => due,
             Phase::Unconfirmed(confirmation) => confirmation.wake,
             Phase::Member(candidacy) => candidacy.wake(),
-            Phase::Coordinating(reign) => reign.wake,
+            Phase::Coordinating(reign) => reign.wake.min(self.next_call()),
         }
     }
 
@@ -267,7 +280,7 @@ impl Group {
 
     /// Records the owner's state as of an entry that it has applied since the last checkpoint, and frees all but `keep`
     /// entries before that. The chunks must be on disk.
-    pub fn save_checkpoint(&mut self, index: Index, state: Bytes, chunks: ChunkList, keep: u64) {
+    pub fn save_checkpoint(&mut self, index: Index, state: Bytes, chunks: ChunkList, verdict: Verdict, keep: u64) {
         assert!((self.checkpoint().index..=self.applied()).contains(&index), "a checkpoint never goes back");
         let keep = keep.max(self.needed_through(index).unwrap_or(0));
         let log = self.node.store_mut();
@@ -275,6 +288,7 @@ impl Group {
         log.forget_through(Index(index.0.saturating_sub(keep)));
         self.outputs.push(Output::Put(records::CHECKPOINT, log.checkpoint.record()));
         self.outputs.push(Output::Erase(records::entry_slot(Index(0))..records::entry_slot(index.next())));
+        verdict.0.inspect(|certificate| self.chain.set_checkpoint(certificate, &mut self.outputs));
     }
 
     /// Frees the memory that only a busy replica needs. It changes nothing else, but the next message costs more.
@@ -357,13 +371,6 @@ impl Group {
         (self.tip().epoch, self.tip().index)
     }
 
-    /// Whether the message has entries for places at which the log has others.
-    pub fn would_lose_its_end(&self, message: &Message) -> bool {
-        let Body::Append { after, entries, .. } = &message.body else { return false };
-        let mut places = (after.index.0..self.last_index().0).map(|it| Index(it + 1)).zip(entries);
-        places.any(|(index, entry)| self.link(index).is_some_and(|(epoch, _)| epoch != entry.epoch))
-    }
-
     pub(crate) fn tip(&self) -> Tip {
         self.node.tip()
     }
@@ -415,13 +422,14 @@ impl Group {
             hard_state: HardState { epoch, vote, committed, ..self.hard_state() },
             ..Stored::fresh(self.me, snapshot)
         };
-        self.outputs.push(Output::Erase(records::entry_slot(Index(0))..u64::MAX));
-        self.outputs.extend(stored.slots().into_iter().map(|(slot, value)| Output::Put(slot, value)));
+        self.outputs.push(Output::Erase(records::ENTRIES));
+        self.outputs.extend(stored.log_slots().into_iter().map(|(slot, value)| Output::Put(slot, value)));
         self.outputs.extend([Output::Reset, Output::ConfigurationChanged]);
         (self.persisted, self.vacated, self.unconfirmed) = (stored.hard_state, 0, 0);
         self.node = Node::new(self.me, stored.snapshot, epoch, vote);
         self.held.iter_mut().for_each(|held| (held.ready, held.seals) = (None, None));
         self.unsealed = None;
+        self.chain.on_applied(self.config().index);
     }
 
     pub(crate) fn vote(&self) -> Option<MemberId> {
@@ -429,13 +437,19 @@ impl Group {
     }
 
     pub(crate) fn contact(&self, id: MemberId) -> Option<Contact> {
-        let stranger = || self.strangers.iter().find(|(stranger, _)| *stranger == id).map(|&(_, contact)| contact);
-        self.config().get(id).map(|member| member.contact).or_else(stranger)
+        self.config().get(id).or_else(|| self.certified().get(id)).map(|member| member.contact)
     }
 
     pub(crate) fn envelope(&self, to: MemberId, epoch: Epoch, body: Body) -> Message {
         let (incarnations, anchor) = (self.incarnations_now(), self.anchor_for(&body));
-        Message { from: self.me, to, epoch, config: self.config().index, incarnations, anchor, body }
+        // Another checkpoint may be saved before the message leaves, so this certificate cannot wait for the rest.
+        let checkpoint = if let Body::Install(it) | Body::Fetched(it) = &body {
+            self.chain.of_checkpoint(it.checkpoint.index)
+        } else {
+            None
+        };
+        let evidence = checkpoint.map(|it| Box::new(Evidence { checkpoint: Some(it), ..Evidence::default() }));
+        Message { from: self.me, to, epoch, config: self.config().index, incarnations, anchor, evidence, body }
     }
 
     pub(crate) fn tell(&mut self, to: MemberId, body: Body) {
@@ -448,43 +462,6 @@ impl Group {
         self.outputs.push(Output::Noted(notable));
     }
 
-    /// The others may need this member until they know that it is gone, and the one who knows may yet come back with an
-    /// old disk. So the replica is given up only on the word of two. One that we do not know to have had a seat has no word.
-    pub(crate) fn on_removed(&mut self, teller: MemberId, seconded: bool) {
-        if self.config().get(teller).is_none() {
-            // But it is no coordinator of ours either.
-            return self.on_disclaimer(teller, self.epoch());
-        }
-        if seconded || self.dismissed_by.replace(teller).is_some_and(|first| first != teller) {
-            self.outputs.push(Output::Removed);
-        } else {
-            // Without a coordinator, it asks around.
-            self.on_disclaimer(teller, self.epoch());
-        }
-    }
-
-    /// Whether this member's configuration can never have a majority again, or is known to have been replaced. Most
-    /// likely the group has gone on without it. If not, this replica is among the last copies of a frozen cell.
-    pub fn is_defunct(&self) -> bool {
-        let seated = self.config().members.iter().enumerate().filter(|(place, _)| self.vacated >> place & 1 == 0);
-        let is_replaced = self.dismissed_by.is_some() || self.left_behind_at == self.config().index;
-        is_replaced || seated.filter(|(_, member)| member.voter).count() < self.config().majority()
-    }
-
-    /// One who has joined since says that this member has been removed. That makes it defunct, and erases nothing.
-    pub fn note_left_behind(&mut self) {
-        self.left_behind_at = self.config().index;
-    }
-
-    /// A coordinator speaks for two once another voter has the configuration, or if there is no other.
-    pub(crate) fn dismissal(&self) -> Body {
-        let has_config =
-            |id: MemberId| self.node.progress(id).is_some_and(|progress| progress.committed >= self.config().index);
-        let mut others = self.config().voters().filter(|voter| voter.id != self.me).peekable();
-        let coordinating = self.node.is_leader();
-        Body::Removed { seconded: coordinating && (others.peek().is_none() || others.any(|it| has_config(it.id))) }
-    }
-
     /// Whether a message claims a later configuration than ours, and comes from a peer that is not in ours.
     pub fn is_from_later_config(&self, sender: PeerId, message: &Message) -> bool {
         message.to == self.me && message.config > self.config().index && self.config().on_peer(sender).is_none()
@@ -494,38 +471,6 @@ impl Group {
     pub fn is_forked_by_stranger(&self, sender: PeerId, message: &Message) -> bool {
         let is_stranger = message.to == self.me && self.config().on_peer(sender).is_none();
         is_stranger && message.is_sound() && self.relation_to(message) == Relation::Forked
-    }
-
-    /// False if [`step`](Self::step) will turn the sender away, whatever it has sent.
-    pub fn may_listen_to(&self, sender: PeerId, message: &Message) -> bool {
-        let member = self.config().get(message.from);
-        member.map_or(message.config > self.config().index, |member| member.contact.id == sender)
-    }
-
-    /// Turns away removed members. A member that we have not heard of yet is let in: it knows our
-    /// member id, which only the group does.
-    fn admits(&mut self, sender: Contact, message: &Message) -> bool {
-        if self.config().get(message.from).is_some() {
-            return true;
-        }
-        if message.config <= self.config().index {
-            // Not an append, which may be of another history for all that its anchor shows. A heartbeat will follow.
-            if matches!(
-                message.body,
-                Body::RequestVote { .. }
-                    | Body::ProbeCoordinator { .. }
-                    | Body::Confirm { .. }
-                    | Body::Heartbeat { .. }
-            ) {
-                self.outbox.push((sender, self.envelope(message.from, self.epoch(), self.dismissal())));
-                self.note(Notable::RemovedMemberReturned);
-            }
-            return false;
-        }
-        self.strangers.retain(|(id, _)| *id != message.from);
-        self.strangers.truncate(MAX_STRANGERS - 1);
-        self.strangers.insert(0, (message.from, sender));
-        message.from.0 != 0
     }
 
     fn step_raft(&mut self, now: Time, message: Message) {

@@ -59,9 +59,13 @@ impl EpochHistory {
 
     /// Whether they show that the entry at `index` was of the epoch that had this opening.
     pub fn confirm(&self, index: Index, opening: LogHash) -> bool {
+        self.line_of(index).is_some_and(|line| line[5..] == opening.brief())
+    }
+
+    fn line_of(&self, index: Index) -> Option<&[u8; Self::LINE]> {
         let (lines, _) = self.0.as_chunks::<{ Self::LINE }>();
         let begun = lines.partition_point(|line| line[..5] <= index.0.to_be_bytes()[3..]);
-        lines[..begun].last().is_some_and(|line| line[5..] == opening.brief())
+        lines[..begun].last()
     }
 }
 
@@ -113,20 +117,9 @@ pub(crate) enum LogAnchor {
     /// Its entry at the index that an append follows, or that an answer acknowledges.
     Entry(Epoch, [u8; 4]),
     Committed(Position),
-    /// The same two, from a sender whose word [is secondhand](Message::is_secondhand).
-    SecondhandEntry(Epoch, [u8; 4]),
-    SecondhandCommitted(Position),
 }
 
 impl LogAnchor {
-    pub(crate) fn plain(self) -> Self {
-        match self {
-            Self::SecondhandEntry(epoch, brief) => Self::Entry(epoch, brief),
-            Self::SecondhandCommitted(position) => Self::Committed(position),
-            plain => plain,
-        }
-    }
-
     /// It lies in no history.
     pub(crate) fn forged() -> Self {
         Self::Committed(Position { index: Index(1), epoch: Epoch(1), chain: LogHash([1; 8]), opening: LogHash([1; 8]) })
@@ -139,6 +132,8 @@ pub(crate) enum Relation {
     Compatible,
     /// It acknowledges an entry that is not ours. A coordinator that has been deposed may hear that.
     Irrelevant,
+    /// One of the two logs ends before all that the other remembers. It is neither overwritten nor taken for a fork.
+    TooOld,
     Forked,
 }
 
@@ -149,6 +144,12 @@ impl Log {
         Position { index, epoch, chain, opening: self.opening_of(index).unwrap_or_default() }
     }
 
+    fn is_too_old(&self, position: &Position) -> bool {
+        position.index <= self.applied
+            && self.opening_of(position.index).is_none()
+            && self.checkpoint.epoch_history.line_of(position.index).is_none()
+    }
+
     fn contradicts(&self, position: &Position) -> bool {
         let differs = |ours: Option<LogHash>, theirs| ours.is_some_and(|ours| ours != theirs);
         let link = self.link(position.index);
@@ -156,8 +157,10 @@ impl Log {
             differs(link.map(|(_, chain)| chain), position.chain)
                 || match self.opening_of(position.index) {
                     Some(ours) => ours != position.opening,
-                    // One from before the epoch history cannot be checked. Better a false alarm than to overwrite it.
-                    None => !self.checkpoint.epoch_history.confirm(position.index, position.opening),
+                    None => {
+                        !self.is_too_old(position)
+                            && !self.checkpoint.epoch_history.confirm(position.index, position.opening)
+                    }
                 }
         } else {
             link.is_some_and(|(epoch, chain)| epoch == position.epoch && chain != position.chain)
@@ -177,7 +180,12 @@ impl Group {
         self.node.store().contradicts(position) && !self.planted.has(Bug::MergeHistories)
     }
 
-    /// The same for a coordinator, and an entry that was committed in its own epoch. Every later coordinator has that in its
+    /// Whether it lies before the first election that is remembered, so that nothing shows which history it is of.
+    pub fn is_too_old(&self, position: &Position) -> bool {
+        self.node.store().is_too_old(position)
+    }
+
+    /// As [`contradicts`](Self::contradicts) for a coordinator, and an entry that was committed in its own epoch. Every later coordinator has that in its
     /// log from the start, before it has committed anything.
     pub fn lacks(&self, position: &Position) -> bool {
         let is_due = position.epoch < self.epoch() && position.index > self.applied();
@@ -217,16 +225,13 @@ impl Group {
         }
         let anchor_differs = match message.anchor {
             LogAnchor::None => false,
-            LogAnchor::Committed(position) | LogAnchor::SecondhandCommitted(position) => {
-                self.contradicts(&position) || self.has_given_up(message, &position)
-            }
-            LogAnchor::Entry(epoch, brief) | LogAnchor::SecondhandEntry(epoch, brief) => {
-                match message.body.anchored_at().and_then(|index| self.link(index)) {
-                    Some((ours, chain)) if ours == epoch => chain.brief() != brief,
-                    Some(_) if matches!(message.body, Body::Appended { .. }) => return Relation::Irrelevant,
-                    _ => false,
-                }
-            }
+            LogAnchor::Committed(position) if self.is_too_old(&position) => return Relation::TooOld,
+            LogAnchor::Committed(position) => self.contradicts(&position) || self.has_given_up(message, &position),
+            LogAnchor::Entry(epoch, brief) => match message.body.anchored_at().and_then(|index| self.link(index)) {
+                Some((ours, chain)) if ours == epoch => chain.brief() != brief,
+                Some(_) if matches!(message.body, Body::Appended { .. }) => return Relation::Irrelevant,
+                _ => false,
+            },
         };
         let body_differs = match &message.body {
             // Raft would pass over those that it takes itself to have.
@@ -234,6 +239,11 @@ impl Group {
                 (after.index.0 + 1..).map(Index).zip(entries).any(|(index, entry)| {
                     self.entry(index).is_some_and(|ours| ours.epoch == entry.epoch && ours != *entry)
                 })
+            }
+            Body::Install(snapshot) | Body::Fetched(snapshot)
+                if Log::new((**snapshot).clone(), Epoch(0), None).is_too_old(&self.position()) =>
+            {
+                return Relation::TooOld;
             }
             Body::Install(snapshot) | Body::Fetched(snapshot) => self.is_not_in(snapshot),
             _ => false,

@@ -11,11 +11,13 @@
 //! * **A restart proves nothing.** Unless the owner can show that the disk is current, a replica is *unconfirmed*
 //!   until the others have vouched for it ([`restart`]).
 //! * **Two histories are never merged.** The log is chained by hash, and every message is checked against it ([`history`]).
+//! * **No member's word changes another's configuration or state, or erases its log.** That takes the signatures of a
+//!   majority ([`certificate`]).
 //! * **A group that cannot meet may be given a successor,** from the logs of members that have promised to stop ([`succession`]).
 //! * **A snapshot is a [`LogSnapshot`]:** the last checkpoint and the entries since. The checkpoint only names its bulk
 //!   chunks. The owner must have them on disk before it passes a snapshot to [`Group::step`].
 //!
-//! Left out: joint consensus, leases and read indexes (a fresh read is an entry), and defence against voters that lie.
+//! Left out: joint consensus, leases and read indexes (a fresh read is an entry), and signatures on ordinary entries and votes.
 //!
 //! # Driving a group
 //!
@@ -23,11 +25,14 @@
 //! carry out the [`Output`]s. Tell [`Group::written`] when a write is durable: until then the group holds back
 //! whatever vouches for it.
 
+mod certificate;
 mod change;
 mod checkpoint;
 mod configuration;
+mod dismissal;
 mod election;
 mod era;
+mod forgery;
 mod group;
 mod halt;
 mod handover;
@@ -46,6 +51,7 @@ mod restart;
 mod succession;
 mod thrift;
 
+pub use certificate::{Proof, Signer, Standpoint, Verdict};
 pub use checkpoint::{Checkpoint, ChunkList};
 pub use configuration::{Change, Configuration, Member};
 pub use era::Era;
@@ -75,6 +81,10 @@ pub trait Liveness {
     }
     /// Whether something as long as a snapshot still waits for this peer's own uplink, on its way to `peer`.
     fn is_copying_to(&self, _peer: PeerId) -> bool {
+        false
+    }
+    /// Whether chunks for anybody wait for this peer's uplink.
+    fn is_copying(&self) -> bool {
         false
     }
 }
@@ -109,6 +119,10 @@ pub enum Output {
     Removed,
     /// This peer holds another history of the cell. Its message was ignored.
     Forked(Contact),
+    /// A majority has signed another state than the owner's. Halt the replica.
+    Outvoted,
+    /// No majority has come to one state, and this peer's is not the owner's.
+    Disputed(PeerId),
     Noted(Notable),
 }
 

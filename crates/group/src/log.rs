@@ -198,18 +198,20 @@ impl Log {
 
     /// Puts a checkpoint at an applied entry.
     pub fn set_checkpoint(&mut self, at: Index, state: Bytes, chunks: ChunkList) {
-        let (mut epoch, mut chain) = (self.checkpoint.epoch, self.checkpoint.chain);
-        let mut openings = std::mem::take(&mut self.checkpoint.openings);
+        self.checkpoint = self.checkpoint_at(at, state, chunks);
+    }
+
+    pub fn checkpoint_at(&self, at: Index, state: Bytes, chunks: ChunkList) -> Checkpoint {
+        let Checkpoint { mut epoch, mut chain, mut openings, mut epoch_history, .. } = self.checkpoint.clone();
         for index in (self.checkpoint.index.0 + 1..=at.0).map(Index) {
             let before = epoch;
             (epoch, chain) = self.link(index).expect("the applied entries are in the log");
             openings.extend((epoch > before).then_some((index, chain)));
         }
-        let mut epoch_history = std::mem::take(&mut self.checkpoint.epoch_history);
         epoch_history.extend(openings.drain(..openings.len().saturating_sub(OPENINGS_KEPT)).as_slice());
         epoch_history.trim(state.len());
         openings.shrink_to_fit();
-        self.checkpoint = Checkpoint { index: at, epoch, chain, openings, epoch_history, state, chunks };
+        Checkpoint { index: at, epoch, chain, openings, epoch_history, state, chunks }
     }
 
     /// Puts `entry` at `index`, in place of everything from there on.

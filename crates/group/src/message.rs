@@ -1,12 +1,13 @@
 //! What members say to each other, and its translation to and from the `raft` crate's messages.
 
 use serde::{Deserialize, Serialize};
-use wire::{Contact, Epoch, Index, MemberId, PeerId};
+use wire::{Contact, Epoch, Hash, Index, MemberId, PeerId, Signature};
 
+use crate::certificate::Evidence;
 use crate::history::LogAnchor;
 use crate::log::{NUMBER_LIMIT, Tip, epochs_rise};
 use crate::restart::{DiskClaim, Incarnations};
-use crate::{Change, Entry, LogSnapshot, Payload};
+use crate::{Change, Entry, LogSnapshot, Payload, Standpoint, Verdict};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Message {
@@ -17,6 +18,7 @@ pub struct Message {
     pub(crate) config: Index,
     pub(crate) incarnations: Incarnations,
     pub(crate) anchor: LogAnchor,
+    pub(crate) evidence: Option<Box<Evidence>>,
     pub(crate) body: Body,
 }
 
@@ -98,6 +100,45 @@ pub(crate) enum Body {
     Unbound {
         config: Index,
     },
+
+    // Certificates.
+    /// Your message was ignored, for want of certificates that lead on from here. Answered by `Proof` or `Removed`.
+    Unproven(Standpoint),
+    /// They are in the evidence.
+    Proof,
+    /// To a recruit: the evidence has those from before your time.
+    Past,
+    /// Sign your state at this entry, or with the `verdict`, save it.
+    Checkpoint {
+        at: Tip,
+        verdict: Option<Verdict>,
+    },
+    CheckpointSigned {
+        index: Index,
+        hash: Hash,
+        signature: Box<Signature>,
+    },
+}
+
+impl Body {
+    /// The entry that it says is committed, if it names its epoch too.
+    pub fn committed(&self) -> Option<Tip> {
+        match *self {
+            Self::RequestVote { committed, .. } | Self::Ballot { committed, .. } => Some(committed),
+            _ => self.committed_beside_raft(),
+        }
+    }
+
+    /// The same, in a message that the `raft` crate does not see.
+    pub fn committed_beside_raft(&self) -> Option<Tip> {
+        match *self {
+            Self::ProbeCoordinator { committed }
+            | Self::Vouch { committed, .. }
+            | Self::HandOver { committed, .. }
+            | Self::Checkpoint { at: committed, .. } => Some(committed),
+            _ => None,
+        }
+    }
 }
 
 impl Message {
@@ -150,34 +191,6 @@ impl Message {
         self.entries().iter().any(admits_other) || self.snapshot().is_some_and(names_other)
     }
 
-    /// Whether the sender has left a log that it shared with the addressee on a stranger's word. That is for their owners to weigh.
-    pub fn is_secondhand(&self) -> bool {
-        self.anchor.plain() != self.anchor
-    }
-
-    /// The mark is in the anchor's tag, so that it costs other messages nothing.
-    pub fn mark_as_secondhand(&mut self) {
-        self.anchor = match self.anchor {
-            LogAnchor::Entry(epoch, brief) => LogAnchor::SecondhandEntry(epoch, brief),
-            LogAnchor::Committed(position) => LogAnchor::SecondhandCommitted(position),
-            other => other,
-        }
-    }
-
-    pub fn is_dismissal(&self) -> bool {
-        matches!(self.body, Body::Removed { .. })
-    }
-
-    /// Whether it may replace the addressee's state, or change its configuration.
-    pub fn may_reshape(&self) -> bool {
-        self.snapshot().is_some() || self.entries().iter().any(|entry| matches!(entry.payload, Payload::Change(_)))
-    }
-
-    /// Whether it has a snapshot or entries.
-    pub fn has_log(&self) -> bool {
-        self.snapshot().is_some() || !self.entries().is_empty()
-    }
-
     /// Those of its entries that an earlier coordinator failed to commit. The sender cannot give them up, and commits
     /// nothing until a majority has them. Committed ones count too, if the addressee lacks no more than `lag` of those.
     pub fn inherited(&self, lag: u64) -> impl Iterator<Item = &Entry> {
@@ -197,7 +210,13 @@ impl Message {
     /// Whether it belongs to an election, and so should never wait behind entries.
     pub fn is_urgent(&self) -> bool {
         !matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::Removed { .. })
+            && !matches!(self.body, Body::Proof | Body::Past | Body::Checkpoint { .. } | Body::CheckpointSigned { .. })
             && self.snapshot().is_none()
+    }
+
+    /// Whether it is long, and nothing waits for it.
+    pub fn is_bulk(&self) -> bool {
+        self.body == Body::Past
     }
 
     /// Whether its sender has no coordinator, or is not sure of it.
@@ -213,7 +232,10 @@ impl Message {
     /// Whether it is the everyday business of replication, which a majority can finish without any one member.
     pub fn is_routine(&self) -> bool {
         match &self.body {
-            Body::Append { entries, .. } => !entries.is_empty(),
+            // A certificate is sent only once.
+            Body::Append { entries, .. } => {
+                !entries.is_empty() && self.evidence.as_ref().is_none_or(|it| it.proof.0.is_empty())
+            }
             body => matches!(body, Body::Appended { .. }),
         }
     }
@@ -230,59 +252,6 @@ impl Message {
             _ => return None,
         };
         Some(self.answer(body))
-    }
-
-    /// What a former member that runs altered code might say to another: that it has been removed, or else that the
-    /// liar now coordinates. Only for the lab's attacks.
-    pub fn forged(to: MemberId, dismissing: bool) -> Self {
-        let body = if dismissing { Body::Removed { seconded: true } } else { Body::Heartbeat { committed: Index(0) } };
-        Self {
-            from: MemberId(1),
-            to,
-            epoch: Epoch(1 << 40),
-            config: Index(1 << 40),
-            incarnations: Incarnations::default(),
-            anchor: LogAnchor::None,
-            body,
-        }
-    }
-
-    /// The same liar's snapshot, with or without the claim of a later configuration.
-    pub fn forged_snapshot(to: MemberId, snapshot: LogSnapshot, is_later: bool) -> Self {
-        let heartbeat = Self::forged(to, false);
-        Self {
-            config: if is_later { heartbeat.config } else { Index(0) },
-            body: Body::Install(Box::new(snapshot)),
-            ..heartbeat
-        }
-    }
-
-    /// The same, as if it had been asked for to fill a lost seat.
-    pub fn forged_return(to: MemberId, snapshot: LogSnapshot) -> Self {
-        Self { body: Body::Fetched(Box::new(snapshot)), ..Self::forged(to, false) }
-    }
-
-    /// The same liar's entry, which follows nothing and is of too early an epoch to be taken.
-    pub fn forged_append(to: MemberId) -> Self {
-        let (epoch, index) = (Epoch(1), Index(1 << 30));
-        let entries = vec![Entry { epoch, payload: Payload::Data(wire::Bytes::new()) }];
-        let body = Body::Append { after: Tip { epoch, index }, entries, committed: Index(0) };
-        Self { epoch, body, ..Self::forged(to, false) }
-    }
-
-    /// The same liar coordinates no more.
-    pub fn forged_resignation(to: MemberId) -> Self {
-        Self { body: Body::NotCoordinating, ..Self::forged(to, false) }
-    }
-
-    /// Any of these, in another name and epoch.
-    pub fn forged_as(self, from: MemberId, epoch: Epoch) -> Self {
-        Self { from, epoch, ..self }
-    }
-
-    /// The same liar's claim of another history, without that of a later configuration.
-    pub fn forged_fork(to: MemberId) -> Self {
-        Self { config: Index(0), anchor: LogAnchor::forged(), ..Self::forged(to, false) }
     }
 
     /// What a peer would answer if it took an empty disk for a member's. Only for the planted bug.
@@ -304,6 +273,7 @@ impl Message {
             config: self.config,
             incarnations: self.incarnations.clone(),
             anchor: LogAnchor::None,
+            evidence: None,
             body,
         }
     }
@@ -317,8 +287,9 @@ impl Message {
             Body::Install(snapshot) | Body::Fetched(snapshot) => {
                 snapshot.is_sound() && snapshot.tip().epoch <= self.epoch
             }
+            Body::Checkpoint { verdict: Some(Verdict(Some(certificate))), .. } => certificate.is_sound(),
             _ => true,
         };
-        sound_body && (1..NUMBER_LIMIT).contains(&self.epoch.0)
+        sound_body && self.evidence.as_ref().is_none_or(|it| it.is_sound()) && (1..NUMBER_LIMIT).contains(&self.epoch.0)
     }
 }

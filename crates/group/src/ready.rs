@@ -44,6 +44,7 @@ impl Group {
         let mut prompt = Vec::new();
         let mut ready = None;
         while self.node.has_ready() {
+            self.certify_commits();
             if let Some(config) = self.unrecorded_config() {
                 let record = Output::Put(records::CONFIGURATION, records::config_record(self.me, &config));
                 self.outputs.extend((self.persisted.committed < config.index).then_some(record));
@@ -78,8 +79,14 @@ impl Group {
                 prompt.append(&mut self.outbox);
             }
         }
+        let first = outputs.len();
         outputs.append(&mut self.outputs);
         outputs.extend(prompt.into_iter().map(|(to, message)| Output::Send(to, message)));
+        for output in &mut outputs[first..] {
+            if let Output::Send(_, message) = output {
+                self.attach_evidence(message);
+            }
+        }
         // Most groups are idle most of the time.
         (self.outputs, self.outbox) = (Vec::new(), Vec::new());
         writes
@@ -105,9 +112,10 @@ impl Group {
             }
             self.outputs.extend(held.messages.into_iter().map(|(to, message)| Output::Send(to, message)));
         }
-        if self.planted.has(Bug::AckBeforeMajority) && self.node.is_leader() {
+        if self.planted.has(Bug::AckBeforeMajority) && self.node.is_leader() && self.configs().len() == 1 {
             self.node.commit_without_majority();
         }
+        self.certify_commits();
     }
 
     /// Whether it may commit an entry that none of those has who would confirm it after a reboot.
@@ -146,7 +154,7 @@ impl Group {
             if log.after(Index(first.0 - 1)).any(|(_, entry)| matches!(entry.payload, Payload::Change(_))) {
                 self.note(Notable::ChangeRolledBack);
             }
-            self.outputs.push(Output::Erase(records::entry_slot(first)..u64::MAX));
+            self.outputs.push(Output::Erase(records::entry_slot(first)..records::ENTRIES.end));
         }
         for (index, mut entry) in entries {
             self.outputs.push(Output::Put(records::entry_slot(index), entry.record()));

@@ -8,7 +8,7 @@ use wire::{MemberId, PeerId, Planted, Rng, Time};
 
 use crate::history::Relation;
 use crate::message::Body;
-use crate::{Configuration, Doubt, Group, LogSnapshot, Message};
+use crate::{Configuration, Doubt, Group, LogSnapshot, Message, Signer};
 
 impl Configuration {
     /// Whether the others are no majority without this member.
@@ -33,8 +33,15 @@ impl Message {
 
 impl Group {
     /// Fills a seat that may have been filled before.
-    pub fn reclaim(now: Time, me: MemberId, snapshot: LogSnapshot, rng: Rng, planted: Planted) -> Option<Self> {
-        let mut group = Self::fill(now, me, snapshot, false, rng, planted)?;
+    pub fn reclaim(
+        now: Time,
+        me: MemberId,
+        snapshot: LogSnapshot,
+        signer: Signer,
+        rng: Rng,
+        planted: Planted,
+    ) -> Option<Self> {
+        let mut group = Self::fill(now, me, snapshot, false, signer, rng, planted)?;
         group.doubt_disk(Doubt::Outdated);
         Some(group)
     }
@@ -69,7 +76,8 @@ mod tests {
         let (me, peer) = (MemberId(1), Identity::from_secret([1; 32]).id());
         let config = Configuration::of_voters(&[(me, Contact::new(peer, ([127, 0, 0, 1], 1).into()))]);
         let snapshot = LogSnapshot::first(config, Bytes::new(), ChunkList::default());
-        let group = Group::fill(Time(0), me, snapshot, true, Rng::with_seed(1), Planted::default()).unwrap();
+        let signer = Signer::new(Identity::from_secret([1; 32]).into(), wire::Hash([0; 32]), wire::CellId(0));
+        let group = Group::fill(Time(0), me, snapshot, true, signer, Rng::with_seed(1), Planted::default()).unwrap();
         let entries = vec![Entry { epoch: Epoch(1), payload: Payload::Data(Bytes::new()) }];
         let after = Tip { epoch: Epoch(1), index: Index(u64::MAX - 1) };
         let append = Body::Append { after, entries, committed: Index(1) };

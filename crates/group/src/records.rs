@@ -1,4 +1,4 @@
-//! A replica on disk: a few fixed slots, and one for each entry after the checkpoint.
+//! A replica on disk: a few fixed slots, one for each entry after the checkpoint, and one for each certified change.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -6,6 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, Epoch, Index, MemberId, decode, encode};
 
+use crate::certificate::Chain;
 use crate::log::NUMBER_LIMIT;
 use crate::restart::{Doubt, Incarnations};
 use crate::{Checkpoint, Configuration, Entry, LogSnapshot, Payload};
@@ -14,8 +15,23 @@ pub(crate) const HARD_STATE: u64 = 0;
 /// Whose replica this is, and the configuration. Put again whenever that changes.
 pub const CONFIGURATION: u64 = 1;
 pub(crate) const CHECKPOINT: u64 = 2;
-/// Slots that a group never uses, for its owner.
+pub(crate) const CHECKPOINT_CERTIFICATE: u64 = 3;
+/// The changes that the log had before there were certificates. Disk format 16 lacks this slot.
+pub(crate) const UNSIGNED: u64 = 4;
+/// Slots that a group never uses, for what its owner keeps beside the replica.
 pub const SPARE: Range<u64> = 8..16;
+pub(crate) const ENTRIES: Range<u64> = SPARE.end..0xA << 60;
+pub(crate) const LINKS: Range<u64> = ENTRIES.end..0xF << 60;
+/// Nor does it use these, for what outlasts the replica.
+pub const BEYOND: Range<u64> = LINKS.end..u64::MAX;
+
+pub fn is_the_owners(slot: u64) -> bool {
+    SPARE.contains(&slot) || slot >= BEYOND.start
+}
+
+pub(crate) fn link_slot(index: Index) -> u64 {
+    LINKS.start + index.0
+}
 
 pub(crate) fn entry_slot(index: Index) -> u64 {
     SPARE.end + index.0
@@ -48,6 +64,8 @@ pub struct Stored {
     pub(crate) hard_state: HardState,
     /// The last change that the [`CONFIGURATION`] slot includes. A crash can leave it behind the committed entries.
     pub(crate) config_written: Index,
+    pub(crate) chain: Chain,
+    pub(crate) predates_certificates: bool,
 }
 
 impl Stored {
@@ -61,7 +79,14 @@ impl Stored {
             incarnations: Incarnations::default(),
             repute: Repute::Confirmed,
         };
-        Self { me, config_written: snapshot.config.index, snapshot, hard_state }
+        Self {
+            me,
+            config_written: snapshot.config.index,
+            snapshot,
+            hard_state,
+            chain: Chain::default(),
+            predates_certificates: false,
+        }
     }
 
     /// What was known against its disk, unless it had been confirmed.
@@ -71,7 +96,9 @@ impl Stored {
 
     /// `None` unless the slots, given in order, hold one whole replica.
     pub fn read<'a>(slots: impl IntoIterator<Item = (u64, &'a Bytes)>) -> Option<Self> {
-        let mut slots = slots.into_iter().filter(|(slot, _)| !SPARE.contains(slot));
+        let (log, certificates): (Vec<_>, Vec<_>) =
+            slots.into_iter().partition(|(slot, _)| *slot <= CHECKPOINT || ENTRIES.contains(slot));
+        let mut slots = log.into_iter();
         let mut take = |wanted| slots.next().filter(|&(slot, _)| slot == wanted).map(|(_, value)| value);
         let hard_state: HardState = decode(take(HARD_STATE)?).ok()?;
         let (me, mut config) = read_config(take(CONFIGURATION)?)?;
@@ -90,16 +117,24 @@ impl Stored {
             entries.push(entry);
         }
         let snapshot = LogSnapshot { checkpoint, entries, committed: hard_state.committed, config };
-        (snapshot.is_sound() && hard_state.epoch.0 < NUMBER_LIMIT).then_some(Self {
-            me,
-            snapshot,
-            hard_state,
-            config_written,
-        })
+        (snapshot.is_sound() && hard_state.epoch.0 < NUMBER_LIMIT).then_some(())?;
+        let unapplied =
+            (snapshot.checkpoint.index.0 + 1..).map(Index).zip(&snapshot.entries).skip(snapshot.history().count());
+        let chain = Chain::read(&certificates, &snapshot.config.and_those_after(unapplied))?;
+        let predates_certificates = certificates.iter().all(|(slot, _)| *slot != UNSIGNED);
+        Some(Self { me, snapshot, hard_state, config_written, chain, predates_certificates })
     }
 
     /// The slots that [`read`](Self::read) would make this of.
     pub fn slots(&mut self) -> Vec<(u64, Bytes)> {
+        let mut slots = self.log_slots();
+        slots.extend(self.chain.slots());
+        slots.sort_by_key(|&(slot, _)| slot);
+        slots
+    }
+
+    /// The same without the certificates.
+    pub(crate) fn log_slots(&mut self) -> Vec<(u64, Bytes)> {
         let LogSnapshot { checkpoint, entries, config, .. } = &mut self.snapshot;
         let fixed = [
             (HARD_STATE, encode(&self.hard_state)),
@@ -144,7 +179,7 @@ impl Fragments {
 
     /// The last entry of which there is a trace.
     pub fn reached(&self) -> Option<Index> {
-        let last = self.0.keys().next_back().and_then(|slot| slot.checked_sub(SPARE.end)).map(Index);
+        let last = self.0.range(ENTRIES).next_back().map(|(slot, _)| Index(slot - ENTRIES.start));
         last.max(self.hard_state().map(|(_, hard_state)| hard_state.committed))
     }
 
@@ -172,8 +207,18 @@ mod tests {
             .with::<HardState>()
             .with::<(MemberId, Configuration)>()
             .with::<Checkpoint>()
-            .with::<Entry>();
-        let slots = [HARD_STATE, CONFIGURATION, CHECKPOINT, entry_slot(Index(0))];
+            .with::<Entry>()
+            .with::<crate::certificate::Link>()
+            .with::<crate::certificate::CheckpointCertificate>();
+        let slots = [
+            HARD_STATE,
+            CONFIGURATION,
+            CHECKPOINT,
+            entry_slot(Index(0)),
+            CHECKPOINT_CERTIFICATE,
+            UNSIGNED,
+            LINKS.start,
+        ];
         formats::check!("records", wire::DISK_VERSION, format!("{schema}\nslots {slots:?}\n"));
     }
 

@@ -11,8 +11,8 @@ use crate::cell::{
 };
 use crate::disk::Stamp;
 use crate::feed::EventBatch;
-use crate::host::{Aside, FormerCells, Mandate, Prepared};
-use crate::message::{Message, Referrals};
+use crate::host::{FormerCells, Prepared, SetAside, SleepingRecord};
+use crate::message::Message;
 
 #[test]
 fn messages_change_only_with_their_version() {
@@ -28,13 +28,14 @@ fn records_change_only_with_their_version() {
         .with::<Vec<Contact>>()
         .with::<(Whereabouts, u32, group::Era)>()
         .with::<Prepared>();
-    let schema = schema.with::<Aside>().with::<FormerCells>().with::<crate::backup::Snapshot>();
+    let schema =
+        schema.with::<SetAside>().with::<SleepingRecord>().with::<FormerCells>().with::<crate::backup::Snapshot>();
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<(CellId, crate::player::Extent)>>();
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
     let schema = schema.with::<wire::Chain>().with::<crate::lineages::StoredExpulsions>();
     let schema = schema.with::<crate::peer::habit::Habit>().with::<crate::cell::Clocks>().with::<crate::cell::Bond>();
-    let schema = schema.with::<Referrals>().with::<Mandate>().with::<Vec<crate::peer::Spared>>();
+    let schema = schema.with::<Vec<crate::peer::Spared>>();
     let schema = schema.with::<Vec<crate::message::Notice>>().with::<Vec<crate::succession::Announcement>>();
     formats::check!("records", wire::DISK_VERSION, schema);
 }

@@ -104,16 +104,9 @@ pub(crate) fn config(key: Key, value: &[u8]) -> Option<(MemberId, Configuration)
     (key.slot == CONFIGURATION && key.shelf != PEER_SHELF).then(|| read_config(value))?
 }
 
-/// The member whose replica was last set aside on this shelf, to make way for another.
-pub fn set_aside(shelf: &[(Key, Bytes)]) -> Option<MemberId> {
-    all_set_aside(shelf).pop()
-}
-
-/// The members whose replicas are set aside on this shelf, the oldest first.
-pub fn all_set_aside(shelf: &[(Key, Bytes)]) -> Vec<MemberId> {
-    let record = shelf.iter().find(|(key, _)| *key == crate::host::aside_key(CellId(key.shelf)));
-    let aside = record.and_then(|(_, it)| wire::decode::<crate::host::Aside>(it).ok()).unwrap_or_default();
-    aside.replicas().map(|it| it.me).collect()
+/// The seats of the logs that sleep on this shelf, the oldest first.
+pub fn sleeping(shelf: &[(Key, Bytes)]) -> Vec<MemberId> {
+    crate::host::sleeping_seats(shelf)
 }
 
 /// The group as it will be if all that is in a replica's log is committed.

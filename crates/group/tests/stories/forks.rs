@@ -158,8 +158,7 @@ fn a_member_that_is_thousands_of_elections_behind_catches_up() {
 
 /// Beside a state that nearly fills a snapshot, the epoch history reaches back 16,000 elections.
 #[test]
-#[should_panic(expected = "known issue 254: it is taken for another history")]
-fn so_does_one_from_before_the_epoch_history() {
+fn one_from_before_the_epoch_history_keeps_its_log_raises_no_alarm_and_is_replaced() {
     let mut crew = Crew::of("ABC");
     crew.assert_agreed("ABC");
     crew.split("C");
@@ -168,14 +167,15 @@ fn so_does_one_from_before_the_epoch_history() {
     crew.run_for(Duration::from_secs(3));
     for name in ['A', 'B'] {
         let state = vec![0; 14 << 20].into();
-        crew.with_group(name, |group| group.save_checkpoint(group.applied(), state, Default::default(), 0));
+        crew.checkpoint_of(name, state, 0);
     }
-    // Or the crew itself would stop at the alarm.
-    crew.deceived = true;
+    let before = crew.group('C').snapshot();
     crew.heal();
     crew.run_for(A_WHILE);
-    assert!(crew.forks.is_empty(), "known issue 254: it is taken for another history");
-    crew.assert_agreed("ABC");
+    assert!(crew.group('A').is_vacant(crate::crew::seat('C')));
+    crew.change('A', driftmoor_group::Change::Remove(crate::crew::seat('C')));
+    crew.run_for(A_WHILE);
+    assert_eq!(crew.group('C').snapshot(), before);
 }
 
 /// Both histories have the opening of C's epoch. The other one ends that epoch sooner.

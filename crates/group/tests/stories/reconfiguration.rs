@@ -76,7 +76,14 @@ fn a_removed_member_does_not_go_on_following_a_coordinator_that_it_never_knew_as
     crew.release();
     crew.hold(|letter| letter.from == 'C');
     crew.propose('D', "an entry that C cannot place");
-    crew.until("C follows D", |crew| crew.group('C').coordinator().is_some_and(|it| name(it.id) == 'D'));
+    let follows_d = |crew: &Crew| crew.group('C').coordinator().is_some_and(|it| name(it.id) == 'D');
+    crew.run_for(Duration::from_secs(1));
+    assert!(!follows_d(&crew), "it has been shown no certificate");
+    crew.release();
+    crew.hold(|letter| letter.to == 'C' && letter.is("Append"));
+    crew.until("C follows D", |crew| follows_d(crew));
+    assert_eq!(crew.voters('C'), "ABC");
+    crew.release();
     crew.hold(|letter| letter.from == 'C' || letter.to == 'C');
     crew.change('D', Change::Remove(seat('C')));
     crew.run_for(Duration::from_secs(1));

@@ -507,7 +507,8 @@ fn a_later_entry_does_not_show_a_disk_to_be_old_if_a_logged_third_voter_could_ha
 fn restore_alone(crew: &mut Crew, name: char, disk: Disk, doubt: Doubt) {
     let (now, rng, home) = (crew.now, crew.rng.fork(), crew.home(name));
     home.disk = disk;
-    let mut group = Group::resume(now, home.stored().unwrap(), false, rng, Default::default());
+    let mut group =
+        Group::resume(now, home.stored().unwrap(), false, crate::crew::signer(name), rng, Default::default());
     group.doubt_disk(doubt);
     (home.running, home.group) = (true, Some(group));
     crew.heal();

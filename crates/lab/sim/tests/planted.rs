@@ -298,7 +298,7 @@ fn roll_back_a_disk(planted: Planted, lines: usize, elections: usize, friends_li
         friends.iter().for_each(|friend| sim.restart(*friend));
         sim.run_for(seconds(10));
     }
-    sim.crash(founder, DiskFate::Old);
+    sim.crash_leaving(founder, DiskFate::Old, |_| peer::Guard::default());
     sim.restart(founder);
     sim.run_for(seconds(5));
     sim.ask(founder, |tag| Request::Vouch { tag, accept_loss: false });

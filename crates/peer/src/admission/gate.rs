@@ -85,7 +85,7 @@ pub(crate) fn read(env: &mut Env, host: &Host, from: Contact, head: &[u8]) -> Op
 /// Whether the sender may say this at all. Whether it has the seat that it claims is for the group, or the route, to tell.
 pub(crate) fn has_standing(net: &Net, host: &Host, from: PeerId, message: &Message) -> bool {
     let needs = match message {
-        // A former member knows the ids, and nothing that we have can show its claim to be false.
+        // A former member knows the ids, and could raise an alarm or have signatures checked.
         Message::Group(cell, message) if host.is_strangers_claim(*cell, from, message) => Needs::Admission,
         Message::Chunk(hash, ChunkTalk::Want { .. })
             if !net.lineages.is_admitted(from) && host.waits_for_voter_to_have(from, *hash) =>

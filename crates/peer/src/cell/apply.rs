@@ -5,11 +5,10 @@ use group::Era;
 use protocol::{Committed, Outcome, Refusal};
 use wire::{ActionId, Bug, CellId, Contact, Malformed, Planted, PlayerId, Signature, World};
 
-use super::digest::DIGEST_EVERY;
 use super::{
-    Applied, Child, Command, Delivery, Departure, Digest, Fact, FencingToken, Instance, Login, Proposal, Recall,
-    Receipt, RequestKey, SIGNED_ACTION, SessionRecord, Setting, Start, State, Traveller, Whereabouts, lodging,
-    signed_form, tree,
+    Applied, Child, Command, Delivery, Departure, Fact, FencingToken, Instance, Login, Proposal, Recall, Receipt,
+    RequestKey, SIGNED_ACTION, SessionRecord, Setting, Start, State, Traveller, Whereabouts, lodging, signed_form,
+    tree,
 };
 
 impl State {
@@ -30,10 +29,6 @@ impl State {
             self.obey(setting, command);
         }
         self.proposals = self.proposals.wrapping_add(1);
-        if self.proposals.is_multiple_of(DIGEST_EVERY) {
-            let (state, chunks) = self.checkpoint();
-            out.digests.push(Digest::of(self.proposals, &state, &chunks));
-        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, ChunkRef, Contact, Malformed, MemberId, PlayerId, Signature, Tick, decode};
 
 use super::{
-    Delivery, Departure, Digest, FencingToken, Finding, InviteChange, Login, Mail, Receipt, RequestKey, ThawCommand,
+    Delivery, Departure, FencingToken, Finding, InviteChange, Login, Mail, Receipt, RequestKey, ThawCommand,
     TransferNumber, Whereabouts,
 };
 
@@ -187,5 +187,4 @@ pub(crate) struct Applied {
     pub events: Vec<Committed>,
     pub sealed: Vec<(ChunkRef, Bytes)>,
     pub facts: Vec<Fact>,
-    pub digests: Vec<Digest>,
 }

@@ -29,7 +29,7 @@ const MAX_THAWS: usize = 1024;
 const MAX_PROMISES: usize = 2 * Configuration::MAX;
 /// Of one ward's promises, ever. A voter whose promise was ceded may come at any time, and must be told where it went.
 const MAX_MOVES: usize = 4 * MAX_PROMISES;
-/// In bytes, which the longest chain of referrals does not fill.
+/// In bytes.
 const MAX_MANDATE: usize = 4 << 10;
 
 /// A promise counts only in the round in which it was asked for, and every release begins another. So one that arrives
@@ -127,7 +127,7 @@ pub(crate) struct Manifest {
     /// How often each member was known to have renounced a promise, if at all.
     pub renounced: Vec<(MemberId, u32)>,
     pub contents: Contents,
-    /// By which the founders of a successor are referred: see `host/recovery/referrals.rs`.
+    /// Empty, but in what was stored under rules 17. Nothing reads it.
     pub mandate: Bytes,
 }
 

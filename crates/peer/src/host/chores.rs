@@ -18,7 +18,7 @@ const SCRUB: (usize, usize) = (1, 24);
 impl Host {
     pub fn do_chores(&mut self, env: &mut Env) {
         self.seats.expire(env);
-        self.ask_fellows(env);
+        self.tend_sleeping(env);
         self.snapshots.expire(env);
         self.deposits.expire(env);
         self.end_trials(env);
@@ -36,7 +36,8 @@ impl Host {
             self.toured = replica.cell;
             self.look_for_kin(env, self.toured);
             self.review_birth(env, self.toured);
-            self.mend_from_aside(env, self.toured);
+            self.mend_from_sleeping(env, self.toured);
+            self.retire_sleeping(env, self.toured);
         }
         for _ in 0..if self.suspect_disk { SCRUB.1 } else { SCRUB.0 } {
             self.scrub(env);

@@ -1,11 +1,11 @@
 //! Passes a message for a cell to its replica, or answers for one that is not here.
 
-use group::Standing;
 use link::{Class, Condition};
 use wire::{Bug, CellId, Contact, Index, PeerId};
 
 use super::Host;
 use super::membership::seats::Seat;
+use super::recovery::sleeping::Objection;
 use super::replica::Replica;
 use crate::cell::Clock;
 use crate::env::Env;
@@ -19,16 +19,6 @@ impl Host {
         group.is_some_and(|it| it.is_from_later_config(sender, message) || it.is_forked_by_stranger(sender, message))
     }
 
-    /// Whether the sender claims to have joined a group that is working well without it. A former member knows enough
-    /// to do that. A group that has no coordinator must take its word, for it may be the only one who can lead.
-    pub fn is_unheard_of(&self, net: &Net, cell: CellId, sender: PeerId, message: &group::Message) -> bool {
-        self.replicas.get(&cell).is_some_and(|replica| {
-            let group = &replica.group;
-            group.is_from_later_config(sender, message)
-                && group.coordinator().is_some_and(|coordinator| net.standing(coordinator.id) == Standing::Up)
-        })
-    }
-
     /// Whether this is about a thaw of ours that already knows its sender. A frozen cell has no witnesses to spare.
     pub fn knows_promiser(&self, from: PeerId, message: &Message) -> bool {
         let Message::Request(custodian, CellRequest::Thaw(ward, talk)) = message else { return false };
@@ -38,7 +28,7 @@ impl Host {
         thaw.knows(from) || matches!(talk, ThawTalk::Release { .. }) && thaw.has_only_the_claim_of(from)
     }
 
-    pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, message: group::Message) {
+    pub fn on_group(&mut self, env: &mut Env, from: Contact, cell: CellId, mut message: group::Message) {
         let member = message.addressee();
         let amnesiac = env.planted.has(Bug::VoteFromEmptyDisk);
         if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
@@ -47,10 +37,15 @@ impl Host {
         if message.passes_for_another(from.id) {
             return;
         }
+        if message.seeks_coordinator() {
+            self.on_overwriter_doubted(env, cell, from.id, Objection::StillAt(message.config()));
+        }
         let ours = match self.replicas.get(&cell).inspect(|replica| wire::prefetch::<Replica>(replica)) {
             Some(replica) if replica.group.me() == member => {
-                // The group would turn it away, so nothing may be fetched for it.
-                if message.snapshot().is_some() && !replica.group.may_listen_to(from.id, &message) {
+                // Nothing may be fetched for a snapshot that the group would turn away.
+                if message.snapshot().is_some()
+                    && self.touch(cell).is_none_or(|it| !it.group.screen(from, &mut message))
+                {
                     return;
                 }
                 true
@@ -58,6 +53,10 @@ impl Host {
             _ if self.returned_seat(env, from, cell, &message).is_some() => true,
             _ => {
                 self.seats.renew(env.net.now, cell, member);
+                self.stir_sleeping(Some(cell), from.id);
+                if self.can_be_woken(cell, member) {
+                    return;
+                }
                 message.snapshot().is_some()
                     && (self.seats.keeps(cell, member) || amnesiac)
                     && self.has_place_for(env, cell)
@@ -102,8 +101,8 @@ impl Host {
             // A new coordinator, or a cell's first player, must not be able to write before our room is known.
             let reign = |replica: &Replica| (replica.group.epoch(), replica.group.coordinator().is_some());
             let (before, may_be_entered) = (reign(replica), replica.crowd() == 0 && !message.entries().is_empty());
-            self.step_with_precaution(env, from, cell, message);
-            if reign(&self.replicas[&cell]) != before || may_be_entered {
+            replica.step(env, from, message);
+            if reign(replica) != before || may_be_entered {
                 self.tell_room(env, Some(cell));
             }
         }

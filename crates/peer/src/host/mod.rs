@@ -22,12 +22,12 @@ use self::membership::bequests::Bequests;
 pub(crate) use self::membership::seats::Prepared;
 use self::membership::seats::{Seat, Seats};
 use self::recovery::lost_seats::CalledSeats;
-pub(crate) use self::recovery::orphans::{Aside, Revival, aside_key};
 pub(crate) use self::recovery::poll::FormerCells;
 use self::recovery::poll::Polling;
+use self::recovery::sleeping::SleepingLogs;
+pub(crate) use self::recovery::sleeping::sleeping_seats;
 #[cfg(test)]
-pub(crate) use self::recovery::referrals::Mandate;
-pub(crate) use self::recovery::referrals::referrals_key;
+pub(crate) use self::recovery::sleeping::{SetAside, SleepingRecord};
 use self::replica::{Fate, Replica};
 use self::storage::limits::Allowance;
 use self::storage::snapshots::PendingSnapshots;
@@ -45,7 +45,7 @@ pub(crate) struct Host {
     /// Of a replica that has come since the clocks were last written down.
     pub has_new_clock: bool,
     replicas: BTreeMap<CellId, Box<Replica>>,
-    asides: BTreeMap<CellId, Aside>,
+    sleeping: SleepingLogs,
     seats: Seats,
     called_seats: CalledSeats,
     snapshots: PendingSnapshots,
@@ -100,9 +100,11 @@ impl Host {
 
     fn fill(&mut self, env: &mut Env, cell: CellId, member: MemberId, seat: Seat, snapshot: LogSnapshot) {
         let proven = seat.doubt.is_none();
-        if let Some(mut group) = Group::fill(env.net.now, member, snapshot, proven, env.net.rng.fork(), env.planted) {
+        if let Some(mut group) =
+            Group::fill(env.net.now, member, snapshot, proven, env.net.signer(cell), env.net.rng.fork(), env.planted)
+        {
             seat.doubt.into_iter().for_each(|doubt| group.doubt_disk(doubt));
-            self.insert(env, cell, group, seat.clock).referrals = self.seats.keep_referrals(env, cell, member);
+            self.insert(env, cell, group, seat.clock);
             self.seats.vacate(env, cell);
         }
     }
@@ -117,7 +119,6 @@ impl Host {
             replica.erase(env);
             self.promises.forget(env, cell);
             self.seats.restore(env, cell);
-            self.asides.get(&cell).inspect(|aside| aside.write(env, cell));
         }
     }
 
@@ -314,7 +315,6 @@ impl Host {
         while let Some(cell) = self.dirty.pop() {
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             replica.dirty = false;
-            self.asides.get(&cell).inspect(|aside| replica.mind_aside(&env.net, aside));
             env.routes.note_era(&mut env.net, cell, replica.group.era());
             let fate = replica.drive(env, &mut self.outputs);
             replica.take_pulse(&mut env.net);
@@ -333,7 +333,7 @@ impl Host {
                 Fate::WakeAt(_) => {}
                 Fate::Removed => {
                     self.erase(env, cell);
-                    self.take_up_aside(env, cell);
+                    self.search_again(cell);
                 }
             }
         }

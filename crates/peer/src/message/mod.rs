@@ -9,7 +9,6 @@ mod copies;
 mod feed;
 mod names;
 mod poll;
-mod referrals;
 mod request;
 mod route;
 mod seat;
@@ -24,12 +23,11 @@ pub(crate) use self::admission::{
 };
 pub(crate) use self::answer::{Answer, SessionReply};
 pub(crate) use self::chunk::ChunkTalk;
-pub(crate) use self::comparison::Comparison;
+pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
 pub(crate) use self::feed::{FeedTalk, SealedBatch};
 pub(crate) use self::names::kinds;
 pub(crate) use self::poll::{Known, PollTalk};
-pub(crate) use self::referrals::{Referral, Referrals};
 pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
 pub(crate) use self::route::{Footing, Hint, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
@@ -134,11 +132,8 @@ impl Message {
                 ChunkTalk::Have | ChunkTalk::Lack | ChunkTalk::Busy => Needs::Nothing,
             },
             Self::Compare(cell, comparison) => match comparison {
-                Comparison::State(_) => Needs::Seat,
-                Comparison::History(_) | Comparison::Forked => Needs::Fellowship(*cell),
-                Comparison::Followed(_) => Needs::Fellowship(*cell),
-                Comparison::Compatible { .. } | Comparison::BorneOut(..) | Comparison::Referred(_) => Needs::Admission,
-                Comparison::Unreferred | Comparison::Referring(_) => Needs::Fellowship(*cell),
+                Comparison::History(..) | Comparison::Forked => Needs::Fellowship(*cell),
+                Comparison::Later { .. } | Comparison::RollCall { .. } | Comparison::Present { .. } => Needs::Admission,
             },
             Self::Admission(talk) => match talk {
                 AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,

@@ -4,8 +4,6 @@ use group::Era;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, ChunkRef, Contact, Hash, MemberId, Tick};
 
-use super::Referrals;
-
 /// To a peer that might take a seat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SeatTalk {
@@ -13,7 +11,7 @@ pub(crate) enum SeatTalk {
     /// recruits it has before you. The fewer, the more urgent is your copy.
     PollCandidate { sample: Option<Hash>, ahead: usize },
     /// Copy these from the voters, to whom a small world adds its running learners. Repeated for as long as it stands.
-    Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, tick: Tick, referrals: Referrals },
+    Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, tick: Tick },
     /// Keep a seat on disk in a cell that `parent` may create.
     Prepare { parent: CellId },
     /// The parent has committed this founding configuration.

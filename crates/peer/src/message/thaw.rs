@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{CellId, ChunkRef, Contact, Index, MemberId};
 
-use super::{Hint, Referrals};
+use super::Hint;
 use crate::cell::{Contents, Founding, Parcel, Promise, Round};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,5 +52,5 @@ pub(crate) enum DepositTalk {
     /// `is_claimed` is held beside the best, not in its place.
     Hold { contents: Contents, sources: Vec<Contact>, seat: bool, is_claimed: bool },
     /// The custodian has committed this successor.
-    Wake { founding: Founding, sources: Vec<Contact>, referrals: Referrals },
+    Wake { founding: Founding, sources: Vec<Contact> },
 }

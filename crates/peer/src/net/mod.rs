@@ -80,7 +80,7 @@ pub(crate) struct Net {
     /// When the wall clock was last read, and what it said.
     pub wall_clock: (Time, Duration),
     pub me: Contact,
-    pub identity: Identity,
+    pub identity: std::sync::Arc<Identity>,
     pub world: World,
     pub rng: Rng,
     pub links: Links,
@@ -234,6 +234,10 @@ impl Net {
     pub fn end_lookup(&mut self, lookup: LookupId) {
         self.overlay.finish(lookup);
         self.quests.remove(&lookup);
+    }
+
+    pub fn signer(&self, cell: CellId) -> group::Signer {
+        group::Signer::new(self.identity.clone(), self.world.id(), cell)
     }
 
     pub fn key(&self, cell: CellId) -> Key {
@@ -390,6 +394,10 @@ impl Liveness for Peers<'_> {
         [Class::View, Class::Rescue].into_iter().any(|class| self.net.links.has_backlog_for(peer, class))
     }
 
+    fn is_copying(&self) -> bool {
+        [Class::Rescue, Class::Repair].into_iter().any(|class| self.net.links.backlog(class) > 0)
+    }
+
     fn cost(&self, peer: PeerId) -> u32 {
         if self.net.lineages.is_expelled(peer) { EXPELLED_COST } else { self.cost_of(self.net.vitals(peer)) }
     }
@@ -412,7 +420,7 @@ impl Net {
             wall_clock: (now, booted_on),
             lineages,
             me,
-            identity,
+            identity: identity.into(),
             world,
             rng,
             links,

@@ -74,7 +74,7 @@ fn chunks_named(message: &Message) -> usize {
             message.snapshot().map_or(0, |snapshot| snapshot.checkpoint.chunks.to_vec().len())
         }
         Message::Seat(_, SeatTalk::Invite { chunks, .. })
-        | Message::Compare(_, Comparison::Compatible { lacked: chunks, .. }) => chunks.len(),
+        | Message::Compare(_, Comparison::Later { lacked: chunks, .. }) => chunks.len(),
         Message::Deposit { talk, .. } => match &**talk {
             DepositTalk::Hold { contents, .. } => contents.all().len() + contents.gaps.len(),
             DepositTalk::Wake { founding, .. } => founding.contents.all().len() + founding.contents.gaps.len(),
@@ -116,8 +116,11 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
         // A look at every cell that it names.
         Message::Poll(_, PollTalk::Ask(_)) => 250,
-        // Some dozens of signatures to check, at worst.
-        Message::Compare(_, Comparison::Referred(_) | Comparison::Unreferred) => 20,
+        // Signatures to check, or a chain to look through.
+        Message::Compare(_, Comparison::Later { proof, .. } | Comparison::Present { proof, .. }) => {
+            proof.signatures() as u64 / 4
+        }
+        Message::Compare(_, Comparison::History(..) | Comparison::RollCall { .. }) => 1,
         // A few kilobytes, and a write.
         Message::Friends { .. } => 250,
         Message::Route(_, RouteTalk::Afar(_)) | Message::Request(_, CellRequest::Mail(..)) => 100,

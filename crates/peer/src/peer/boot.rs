@@ -18,7 +18,7 @@ use crate::disk::{Disk, Record, Stamp};
 use crate::env::Env;
 use crate::feed::Feeds;
 use crate::friends::Friends;
-use crate::host::{Host, Revival};
+use crate::host::Host;
 use crate::inquiries::Inquiries;
 use crate::io::{PEER_SHELF, Unreadable};
 use crate::lineages::Lineages;
@@ -75,7 +75,7 @@ impl Peer {
                 .under(world.admission)
                 .with_address_book(contacts(Record::AddressBook)),
             providers: Providers::load(world.providers, record(Record::Providers)),
-            identity,
+            identity: identity.into(),
             world,
             rng: rng.fork(),
             backlog: Default::default(),
@@ -123,7 +123,6 @@ impl Peer {
         let mut player = Player::new(&mut env, name, invite, remembered);
         // What a folder saw before it was restored may be older than what its player has seen since.
         let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
-        host.take_up_the_outlived(&mut env, Revival::AfterTheStart);
         player.recall(last_seen, record(Record::Shown));
         let inquiries = Inquiries::new(&mut env.net);
         let chores_at = now + CHORES * rng.u32(..100) / 100;

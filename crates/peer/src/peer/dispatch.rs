@@ -119,9 +119,6 @@ impl Peer {
         let message = self.gate.screen(&mut self.env.net, &self.host, from, message)?;
         let message = (!self.host.puts_off(&mut self.env, from, &message)).then_some(message)?;
         let claimed = match &message {
-            Message::Group(cell, message) => {
-                self.host.is_unheard_of(&self.env.net, *cell, from.id, message).then_some(*cell)
-            }
             Message::Feed(cell, FeedTalk::Assign { epoch, .. }) => {
                 self.env.feeds.would_heed_anew(*cell, *epoch, from.id, self.player.is_on_the_move()).then_some(*cell)
             }

@@ -23,7 +23,7 @@ const OPEN: [(&str, &str); 6] = [
         "only from one whom we asked",
         "Chunk Lack, Chunk Busy, Feed Unsubscribe, Feed Batch, Feed Snapshot, Feed Attachment",
     ),
-    ("only from a member of the configuration", "Group, Compare State, Offer Retiring, Offer Room"),
+    ("only from a member of the configuration", "Group, Offer Retiring, Offer Room"),
     ("silence would mislead", "Poll Ask"),
     ("only from a founder", "Offer Woken"),
 ];

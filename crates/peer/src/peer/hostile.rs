@@ -9,11 +9,9 @@ use crate::cell::{
     Whereabouts, tree,
 };
 use crate::feed::EventBatch;
-use crate::host::referrals_key;
 use crate::message::{
     AdmissionTalk, Answer, CellMessage, CellRequest, ChunkTalk, Comparison, DepositTalk, Entrance, FeedTalk, Hint,
-    InviteRequest, Known, Message, OfferTalk, PollTalk, Referrals, RouteTalk, SealedBatch, SeatTalk, ThawTalk, Wants,
-    kinds,
+    InviteRequest, Known, Message, OfferTalk, PollTalk, RouteTalk, SealedBatch, SeatTalk, ThawTalk, Wants, kinds,
 };
 use crate::{Key, Peer};
 
@@ -69,10 +67,10 @@ pub enum Lie {
     Reject,
     /// Here is a chunk.
     Chunk(wire::Blob),
-    /// Your history is part of mine, so you can give up your replica.
-    Superseded,
-    /// I came by my seat as the member did whose shelf this is.
-    Referred(Vec<(Key, Bytes)>),
+    /// To the member with this id: your history is part of mine, so you can give up your replica.
+    Superseded(MemberId),
+    /// The same, with the certificates that are on this shelf.
+    Credentials(MemberId, Vec<(Key, Bytes)>),
     /// Take a seat in my group.
     Invite,
     /// Keep a seat in this child of mine.
@@ -249,9 +247,12 @@ impl Peer {
             snapshot.config.index = snapshot.committed;
             snapshot
         };
-        let invite = |chunks, voters| {
-            let referrals = Referrals::default();
-            Message::Seat(cell, SeatTalk::Invite { chunks, voters, ahead: 1, tick: Tick(0), referrals })
+        let invite = |chunks, voters| Message::Seat(cell, SeatTalk::Invite { chunks, voters, ahead: 1, tick: Tick(0) });
+        let later = |member, proof| {
+            Message::Compare(
+                cell,
+                Comparison::Later { member, ancestry: crate::message::Ancestry::Shared, proof, lacked: Vec::new() },
+            )
         };
         let message = match lie {
             Lie::Coordinating { with } => Message::Route(cell, RouteTalk::Here(hint([vec![me], with].concat()))),
@@ -337,12 +338,18 @@ impl Peer {
                 return self.env.net.send_with(&victim, Message::Chunk(body.name().hash, ChunkTalk::Have), body);
             }
             Lie::Reject => Message::Answer(cell, Answer::Admission(Err(protocol::Rejection::Unknown))),
-            Lie::Superseded => {
-                Message::Compare(cell, Comparison::Compatible { lacked: Vec::new(), seat: None, is_secondhand: false })
-            }
-            Lie::Referred(shelf) => {
-                let record = shelf.iter().find(|(key, _)| *key == referrals_key(cell)).map(|(_, record)| record);
-                Message::Compare(cell, Comparison::Referred(Referrals::read(record)))
+            Lie::Superseded(member) => later(member, group::Proof::default()),
+            Lie::Credentials(member, shelf) => {
+                let Some(log) = read(&shelf) else { return };
+                let log = group::Group::resume(
+                    wire::Time(0),
+                    log,
+                    true,
+                    self.env.net.signer(cell),
+                    wire::Rng::with_seed(0),
+                    self.env.planted,
+                );
+                later(member, log.credentials().unwrap_or_default())
             }
             Lie::Invite => invite(Vec::new(), vec![me]),
             Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell }),
@@ -375,7 +382,7 @@ impl Peer {
                 Message::Deposit {
                     ward,
                     custodian: cell,
-                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me], referrals: Referrals::default() }),
+                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me] }),
                 }
             }
             Lie::Succeeded(ward) => {

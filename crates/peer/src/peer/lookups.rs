@@ -15,7 +15,7 @@ impl Peer {
                     Some(&Quest::Route(cell)) if self.host.is_of_a_given_up_birth(env, cell, &value) => {}
                     Some(&Quest::Route(cell)) => env.routes.on_found(&mut env.net, cell, from, value),
                     Some(&Quest::Kin(cell)) => {
-                        self.host.show_referrals_to_kin(&mut env.net, cell, from, &value);
+                        self.host.call_stale_host(&mut env.net, cell, from, &value);
                         env.routes.on_found(&mut env.net, cell, from, value);
                         self.host.on_kin_found(env, cell);
                     }

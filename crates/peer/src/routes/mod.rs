@@ -30,7 +30,7 @@ use self::crowd::Crowd;
 use self::eras::Eras;
 use self::tellers::Tellers;
 use self::witnesses::Witnesses;
-pub(crate) use self::witnesses::may_second;
+pub(crate) use self::witnesses::{is_near, may_second};
 use crate::message::{CellRequest, Hint, InviteRequest, Message, RouteTalk, Stall};
 use crate::net::{Net, Signal};
 

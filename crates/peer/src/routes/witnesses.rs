@@ -120,7 +120,7 @@ pub(crate) fn may_second(net: &Net, cell: CellId, second: Contact, first: Contac
     second.id != first.id && !admission.is_one_home(second.addr, first.addr) && is_fit(second) && is_fit(first)
 }
 
-pub(super) fn is_near(net: &Net, cell: CellId, peer: PeerId) -> bool {
+pub(crate) fn is_near(net: &Net, cell: CellId, peer: PeerId) -> bool {
     let distance = net.key(cell).distance(Key::of_peer(peer));
     net.overlay.radius().is_none_or(|radius| distance.0 / NEAR <= radius.0)
 }

@@ -3,7 +3,7 @@
 use driftmoor_group::{Change, Group, Notable, Payload, Role};
 use wire::{Bytes, Index, MemberId, Planted};
 
-use super::{Crew, Disk, Home, Letter, contact, name};
+use super::{Crew, Disk, Home, Letter, contact, name, signer};
 
 /// Faults.
 impl Crew {
@@ -44,7 +44,8 @@ impl Crew {
             assert!(!home.running, "{name} is running already");
             home.marked &= same_boot;
             let proven = home.marked;
-            (home.running, home.group) = (true, home.stored().map(|it| Group::resume(now, it, proven, rng, planted)));
+            (home.running, home.group) =
+                (true, home.stored().map(|it| Group::resume(now, it, proven, signer(name), rng, planted)));
             if home.group.is_some() {
                 self.witness_all(name);
             }
@@ -155,8 +156,17 @@ impl Crew {
         self.with_group(from, |group| group.hand_over(now, voter));
     }
 
+    /// As if the voters had signed it, which takes no time.
     pub fn checkpoint(&mut self, name: char, keep: u64) {
-        self.with_group(name, |group| group.save_checkpoint(group.applied(), Bytes::new(), Default::default(), keep));
+        self.checkpoint_of(name, Bytes::new(), keep);
+    }
+
+    pub fn checkpoint_of(&mut self, name: char, state: Bytes, keep: u64) {
+        let signers = Vec::from_iter(self.voters(name).chars().map(signer));
+        self.with_group(name, |group| {
+            let verdict = group.forged_verdict(&state, &Default::default(), &signers);
+            group.save_checkpoint(group.applied(), state, Default::default(), verdict, keep)
+        });
     }
 }
 

@@ -1,21 +1,29 @@
 //! One peer's part in the group: a replica while it runs, and a disk that outlasts it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use driftmoor_group::records::Stored;
-use driftmoor_group::{Group, Liveness, Output, Standing};
-use wire::{Bytes, Contact, MemberId, PeerId, Time};
+use driftmoor_group::{Group, Liveness, Output, Signer, Standing};
+use wire::{Bytes, CellId, Contact, Hash, Identity, MemberId, PeerId, Time};
 
 pub type Disk = BTreeMap<u64, Bytes>;
 
-/// Peers are named by letter, in the stories and in their keys.
+/// Peers are named by letter. A twin has its capital's key.
+static KEYS: LazyLock<BTreeMap<char, Arc<Identity>>> =
+    LazyLock::new(|| ('A'..='Z').map(|name| (name, Identity::from_secret([name as u8; 32]).into())).collect());
+
 pub fn contact(name: char) -> Contact {
-    Contact::new(PeerId([name.to_ascii_uppercase() as u8; 32]), ([127, 0, 0, 1], name as u16).into())
+    Contact::new(KEYS[&name.to_ascii_uppercase()].id(), ([127, 0, 0, 1], name as u16).into())
+}
+
+pub fn signer(name: char) -> Signer {
+    Signer::new(KEYS[&name.to_ascii_uppercase()].clone(), Hash([0; 32]), CellId(0))
 }
 
 pub fn name(peer: PeerId) -> char {
-    peer.0[0].into()
+    *KEYS.iter().find(|(_, key)| key.id() == peer).map_or(&'?', |(name, _)| name)
 }
 
 #[derive(Default)]
@@ -31,6 +39,10 @@ pub struct Home {
     pub writing: VecDeque<(Time, u64, Vec<Output>)>,
     pub writes: u64,
     pub peers: Peers,
+    /// What it takes every checkpoint's state to be.
+    pub state: Bytes,
+    pub is_outvoted: bool,
+    pub disputes: Vec<char>,
 }
 
 impl Home {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use driftmoor_group::{Configuration, Entry, Group, LogSnapshot, Message, Notable, Output};
-pub use home::{Disk, Home, contact, name};
+pub use home::{Disk, Home, contact, name, signer};
 use wire::{Bytes, Epoch, Index, MemberId, Planted, Rng, Time};
 
 const LATENCY: Duration = Duration::from_millis(10);
@@ -89,7 +89,15 @@ impl Crew {
         let founders: Vec<_> = voters.chars().map(|name| (seat(name), contact(name))).collect();
         let snapshot = LogSnapshot::first(Configuration::of_voters(&founders), Bytes::new(), Default::default());
         for name in voters.chars() {
-            let group = Group::fill(crew.now, seat(name), snapshot.clone(), true, crew.rng.fork(), Planted::default());
+            let group = Group::fill(
+                crew.now,
+                seat(name),
+                snapshot.clone(),
+                true,
+                signer(name),
+                crew.rng.fork(),
+                Planted::default(),
+            );
             crew.homes.insert(name, Home { running: true, group, ..Home::default() });
         }
         voters.chars().for_each(|name| crew.drive(name));
@@ -172,7 +180,7 @@ impl Crew {
         let Some(home) = self.homes.get_mut(&to).filter(|home| home.running) else { return };
         let member = message.addressee();
         if let Some(snapshot) = message.snapshot().filter(|_| home.group.is_none() && home.seat == Some(member)) {
-            home.group = Group::fill(now, member, snapshot.clone(), true, rng, Planted::default());
+            home.group = Group::fill(now, member, snapshot.clone(), true, signer(to), rng, Planted::default());
             home.seat.take_if(|_| home.group.is_some());
         }
         let kept = home.seat == Some(member);
@@ -187,9 +195,16 @@ impl Crew {
         let now = self.now;
         for round in 0.. {
             assert!(round < 1000, "{name} never comes to rest");
-            let Some(Home { group: Some(group), writes, peers, .. }) = self.homes.get_mut(&name) else { return };
+            let Some(Home { group: Some(group), writes, peers, state, .. }) = self.homes.get_mut(&name) else { return };
             if !group.has_news() {
                 group.review(now, peers);
+                if let Some(index) = group.checkpoint_due() {
+                    group.sign_checkpoint(state, &Default::default());
+                    let verdict = group.take_verdict();
+                    verdict
+                        .into_iter()
+                        .for_each(|it| group.save_checkpoint(index, state.clone(), Default::default(), it, 0));
+                }
                 // Nobody outside the group is there to be asked.
                 if group.needs_poll() {
                     group.on_polled(now);
@@ -219,6 +234,8 @@ impl Crew {
                     assert!(self.deceived || first.is_none(), "{name} is epoch {epoch}'s second coordinator");
                 }
                 Output::Removed => removed = true,
+                Output::Outvoted => self.home(name).is_outvoted = true,
+                Output::Disputed(with) => self.home(name).disputes.push(home::name(with)),
                 Output::Forked(other) => {
                     assert!(self.deceived, "{name} takes {} for a second history", home::name(other.id));
                     self.forks.push((name, home::name(other.id)));

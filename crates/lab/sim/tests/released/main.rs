@@ -104,7 +104,6 @@ fn power_cuts_during_the_first_starts_cost_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "cell 4 has changed")] // Known issue 243.
 fn nor_do_they_let_a_false_log_pass_for_the_true_one() {
     cut_the_power_during_the_first_starts("aside-by-one");
 }
@@ -160,7 +159,6 @@ fn a_majority_keeps_its_cell_though_one_voter_had_set_its_log_aside() {
 }
 
 #[test]
-#[should_panic(expected = "cell 4 has changed")] // Known issue 243.
 fn a_voter_that_had_set_its_log_aside_for_a_false_one_follows_the_true_one() {
     let mut world = World::stored("aside-by-one");
     world.start(&FRIENDS);
@@ -170,7 +168,6 @@ fn a_voter_that_had_set_its_log_aside_for_a_false_one_follows_the_true_one() {
 }
 
 #[test]
-#[should_panic(expected = "the hosts of cell 4 did not answer")] // Known issue 243.
 fn a_log_that_every_voter_had_set_aside_is_not_lost() {
     let mut world = World::stored("aside-by-all");
     world.start(&FRIENDS);

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use api::{Admission, Request};
+use api::{Admission, Trouble};
 use driftmoor_sim::{Sim, Verdict};
 use peer::hostile::{self, Forgery, Lie};
 use stage::scenario::DiskFate;
@@ -25,7 +25,7 @@ pub fn friends_and_liars() -> (Sim, [PeerNo; 2], CellId) {
     liars_among(3)
 }
 
-fn is_of_kind(packet: &Packet, kind: &str) -> bool {
+pub fn is_of_kind(packet: &Packet, kind: &str) -> bool {
     hostile::kinds_of(&packet.head[1..]).is_some_and(|it| it.0.iter().any(|it| it == kind))
 }
 
@@ -81,7 +81,7 @@ fn forge(sim: &mut Sim, liar: PeerNo, victim: PeerNo, cell: CellId, forgery: For
     sim.run_for(secs(1));
 }
 
-/// Gives the victim a new seat in a false group, so that its replica is set aside. Returns whether it took that.
+/// Gives the victim a new seat in a false group, so that its replica sleeps. Returns whether it took that.
 pub fn displace(sim: &mut Sim, liar: PeerNo, victim: PeerNo, cell: CellId, to: MemberId, epoch: Epoch) -> bool {
     (0..45).any(|_| {
         let forgery = Forgery { is_returned: true, ..pair(sim, (LIAR, liar), (to, victim), epoch) };
@@ -90,42 +90,49 @@ pub fn displace(sim: &mut Sim, liar: PeerNo, victim: PeerNo, cell: CellId, to: M
     })
 }
 
-#[track_caller]
-fn take_seat_away(sim: &mut Sim, liar: PeerNo, victim: PeerNo, cell: CellId, lies: &[Lie]) {
-    let before = seat(sim, victim, cell);
-    let is_gone = (0..10).any(|_| {
-        tell(sim, liar, victim, cell, lies.to_vec());
-        sim.run_for(secs(1));
-        seat(sim, victim, cell) != before
-    });
-    assert!(is_gone, "{victim} keeps its seat");
-}
-
-/// The liars leave. With `vouch`, the owners then accept what their disks may have forgotten.
-fn assert_nothing_is_lost(mut sim: Sim, liars: [PeerNo; 2], vouch: bool, last_words: &str) {
+/// The liars leave. No owner is asked for anything, but a player who has been in a false cell has to restart.
+fn assert_nothing_is_lost(mut sim: Sim, liars: [PeerNo; 2], last_words: &str) {
     liars.into_iter().for_each(|liar| sim.crash(liar, DiskFate::Kept));
     sim.run_for(secs(40));
-    for friend in FRIENDS.into_iter().filter(|_| vouch) {
-        sim.ask(friend, |tag| Request::Vouch { tag, accept_loss: true });
+    if sim.status(FOUNDER).alarms.iter().any(|it| it.trouble == Trouble::Forked) {
+        sim.crash(FOUNDER, DiskFate::Kept);
+        sim.restart(FOUNDER);
     }
     sim.gets_through(60, FOUNDER);
     assert!(sim.look(FOUNDER).view.chat.iter().any(|it| it.text == last_words));
 }
 
 #[test]
-fn a_false_group_that_says_it_was_given_up_does_not_bury_the_log_beneath_it() {
-    for depth in [1, 3] {
+fn logs_that_gave_way_to_false_seats_wake_when_their_voters_meet() {
+    for (depth, epoch) in [(1, Epoch(5000)), (3, Epoch(5000)), (1, LATER_ERA)] {
         let (mut sim, liars, island) = friends_and_liars();
         each_alone(&mut sim, |sim, friend| {
-            let own = seat(sim, friend, island);
-            for to in (0..depth).map(|n| MemberId(100 + n)) {
-                assert!(displace(sim, liars[0], friend, island, to, Epoch(5000)));
-                take_seat_away(sim, liars[0], friend, island, &[Lie::Resign(to)]);
-                assert_eq!(seat(sim, friend, island), own);
-            }
+            (0..depth).for_each(|n| assert!(displace(sim, liars[0], friend, island, MemberId(100 + n), epoch)));
         });
-        assert_nothing_is_lost(sim, liars, true, "in the beginning");
+        assert_nothing_is_lost(sim, liars, "in the beginning");
     }
+}
+
+#[test]
+fn so_they_do_if_the_third_voter_never_comes() {
+    let (mut sim, liars, island) = friends_and_liars();
+    each_alone(&mut sim, |sim, friend| assert!(displace(sim, liars[0], friend, island, MemberId(100), Epoch(5000))));
+    sim.crash(FRIENDS[2], DiskFate::Kept);
+    assert_nothing_is_lost(sim, liars, "in the beginning");
+}
+
+#[test]
+fn a_patient_liar_pushes_no_log_out() {
+    let (mut sim, liars, island) = friends_and_liars();
+    each_alone(&mut sim, |sim, friend| {
+        let own = seat(sim, friend, island).unwrap();
+        for n in 0..20 {
+            displace(sim, liars[n as usize % 2], friend, island, MemberId(100 + n), Epoch(5000 + n));
+        }
+        let kept = peer::stored::sleeping(&sim.shelf(friend, island));
+        assert_eq!((kept.len(), kept[0]), (16, own));
+    });
+    assert_nothing_is_lost(sim, liars, "in the beginning");
 }
 
 #[test]
@@ -141,22 +148,20 @@ fn cells_that_a_false_root_has_disowned_are_taken_up_again_with_the_true_one() {
             });
             assert!(is_taken);
             sim.within(30, "it gives the island up", |sim| seat(sim, friend, island).is_none());
-            take_seat_away(sim, liars[0], friend, ROOT, &[Lie::Dismiss(to)]);
             for n in 1..=seats_meanwhile {
                 let (to, epoch) = (MemberId(100 + n), Epoch(n * LATER_ERA.0));
                 let forgery = Forgery { is_returned: true, ..pair(sim, (LIAR, liars[0]), (to, friend), epoch) };
                 tell(sim, liars[0], friend, island, [Lie::Forgery(shelf.clone(), forgery)]);
                 sim.run_for(secs(1));
-                assert_eq!(seat(sim, friend, island), Some(to));
-                take_seat_away(sim, liars[0], friend, island, &[Lie::Resign(to)]);
+                tell(sim, liars[0], friend, island, [Lie::Resign(to)]);
             }
         });
-        assert_nothing_is_lost(sim, liars, true, "in the beginning");
+        assert_nothing_is_lost(sim, liars, "in the beginning");
     }
 }
 
 #[test]
-fn entries_that_are_turned_down_cost_no_copy_and_leave_room_for_the_one_that_counts() {
+fn a_strangers_entries_snapshot_and_dismissal_change_nothing() {
     let (mut sim, liars, island) = friends_and_liars();
     for _ in 0..4 {
         each_alone(&mut sim, |sim, friend| {
@@ -171,10 +176,10 @@ fn entries_that_are_turned_down_cost_no_copy_and_leave_room_for_the_one_that_cou
         let to = seat(sim, friend, island).unwrap();
         let forgery = pair(sim, (LIAR, liars[0]), (to, friend), Epoch(5000));
         forge(sim, liars[0], friend, island, forgery);
-        assert_eq!(replica(sim, friend, island).unwrap().1.voters.len(), 2);
+        assert_eq!(replica(sim, friend, island).unwrap().1.voters.len(), 3);
         tell(sim, liars[0], friend, island, [Lie::Dismiss(to)]);
     });
-    assert_nothing_is_lost(sim, liars, true, "saved later");
+    assert_nothing_is_lost(sim, liars, "saved later");
 }
 
 #[test]
@@ -193,19 +198,9 @@ fn two_keys_that_take_turns_do_not_push_the_true_log_out() {
                     forge(sim, liar, friend, island, forgery);
                 }
             }
-            let kept = peer::stored::all_set_aside(&sim.shelf(friend, island));
-            assert_eq!((kept.len(), kept[0]), (4, own));
-            // Each false log that is taken up is dismissed in its turn.
-            for _ in 0..4 {
-                let (to, false_group) = replica(sim, friend, island).unwrap();
-                let (from, id) = false_group.voters[0];
-                let liar = liars.into_iter().find(|&it| sim.id(it) == id).unwrap();
-                tell(sim, liar, friend, island, [Lie::DismissAs(from, to)]);
-                sim.run_for(secs(1));
-            }
-            assert_eq!(replica(sim, friend, island).map(|it| it.1), Some(group));
+            assert!(has_true_log(sim, friend, island, &Some((own, group))));
         });
-        assert_nothing_is_lost(sim, liars, true, "in the beginning");
+        assert_nothing_is_lost(sim, liars, "in the beginning");
     }
 }
 
@@ -238,7 +233,7 @@ fn a_snapshot_in_the_name_of_an_old_fellow_is_not_that_fellows_word() {
             liar,
             host,
             cell,
-            [Lie::Fenced, Lie::Coordinating { with: Vec::new() }, Lie::Superseded, Lie::Invite],
+            [Lie::Fenced, Lie::Coordinating { with: Vec::new() }, Lie::Superseded(own.unwrap()), Lie::Invite],
         );
         sim.run_for(secs(1));
         let to = *drawn.lock().unwrap();
@@ -255,14 +250,17 @@ fn a_snapshot_in_the_name_of_an_old_fellow_is_not_that_fellows_word() {
             let mut forgery = pair(&sim, (LIAR, liar), (to, host), Epoch(5000 + 2 * n + u64::from(from == fellows)));
             forgery.voters.extend((from == fellows).then_some(named));
             forge(&mut sim, liar, host, cell, Forgery { from, ..forgery });
-            assert_eq!(peer::stored::set_aside(&sim.shelf(host, cell)), own);
+            // It may wake, and be removed for having been away, but only by its own group.
+            let is_kept =
+                seat(&sim, host, cell) == own || peer::stored::sleeping(&sim.shelf(host, cell)).contains(&own.unwrap());
+            assert!(is_kept || sim.seat(cell, host) != own);
         }
     }
 }
 
 /// The liar has read a later log of the cell, so the chain is true.
 #[test]
-fn a_fellow_does_not_bear_out_its_own_chain_with_another_state_or_configuration() {
+fn nor_is_a_true_chain_with_another_state_or_configuration() {
     for (is_blank, is_seated) in [(true, false), (false, true), (false, false)] {
         let (mut sim, liars, island) = friends_and_liars();
         let (away, fellow) = (PeerNo(2), PeerNo(1));
@@ -273,16 +271,11 @@ fn a_fellow_does_not_bear_out_its_own_chain_with_another_state_or_configuration(
         [FOUNDER, fellow].into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
         sim.restart(away);
         sim.run_for(secs(3));
-        let shelf = sim.shelf(fellow, island);
+        let (shelf, before) = (sim.shelf(fellow, island), sim.shelf(away, island));
         let lie = Lie::Replay { shelf, to, is_blank, is_seated };
         tell(&mut sim, liars[0], away, island, [lie]);
         sim.run_for(secs(2));
-        let is_kept = |sim: &Sim| peer::stored::set_aside(&sim.shelf(away, island)).is_some();
-        assert!(is_kept(&sim));
-        liars.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
-        [FOUNDER, fellow].into_iter().for_each(|it| sim.restart(it));
-        sim.run_for(secs(25));
-        assert_eq!(is_kept(&sim), is_blank || is_seated, "{is_blank} {is_seated}");
+        assert_eq!(sim.shelf(away, island), before, "{is_blank} {is_seated}");
     }
 }
 
@@ -310,21 +303,22 @@ fn a_fellow_that_a_stranger_has_misled_neither_dismisses_the_others_nor_overwrit
         tell(&mut sim, liars[0], dupe, island, [Lie::Forgery(shelf, forgery)]);
         sim.run_for(secs(2));
         liars.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
-        assert_eq!(replica(&sim, dupe, island).unwrap().1.voters.len(), 1 + usize::from(is_named));
+        assert_eq!(replica(&sim, dupe, island).unwrap().1.voters.len(), 3);
 
         sim.restart(FOUNDER);
         sim.run_for(secs(60));
         let runs = replica(&sim, FOUNDER, island) == before;
-        let is_kept = peer::stored::all_set_aside(&sim.shelf(FOUNDER, island)).contains(&own);
+        let is_kept = peer::stored::sleeping(&sim.shelf(FOUNDER, island)).contains(&own);
         assert!(runs || is_kept, "named: {is_named}");
     }
 }
 
 fn outlive_and_restart(sim: &mut Sim, liars: [PeerNo; 2], host: PeerNo, cell: CellId) {
+    let own = seat(sim, host, cell).unwrap();
     sim.within(300, "it believes the two", |sim| {
         for liar in liars {
             let claim = Lie::Hosts(liars.map(|it| sim.contact(it)).to_vec(), 1 << 19);
-            tell(sim, liar, host, cell, [Lie::Fenced, claim, Lie::Superseded]);
+            tell(sim, liar, host, cell, [Lie::Fenced, claim, Lie::Superseded(own)]);
         }
         sim.run_for(secs(1));
         seat(sim, host, cell).is_none()
@@ -334,7 +328,7 @@ fn outlive_and_restart(sim: &mut Sim, liars: [PeerNo; 2], host: PeerNo, cell: Ce
 }
 
 #[test]
-fn a_log_that_two_strangers_have_stopped_runs_again_though_it_is_outdated() {
+fn a_log_that_two_strangers_have_stopped_runs_again_after_a_start() {
     let (mut sim, cell) = (Sim::story("peers.online = 22\nworld.cells_per_peer = 0.25\nworld.cell_kb = 0"), ROOT);
     sim.run_for(secs(10));
     let voters = sim.voters(cell);
@@ -350,40 +344,12 @@ fn a_log_that_two_strangers_have_stopped_runs_again_though_it_is_outdated() {
         }
     });
     voters[1..].iter().for_each(|&voter| sim.crash(voter, DiskFate::Kept));
-    sim.within(60, "its copy is taken up", |sim| {
-        let forgery = pair(sim, (LIAR, liars[0]), (own, host), Epoch(5000));
-        forge(sim, liars[0], host, cell, forgery);
-        tell(sim, liars[0], host, cell, [Lie::Dismiss(own)]);
-        sim.run_for(secs(1));
-        peer::stored::is_outdated(&sim.shelf(host, cell))
-    });
     outlive_and_restart(&mut sim, liars, host, cell);
     sim.within(10, "it is taken up", |sim| seat(sim, host, cell) == Some(own));
     voters[1..].iter().for_each(|&voter| sim.restart(voter));
-    sim.within(60, "it is confirmed", |sim| !peer::stored::is_outdated(&sim.shelf(host, cell)));
-}
-
-#[test]
-fn so_does_that_of_one_of_a_pair_on_its_owners_word() {
-    let (mut sim, cell) = (Sim::story("peers.online = 22\nworld.cells_per_peer = 0.25\nworld.cell_kb = 0"), ROOT);
-    sim.run_for(secs(10));
-    let voters = sim.voters(cell);
-    let [liars @ .., host, partner] = [0, 1, 2, 3].map(|n| sim.all_but(&voters)[n]);
-    voters.iter().for_each(|&voter| sim.crash(voter, DiskFate::Kept));
-    sim.within(300, "it is seated", |sim| {
-        let forgery = Forgery { is_returned: true, ..pair(sim, (LIAR, partner), (MemberId(100), host), Epoch(5000)) };
-        let (claim, log) =
-            (Lie::Hosts(vec![sim.contact(partner)], 5), Lie::Forgery(sim.shelf(voters[0], cell), forgery));
-        tell(sim, partner, host, cell, [Lie::Fenced, claim, log]);
-        sim.run_for(secs(1));
-        seat(sim, host, cell).is_some()
+    sim.within(60, "it has a coordinator", |sim| {
+        sim.status(host).hosted.iter().any(|it| it.cell == cell && it.coordinator.is_some())
     });
-    sim.crash(partner, DiskFate::Kept);
-    outlive_and_restart(&mut sim, liars, host, cell);
-    sim.run_for(secs(20));
-    assert_eq!(seat(&sim, host, cell), None);
-    sim.ask(host, |tag| Request::Vouch { tag, accept_loss: true });
-    sim.within(10, "it is taken up", |sim| seat(sim, host, cell).is_some());
 }
 
 pub fn seats_of(sim: &Sim, friends: &[PeerNo], cell: CellId) -> Vec<(MemberId, Contact)> {
@@ -399,54 +365,10 @@ pub fn log_of(sim: &Sim, liar: PeerNo, voters: &[(MemberId, Contact)], learners:
 
 fn has_true_log(sim: &Sim, friend: PeerNo, cell: CellId, before: &Option<(MemberId, peer::stored::Group)>) -> bool {
     let own = before.as_ref().unwrap().0;
-    replica(sim, friend, cell) == *before || peer::stored::all_set_aside(&sim.shelf(friend, cell)).contains(&own)
+    replica(sim, friend, cell) == *before || peer::stored::sleeping(&sim.shelf(friend, cell)).contains(&own)
 }
 
-/// A friend has lost its disk, and is given its old seat with a false log. Returns whether the founder keeps the true one.
-fn outlasts_a_returned_seat(is_vouched_for: bool) -> bool {
-    let (mut sim, liars, island) = friends_and_liars();
-    let (wiped, invite) = (PeerNo(1), sim.invite(liars[1]));
-    let (seats, shelf) = (seats_of(&sim, &[wiped, FOUNDER], island), sim.shelf(FOUNDER, island));
-    let before = replica(&sim, FOUNDER, island);
-    let forgery = log_of(&sim, liars[0], &seats[..1], &seats[1..]);
-    sim.crash(wiped, DiskFate::Empty);
-    [FOUNDER, PeerNo(2)].into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
-    sim.restart(FOUNDER);
-    sim.run_for(secs(3));
-    let lie = Lie::Forgery(shelf.clone(), Forgery { to: seats[1].0, ..forgery.clone() });
-    tell(&mut sim, liars[0], FOUNDER, island, [lie]);
-    sim.run_for(secs(2));
-    assert_ne!(replica(&sim, FOUNDER, island), before);
-    sim.crash(FOUNDER, DiskFate::Kept);
-    sim.restart_with(wiped, invite);
-    sim.within(60, "it takes the seat back", |sim| {
-        let lie = Lie::Forgery(shelf.clone(), Forgery { is_returned: true, ..forgery.clone() });
-        tell(sim, liars[0], wiped, island, [lie]);
-        sim.run_for(secs(1));
-        seat(sim, wiped, island).is_some()
-    });
-    sim.crash(liars[0], DiskFate::Kept);
-    if is_vouched_for {
-        sim.run_for(secs(30));
-        sim.ask(wiped, |tag| Request::Vouch { tag, accept_loss: true });
-        sim.run_for(secs(10));
-    }
-    sim.restart(FOUNDER);
-    sim.run_for(secs(60));
-    has_true_log(&sim, FOUNDER, island, &before)
-}
-
-#[test]
-fn a_seat_that_was_taken_back_bears_nothing_out_until_it_is_confirmed() {
-    assert!(outlasts_a_returned_seat(false));
-}
-
-#[test]
-fn nor_once_it_has_been_confirmed_in_a_false_log() {
-    assert!(outlasts_a_returned_seat(true));
-}
-
-/// The same, but the founder is not misled by her, and meets the friend so many days later.
+/// A friend has lost its disk, and is given its old seat with a false log. The founder meets it so many days later.
 fn outlasts_its_word(days: u64) -> bool {
     let (mut sim, liars, island) = friends_and_liars();
     let (wiped, invite) = (PeerNo(1), sim.invite(liars[1]));
@@ -463,7 +385,6 @@ fn outlasts_its_word(days: u64) -> bool {
     });
     liars.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
     sim.run_for(secs(30));
-    sim.ask(wiped, |tag| Request::Vouch { tag, accept_loss: true });
     sim.run_for(secs(10));
     sim.crash(wiped, DiskFate::Kept);
     sim.run_for(secs(days * 24 * 3600));
@@ -473,14 +394,13 @@ fn outlasts_its_word(days: u64) -> bool {
 }
 
 #[test]
-fn nor_does_it_speak_at_first_hand() {
+fn a_seat_that_was_taken_back_with_a_false_log_erases_no_other() {
     assert!(outlasts_its_word(0));
 }
 
 #[test]
-#[should_panic(expected = "known issue 241: the true log is erased")]
-fn nor_does_it_speak_at_first_hand_a_week_later() {
-    assert!(outlasts_its_word(8), "known issue 241: the true log is erased");
+fn nor_does_it_a_week_later() {
+    assert!(outlasts_its_word(8));
 }
 
 #[test]
@@ -522,24 +442,24 @@ fn a_false_log_in_the_seat_of_a_disowned_one_dismisses_nobody() {
             seat(sim, dupe, ROOT) == Some(to)
         });
         sim.within(30, "it gives the island up", |sim| seat(sim, dupe, island).is_none());
-        take_seat_away(&mut sim, liars[0], dupe, ROOT, &[Lie::Dismiss(to)]);
         let forgery = Forgery { to: own, is_returned: true, ..log_of(&sim, liars[0], &seats, &[]) };
         tell(&mut sim, liars[0], dupe, island, [Lie::Forgery(shelf.clone(), forgery)]);
         sim.run_for(secs(2));
-        assert_eq!(seat(&sim, dupe, island), Some(own));
+        assert_eq!(seat(&sim, dupe, island), None);
         sim.crash(dupe, DiskFate::Kept);
     }
     liars.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
     FRIENDS.into_iter().for_each(|it| sim.restart(it));
     sim.run_for(secs(60));
-    assert!(has_true_log(&sim, FOUNDER, island, &before));
+    assert_eq!(seat(&sim, FOUNDER, island), before.map(|it| it.0));
+    assert_nothing_is_lost(sim, liars, "in the beginning");
 }
 
 #[test]
-fn an_old_copy_does_not_keep_a_member_from_copying_its_log_before_a_misled_fellow_replaces_it() {
+fn a_fellow_who_has_missed_an_action_passes_no_false_log_on() {
     let (mut sim, liars, island) = friends_and_liars();
     let (dupe, others) = (PeerNo(2), [FOUNDER, PeerNo(1)]);
-    // The true log and one empty entry. Each keeps a copy, so none bears another out.
+    // The true log and one empty entry.
     let (seats, shelf) = (seats_of(&sim, &FRIENDS, island), sim.shelf(FOUNDER, island));
     let harmless = Forgery { is_blank: false, entries: 1, epoch: Epoch(100), ..log_of(&sim, liars[0], &seats, &[]) };
     each_alone(&mut sim, |sim, friend| {
@@ -570,7 +490,7 @@ fn an_old_copy_does_not_keep_a_member_from_copying_its_log_before_a_misled_fello
 }
 
 #[test]
-fn a_false_cell_that_elects_a_coordinator_gives_way_once_the_liar_has_gone() {
+fn a_false_log_in_which_two_friends_vote_does_not_replace_the_true_one() {
     let (mut sim, liars, island) = friends_and_liars();
     let (seats, shelf) = (seats_of(&sim, &FRIENDS[1..], island), sim.shelf(FOUNDER, island));
     each_alone(&mut sim, |sim, friend| {
@@ -579,10 +499,47 @@ fn a_false_cell_that_elects_a_coordinator_gives_way_once_the_liar_has_gone() {
     });
     liars.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
     sim.run_for(secs(60));
-    FRIENDS.into_iter().for_each(|it| _ = sim.ask(it, |tag| Request::Vouch { tag, accept_loss: true }));
     let is_back = |sim: &mut Sim| {
         sim.run_for(secs(1));
         sim.is_in_play(FOUNDER) && sim.look(FOUNDER).view.chat.iter().any(|it| it.text == "in the beginning")
     };
     assert!(sim.run_until(secs(60), is_back), "the false cell stays");
+}
+
+/// She gives two a false log, and then dismisses them. The third has lost its disk.
+#[test]
+fn two_voters_who_were_lied_to_go_on_without_a_third_that_has_no_replica() {
+    let (mut sim, liars, island) = friends_and_liars();
+    let (wiped, others, invite) = (PeerNo(1), [FOUNDER, PeerNo(2)], sim.invite(liars[1]));
+    let (seats, shelf) = (seats_of(&sim, &others, island), sim.shelf(FOUNDER, island));
+    sim.crash(wiped, DiskFate::Empty);
+    others.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    for (friend, &(to, _)) in others.into_iter().zip(&seats) {
+        sim.restart(friend);
+        sim.run_for(secs(3));
+        let forgery = Forgery { to, ..log_of(&sim, liars[0], &seats, &[]) };
+        for lie in [Lie::Forgery(shelf.clone(), forgery), Lie::Dismiss(to)] {
+            tell(&mut sim, liars[0], friend, island, [lie]);
+            sim.run_for(secs(2));
+        }
+        sim.crash(friend, DiskFate::Kept);
+    }
+    sim.crash(liars[0], DiskFate::Kept);
+    others.into_iter().for_each(|it| sim.restart(it));
+    sim.restart_with(wiped, invite);
+    assert_nothing_is_lost(sim, liars, "in the beginning");
+}
+
+#[test]
+fn one_members_word_erases_none_of_its_fellows() {
+    let (mut sim, cell) = (world_of(5), ROOT);
+    let liar = sim.coordinator(cell).unwrap();
+    let (others, from) = (sim.all_but(&[liar]), seat(&sim, liar, cell).unwrap());
+    let before = seats_of(&sim, &others, cell);
+    for (&victim, &(to, _)) in others.iter().zip(&before) {
+        tell(&mut sim, liar, victim, cell, [Lie::DismissAs(from, to)]);
+    }
+    sim.run_for(secs(10));
+    assert_eq!(seats_of(&sim, &others, cell), before);
+    sim.assert_promises_kept();
 }

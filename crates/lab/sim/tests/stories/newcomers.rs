@@ -1,4 +1,4 @@
-//! Guests bring friends while a small world's regulars are away, and go for good. Nobody is left to bear a newcomer out.
+//! Guests bring friends while a small world's regulars are away, and go for good. Only certificates speak for a newcomer.
 
 use driftmoor_sim::Sim;
 use stage::PeerNo;
@@ -44,7 +44,7 @@ fn follow_many_newcomers(regulars: &[PeerNo]) {
     for _ in 0..7 {
         guest = hand_on_to_a_friend(&mut sim, guest, regulars);
     }
-    assert_eq!(peer::stored::all_set_aside(&sim.shelf(ANN, ROOT)).len(), 4);
+    assert_eq!(peer::stored::sleeping(&sim.shelf(ANN, ROOT)), []);
     sim.leave(guest);
     regulars.iter().for_each(|&it| sim.gets_through(20, it));
     sim.assert_promises_kept();

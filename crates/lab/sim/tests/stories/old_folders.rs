@@ -470,7 +470,8 @@ fn the_empty_one_of_two_voters_is_given_the_chunks_of_the_cell_that_would_admit_
 fn a_lone_voter_that_is_known_to_be_a_copy_waits_while_nobody_is_in_reach() {
     let mut sim = world_of(2);
     [BO, ANN].into_iter().for_each(|peer| sim.leave(peer));
-    clone_disk(&mut sim, ANN);
+    sim.crash_leaving(ANN, DiskFate::Kept, |_| Guard { copied: true, ..Guard::default() });
+    sim.restart(ANN);
     sim.run_for(secs(120));
     assert!(matches!(sim.say(ANN, "alone"), Outcome::Refused { .. }));
     assert_eq!(sim.status(ANN).restored, Some(Restored::Copied));

@@ -230,11 +230,11 @@ fn the_hosts_of_a_frozen_cell_do_not_give_way_to_a_former_member() {
     let seats = |sim: &Sim| Vec::from_iter(sim.peers().map(|peer| replica(sim, peer, cell).map(|it| it.0)));
     let (before, lineage) = (seats(&sim), sim.lineage(liar).unwrap().chain());
     for _ in 0..90 {
-        for victim in
-            Vec::from_iter(sim.all_but(&[&voters[2..], &[first, liar]].concat()).iter().map(|it| sim.contact(*it)))
-        {
+        for victim in sim.all_but(&[&voters[2..], &[first, liar]].concat()) {
+            let (member, victim) =
+                (replica(&sim, victim, cell).map_or(wire::MemberId(1), |it| it.0), sim.contact(victim));
             let claims = [Lie::Lineage(lineage.clone()), Lie::Fenced, Lie::Coordinating { with: Vec::new() }];
-            let proofs = [Lie::Referred(own.clone()), Lie::Referred(stolen.clone())];
+            let proofs = [Lie::Credentials(member, own.clone()), Lie::Credentials(member, stolen.clone())];
             let lies = claims.into_iter().chain(proofs).chain([Lie::LostSeatIn(own.clone())]);
             sim.tamper(liar, |peer| lies.for_each(|lie| peer.lie(victim, cell, lie)));
         }

@@ -11,6 +11,8 @@ use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
 use wire::{Blob, CellId, ChunkRef, Hash, Invite, MemberId};
 
+use crate::impositions::{unborn, wide_world_of};
+use crate::pretenders::tell;
 use crate::small_worlds::world_of;
 use crate::telling::{Telling, secs};
 
@@ -79,7 +81,7 @@ fn after_an_expulsion() -> (Sim, Vec<CellId>, PeerNo) {
 #[test]
 fn an_expelled_peer_cannot_have_replicas_given_up_by_passing_for_their_group() {
     let (sim, cells, rogue) = after_an_expulsion();
-    lie_to_each_alone(sim, &cells, rogue, |_| vec![Lie::Superseded]);
+    lie_to_each_alone(sim, &cells, rogue, |member| vec![Lie::Superseded(member)]);
 }
 
 #[test]
@@ -96,7 +98,7 @@ fn nor_can_a_guest_who_has_no_seat() {
     FRIENDS.into_iter().for_each(|friend| sim.crash(friend, DiskFate::Kept));
     let guest = sim.join_with(invite);
     sim.within(20, "it goes ahead on its long invite", |sim| sim.admission(guest) == Admission::Admitted);
-    lie_to_each_alone(sim, &cells, guest, |_| vec![Lie::Superseded, Lie::Invite]);
+    lie_to_each_alone(sim, &cells, guest, |member| vec![Lie::Superseded(member), Lie::Invite]);
 }
 
 #[test]
@@ -172,7 +174,7 @@ fn a_former_member_cannot_fill_a_fellows_disk_with_the_chunks_of_a_snapshot() {
     assert_eq!(sim.status(FOUNDER).chunk_bytes, before);
 }
 
-/// Returns a friend who has set its replica of the cell aside, and whose replica that was.
+/// Returns a friend whose replica of the cell has given way to a new seat, and whose replica that was.
 fn give_way() -> (Sim, CellId, PeerNo, MemberId) {
     let (mut sim, cell) = (Sim::story("peers.online = 12\nworld.cells_per_peer = 0.25\nworld.cell_kb = 10"), CellId(0));
     let friend = sim.voters(cell)[0];
@@ -195,31 +197,25 @@ fn give_way() -> (Sim, CellId, PeerNo, MemberId) {
     (sim, cell, friend, old)
 }
 
-/// For all that the friend can tell, the first to speak for the group has made it up, and seated the others too.
 #[test]
-fn a_whole_group_of_new_members_does_not_bear_out_the_word_on_which_a_replica_was_set_aside() {
+fn a_log_that_has_given_way_goes_once_the_new_seat_has_certificates_that_lead_from_it() {
     let (mut sim, cell, friend, old) = give_way();
     (0..9).for_each(|_| _ = sim.join(friend));
     sim.within(90, "the group is whole", |sim| replica(sim, friend, cell).is_some_and(|it| it.1.voters.len() == 9));
     sim.run_for(secs(10));
-    assert_eq!(peer::stored::set_aside(&sim.shelf(friend, cell)), Some(old));
-}
-
-#[test]
-fn a_replica_that_gives_way_on_one_peers_word_is_set_aside_and_not_erased() {
-    let (mut sim, cell, friend, old) = give_way();
-    sim.crash(friend, DiskFate::Kept);
-    sim.restart(friend);
-    sim.gets_through(20, friend);
-    assert_eq!(peer::stored::set_aside(&sim.shelf(friend, cell)), Some(old));
+    assert!(!peer::stored::sleeping(&sim.shelf(friend, cell)).contains(&old));
     sim.assert_promises_kept();
 }
 
 #[test]
 fn a_snapshot_of_more_chunks_than_a_cell_can_have_is_not_looked_at_whoever_sends_it() {
-    let (mut sim, cell) = (world_of(3), CellId(0));
-    let (victim, (to, _)) = (sim.contact(FOUNDER), replica(&sim, FOUNDER, cell).unwrap());
+    // Only an empty seat takes a snapshot that has no certificate.
+    let mut sim = wide_world_of(3);
+    let cell = unborn(&sim, 1)[0];
+    let victim = sim.contact(FOUNDER);
     let fetches = |sim: &mut Sim, count: u32| {
+        let tape = sim.record(|sim| tell(sim, PeerNo(1), FOUNDER, cell, [Lie::Invite]));
+        let to = tape.iter().find_map(|(.., packet)| peer::hostile::seat_in(&packet.head)).unwrap();
         let junk = Blob::Bytes(count.to_le_bytes().to_vec().into());
         let others = (1..count)
             .map(|number| ChunkRef { hash: Hash::of(&[count, number].map(u32::to_le_bytes).concat()), len: 1 });
@@ -286,9 +282,9 @@ fn an_honest_peer_that_a_liar_has_seated_is_not_the_second_word_that_erases_a_re
     assert!(lie_until(&mut sim, dupe, &lies, &|sim| replica(sim, dupe, cell).is_some()), "the dupe is seated");
 
     sim.restart(host);
-    let lies = [Lie::Coordinating { with: vec![sim.contact(dupe)] }, Lie::Superseded];
+    let lies = [Lie::Coordinating { with: vec![sim.contact(dupe)] }, Lie::Superseded(old)];
     assert!(lie_until(&mut sim, host, &lies, &|sim| replica(sim, host, cell).is_none()), "the host believes the two");
-    assert_eq!(peer::stored::set_aside(&sim.shelf(host, cell)), Some(old));
+    assert_eq!(peer::stored::sleeping(&sim.shelf(host, cell)).pop(), Some(old));
 
     [liar, dupe, host].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
     voters.iter().for_each(|&voter| sim.restart(voter));
@@ -319,10 +315,10 @@ fn nor_is_it_erased_if_the_liar_passes_for_the_cells_custodian_too() {
     assert!(lie_until(&mut sim, dupe, cell, &lies, &|sim| replica(sim, dupe, cell).is_some()), "the dupe is seated");
 
     sim.restart(host);
-    let lies = [Lie::Coordinating { with: vec![sim.contact(dupe)] }, Lie::Superseded];
+    let lies = [Lie::Coordinating { with: vec![sim.contact(dupe)] }, Lie::Superseded(old)];
     assert!(lie_until(&mut sim, host, cell, &lies, &|sim| replica(sim, host, cell).is_none()), "it believes the two");
     let lies = [Lie::Coordinating { with: Vec::new() }, Lie::Succeeded(cell)];
-    let is_erased = |sim: &Sim| peer::stored::set_aside(&sim.shelf(host, cell)) != Some(old);
+    let is_erased = |sim: &Sim| peer::stored::sleeping(&sim.shelf(host, cell)).pop() != Some(old);
     assert!(!lie_until(&mut sim, host, custodian, &lies, &is_erased), "it is erased");
 
     [liar, dupe, host].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
@@ -330,16 +326,17 @@ fn nor_is_it_erased_if_the_liar_passes_for_the_cells_custodian_too() {
     sim.within(10, "it is taken up", |sim| replica(sim, host, cell).is_some_and(|(member, _)| member == old));
 }
 
-/// A host is away while its groups go on. Returns how many replicas it had, and how many it keeps aside once all have stopped.
-fn left_behind(is_among_strangers: bool) -> (usize, usize) {
+/// A host is away while its groups go on. Returns how many replicas it had, and how many sleep once all have stopped.
+fn left_behind(turnovers: usize) -> (usize, usize) {
     let mut sim = Sim::story("peers.online = 12\nworld.cells_per_peer = 3\nworld.cell_kb = 0");
-    let (away, others) = (PeerNo(5), sim.all_but(&[PeerNo(5)]));
+    let (away, mut others) = (PeerNo(5), sim.all_but(&[PeerNo(5)]));
     let old = Vec::from_iter(hosted(&mut sim, away).into_iter().map(|it| (it, replica(&sim, away, it).unwrap().0)));
     sim.crash(away, DiskFate::Kept);
     sim.run_for(secs(60));
     let mut inviter = others[0];
-    for &leaver in others.iter().filter(|_| is_among_strangers) {
+    for place in (0..others.len()).cycle().take(turnovers * others.len()) {
         inviter = sim.join(inviter);
+        let leaver = std::mem::replace(&mut others[place], inviter);
         sim.run_for(secs(10));
         sim.leave(leaver);
         sim.run_for(secs(10));
@@ -348,8 +345,9 @@ fn left_behind(is_among_strangers: bool) -> (usize, usize) {
     sim.restart_with(away, invite);
     let runs = |sim: &Sim, (cell, member)| replica(sim, away, cell).is_some_and(|it| it.0 == member);
     sim.within(400, "its orphans have stopped", |sim| !old.iter().any(|&it| runs(sim, it)));
-    sim.run_for(secs(5));
-    let kept = old.iter().filter(|it| peer::stored::set_aside(&sim.shelf(away, it.0)) == Some(it.1)).count();
+    // One that gave way to a new seat goes when the tour comes by.
+    sim.run_for(secs(25));
+    let kept = old.iter().filter(|it| peer::stored::sleeping(&sim.shelf(away, it.0)).pop() == Some(it.1)).count();
 
     sim.crash(away, DiskFate::Kept);
     sim.restart(away);
@@ -360,8 +358,8 @@ fn left_behind(is_among_strangers: bool) -> (usize, usize) {
 }
 
 #[test]
-fn orphans_leave_the_disk_if_their_fellows_have_gone_on_and_stay_aside_if_only_strangers_have() {
-    assert_eq!(left_behind(false).1, 0);
-    let (had, kept) = left_behind(true);
+fn orphans_leave_the_disk_if_a_chain_reaches_them_and_sleep_if_none_does() {
+    assert_eq!([0, 1].map(|turnovers| left_behind(turnovers).1), [0, 0]);
+    let (had, kept) = left_behind(4);
     assert!(had > 16 && kept == had, "{kept} of {had}");
 }

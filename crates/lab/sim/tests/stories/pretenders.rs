@@ -159,25 +159,18 @@ fn a_former_member_erases_nothing_by_a_snapshot_that_names_it_and_a_dismissal() 
     let cell = world_of(3).cell_of(FOUNDER).unwrap();
     let mut sim = misled_friends(cell, true);
     assert!(FRIENDS.iter().all(|&friend| replica(&sim, friend, cell).is_some_and(|it| it.1.voters.len() == 3)));
-    // For all that they can tell, the liar's group was true, and they have forgotten what they did in it.
-    for status in FRIENDS.map(|friend| sim.status(friend)) {
-        assert!(status.hosted.iter().any(|it| it.cell == cell && it.role == api::Role::Unconfirmed));
-    }
-    for friend in FRIENDS {
-        sim.ask(friend, |tag| Request::Vouch { tag, accept_loss: true });
-    }
     sim.gets_through(30, FOUNDER);
     assert_eq!(sim.look(FOUNDER).view.chat[0].text, "in the beginning");
 }
 
 #[test]
-fn friends_who_have_all_been_misled_do_not_bear_each_other_out() {
+fn nor_does_any_of_them_take_that_snapshot() {
     let (sim, cell) = (misled_friends(CellId(0), false), CellId(0));
-    assert!(FRIENDS.iter().all(|&friend| peer::stored::set_aside(&sim.shelf(friend, cell)).is_some()));
+    assert!(FRIENDS.iter().all(|&friend| replica(&sim, friend, cell).is_some_and(|it| it.1.voters.len() == 3)));
 }
 
 #[test]
-fn a_member_that_catches_up_from_a_true_newcomer_keeps_its_old_log_only_until_a_fellow_bears_that_out() {
+fn a_member_that_catches_up_from_a_true_newcomer_needs_no_fellow_to_bear_that_out() {
     let (mut sim, cell, away) = (world_of(3), CellId(0), PeerNo(2));
     sim.crash(away, DiskFate::Kept);
     let newcomers = [(); 2].map(|()| sim.join(FOUNDER));
@@ -186,11 +179,10 @@ fn a_member_that_catches_up_from_a_true_newcomer_keeps_its_old_log_only_until_a_
     sim.run_for(secs(10));
     sim.leave(PeerNo(1));
     sim.run_for(secs(10));
-    let is_kept = |sim: &mut Sim| peer::stored::set_aside(&sim.shelf(away, cell)).is_some();
+    let seat = replica(&sim, away, cell).unwrap().0;
     sim.restart(away);
-    sim.within(60, "it keeps its old log", is_kept);
-    sim.restart(FOUNDER);
-    sim.within(60, "it has no more need of that", |sim| !is_kept(sim));
+    sim.within(60, "it votes again", |sim| sim.voters(cell).contains(&away));
+    assert_eq!((replica(&sim, away, cell).unwrap().0, peer::stored::sleeping(&sim.shelf(away, cell))), (seat, vec![]));
     sim.assert_promises_kept();
 }
 

@@ -23,7 +23,7 @@ fn cells_that_are_short_of_several_voters_are_repaired_ahead_of_the_backlog() {
             most_at_once = most_at_once.max(at_most(&sim, 6));
         }
     }
-    assert!(most_at_once >= 10);
+    assert!(most_at_once >= 10, "only {most_at_once}");
     sim.within(30, "no cell is three voters short", |sim| at_most(sim, 6) == 0);
     assert!(at_most(&sim, 8) > cells.len() / 2, "there was no backlog to get ahead of");
     sim.assert_promises_kept();

@@ -199,6 +199,10 @@ impl Telling for Sim {
             let (source, destination) = (self.coordinator(from), self.coordinator(to));
             if source != destination && [source, destination].iter().all(|it| it.is_some_and(|it| it != traveller)) {
                 (0..2).for_each(|_| self.saves(traveller, Action::Gather { node: None }));
+                // A seeded world's first handovers may have come meanwhile.
+                if (self.coordinator(from), self.coordinator(to)) != (source, destination) {
+                    continue;
+                }
                 let items = self.sight(traveller).expect("it is in play").satchel.all().map(|item| item.id).collect();
                 return Journey { traveller, from, to, crossing: Action::Cross { direction }, items };
             }

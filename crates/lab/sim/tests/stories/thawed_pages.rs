@@ -1,14 +1,16 @@
 //! Thaws of a cell with a page that is damaged wherever it is a file, and that only some voters' logs can make again.
 
-use driftmoor_sim::Sim;
+use driftmoor_sim::{Sim, Verdict};
 use peer::stored;
 use rules::Action;
 use stage::PeerNo;
-use stage::scenario::Direction;
 use wire::{CellId, Data, Epoch, Hash, Index};
 
+use crate::forgeries::is_of_kind;
 use crate::telling::{Telling, secs};
 use crate::thaws::{all_have, has_given_way, power_cut, ward};
+
+const MAJORITYS_SIGNATURES: usize = 5 * 64;
 
 struct Frozen {
     sim: Sim,
@@ -18,44 +20,66 @@ struct Frozen {
     voters: Vec<PeerNo>,
 }
 
+/// A checkpoint is due once the log is as long as the last. This stops less than one long write short of that.
+fn fill_log(sim: &mut Sim, cell: CellId, player: PeerNo) {
+    let voter = sim.voters(cell)[0];
+    let room = |sim: &Sim| {
+        let lengths = Vec::from_iter(sim.shelf(voter, cell).iter().map(|(_, record)| record.len()));
+        (2 * lengths.iter().max().unwrap()).saturating_sub(lengths.iter().sum())
+    };
+    while room(sim) > 12_000 {
+        (0..8).for_each(|_| _ = sim.send(player, Action::Say { text: "la".repeat(120) }));
+        sim.run_for(secs(1) / 2);
+    }
+}
+
+fn end_of_log(sim: &Sim, voter: PeerNo, cell: CellId) -> (Epoch, Index) {
+    stored::logged_audit(&rules::Driftmoor, sim.population().world(), &sim.shelf(voter, cell)).unwrap().0
+}
+
 impl Frozen {
-    /// So many voters outlast the others and write a checkpoint. If the first is to be ahead, it is the coordinator.
+    /// So many voters hear that a checkpoint is agreed, of whom the first is the coordinator.
     fn new(checkpoints: usize, is_ahead: bool) -> Self {
         let world = "peers.online = 90\nworld.cells_per_peer = 0.1\nworld.thaws = true";
         let mut sim = Sim::story(&format!("{world}\nplayers.actions_per_s = 0\nplayers.zipf = 0"));
         sim.run_for(secs(10));
         let (cell, player) = ward(&mut sim);
-        let mut voters = sim.voters(cell);
-        voters.sort_by_key(|&voter| (Some(voter) == sim.coordinator(cell)) != is_ahead);
         let named = |sim: &Sim, voter| stored::chunks(&sim.shelf(voter, cell)).unwrap();
-        let write = |sim: &mut Sim, len| sim.saves(player, Action::Write { data: Data(vec![7; len].into()) });
-        // The checkpoint after these is so big that the next is due only when the cell falls asleep.
-        (0..4).for_each(|_| write(&mut sim, 16_000));
+        let write = |sim: &mut Sim| sim.saves(player, Action::Write { data: Data(vec![7; 16_000].into()) });
+        (0..4).for_each(|_| write(&mut sim));
         sim.run_for(secs(8));
-        let before = named(&sim, voters[0]);
-        write(&mut sim, 2000);
-        // Followers are slow to learn that an entry is committed. Behind a coordinator, they never do.
-        sim.run_for(if is_ahead { secs(1) / 3 } else { secs(3) });
-        power_cut(&mut sim, &voters[checkpoints..]);
-        let cuts = Vec::from_iter(voters[1..checkpoints].iter().map(|&it| sim.partition(&[it], Direction::Both)));
+        fill_log(&mut sim, cell, player);
+        let mut voters = sim.voters(cell);
+        voters.sort_by_key(|&voter| Some(voter) != sim.coordinator(cell));
+        let (before, deaf) = (named(&sim, voters[0]), voters[checkpoints..].to_vec());
+        sim.intercept(move |_, _, to, packet| {
+            let is_verdict = packet.head.len() > MAJORITYS_SIGNATURES && is_of_kind(packet, "Body Checkpoint");
+            if is_verdict && deaf.contains(&to) { Verdict::Drop } else { Verdict::Pass }
+        });
+        // It seals the page, and makes a checkpoint due.
+        write(&mut sim);
+        // Followers write down that an entry is committed only with the next. Behind a coordinator, they never do.
+        sim.run_for(if is_ahead { secs(1) / 2 } else { secs(7) / 2 });
+        let are_level =
+            |sim: &mut Sim| voters.iter().all(|it| end_of_log(sim, *it, cell) == end_of_log(sim, voters[0], cell));
+        sim.within(5, "the logs are equal", |sim| is_ahead || are_level(sim));
+        power_cut(&mut sim, &voters[1..]);
         if is_ahead {
             sim.send(player, Action::Say { text: "one more".into() });
+            sim.run_for(secs(1) / 3);
         }
+        power_cut(&mut sim, &voters[..1]);
+        sim.intercept(|_, _, _, _| Verdict::Pass);
         let new = |sim: &Sim, voter| named(sim, voter).into_iter().find(|it| !before.contains(it));
-        sim.within(30, "checkpoints name the page", |sim| {
-            voters[..checkpoints].iter().all(|it| new(sim, *it).is_some())
-        });
-        power_cut(&mut sim, &voters[..checkpoints]);
-        cuts.into_iter().for_each(|cut| sim.mend(cut));
-        assert!(voters[checkpoints..].iter().all(|it| new(&sim, *it).is_none()), "the scene is not set");
+        let are_set = |(place, voter): (usize, &PeerNo)| new(&sim, *voter).is_some() == (place < checkpoints);
+        assert!(voters.iter().enumerate().all(are_set), "the scene is not set");
         let page = new(&sim, voters[0]).unwrap().hash;
         voters.iter().for_each(|voter| sim.damage(*voter, page));
         Self { sim, cell, page, voters }
     }
 
     fn end_of_log(&self, place: usize) -> (Epoch, Index) {
-        let shelf = self.sim.shelf(self.voters[place], self.cell);
-        stored::logged_audit(&rules::Driftmoor, self.sim.population().world(), &shelf).unwrap().0
+        end_of_log(&self.sim, self.voters[place], self.cell)
     }
 
     fn restart(&mut self, places: &[usize]) {

@@ -13,7 +13,7 @@ use crate::thaws::{ROOT, wards_of_root};
 const BOND: u64 = 10;
 
 #[test]
-fn a_founder_sets_its_old_replica_aside_and_is_still_bound_if_it_takes_that_up_again() {
+fn a_founders_old_log_sleeps_and_is_still_bound_if_it_wakes() {
     let (mut sim, cell) = world();
     let voters = sim.voters(cell);
     let seats = Vec::from_iter(voters.iter().map(|&voter| (voter, group_at(&sim, voter, cell).unwrap().0)));
@@ -25,13 +25,18 @@ fn a_founder_sets_its_old_replica_aside_and_is_still_bound_if_it_takes_that_up_a
     sim.run_for(secs(10));
     let has_new_seat = |&&(voter, old): &&_| group_at(&sim, voter, cell).is_some_and(|(seat, _)| seat != old);
     let &(founder, old) = seats.iter().find(has_new_seat).expect("the scene is not set");
-    assert_eq!(stored::set_aside(&sim.shelf(founder, cell)), Some(old));
+    assert_eq!(stored::sleeping(&sim.shelf(founder, cell)), [old]);
 
     kill(&mut sim, &[founder]);
     sim.run_for(secs(20));
     sim.restart(founder);
+    sim.within(20, "its new seat goes", |sim| group_at(sim, founder, cell).is_none());
+    let successors = sim.voters(cell);
+    kill(&mut sim, &[&successors[..], &[founder]].concat());
+    sim.restart(founder);
     sim.within(20, "it takes it up", |sim| group_at(sim, founder, cell).is_some_and(|(seat, _)| seat == old));
     assert!(sim.shelf(founder, cell).iter().any(|(key, _)| key.slot == BOND));
+    restart(&mut sim, &successors);
     sim.within(120, "it goes", |sim| group_at(sim, founder, cell).is_none_or(|(seat, _)| seat != old));
     sim.assert_promises_kept();
 }

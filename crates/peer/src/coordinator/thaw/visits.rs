@@ -9,7 +9,7 @@ use super::{ASK_AGAIN, HOLDERS, VISIT_EVERY, Waking, Ward};
 use crate::Rare;
 use crate::cell::{Claim, Contents, Founding, Promise, Thaw, ThawCommand};
 use crate::coordinator::Desk;
-use crate::message::{DepositTalk, Message, Referrals};
+use crate::message::{DepositTalk, Message};
 use crate::net::Net;
 use crate::placement::Spread;
 use crate::sizes::GROUP_SIZE;
@@ -161,10 +161,8 @@ impl Ward {
             desk.env.routes.warm(&mut desk.env.net, cell);
         }
         let sources: Vec<_> = founders.chain(callers).collect();
-        let mandate = &desk.state.custody.successors.get(&cell)?.mandate;
         for founder in needed {
-            let referrals = Referrals::by_mandate(&desk.env.net, cell, mandate, founder.id);
-            let wake = DepositTalk::Wake { founding: founding.clone(), sources: sources.clone(), referrals };
+            let wake = DepositTalk::Wake { founding: founding.clone(), sources: sources.clone() };
             desk.env.net.send(&founder, Message::Deposit { ward: cell, custodian, talk: Box::new(wake) });
         }
         None

@@ -17,7 +17,7 @@ use super::strained::{STRAINED_COST, Strained};
 use super::votes::{self, loss};
 use crate::coordinator::Coordinator;
 use crate::env::Env;
-use crate::message::{OfferTalk, Referrals};
+use crate::message::OfferTalk;
 use crate::net::{EXPELLED_COST, Net, Peers};
 use crate::sizes::{CROWD, GROUP_SIZE, LARGE_CROWD};
 
@@ -75,19 +75,12 @@ pub(in crate::host) struct MembershipController {
 impl MembershipController {
     /// `orphans` players have lost their coordinator. If they are a crowd, the members have long measured themselves,
     /// and whoever happened to win the election makes way for a better one at once.
-    pub fn new(
-        now: Time,
-        cell: CellId,
-        epoch: Epoch,
-        orphans: usize,
-        referrals: Referrals,
-        overrun_at: Option<Time>,
-    ) -> Self {
+    pub fn new(now: Time, cell: CellId, epoch: Epoch, orphans: usize, overrun_at: Option<Time>) -> Self {
         let (handover_at, crowd_round) = if orphans >= CROWD { (now, now) } else { (now + SETTLE_IN, Time(0)) };
         Self {
             cell,
             epoch,
-            recruiter: Recruiter::new(now, cell, referrals),
+            recruiter: Recruiter::new(now, cell),
             strained: Strained::default(),
             compare: false,
             handover_at,

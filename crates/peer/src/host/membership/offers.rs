@@ -8,9 +8,9 @@ use crate::cell::tree;
 use crate::chunks::Source;
 use crate::disk::Waiter;
 use crate::env::Env;
-use crate::host::recovery::orphans::is_needed_at_once;
+use crate::host::recovery::orphans::{ask_about_history, is_needed_at_once};
 use crate::host::{Host, newborn};
-use crate::message::{Comparison, Message, OfferTalk, RouteTalk, SeatTalk};
+use crate::message::{Message, OfferTalk, RouteTalk, SeatTalk};
 use crate::sizes::ENDANGERED;
 
 /// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
@@ -53,14 +53,13 @@ impl Host {
                 );
             }
             SeatTalk::PollCandidate { .. } if willing => env.net.send(&from, Message::Offer(cell, OfferTalk::Full)),
-            SeatTalk::Invite { chunks, mut voters, ahead, tick, referrals }
+            SeatTalk::Invite { chunks, mut voters, ahead, tick }
                 if willing
                     && self.may_copy(env, cell, &chunks)
                     && self.bequests.admit_chunks(env, from.id, &chunks) =>
             {
                 voters.truncate(Configuration::MAX);
                 self.seats.on_invite(env, cell, from, chunks, Source { holders: voters, ahead }, tick);
-                self.seats.note_referrals(cell, referrals);
             }
             SeatTalk::PollCandidate { .. } | SeatTalk::Invite { .. } => {
                 // If we have a replica, the group seems not to count it. Or it is another group.
@@ -71,7 +70,7 @@ impl Host {
                         env.routes.warm(&mut env.net, cell);
                         env.net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, config: Index(0) }));
                     }
-                    env.net.send(&from, Message::Compare(cell, Comparison::History(replica.group.position())));
+                    ask_about_history(&mut env.net, &from, cell, &replica.group);
                 }
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling));
             }

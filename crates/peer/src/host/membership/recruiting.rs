@@ -13,7 +13,7 @@ use wire::{CellId, Contact, MemberId, PeerId, Tick, Time};
 
 use super::offers::WITHOUT_CHUNKS;
 use super::votes::{electorate, loss};
-use crate::message::{Message, OfferTalk, Referrals, SeatTalk};
+use crate::message::{Message, OfferTalk, SeatTalk};
 use crate::net::{Net, Peers, Quest};
 use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread, WIDER_NEIGHBOURHOOD};
 use crate::sizes::{ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD};
@@ -40,8 +40,6 @@ const ROUNDS_BETWEEN_LOOKUPS: u32 = 30;
 
 pub(in crate::host) struct Recruiter {
     cell: CellId,
-    /// Our own.
-    pub referrals: Referrals,
     search: Search,
     fruitless: u32,
     /// Peers have appeared since the search began.
@@ -87,11 +85,10 @@ struct Recruit {
 }
 
 impl Recruiter {
-    pub fn new(now: Time, cell: CellId, referrals: Referrals) -> Self {
+    pub fn new(now: Time, cell: CellId) -> Self {
         let (search, recruits) = (Search::NotBefore(now), Vec::new());
         Self {
             cell,
-            referrals,
             search,
             fruitless: 0,
             is_outdated: false,
@@ -455,9 +452,7 @@ impl Recruiter {
                 if recruit.is_for_crowd && voters.iter().filter(|it| is_free(it)).count() > voters.len() / 2 {
                     voters.retain(is_free);
                 }
-                let referrals = self.referrals.passed_on(net, self.cell, group, recruit.contact.id);
-                let invite =
-                    SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, ahead, tick, referrals };
+                let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, ahead, tick };
                 net.send(&recruit.contact, Message::Seat(self.cell, invite));
             }
             place += usize::from(!lost);

@@ -14,8 +14,7 @@ use crate::cell::Clock;
 use crate::chunks::Source;
 use crate::disk::Waiter;
 use crate::env::Env;
-use crate::host::recovery::referrals::referrals_key;
-use crate::message::{Message, OfferTalk, Referrals};
+use crate::message::{Message, OfferTalk};
 use crate::sizes::{ENDANGERED, SHED_FLOOR};
 use crate::{Edit, Key};
 
@@ -48,7 +47,6 @@ struct Invited {
     chunks: Vec<ChunkRef>,
     clock: Clock,
     until: Time,
-    referrals: Referrals,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -146,23 +144,7 @@ impl Seats {
             env.net.send(&inviter, Message::Offer(cell, OfferTalk::Copying));
         }
         env.chunks.gather(&mut env.net, cell, &chunks, source, inviter.id);
-        let (until, referrals) = (now + INVITATION, Referrals::default());
-        self.invited.insert(cell, Invited { seat, inviter, chunks, clock, until, referrals });
-    }
-
-    /// Those that came with the last invitation.
-    pub fn note_referrals(&mut self, cell: CellId, referrals: Referrals) {
-        if let Some(invited) = self.invited.get_mut(&cell).filter(|_| referrals.is_sound()) {
-            invited.referrals = referrals;
-        }
-    }
-
-    /// Writes them down beside the replica that fills `seat`, and returns them.
-    pub fn keep_referrals(&self, env: &mut Env, cell: CellId, seat: MemberId) -> Referrals {
-        let invited = self.invited.get(&cell).filter(|invited| invited.seat == seat);
-        let referrals = invited.map(|invited| invited.referrals.clone()).unwrap_or_default();
-        referrals.record().into_iter().for_each(|record| env.disk.edit(Edit::Put(referrals_key(cell), record)));
-        referrals
+        self.invited.insert(cell, Invited { seat, inviter, chunks, clock, until: now + INVITATION });
     }
 
     pub fn on_copied(&self, env: &mut Env, cell: CellId) {

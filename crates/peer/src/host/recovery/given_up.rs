@@ -7,14 +7,15 @@
 //! that birth. Its seats are not taken back, and no route leads to it, so it is born anew.
 
 use group::{Era, Position};
-use wire::{CellId, Contact, Epoch};
+use wire::{CellId, Contact, Epoch, MemberId};
 
-use super::orphans::{Ground, Teller};
+use super::orphans::ask_about_history;
+use super::sleeping::Reason;
 use crate::cell::{Applied, State, tree};
 use crate::env::Env;
 use crate::host::Host;
 use crate::host::replica::Replica;
-use crate::message::{Comparison, Hint, Message};
+use crate::message::{Ancestry, Comparison, Hint, Message};
 
 impl Replica {
     /// Looks at the committed state without waking the cell.
@@ -86,34 +87,45 @@ impl Host {
         if let Some(replica) = self.replicas.get(&cell)
             && let Some(later) = self.birth_given_up(env, cell, replica.group.era())
             && env.net.is_tiny_world()
+            && self.has_room_to_sleep(cell)
             && replica.read(env, |state| state.has_been_entered_since(later)) == Some(false)
         {
-            self.retire(env, cell, Teller::stranger(env.net.me.id), Ground::Disowned(replica.group.era()));
+            self.put_to_sleep(env, cell, Reason::Disowned);
             env.routes.forget(&mut env.net, cell);
         }
         for child in tree::children(&env.net.world, cell).map(CellId) {
-            if let Some(era) = self.disowned(child)
+            if let Some((_, log)) = self.disowned(child)
                 && let Some(parent) = self.replicas.get(&cell).filter(|it| it.group.coordinator().is_some())
-                && self.birth_given_up(env, child, era).is_none()
+                && self.birth_given_up(env, child, log.era()).is_none()
                 && parent.read(env, |state| state.children.contains_key(&child)) == Some(true)
             {
-                self.take_up_next(env, child);
+                self.wake_the_disowned(env, child);
             }
         }
     }
 
     /// `theirs` is not in our history. Only the one with the later era says what follows, and only if its group works.
-    pub(super) fn on_other_history(&mut self, env: &mut Env, other: Contact, cell: CellId, theirs: Position) {
+    pub(super) fn on_other_history(
+        &mut self,
+        env: &mut Env,
+        other: Contact,
+        cell: CellId,
+        theirs: Position,
+        member: MemberId,
+    ) {
         env.report_fork(cell, other);
         let group = &self.replicas[&cell].group;
-        let (ours, their_era) = (group.position(), Era::of(theirs.epoch));
-        let answer = match Era::of(ours.epoch) {
-            era if era < their_era => Comparison::History(ours),
-            era if era > their_era && group.coordinator().is_some() => {
-                Comparison::Compatible { lacked: Vec::new(), seat: None, is_secondhand: true }
-            }
-            _ => return,
-        };
-        env.net.send(&other, Message::Compare(cell, answer));
+        let (ours, theirs) = (Era::of(group.position().epoch), Era::of(theirs.epoch));
+        if ours < theirs {
+            ask_about_history(&mut env.net, &other, cell, group);
+        } else if ours > theirs && group.coordinator().is_some() {
+            let answer = Comparison::Later {
+                member,
+                ancestry: Ancestry::GivenUp,
+                proof: Default::default(),
+                lacked: Vec::new(),
+            };
+            env.net.send(&other, Message::Compare(cell, answer));
+        }
     }
 }

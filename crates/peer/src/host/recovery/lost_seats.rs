@@ -1,12 +1,13 @@
 //! Seats whose replicas this peer has lost, with a damaged log or to an old backup, and that their groups cannot do without.
-//! `group/src/reclaim.rs` has the rule. An old backup may hold a replica for an earlier seat, which is then set aside.
+//! `group/src/reclaim.rs` has the rule. An old backup may hold a replica for an earlier seat, which then sleeps.
 
 use std::collections::VecDeque;
 
 use group::{Configuration, Doubt, Era, Group, LogSnapshot};
 use wire::{CellId, Contact, Hash, Index, MemberId, PeerId};
 
-use super::orphans::{Ground, ORPHANED, Teller};
+use super::orphans::ORPHANED;
+use super::sleeping::Reason;
 use crate::cell::Clock;
 use crate::env::Env;
 use crate::host::Host;
@@ -68,13 +69,12 @@ impl Host {
     pub(in crate::host) fn reclaim(&mut self, env: &mut Env, from: Contact, cell: CellId, message: &group::Message) {
         let Some(snapshot) = self.returned_seat(env, from, cell, message) else { return };
         let (now, rng) = (env.net.now, env.net.rng.fork());
-        if let Some(group) = Group::reclaim(now, message.addressee(), snapshot.clone(), rng, env.planted) {
-            // Even a member may only be passing on what a stranger gave it.
-            self.retire(env, cell, Teller::stranger(from.id), Ground::Displaced);
+        if let Some(group) =
+            Group::reclaim(now, message.addressee(), snapshot.clone(), env.net.signer(cell), rng, env.planted)
+        {
+            self.put_to_sleep(env, cell, Reason::Superseded);
             self.insert(env, cell, group, Clock::new(now));
-            self.note_returned_seat(env, cell);
             self.seats.vacate(env, cell);
-            self.ask_for_referrals(&mut env.net, cell);
         }
     }
 
@@ -96,6 +96,8 @@ impl Host {
             is_idle && is_heard && group.may_be_followed_by(message)
         };
         self.replicas.get(&cell).is_none_or(|replica| may_be_left_over(&replica.group))
+            && self.may_sleep(cell)
+            && !self.is_asleep(cell, message.addressee())
             && !self.seats.is_unfilled(cell, message.addressee())
             && self.former.applied_since(cell, Era::of(message.epoch())).is_none_or(|applied| applied < config)
     }

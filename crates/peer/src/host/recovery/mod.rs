@@ -4,5 +4,5 @@ pub(super) mod given_up;
 pub(super) mod lost_seats;
 pub(super) mod orphans;
 pub(super) mod poll;
-pub(super) mod referrals;
+pub(super) mod sleeping;
 pub(super) mod unborn;

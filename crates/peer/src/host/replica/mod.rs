@@ -1,7 +1,6 @@
 //! One cell on one peer: its group, its state while it is awake, and, on the coordinator, those who tend it.
 
-mod consistency;
-mod divergence;
+mod checkpoints;
 mod outputs;
 mod sleep;
 mod stale_read;
@@ -14,19 +13,16 @@ use link::Condition;
 use protocol::Hosted;
 use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 
-use self::consistency::Consistency;
 use self::stalls::Pulse;
 use super::leadership::ousting::Ousting;
 use super::leadership::standby::Standby;
 use super::membership::controller::MembershipController;
-use super::recovery::orphans::{Precaution, Teller};
 use super::storage::new_chunks::NewChunks;
 use crate::cell::{Applied, Clock, DeferredApply, State};
 use crate::chunks::Source;
 use crate::coordinator::{Coordinator, Desk};
 use crate::disk::Waiter;
 use crate::env::Env;
-use crate::message::Referrals;
 use crate::net::{Net, Peers};
 use crate::sizes::{CROWD, SMALL_WORLD};
 use crate::{Edit, Note, Rare};
@@ -61,12 +57,9 @@ pub(super) struct Replica {
     /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
     pub wanted_by: Option<Box<Contact>>,
     /// The last to say that its group has gone on without it.
-    pub superseded_by: Option<Box<Teller>>,
-    pub precaution: Option<Box<Precaution>>,
+    pub superseded_by: Option<Box<PeerId>>,
     /// How often the tour has come by, for [taking turns](super::Host::look_for_kin) as an orphan.
     pub tours: u32,
-    pub referrals: Referrals,
-    consistency: Consistency,
     /// The members whose health we watch, and the chunks that we have pinned.
     partners: Vec<PeerId>,
     pinned: ChunkList,
@@ -96,7 +89,6 @@ struct Awake {
 struct Deferring {
     deferred: DeferredApply,
     active: Time,
-    log_bytes: usize,
     gauge_at: usize,
 }
 
@@ -122,10 +114,7 @@ impl Replica {
             overrun_at: None,
             wanted_by: None,
             superseded_by: None,
-            precaution: None,
             tours: 0,
-            referrals: Referrals::default(),
-            consistency: Consistency::default(),
             partners: Vec::new(),
             pinned: ChunkList::default(),
             ousting: Ousting::default(),
@@ -145,7 +134,7 @@ impl Replica {
         self.drop_controller(env);
         self.partners.iter().for_each(|&partner| env.net.release(partner));
         env.chunks.unpin(env.net.now, &self.chunks());
-        env.disk.edit(Edit::Erase { shelf: self.cell.0, slots: 0..u64::MAX });
+        env.disk.edit(Edit::Erase { shelf: self.cell.0, slots: 0..group::records::BEYOND.start });
     }
 
     /// Prefetches what driving it will need.
@@ -263,7 +252,7 @@ impl Replica {
         } else if !env.chunks.losses.due(now, self.cell).is_empty() {
             self.mend(env);
         }
-        if self.group.applied().0 - self.group.checkpoint().index.0 > MAX_ASLEEP_ENTRIES && !self.is_awake() {
+        if self.group.applied().0 - self.group.checkpoint().index.0 > MAX_ASLEEP_ENTRIES && self.controller.is_some() {
             self.rouse(env, self.group.applied());
         }
         let crowd = self.crowd();

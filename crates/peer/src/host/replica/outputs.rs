@@ -8,8 +8,9 @@ use super::{FIRST_GAUGE, Replica, log_bytes};
 use crate::cell::Applied;
 use crate::env::Env;
 use crate::host::membership::controller::MembershipController;
-use crate::host::recovery::orphans::rests_on_hearsay;
-use crate::message::{Comparison, Message};
+use crate::host::recovery::orphans::ask_about_history;
+use crate::io::diverged_key;
+use crate::message::Message;
 use crate::{Edit, Key, Note, Rare};
 
 /// With this many voters an entry waits for a lost packet only if four are lost at once, so the transport need not
@@ -25,13 +26,7 @@ impl Replica {
                 env.net.links.anticipate(to.id);
             }
         }
-        for mut output in outputs.drain(..) {
-            if let Output::Send(to, message) = &mut output
-                && (self.precaution.as_ref().is_some_and(|it| it.is_secondhand_to(to.id))
-                    || message.is_dismissal() && rests_on_hearsay(&self.group))
-            {
-                message.mark_as_secondhand();
-            }
+        for output in outputs.drain(..) {
             match output {
                 Output::Send(to, message)
                     if message.is_routine() && self.group.config().voters().count() >= VOTERS_TO_SPARE =>
@@ -41,6 +36,9 @@ impl Replica {
                 Output::Send(to, message) if message.snapshot().is_some() => {
                     let is_awaited = self.coordinator().is_some_and(|coordinator| coordinator.awaits_relief);
                     env.net.send_snapshot(&to, Message::Group(cell, message), is_awaited);
+                }
+                Output::Send(to, message) if message.is_bulk() => {
+                    env.net.send_as(link::Class::Repair, &to, Message::Group(cell, message), Default::default())
                 }
                 Output::Send(to, message) => env.net.send(&to, Message::Group(cell, message)),
                 Output::Put(slot, value) => env.disk.edit(Edit::Put(Key { shelf: cell.0, slot }, value)),
@@ -56,15 +54,9 @@ impl Replica {
                 Output::ConfigurationChanged => self.hold_partners(env),
                 Output::Elected { epoch, handover } => {
                     self.drop_controller(env);
-                    let (orphans, referrals) = (if handover { 0 } else { self.crowd() }, self.referrals.clone());
-                    self.controller = Some(Box::new(MembershipController::new(
-                        env.net.now,
-                        cell,
-                        epoch,
-                        orphans,
-                        referrals,
-                        self.overrun_at,
-                    )));
+                    let orphans = if handover { 0 } else { self.crowd() };
+                    self.controller =
+                        Some(Box::new(MembershipController::new(env.net.now, cell, epoch, orphans, self.overrun_at)));
                     env.net.note(Note::Elected { cell, epoch, handover });
                     elected = true;
                 }
@@ -77,8 +69,13 @@ impl Replica {
                     self.group.shun(other.id);
                     env.report_fork(cell, other);
                     // One of the two may have been given up.
-                    env.net.send(&other, Message::Compare(cell, Comparison::History(self.group.position())));
+                    ask_about_history(&mut env.net, &other, cell, &self.group);
                 }
+                Output::Outvoted => {
+                    env.disk.edit(Edit::Put(diverged_key(cell), wire::Bytes::new()));
+                    self.halt(env, Trouble::Diverged);
+                }
+                Output::Disputed(with) => env.raise(cell, Trouble::Disputed, Some(with)),
                 Output::Removed => removed = true,
                 Output::Noted(notable) => env.net.rare(cell, rare(notable)),
             }
@@ -100,7 +97,6 @@ impl Replica {
                 if deferring.deferred.take(env.game, entry).is_err() {
                     return self.halt(env, Trouble::Unreadable);
                 }
-                deferring.log_bytes += log_bytes(entry);
             }
             if deferring.deferred.crowd < FIRST_GAUGE && !deferring.deferred.may_have_sealed() {
                 if stirring {
@@ -125,7 +121,6 @@ impl Replica {
             (awake.index, awake.log_bytes) = (*index, awake.log_bytes + log_bytes(entry));
         }
         awake.sealed.take_from(env, &mut applied);
-        let digests = std::mem::take(&mut applied.digests);
         if awake.state.game.present_count() >= awake.gauge_at {
             awake.gauge_at = 4 * awake.state.game.present_count();
             env.net.links.probe_soon(env.net.now);
@@ -139,7 +134,6 @@ impl Replica {
                 awake.standby.follow(&mut env.net, &self.group, &awake.state, version, applied.events);
             }
         }
-        self.compare(env, digests);
     }
 }
 

@@ -8,9 +8,8 @@ use wire::{Bytes, CellId, decode};
 use crate::cell::Clock;
 use crate::env::Env;
 use crate::host::membership::seats::prepared_key;
-use crate::host::{FormerCells, Host, Revival, aside_key, bond_key, referrals_key};
+use crate::host::{FormerCells, Host, bond_key};
 use crate::io::diverged_key;
-use crate::message::Referrals;
 use crate::{Key, Unreadable};
 
 impl Host {
@@ -29,25 +28,22 @@ impl Host {
             if let Some(prepared) = record(prepared_key(cell)) {
                 host.seats.load(env, cell, decode(prepared).map_err(|_| Unreadable(prepared_key(cell)))?, doubt);
             }
-            if let Some(aside) = record(aside_key(cell)) {
-                host.load_aside(env, cell, decode(aside).map_err(|_| Unreadable(aside_key(cell)))?);
-            }
-            if !group::records::SPARE.contains(&first.slot) && env.net.world.contains(cell) {
+            host.load_sleeping(env, shelf, doubt)?;
+            if !group::records::is_the_owners(first.slot) && env.net.world.contains(cell) {
                 let stored =
                     Stored::read(shelf.iter().map(|(key, value)| (key.slot, value))).ok_or(Unreadable(first))?;
-                let mut group = Group::resume(env.net.now, stored, proven, env.net.rng.fork(), env.planted);
+                let mut group =
+                    Group::resume(env.net.now, stored, proven, env.net.signer(cell), env.net.rng.fork(), env.planted);
                 if let Some(bond) = record(bond_key(cell)) {
                     host.promises.load(env, cell, &mut group, decode(bond).map_err(|_| Unreadable(bond_key(cell)))?);
                 }
                 group.await_poll();
-                let referrals = Referrals::read(record(referrals_key(cell)));
-                host.insert(env, cell, group, Clock::new(env.net.now)).referrals = referrals;
+                host.insert(env, cell, group, Clock::new(env.net.now));
                 if record(diverged_key(cell)).is_some() {
                     host.touch(cell).into_iter().for_each(|replica| replica.halt(env, Trouble::Diverged));
                 }
             }
         }
-        host.take_up_the_outlived(env, Revival::AtTheStart);
         doubt.into_iter().for_each(|doubt| host.doubt_disk(doubt));
         env.chunks.spare_the_rest(env.net.now);
         Ok(host)

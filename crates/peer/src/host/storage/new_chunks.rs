@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use group::{ChunkList, LogSnapshot};
+use group::{ChunkList, LogSnapshot, Verdict};
 use wire::{Blob, Bytes, ChunkRef, Index, Set, Time};
 
 use crate::cell::{Applied, State};
@@ -24,16 +24,17 @@ pub(in crate::host) struct NewChunks {
     /// Oldest first. All are pinned.
     pub chunks: Vec<ChunkRef>,
     held_since: Option<Time>,
-    /// With how many of the chunks came before it.
-    draft: Option<Box<(Draft, usize)>>,
+    draft: Option<Box<Draft>>,
 }
 
 pub(in crate::host) struct Draft {
     pub index: Index,
     pub state: Bytes,
     pub chunks: ChunkList,
-    /// Of the entries between the last checkpoint and this one.
-    pub log_bytes: usize,
+    /// Once the group has agreed on it.
+    pub verdict: Option<Verdict>,
+    /// How many of the new chunks came before it.
+    sealed: usize,
 }
 
 impl NewChunks {
@@ -52,32 +53,38 @@ impl NewChunks {
     }
 
     pub fn want_a_checkpoint(&self, now: Time) -> bool {
-        self.draft.is_some() || self.held_since.is_some_and(|since| now - since >= HELD_FOR)
+        self.held_since.is_some_and(|since| now - since >= HELD_FOR)
     }
 
-    /// A checkpoint whose chunks are on disk: of `state`, or else of an earlier one. With it come the chunks to unpin once it
-    /// has been saved.
-    pub fn checkpoint(
-        &mut self,
-        env: &mut Env,
-        state: &mut State,
-        index: Index,
-        log_bytes: usize,
-    ) -> Option<(Draft, Vec<ChunkRef>)> {
-        if self.draft.is_none() || env.chunks.has_all(&self.chunks) {
-            let (state, chunks) = state.checkpoint();
-            if self.chunks.iter().any(|chunk| env.chunks.is_held(chunk.hash)) {
-                let listed = Set::from_iter(chunks.to_vec());
-                let is_needless = |chunk: &mut ChunkRef| env.chunks.is_held(chunk.hash) && !listed.contains(chunk);
-                let needless = Vec::from_iter(self.chunks.extract_if(.., is_needless));
-                env.chunks.unpin(env.net.now, &needless);
-                env.chunks.store_held(&mut env.net, &self.chunks);
-            }
-            self.held_since = None;
-            self.draft = Some(Box::new((Draft { index, state, chunks, log_bytes }, self.chunks.len())));
+    pub fn draft(&self) -> Option<&Draft> {
+        self.draft.as_deref()
+    }
+
+    pub fn draft_mut(&mut self) -> Option<&mut Draft> {
+        self.draft.as_deref_mut()
+    }
+
+    /// In place of any earlier one. The last so many chunks were made `later`.
+    pub fn begin_draft(&mut self, env: &mut Env, index: Index, (state, chunks): (Bytes, ChunkList), later: usize) {
+        let later = self.chunks.split_off(self.chunks.len().saturating_sub(later));
+        if self.chunks.iter().any(|chunk| env.chunks.is_held(chunk.hash)) {
+            let listed = Set::from_iter(chunks.to_vec());
+            let is_needless = |chunk: &mut ChunkRef| env.chunks.is_held(chunk.hash) && !listed.contains(chunk);
+            let needless = Vec::from_iter(self.chunks.extract_if(.., is_needless));
+            env.chunks.unpin(env.net.now, &needless);
+            env.chunks.store_held(&mut env.net, &self.chunks);
         }
-        let (draft, count) = *self.draft.take_if(|draft| env.chunks.has_all(&self.chunks[..draft.1]))?;
-        Some((draft, self.chunks.drain(..count).collect()))
+        self.held_since = later.iter().any(|chunk| env.chunks.is_held(chunk.hash)).then_some(env.net.now);
+        self.draft = Some(Box::new(Draft { index, state, chunks, verdict: None, sealed: self.chunks.len() }));
+        self.chunks.extend(later);
+    }
+
+    /// The draft, once it is agreed and its chunks are on disk. With it come the chunks to unpin once it has been saved.
+    pub fn take_agreed(&mut self, env: &Env) -> Option<(Draft, Verdict, Vec<ChunkRef>)> {
+        let mut draft =
+            *self.draft.take_if(|it| it.verdict.is_some() && env.chunks.has_all(&self.chunks[..it.sealed]))?;
+        let (verdict, sealed) = (draft.verdict.take()?, self.chunks.drain(..draft.sealed).collect());
+        Some((draft, verdict, sealed))
     }
 }
 

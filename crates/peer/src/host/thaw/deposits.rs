@@ -16,10 +16,10 @@ use crate::coordinator::VISIT_EVERY;
 use crate::disk::Waiter;
 use crate::env::Env;
 use crate::host::Host;
-use crate::host::recovery::orphans::Ground;
+use crate::host::recovery::sleeping::Reason;
 use crate::host::replica::Replica;
 use crate::host::storage::new_chunks::remake;
-use crate::message::{CellRequest, DepositTalk, Message, Referrals, ThawTalk};
+use crate::message::{CellRequest, DepositTalk, Message, ThawTalk};
 use crate::net::Peers;
 use crate::sizes::ENDANGERED;
 
@@ -60,7 +60,7 @@ enum Job {
         seat: bool,
     },
     /// With the parts of the snapshot that have been read.
-    Wake(Founding, Referrals, BTreeMap<Hash, Bytes>),
+    Wake(Founding, BTreeMap<Hash, Bytes>),
 }
 
 impl Deposits {
@@ -97,9 +97,8 @@ impl Host {
             DepositTalk::Wake { founding, .. } if self.founders_seat(ward, &founding).is_none() => {
                 return answer(env, from, custodian, ward, ThawTalk::Woken);
             }
-            DepositTalk::Wake { founding, sources, referrals } => {
-                let referrals = Some(referrals).filter(Referrals::is_sound).unwrap_or_default();
-                (founding.contents.clone(), sources, Job::Wake(founding, referrals, BTreeMap::new()))
+            DepositTalk::Wake { founding, sources } => {
+                (founding.contents.clone(), sources, Job::Wake(founding, BTreeMap::new()))
             }
         };
         if self.deposits.held.len() >= MAX_DEPOSITS && !self.deposits.held.contains_key(&key) {
@@ -176,8 +175,7 @@ impl Host {
     /// Whatever fails here is tried again when the custodian next asks.
     pub fn on_snapshot_read(&mut self, env: &mut Env, ward: CellId, hash: Hash, contents: Blob) {
         let Some(deposit) = self.deposits.held.get_mut(&(ward, false)) else { return };
-        let (Some((asker, custodian, Job::Wake(founding, referrals, parts))), Blob::Bytes(part)) =
-            (&mut deposit.job, contents)
+        let (Some((asker, custodian, Job::Wake(founding, parts))), Blob::Bytes(part)) = (&mut deposit.job, contents)
         else {
             return;
         };
@@ -185,7 +183,7 @@ impl Host {
         let parts: Option<Vec<_>> =
             founding.contents.snapshot.iter().map(|it| Some(&parts.get(&it.hash)?[..])).collect();
         let Some(encoded) = parts.map(|parts| parts.concat()) else { return };
-        let (asker, custodian, founding, referrals) = (*asker, *custodian, founding.clone(), referrals.clone());
+        let (asker, custodian, founding) = (*asker, *custodian, founding.clone());
         deposit.job = None;
 
         let snapshot =
@@ -208,10 +206,9 @@ impl Host {
         } else if let Some(seat) = self.seats.seat(env.net.now, ward, member)
             && self.may_be_succeeded(&env.net, ward)
         {
-            self.retire(env, ward, self.custodian(ward, asker.id), Ground::Displaced);
+            self.put_to_sleep(env, ward, Reason::Superseded);
             tracing::info!(cell = ward.0, custodian = custodian.0, "founding the successor of a frozen group");
             self.fill(env, ward, member, seat, snapshot);
-            self.take_referrals(env, ward, referrals);
             self.drive(env);
             answer(env, asker, custodian, ward, ThawTalk::Woken);
         }

@@ -69,7 +69,7 @@ struct Bound {
     bond: Bond,
     /// The batch that has the bond.
     written: u64,
-    /// Its chunks are pinned. Its mandate is made before it is first sent.
+    /// Its chunks are pinned.
     manifest: Manifest,
     is_held: bool,
     wants_log: bool,
@@ -184,10 +184,6 @@ impl Host {
         let (mut in_turn, mut spoken) = (Vec::from_iter(&mut self.promises.0), 0);
         in_turn.sort_by_key(|(_, inquiry)| inquiry.asked);
         for (&cell, inquiry) in in_turn {
-            let unsigned = inquiry.bound.as_mut().filter(|bound| bound.manifest.mandate.is_empty());
-            if let Some((bound, replica)) = unsigned.zip(self.replicas.get(&cell)) {
-                bound.manifest.mandate = replica.referrals.mandate(&env.net, cell, &replica.group);
-            }
             inquiry.tend(env, cell, adrift(cell, inquiry), spoken < AT_ONCE);
             spoken += usize::from(inquiry.asked == env.net.now);
         }

@@ -1,4 +1,4 @@
-//! Two stale hosts meet a lone voter whose referrals lead back to them by more than a few invitations. `outages` has the rest.
+//! Two stale hosts meet a lone voter that has come by its seat many changes later. `outages` has the rest.
 
 use api::{Reply, Request};
 use driftmoor_sim::Sim;
@@ -10,9 +10,6 @@ use wire::CellId;
 use crate::custodians::{kill, restart, runs};
 use crate::telling::{Telling, secs};
 use crate::thaws::{ROOT, wards_of_root};
-
-/// The slot in which a member keeps its referrals.
-const REFERRALS: u64 = 11;
 
 /// Worlds in whose root none of the `heirs` has a seat, and two of its voters that have vanished.
 fn worlds(keys: &str, heirs: &[PeerNo]) -> impl Iterator<Item = (Sim, Vec<PeerNo>)> {
@@ -68,16 +65,16 @@ fn a_lone_voter_recruits_though_its_inviter_has_been_expelled() {
     let mut expelled = 0;
     for (mut sim, stale) in worlds("", &[FOUNDER]) {
         let guests = Vec::from_iter(sim.all_but(&[FOUNDER]).into_iter().map(|it| (it, sim.lineage(it).unwrap())));
+        let signers = sim.voters(ROOT);
         let spared = Vec::from_iter(stale.iter().map(|it| sim.lineage(*it).unwrap()));
         all_leave_but(&mut sim, &[FOUNDER]);
         // It brings the news to the stale hosts.
         let messenger = sim.join(FOUNDER);
         sim.gets_through(30, messenger);
         let mut visitors = vec![messenger];
-        let (_, referrals) = sim.shelf(FOUNDER, ROOT).into_iter().find(|(key, _)| key.slot == REFERRALS).unwrap();
         for (guest, lineage) in guests {
             let (maker, invite) = (lineage.inviter().unwrap().peer(), lineage.branch().unwrap());
-            let has_signed = referrals.windows(32).any(|bytes| bytes == lineage.peer().0);
+            let has_signed = signers.contains(&guest);
             if has_signed && spared.iter().all(|it| it.branches().all(|branch| branch != invite)) {
                 let reply = sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest: None });
                 assert!(matches!(reply, Reply::Invitations { .. }), "the scene is not set");
@@ -158,8 +155,7 @@ fn recruits_after(heirs: usize) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue 155: stale hosts hold out")]
 fn a_lone_voter_recruits_after_more_than_32_generations() {
-    assert!(recruits_after(24), "the scene is not set");
-    assert!(recruits_after(33), "known issue 155: stale hosts hold out");
+    assert!(recruits_after(24));
+    assert!(recruits_after(33));
 }
