@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use overlay::{Directory, Key, ideal_table};
 use peer::genesis::{self, GROUP_SIZE, SeededCell};
-use peer::placement::{Candidate, Domains, Spread, WIDER_NEIGHBOURHOOD, branches_of};
+use peer::placement::{Candidate, Domains, MOST_PEERS_BORNE, Spread, WIDER_NEIGHBOURHOOD, branches_of, pervasive};
 use peer::{Mark, stored};
 use rayon::prelude::*;
 use rules::limits::PAGE_BYTES;
@@ -255,9 +255,11 @@ fn place(
     let mut seats = vec![Seats::new(); contacts.len()];
     let mut rng = dice::rng(population.scenario().seed, "members", &[]);
     let table = population.addresses().table();
+    let is_large = contacts.len() as u64 > MOST_PEERS_BORNE;
+    let pervasive = if is_large { pervasive(lineages.iter().map(branches_of)) } else { Vec::new() };
     let domains = |peer: PeerNo| Domains {
         provider: table.provider_of(contacts[peer.index()].addr.ip()),
-        branches: branches_of(&lineages[peer.index()]),
+        branches: branches_of(&lineages[peer.index()]).into_iter().filter(|it| !pervasive.contains(it)).collect(),
     };
     let groups = (0..).map(CellId).zip(neighbourhoods).map(|(cell, near)| {
         let load = |peer: PeerNo| seats[peer.index()].len() as u32;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use overlay::{Distance, Key};
-use wire::{Contact, Time};
+use wire::{Branch, Contact, Time};
 
 use super::{Net, Quest};
 
@@ -23,6 +23,8 @@ pub(crate) struct Census {
     met: Vec<(Contact, Time)>,
     due: Time,
     taken: u64,
+    /// See [`pervasive`](crate::placement::pervasive).
+    pub(super) pervasive: Vec<Branch>,
 }
 
 impl Census {

@@ -6,24 +6,32 @@ use protocol::{Dominated, Hosted};
 use wire::{Branch, CellId, Contact, Lineage, PeerId};
 
 use super::Net;
-use crate::placement::{Candidate, Domains, WIDER_NEIGHBOURHOOD, minority};
-use crate::sizes::GROUP_SIZE;
+use crate::placement::{Candidate, Domains, MOST_PEERS_BORNE, WIDER_NEIGHBOURHOOD, branches_of, minority, pervasive};
 
-/// Where a few outsiders sit in every group, each has a ninth as many times the mean peer's seats as there are peers. Ten
-/// times is what the night asks of a peer, and no more is asked for the sake of a branch.
-const MOST_PEERS_BORNE: u64 = 10 * GROUP_SIZE as u64;
 /// Among fewer voters somebody always has half, which is no news.
 const FEWEST_TO_WARN_OF: usize = 3;
+/// Judged by distance, which is rough, the last of the wider neighbourhood seldom seems farther than this.
+const FARTHEST_RANK: u64 = 2 * WIDER_NEIGHBOURHOOD as u64;
 
 impl Net {
     /// The widest first. None for the founder, nor for a peer that has yet to show its lineage.
     pub fn branches(&self, peer: PeerId) -> Vec<Branch> {
-        self.lineage(peer).map_or(Vec::new(), crate::placement::branches_of)
+        self.lineage(peer).map_or(Vec::new(), branches_of)
     }
 
     pub fn domains(&self, contact: Contact) -> Domains {
         let provider = self.providers.table.provider_of(self.freshen(contact).addr.ip());
-        Domains { provider, branches: self.branches(contact.id) }
+        let mut branches = self.branches(contact.id);
+        branches.retain(|branch| !self.census.pervasive.contains(branch));
+        Domains { provider, branches }
+    }
+
+    /// The routing table is its sample of the world.
+    pub fn weigh_branches(&mut self) {
+        let table = self.overlay.contacts().into_iter().take(self.overlay.len());
+        let shown = table.filter_map(|it| self.lineage(it.id)).map(branches_of);
+        self.census.pervasive =
+            if self.overlay.population() > MOST_PEERS_BORNE { pervasive(shown) } else { Vec::new() };
     }
 
     /// Those who could host the cell, closest first and as yet of equal load: the peers that a lookup has `found`, and
@@ -36,6 +44,9 @@ impl Net {
         // Nearer ones that the lookup has not found did not answer.
         if let Some(edge) = peers.get(overlay::CLOSEST - 1).map(distance) {
             let known = self.overlay.closest(key, WIDER_NEIGHBOURHOOD).into_iter();
+            // A table that is far from the key has only a few there, and they would be turned to for every cell around.
+            let reach = (edge.0 / overlay::CLOSEST as u64).saturating_mul(FARTHEST_RANK);
+            let known = known.filter(|known| distance(known).0 <= reach);
             peers.extend(known.filter(|known| distance(known) > edge && found.iter().all(|it| it.id != known.id)));
             peers.extend(self.outsiders_beside(&peers));
             peers.sort_by_cached_key(distance);

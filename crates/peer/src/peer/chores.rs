@@ -3,7 +3,7 @@
 use link::Condition;
 use wire::encode;
 
-use super::{Course, Peer};
+use super::{CHORES, Course, Peer};
 use crate::cell::Clocks;
 use crate::disk::Record;
 use crate::env::Env;
@@ -16,6 +16,8 @@ const QUEUE_ROOM: usize = 16;
 /// with it, and whenever it has doubled.
 pub(super) const ROUNDS_A_SAVE: u32 = 120;
 pub(super) const FEW_CONTACTS: usize = 40;
+/// Branches' shares of the world change slowly, but a peer that has just started is still learning them.
+const ROUNDS_A_WEIGHING: u32 = 10;
 
 impl Peer {
     pub(super) fn do_chores(&mut self) {
@@ -47,6 +49,9 @@ impl Peer {
             self.host_names.forget_who_was_told();
             let Net { lineages, links, overlay, .. } = net;
             lineages.sweep(|peer| links.heard(peer) || overlay.is_in_touch(peer));
+        }
+        if self.rounds.is_multiple_of(ROUNDS_A_WEIGHING) || net.now - net.booted < CHORES * ROUNDS_A_WEIGHING {
+            net.weigh_branches();
         }
         self.habit.count_round();
         let contacts = net.overlay.len();

@@ -59,7 +59,7 @@ fn lead(peers: &[&Branches], counts: impl Fn(&Branch) -> bool) -> isize {
     sizes.map(|(_, size)| 2 * size as isize - peers.len() as isize).max().unwrap_or(isize::MIN)
 }
 
-fn sizes(peers: &[&Branches]) -> Map<Branch, usize> {
+pub(super) fn sizes(peers: &[&Branches]) -> Map<Branch, usize> {
     let mut sizes = Map::default();
     peers.iter().copied().flatten().for_each(|&branch| *sizes.entry(branch).or_default() += 1);
     sizes

@@ -20,12 +20,25 @@ const BRANCH_QUOTA: usize = (GROUP_SIZE - 1) / 2;
 /// How many of the peers closest to a cell's key may be turned to when its neighbourhood cannot meet a quota. A routing
 /// table has about so many. It also bounds the load on a scarce provider's peers, at 32/9 of the mean.
 pub const WIDER_NEIGHBOURHOOD: usize = 2 * NEIGHBOURHOOD;
+/// Where a few outsiders sit in every group, each has a ninth as many times the mean peer's seats as there are peers. Ten
+/// times is what the night asks of a peer, and no more is asked for the sake of a branch.
+pub const MOST_PEERS_BORNE: u64 = 10 * GROUP_SIZE as u64;
 
 /// The branches that a peer is in, the widest first.
 pub fn branches_of(lineage: &Lineage) -> Vec<Branch> {
     let mut branches: Vec<_> = lineage.branches().collect();
     branches.reverse();
     branches
+}
+
+/// The branches that have nearly all of these peers. Too few are outside one to meet its quota in any group, and trying would
+/// only give those few every seat in their reach. So in a large world it is no failure domain.
+pub fn pervasive(peers: impl Iterator<Item = Vec<Branch>>) -> Vec<Branch> {
+    let peers = Some(Vec::from_iter(peers)).filter(|sample| sample.len() >= NEIGHBOURHOOD).unwrap_or_default();
+    // Where a neighbourhood has three outsiders on average, chance still gives one in six the five that it needs.
+    let is_hopeless = |outside: usize| outside * WIDER_NEIGHBOURHOOD < 3 * peers.len();
+    let sizes = minority::sizes(&Vec::from_iter(peers.iter().map(Vec::as_slice)));
+    sizes.into_iter().filter(|(_, size)| is_hopeless(peers.len() - size)).map(|(branch, _)| branch).collect()
 }
 
 /// The failure domains that one peer is in.

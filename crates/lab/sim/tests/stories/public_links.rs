@@ -2,8 +2,9 @@
 
 use api::{Admission, Invitation, InviteOptions, Rejection, Reply, Request};
 use driftmoor_sim::Sim;
+use rules::Action;
 use stage::{FOUNDER, PeerNo};
-use wire::Invite;
+use wire::{CellId, Invite};
 
 use crate::invitations::{admit, assert_rejects, expel, invitations, invite, uses};
 use crate::telling::{Telling, secs};
@@ -52,4 +53,20 @@ fn a_limit_that_is_too_large_to_count_is_refused_at_once() {
     let mut sim = Sim::story("peers.online = 3");
     let reply = sim.ask(FOUNDER, |tag| Request::Invite { tag, options: uses(5001) });
     assert!(matches!(reply, Reply::Error { message, .. } if message.contains("at most 5000")));
+}
+
+#[test]
+fn the_few_who_did_not_come_by_the_link_host_no_more_than_their_share() {
+    let mut sim = Sim::story("world.start = 'founded'\npeers.online = 160\npeers.invites = 'shared'");
+    sim.run_for(secs(15));
+    let seats = |sim: &mut Sim| Vec::from_iter(sim.peers().map(|peer| sim.status(peer).hosted.len()));
+    let before = seats(&mut sim);
+    for (peer, cell) in sim.peers().chain(sim.peers()).zip(1..) {
+        sim.send(peer, Action::Sail { cell: CellId(cell) });
+        sim.run_for(secs(1) / 20);
+    }
+    sim.run_for(secs(25));
+    let gained = Vec::from_iter(seats(&mut sim).into_iter().zip(before).map(|(now, then)| now.saturating_sub(then)));
+    let mean = gained.iter().sum::<usize>() / gained.len();
+    assert!(mean > 10 && gained[..2].iter().all(|seats| *seats < 2 * mean), "{gained:?}");
 }
