@@ -114,6 +114,11 @@ impl Link {
         self.forwarder.map_or(Path::Direct(self.contact.addr), Path::Via)
     }
 
+    /// Whether we ourselves chose to send to this address: it is the path, or is being tried in order to be rid of a forwarder.
+    pub fn expects(&self, addr: SocketAddr) -> bool {
+        addr == self.contact.addr || !self.is_direct() && self.rumour == Some(addr)
+    }
+
     /// A crowd's pings must not hold up its commits.
     pub fn ping_class(&self) -> Class {
         if self.is_partner() { Class::Vote } else { Class::Event }

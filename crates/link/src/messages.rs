@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use wire::{Blob, Bytes, Contact, Lane, Packet, PeerId, Reach, Time};
 
-use crate::frame::{self, Frame, MAX_WRAPPING};
+use crate::frame::{self, Frame, MAX_WRAPPING, Trial};
 use crate::inquiry::Cause;
 use crate::link::Link;
 use crate::table::Slot;
@@ -98,10 +98,11 @@ impl Links {
     /// For tests: takes a packet that no session has carried, on the caller's word that it is from this peer.
     pub fn inject(&mut self, now: Time, from: Contact, packet: Packet) {
         let is_first = self.table.get(from.id).is_none_or(|link| link.is_lost());
-        self.arrive(now, Arrival { from, path: Path::Direct(from.addr), is_first, echo: None, packets: vec![packet] });
+        let (path, packets) = (Path::Direct(from.addr), vec![packet]);
+        self.arrive(now, Arrival { from, path, is_first, is_validated: true, echo: None, packets });
     }
 
-    fn arrive(&mut self, now: Time, Arrival { from, path, is_first, echo, packets }: Arrival) {
+    fn arrive(&mut self, now: Time, Arrival { from, path, is_first, is_validated, echo, packets }: Arrival) {
         if self.uplink.hear(now) {
             self.probe_soon(now);
             self.review_uplink(now);
@@ -116,11 +117,14 @@ impl Links {
         if let Some(leaver) = link.twins.leaver(now).filter(|&leaver| leaver != from.addr) {
             return self.transport.prefer(from.id, leaver);
         }
+        let is_new_address = matches!(path, Path::Direct(addr) if !link.expects(addr));
+        let is_unproven = is_new_address && !is_first && !is_validated;
         match path {
-            Path::Direct(addr) if link.is_direct() && link.contact.addr != addr => {
-                let was_heard = link.heard_at.is_some();
+            Path::Direct(addr) if is_unproven => self.transport.challenge(now, from.id, addr),
+            Path::Direct(_) if is_new_address => {
+                let has_moved = link.heard_at.is_some() && link.is_direct();
                 self.take_path(now, slot, path);
-                if was_heard {
+                if has_moved {
                     self.notice_move(now, slot);
                 }
             }
@@ -140,7 +144,7 @@ impl Links {
         // A restart must be reported before anything that the new boot says.
         frames.sort_by_key(|(frame, _)| !matches!(frame, Frame::Notice(_)));
         for (frame, carried) in frames {
-            if path != self.table[slot].path() {
+            if path != self.table[slot].path() && !is_unproven {
                 self.consider_path(now, slot, path, &frame);
             }
             if let Frame::Notice(card) | Frame::Ping { card, .. } | Frame::Pong(card) = &frame {
@@ -166,6 +170,8 @@ impl Links {
                 }
                 Frame::Measure => self.answer_probe(now, slot),
                 Frame::Measured { gap_us, padding } => self.take_measurement(now, from.id, gap_us, padding),
+                // It would be told the address that it may just have left.
+                Frame::Trial(Trial::Ask(_)) if is_unproven => {}
                 Frame::Trial(trial) if matches!(path, Path::Direct(_)) => self.take_trial(now, slot, trial),
                 Frame::Trial(_) => {}
             }

@@ -2,7 +2,8 @@
 //!
 //! A ping may be sent by any path, and is answered the way it came, so its pong proves that path in both directions. An
 //! inquiry sends such *indirect probes* through several forwarders, and the first to bring back a pong becomes the path.
-//! The far side follows as soon as it is sent something that way.
+//! The far side follows as soon as it is sent something that way. Only an address that it has not tried itself must first
+//! answer a challenge.
 //!
 //! Meanwhile both sides retry the direct path, less and less often, and each has been told where the forwarder sees the
 //! other: which is also how a hole is punched through a NAT. If the forwarder's line is strained, they try others too.

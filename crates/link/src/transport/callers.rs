@@ -2,7 +2,6 @@
 //! can make keys for nothing. So callers pay from an account, and are answered only as the uplink allows. So do those who
 //! ask us to dial somebody. Once all the sessions that callers may have are taken, strangers give way to newcomers.
 
-use std::hash::BuildHasher;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -11,7 +10,9 @@ use wire::{Contact, Map, PeerId, Time};
 use super::connection::{Caller, Failure};
 use super::datagram::{Datagram, SessionId};
 use super::scheduler::time_to_send;
+use super::sending::Reply;
 use super::session::{Handshake, Session};
+use super::tokens::Token;
 use super::{MAX_DATAGRAM, MAX_SESSIONS, Path, Source, Transport, Turn};
 use crate::Class;
 use crate::bucket::Bucket;
@@ -96,17 +97,18 @@ impl Transport {
     /// Takes a datagram of no session that we know. It is a call, or else its sender should know that we have forgotten.
     pub(super) fn receive_unknown(&mut self, now: Time, source: Source, datagram: &Datagram) {
         let id = datagram.header.session;
-        if datagram.is_reset() || !self.credentials.knows(id) {
+        if datagram.reset.is_some() || !self.credentials.knows(id) {
             return;
         }
         self.stray_at = now;
         if self.callers.contains(&id) {
-            return self.reply(now, source, id, &[]);
+            // Its session is yet to open, so the true token must stay a secret.
+            return self.reply(now, source, id, Reply::Reset(Token::default()));
         }
-        match self.endpoint.receive(now, id, rustc_hash::FxBuildHasher.hash_one(source.path), datagram.quic) {
+        match self.endpoint.receive(now, id, self.tokens.origin(source.path).0, datagram.quic) {
             Some(caller) if caller.tag() != self.credentials.first_connection_id(id) => {}
             Some(caller) => self.screen(now, Call { id, source, since: now, caller }),
-            None => self.reply(now, source, id, &[]),
+            None => self.reply(now, source, id, Reply::Reset(self.tokens.reset(id))),
         }
     }
 
@@ -123,7 +125,7 @@ impl Transport {
         } else if is_welcome && (is_proven || self.callers.len() < MAX_WAITING / 4 && !self.is_full()) {
             self.let_wait(now, call);
         } else if !is_proven && let Some(retry) = call.caller.retry() {
-            self.reply(now, call.source, call.id, &retry);
+            self.reply(now, call.source, call.id, Reply::Quic(retry));
         }
     }
 
@@ -220,7 +222,7 @@ impl Transport {
             Err(why) => {
                 self.explain(now, source.addr, why);
                 if !refusal.is_empty() {
-                    self.reply(now, source, id, &refusal);
+                    self.reply(now, source, id, Reply::Quic(refusal));
                 }
             }
         }

@@ -8,8 +8,8 @@
 //! readings time every exchange, one way and both ways, as TCP's timestamps do.
 //!
 //! QUIC acknowledges even its own unreliable frames, so a question and its answer would cost three packets. Unreliable
-//! [`Item`]s therefore go beside it, under keys exported from the same TLS session. A datagram with neither items nor
-//! QUIC says "I do not know this session".
+//! [`Item`]s therefore go beside it, under keys exported from the same TLS session. A *reset* has a [`Token`] in place
+//! of both, and says "I do not know this session".
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -19,11 +19,14 @@ use wire::{Bytes, PeerId, Time};
 
 use super::connection::{Connection, TAG};
 use super::halves::Half;
+use super::tokens::Token;
+use super::validation::Challenge;
 use crate::Class;
 
 const HAS_ECHO: u8 = 1;
 const HAS_ITEMS: u8 = 2;
 const HAS_QUIC: u8 = 4;
+const IS_RESET: u8 = 8;
 /// The most that a header and the encryption of items add.
 pub const OVERHEAD: usize = 12 + 2 + 3 + TAG;
 /// All that RFC 9001 lets one key encrypt.
@@ -98,6 +101,13 @@ impl Header {
         bytes.extend_from_slice(quic);
         bytes
     }
+
+    pub fn write_reset(&self, token: Token) -> Vec<u8> {
+        let mut bytes = self.write(None, &[]);
+        bytes[0] |= IS_RESET;
+        bytes.extend(wire::encode(&token));
+        bytes
+    }
 }
 
 /// A datagram that has been taken apart, but not yet believed.
@@ -106,6 +116,7 @@ pub struct Datagram<'a> {
     header_bytes: &'a [u8],
     pub items: &'a [u8],
     pub quic: &'a [u8],
+    pub reset: Option<Token>,
 }
 
 impl<'a> Datagram<'a> {
@@ -115,21 +126,20 @@ impl<'a> Datagram<'a> {
         let mut number = || Some(u16::from_be_bytes(*rest.split_off(..2)?.first_chunk()?));
         let sent = Stamp(number()?);
         let echo = if flags & HAS_ECHO != 0 { Some((Stamp(number()?), Stamp(number()?))) } else { None };
+        let header = Header { session: SessionId(session), sent, echo };
         let items_len = match flags & !HAS_ECHO {
-            0 | HAS_QUIC => Some(0),
+            IS_RESET => {
+                let reset = Some(wire::decode(rest).ok()?);
+                return Some(Self { header, header_bytes: &[], items: &[], quic: &[], reset });
+            }
+            HAS_QUIC => Some(0),
             HAS_ITEMS => None,
             both if both == HAS_ITEMS | HAS_QUIC => Some(number()?.into()),
             _ => return None,
         };
         let (items, quic) = rest.split_at_checked(items_len.unwrap_or(rest.len()))?;
-        // Otherwise a datagram that was cut short would pass for a reset.
         (items.is_empty() == (flags & HAS_ITEMS == 0) && quic.is_empty() == (flags & HAS_QUIC == 0)).then_some(())?;
-        let header = Header { session: SessionId(session), sent, echo };
-        Some(Self { header, header_bytes: &bytes[..bytes.len() - rest.len()], items, quic })
-    }
-
-    pub fn is_reset(&self) -> bool {
-        self.items.is_empty() && self.quic.is_empty()
+        Some(Self { header, header_bytes: &bytes[..bytes.len() - rest.len()], items, quic, reset: None })
     }
 }
 
@@ -161,6 +171,9 @@ pub enum Item {
     Witness(Option<PeerId>),
     /// Of items that would make a datagram too long. See [`Halves`](super::halves::Halves).
     Half(Half),
+    /// See [`validation`](super::validation).
+    Challenge(Challenge),
+    Response(Challenge),
 }
 
 impl Item {

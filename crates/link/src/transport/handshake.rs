@@ -75,7 +75,11 @@ impl Credentials {
     }
 
     /// What answers calls, and how to dial.
-    pub fn endpoint(&mut self, release: &str) -> Result<(Endpoint, ClientConfig), Box<dyn std::error::Error>> {
+    pub fn endpoint(
+        &mut self,
+        release: &str,
+        clock: Arc<quic::RetryClock>,
+    ) -> Result<(Endpoint, ClientConfig), Box<dyn std::error::Error>> {
         #[expect(deprecated, reason = "a post-quantum key exchange would double the bytes of every handshake")]
         let crypto = Arc::new(CryptoProvider {
             cipher_suites: vec![provider::cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -106,7 +110,7 @@ impl Credentials {
         let mut dial = ClientConfig::new(Arc::new(QuicClientConfig::try_from(dial)?));
         dial.transport_config(quic::config());
         let mut answer = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(answer)?));
-        answer.transport_config(quic::config()).time_source(Arc::new(quic::NoWallClock));
+        answer.transport_config(quic::config()).time_source(clock);
         // While a caller waits for its answer, QUIC would keep megabytes of whatever else it sends.
         answer.incoming_buffer_size(0);
 

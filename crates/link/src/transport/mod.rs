@@ -13,7 +13,8 @@
 //!
 //! QUIC is reached only through [`connection`].
 //!
-//! Nothing is ever closed politely. A session that has been forgotten is reset when the other side next uses it.
+//! Nothing is ever closed politely. A session that has been forgotten is reset when the other side next uses it, by a
+//! [token](tokens) that an eavesdropper does not have.
 
 mod backoff;
 mod callers;
@@ -31,6 +32,8 @@ mod session;
 mod stream;
 #[cfg(test)]
 mod tests;
+mod tokens;
+mod validation;
 mod world_filter;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -49,6 +52,7 @@ use sending::Parcel;
 pub use session::HANDSHAKE_TIMEOUT;
 use session::{Handshake, Load, Session, Stage};
 use smallvec::{SmallVec, smallvec};
+use tokens::Tokens;
 use wire::{
     Admission, Blob, Contact, Identity, Lane, Malformed, Map, Packet, PeerId, RulesId, Set, Time, WIRE_VERSION, World,
 };
@@ -76,7 +80,7 @@ const MAX_PATHS: usize = 6;
 const MAX_MEMORY: usize = 8 * crate::MAX_MESSAGE;
 
 /// The way that a datagram goes, or came.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
 pub enum Path {
     Direct(SocketAddr),
     Via(PeerId),
@@ -96,6 +100,8 @@ pub struct Arrival {
     pub path: Path,
     /// It ended a handshake, and its path is the new session's.
     pub is_first: bool,
+    /// It has [shown](validation) that the peer is now at this address.
+    pub is_validated: bool,
     pub echo: Option<Echo>,
     pub packets: Vec<Packet>,
 }
@@ -122,6 +128,7 @@ pub struct Transport {
 
     me: PeerId,
     credentials: Credentials,
+    tokens: Tokens,
     admission: Admission,
     /// The same, but for what keys must cost. Tests of floods cannot afford their attackers' keys.
     key_rule: Admission,
@@ -166,6 +173,7 @@ impl Transport {
             stray_at: Time(0),
             me: identity.id(),
             credentials,
+            tokens: Tokens::new(identity, world, entropy),
             admission: world.admission,
             key_rule: world.admission,
             release,
@@ -278,7 +286,7 @@ impl Transport {
         for id in self.peers.get(&peer).cloned().unwrap_or_default() {
             let session = self.session(id);
             if session.is_open() && std::mem::replace(&mut session.path, path) != path {
-                session.unechoed = None;
+                (session.unechoed, session.path_confirmed) = (None, now);
                 session.quic.path_changed(now);
                 self.transfer_charge(id);
             }
@@ -379,12 +387,8 @@ impl Transport {
         let Some(datagram) = Datagram::parse(bytes).filter(|_| bytes.len() <= MAX_DATAGRAM) else { return };
         let id = datagram.header.session;
         let Some(session) = self.sessions.get(&id) else { return self.receive_unknown(now, source, &datagram) };
-        if datagram.is_reset() {
-            // Only somebody on the path can forge this, who could as well drop all that we send.
-            let is_believed = match &session.stage {
-                Stage::Open(_) => session.path == source.path,
-                _ => !session.quic.is_dialler(),
-            };
+        if let Some(token) = datagram.reset {
+            let is_believed = session.believes_reset(source.path, token);
             self.reset_by.extend(session.peer.filter(|_| is_believed && session.is_open()));
             is_believed.then(|| self.forget(id));
             return;
@@ -417,7 +421,7 @@ impl Transport {
         &mut self,
         now: Time,
         id: SessionId,
-        source: Source,
+        mut source: Source,
         datagram: &Datagram,
     ) -> Result<(Option<Arrival>, Vec<Item>), Malformed> {
         let (mut packets, was_open) = (Vec::new(), self.session(id).is_open());
@@ -434,12 +438,19 @@ impl Transport {
         if let Some(Item::Half(half)) = items.pop_if(|item| matches!(item, Item::Half(_))) {
             items.extend(session.halves.join(half));
         }
+        if !was_open && source.path != session.path {
+            (source.path, source.addr) = (session.path, session.addr);
+        }
         for item in items {
             let (lane, head) = match item {
                 Item::Packet(head) => (Lane::Probe, head),
                 Item::Copy { class, number, head } if session.takes_copy(class, number) => (class.lane(), head),
                 Item::Copy { .. } | Item::Witness(None) | Item::Half(_) => continue,
-                Item::Forward { .. } | Item::Forwarded { .. } | Item::Witness(_) => {
+                Item::Forward { .. }
+                | Item::Forwarded { .. }
+                | Item::Witness(_)
+                | Item::Challenge(_)
+                | Item::Response(_) => {
                     others.push(item);
                     continue;
                 }
@@ -451,10 +462,16 @@ impl Transport {
         if is_on_path && was_open {
             session.unechoed = Some((datagram.header.sent, now));
         }
+        // Where each side sends by a path of its own and challenges the other's, the peer with the higher key gives way.
+        let gives_way = matches!(others[..], [Item::Challenge(_)]) && peer < self.me;
+        if is_on_path && source.claimed.is_none() && !gives_way {
+            session.path_confirmed = now;
+        }
+        let is_validated = self.validate(now, id, source.path, &others);
         let sessions = self.peers.get_mut(&peer).filter(|_| peer < self.me && !packets.is_empty());
         sessions.into_iter().for_each(|sessions| sessions.sort_by_key(|&other| other == id));
         let (from, echo) = (Contact::new(peer, source.addr), datagram.header.echo(now).filter(|_| is_on_path));
-        Ok((Some(Arrival { from, path: source.path, is_first: !was_open, echo, packets }), others))
+        Ok((Some(Arrival { from, path: source.path, is_first: !was_open, is_validated, echo, packets }), others))
     }
 
     /// Returns whether QUIC took the packet for the peer's.
@@ -479,7 +496,7 @@ impl Transport {
             match session.quic.poll() {
                 None => return Ok(is_heard),
                 Some(Event::Opened(peer)) if peer == me || !key_rule.admits(peer) => return Err(Malformed),
-                Some(Event::Opened(peer)) => self.opened(now, id, peer, source.path),
+                Some(Event::Opened(peer)) => self.opened(now, id, peer, source.path)?,
                 Some(Event::Readable(class)) => session.read(class, stand_ins, packets)?,
                 Some(Event::Writable(class)) => session.unblock(class),
                 Some(Event::Failed(why)) => {
@@ -492,9 +509,10 @@ impl Transport {
         }
     }
 
-    fn opened(&mut self, now: Time, id: SessionId, peer: PeerId, path: Path) {
-        let (payer, session) = (self.payer(path), self.session(id));
-        session.open(now, peer, path);
+    fn opened(&mut self, now: Time, id: SessionId, peer: PeerId, came: Path) -> Result<(), Malformed> {
+        let path = self.session(id).first_path(came);
+        let (payer, token, session) = (self.payer(path), self.tokens.reset(id), self.session(id));
+        session.open(now, peer, path, token)?;
         // Whoever named the address that we dialled may have lied.
         if session.quic.is_dialler() {
             session.payer = payer;
@@ -512,6 +530,7 @@ impl Transport {
         }
         others.push(id);
         self.peers.insert(peer, others);
+        Ok(())
     }
 
     fn session(&mut self, id: SessionId) -> &mut Session {

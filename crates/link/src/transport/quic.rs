@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::net::{Ipv6Addr, SocketAddr};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -61,12 +62,19 @@ pub fn made_up_address(session: SessionId, salt: u64) -> SocketAddr {
     (Ipv6Addr::from(octets), 1).into()
 }
 
-/// Retry tokens are dated by this, so they last until the peer restarts.
-pub struct NoWallClock;
+/// The peer's own time, by which retry tokens expire after QUIC's usual 15 s.
+#[derive(Default)]
+pub struct RetryClock(AtomicU64);
 
-impl TimeSource for NoWallClock {
+impl RetryClock {
+    pub fn set(&self, now: Time) {
+        self.0.store(now.0, Ordering::Relaxed);
+    }
+}
+
+impl TimeSource for RetryClock {
     fn now(&self) -> SystemTime {
-        SystemTime::UNIX_EPOCH
+        SystemTime::UNIX_EPOCH + Duration::from_micros(self.0.load(Ordering::Relaxed))
     }
 }
 

@@ -12,7 +12,7 @@ use wire::{Bytes, Malformed, PeerId, Time};
 
 use super::connection::{Caller, Connection, Endpoint, Event, Failure, SessionId, TAG};
 use super::handshake::{self, Credentials};
-use super::quic::{self, instant};
+use super::quic::{self, RetryClock, instant};
 use crate::Class;
 
 /// Every packet passes quinn's endpoint, which must also be told when a caller or a connection is dropped. One thread uses
@@ -29,12 +29,15 @@ impl Shared {
 pub struct QuinnEndpoint {
     shared: Shared,
     dial_config: ClientConfig,
+    clock: Arc<RetryClock>,
 }
 
 impl QuinnEndpoint {
     pub fn new(credentials: &mut Credentials, release: &str) -> Self {
-        let (endpoint, dial_config) = credentials.endpoint(release).expect("our own TLS settings are sound");
-        Self { shared: Shared(Arc::new(Mutex::new(endpoint))), dial_config }
+        let clock = Arc::<RetryClock>::default();
+        let (endpoint, dial_config) =
+            credentials.endpoint(release, clock.clone()).expect("our own TLS settings are sound");
+        Self { shared: Shared(Arc::new(Mutex::new(endpoint))), dial_config, clock }
     }
 }
 
@@ -48,6 +51,7 @@ impl Endpoint for QuinnEndpoint {
     }
 
     fn receive(&mut self, now: Time, session: SessionId, origin: u64, packet: &[u8]) -> Option<Box<dyn Caller>> {
+        self.clock.set(now);
         let addr = quic::made_up_address(session, origin);
         let event = self.shared.lock().handle(instant(now), addr, None, None, packet.into(), &mut Vec::new());
         let Some(DatagramEvent::NewConnection(incoming)) = event else { return None };

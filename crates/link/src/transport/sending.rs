@@ -9,6 +9,7 @@ use wire::{Contact, Packet, PeerId, Time};
 use super::datagram::{self, Header, Item, SessionId, Stamp};
 use super::scheduler::time_to_send;
 use super::session::Stage;
+use super::tokens::Token;
 use super::{Path, Source, Transport, Turn, quic};
 use crate::{Class, Traced};
 
@@ -34,6 +35,12 @@ pub struct Parcel {
     /// Whether the forwarder is being tried out, and where it may dial the receiver.
     pub probe: Option<Option<SocketAddr>>,
     pub datagram: Vec<u8>,
+}
+
+pub enum Reply {
+    /// A retry or a refusal.
+    Quic(Vec<u8>),
+    Reset(Token),
 }
 
 impl Transport {
@@ -118,9 +125,13 @@ impl Transport {
         }
     }
 
-    /// Answers for a session that we do not have: with a retry, with a refusal, or with nothing, which is a reset.
-    pub(super) fn reply(&mut self, now: Time, source: Source, session: SessionId, quic: &[u8]) {
-        let datagram = Header { session, sent: Stamp::of(now), echo: None }.write(None, quic);
+    /// Answers for a session that we do not have.
+    pub(super) fn reply(&mut self, now: Time, source: Source, session: SessionId, reply: Reply) {
+        let header = Header { session, sent: Stamp::of(now), echo: None };
+        let datagram = match reply {
+            Reply::Quic(packet) => header.write(None, &packet),
+            Reply::Reset(token) => header.write_reset(token),
+        };
         self.queue_parcel(now, Class::Lookup, Parcel { path: source.path, to: source.claimed, probe: None, datagram });
     }
 

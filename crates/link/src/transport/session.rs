@@ -18,6 +18,7 @@ use super::datagram::{Cipher, Header, Item, OVERHEAD, SessionId, Stamp};
 use super::halves::{Halves, LONGEST_ITEMS};
 use super::scheduler::Scheduler;
 use super::stream::{self, Reader};
+use super::tokens::Token;
 use super::{Path, Turn};
 use crate::Class;
 
@@ -45,6 +46,11 @@ pub struct Session {
     /// Where the peer was last seen, by us or by a forwarder.
     pub addr: SocketAddr,
     pub path: Path,
+    /// When the path was last chosen or, if it is direct, heard. No older challenge can move it.
+    pub path_confirmed: Time,
+    pub next_challenge: Time,
+    /// What the peer will show if it has forgotten this session. It comes first on the stream of votes.
+    pub reset_token: Option<Token>,
     pub payer: Payer,
     pub began: Time,
     /// When the handshake began, and after it, when the peer was last heard.
@@ -155,6 +161,9 @@ impl Session {
             peer: None,
             addr,
             path: how.paths[0],
+            path_confirmed: now,
+            next_challenge: now,
+            reset_token: None,
             payer,
             began: now,
             heard: now,
@@ -190,11 +199,34 @@ impl Session {
         matches!(&self.stage, Stage::Handshake(handshake) if handshake.last_sent.is_empty())
     }
 
+    /// The path to open on, if the handshake's last packet `came` by this one. A caller has proved only those that we answered by.
+    pub fn first_path(&self, came: Path) -> Path {
+        match (&self.stage, came) {
+            (Stage::Handshake(how), Path::Direct(_)) if !self.quic.is_dialler() && !how.paths.contains(&came) => {
+                self.path
+            }
+            _ => came,
+        }
+    }
+
     /// Ends the handshake.
-    pub fn open(&mut self, now: Time, peer: PeerId, path: Path) {
+    pub fn open(&mut self, now: Time, peer: PeerId, path: Path, own_reset_token: Token) -> Result<(), Malformed> {
+        self.quic.write(Class::Vote, [wire::encode(&own_reset_token), Bytes::new()])?;
         self.stage = Stage::Open(Cipher::new());
         // The last flight may still have to leave, and no item could be read before it.
         (self.peer, self.path, self.heard, self.quic_due) = (Some(peer), path, now, Some(Class::Vote));
+        Ok(())
+    }
+
+    /// Until the peer's token has come, an eavesdropper can forge a reset. It could as well spoil QUIC's handshake.
+    pub fn believes_reset(&self, came: Path, token: Token) -> bool {
+        if !self.is_open() {
+            return !self.quic.is_dialler();
+        }
+        // Then the session lives, and the reset is from another machine under the same key.
+        let speaks_elsewhere =
+            matches!(came, Path::Direct(addr) if addr != self.addr) && self.heard > self.path_confirmed;
+        came == self.path && !speaks_elsewhere && self.reset_token.is_none_or(|expected| expected == token)
     }
 
     /// Sees to it that QUIC is asked for a packet.
@@ -387,6 +419,10 @@ impl Session {
     pub fn read(&mut self, class: Class, stand_ins: bool, packets: &mut Vec<Packet>) -> Result<(), Malformed> {
         let reader = &mut self.lanes[class as usize].reader;
         self.quic.read(class, &mut reader.partial)?;
+        if class == Class::Vote && self.reset_token.is_none() {
+            let Ok((token, rest)) = postcard::take_from_bytes(&reader.partial) else { return Ok(()) };
+            (self.reset_token, reader.partial) = (Some(token), rest.to_vec());
+        }
         reader.deliver(class, stand_ins, packets)
     }
 }

@@ -4,6 +4,7 @@ mod detours;
 mod estimate;
 mod hostile;
 mod liveness;
+mod moves;
 mod net;
 mod pace;
 mod routers;

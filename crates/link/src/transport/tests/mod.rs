@@ -1,6 +1,7 @@
 //! Real QUIC over an imaginary network, in virtual time.
 
 mod floods;
+mod forgeries;
 
 use wire::Rng;
 
