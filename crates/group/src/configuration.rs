@@ -142,7 +142,7 @@ impl Configuration {
             Change::Promote(id) => members[place(id)?].voter = true,
             Change::Demote(id) => members[place(id)?].voter = false,
             Change::Remove(id) => _ = members.remove(place(id)?),
-            Change::Readdress(id, addr) => members[place(id)?].contact.addr = addr,
+            Change::Readdress(id, addr) => members[place(id)?].contact.move_to(addr),
             Change::Settle => {}
         }
         members.shrink_to_fit();

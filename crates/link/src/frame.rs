@@ -38,6 +38,8 @@ pub enum Frame {
         padding: u8,
     },
     Trial(Trial),
+    /// The sender's own. See `families`.
+    Addresses(SocketAddr, Option<SocketAddr>),
 }
 
 /// How a peer learns where it is. See `reach`.

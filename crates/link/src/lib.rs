@@ -21,6 +21,7 @@
 
 mod api;
 mod bucket;
+mod families;
 mod frame;
 mod inquiry;
 mod lateness;
@@ -282,7 +283,7 @@ impl Links {
     }
 
     fn begin_link(&mut self, now: Time, contact: Contact) -> Slot {
-        let slot = self.table.insert(Link::new(now, contact));
+        let slot = self.table.insert(Link::new(now, self.transport.orient(contact)));
         self.rearm(now, slot);
         slot
     }

@@ -116,7 +116,16 @@ impl Link {
 
     /// Whether we ourselves chose to send to this address: it is the path, or is being tried in order to be rid of a forwarder.
     pub fn expects(&self, addr: SocketAddr) -> bool {
-        addr == self.contact.addr || !self.is_direct() && self.rumour == Some(addr)
+        addr == self.contact.addr || !self.is_direct() && self.addrs().any(|tried| tried == addr)
+    }
+
+    /// Each address at which it may be.
+    pub fn addrs(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        self.contact.addrs().chain(self.rumour.filter(|&rumour| self.is_news(rumour)))
+    }
+
+    fn is_news(&self, addr: SocketAddr) -> bool {
+        self.contact.addrs().all(|known| known != addr)
     }
 
     /// A crowd's pings must not hold up its commits.
@@ -161,7 +170,7 @@ impl Link {
     }
 
     pub fn note_rumour(&mut self, addr: SocketAddr) {
-        if addr != self.contact.addr {
+        if self.is_news(addr) {
             self.rumour = Some(addr);
         }
     }

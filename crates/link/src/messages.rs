@@ -174,6 +174,7 @@ impl Links {
                 Frame::Trial(Trial::Ask(_)) if is_unproven => {}
                 Frame::Trial(trial) if matches!(path, Path::Direct(_)) => self.take_trial(now, slot, trial),
                 Frame::Trial(_) => {}
+                Frame::Addresses(addr, alt) => self.take_addresses(slot, addr, alt),
             }
         }
     }
@@ -197,5 +198,8 @@ impl Links {
         }
         let notice = Frame::Notice(self.card(now)).alone(Lane::Prompt);
         self.transmit(now, slot, Class::Vote, notice);
+        if self.outside.alt.is_some() {
+            self.tell_our_addresses(now, slot);
+        }
     }
 }

@@ -48,10 +48,11 @@ impl Links {
     /// Takes in somebody's word on how to reach a peer. What the peer itself has said counts for more, while it lasts.
     pub(crate) fn note_hearsay(&mut self, slot: Slot, contact: &Contact) {
         let link = &mut self.table[slot];
-        link.note_rumour(contact.addr);
-        if contact.via.is_some() && (link.card.is_none() || link.is_lost()) {
-            link.contact.via = contact.via;
+        if link.card.is_none() || link.is_lost() {
+            link.contact.via = contact.via.or(link.contact.via);
+            link.contact.alt = link.contact.alt.or(contact.as_seen_from(link.contact.addr).alt);
         }
+        link.note_rumour(self.transport.orient(*contact).addr);
     }
 
     /// Tries at once to reach a peer in this way. A message alone would go where the peer was first said to be.
@@ -59,7 +60,7 @@ impl Links {
         if let Some(slot) = self.link_to(now, contact) {
             self.note_hearsay(slot, contact);
             self.transport.dial(now, contact);
-            self.ping_by(now, slot, Path::Direct(contact.addr));
+            self.ping_by(now, slot, Path::Direct(self.transport.orient(*contact).addr));
         }
     }
 
@@ -191,8 +192,7 @@ impl Links {
 
     /// Pings each address at which the peer may be.
     pub(crate) fn try_addresses(&mut self, now: Time, slot: Slot) {
-        let link = &self.table[slot];
-        for addr in [link.contact.addr].into_iter().chain(link.rumour.filter(|&rumour| rumour != link.contact.addr)) {
+        for addr in self.table[slot].addrs() {
             self.ping_by(now, slot, Path::Direct(addr));
         }
     }

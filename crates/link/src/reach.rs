@@ -46,6 +46,8 @@ pub struct Outside {
     /// What the shell believes, and what others have seen. Without the first there are no trials.
     listening: Option<SocketAddr>,
     addr: Option<SocketAddr>,
+    /// In the other family, as the shell believes.
+    pub alt: Option<SocketAddr>,
     pub via: Option<GoBetween>,
     pub reach: Reach,
     score: i8,
@@ -73,6 +75,7 @@ impl Outside {
         Self {
             listening: None,
             addr: None,
+            alt: None,
             via: None,
             reach: Reach::Unknown,
             score: 0,
@@ -112,13 +115,19 @@ impl Links {
     pub fn listen_at(&mut self, now: Time, addr: SocketAddr) {
         let outside = &mut self.outside;
         (outside.listening, outside.reach, outside.doubted_at) = (Some(addr), Reach::Unknown, None);
+        self.transport.own_addr = Some(addr);
         self.doubt_reach(now);
         self.move_to(now, Some(addr), self.outside.via);
     }
 
     /// What to give others, once [`listen_at`](Self::listen_at) has been called.
     pub fn own_contact(&self) -> Option<Contact> {
-        Some(Contact { id: self.me, addr: self.outside.addr?, via: self.outside.via })
+        Some(Contact {
+            id: self.me,
+            addr: self.outside.addr?,
+            alt: self.outside.alt.map(Into::into),
+            via: self.outside.via,
+        })
     }
 
     /// Says whether a peer belongs to the world, so that its word on where we are counts.
@@ -138,6 +147,9 @@ impl Links {
             self.outputs.push_back(Output::Moved(after));
             if before.via != after.via {
                 self.tell(now, |link| link.used_at.is_some() || link.is_partner());
+            }
+            if before.addr != after.addr && after.alt.is_some() {
+                self.tell_all_our_addresses(now);
             }
         }
     }
@@ -238,13 +250,13 @@ impl Links {
                 };
                 let caller = self.table.best(is_fit, |link| (known.may_include(link.id()), self.rng.u32(..)));
                 self.say(now, slot, Trial::Seen { at: from.addr, caller: caller.map(|it| self.table[it].id()) });
-                caller.inspect(|&caller| self.say(now, caller, Trial::Call(Contact { via: None, ..from })));
+                caller.inspect(|&caller| self.say(now, caller, Trial::Call(Contact::new(from.id, from.addr))));
             }
             Trial::Call(asker)
                 if self.outside.helping.admit(now, HELP_COST, HELP_DEPTH)
-                    && self.transport.dial_for(now, from.id, &Contact { via: None, ..asker }) =>
+                    && self.transport.dial_for(now, from.id, &Contact::new(asker.id, asker.addr)) =>
             {
-                let asker = Contact { via: None, ..asker };
+                let asker = Contact::new(asker.id, asker.addr);
                 let called = Trial::Called { by_stranger: self.table.find(asker.id).is_none() };
                 let packet = Frame::Trial(called).alone(Lane::Prompt);
                 self.transport.send(now, &asker, Path::Direct(asker.addr), Class::Lookup, packet, false);

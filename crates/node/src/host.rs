@@ -28,8 +28,8 @@ use crate::mail::{self, Mail};
 use crate::new_invite::{self, NewInvite};
 use crate::options::{Advertised, Options, Switch};
 use crate::port_mapping::MapPort;
-use crate::sockets::{self, Udp};
-use crate::{App, discovery, http, port_mapping, random};
+use crate::udp::Udp;
+use crate::{App, discovery, http, port_mapping, random, sockets};
 
 /// Time for a first dial to fail.
 const LONELY_AFTER: Duration = Duration::from_secs(4);
@@ -198,9 +198,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     let (world, copies, to_peer) = (profile.world, disk.copies(), mail.clone());
     Keeping { game: app.game, world, folder: folder.clone(), address: address.clone(), copies }
         .start(async move { to_peer.closed().await })?;
-    if advertised.is_none() {
-        tokio::spawn(follow_the_network(udp.addr, addr, invited_by.clone(), mail.clone()));
-    }
+    tokio::spawn(follow_the_network(udp.addr, addr, advertised.is_some(), invited_by, mail.clone()));
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, peer.sought_ancestor(), max_upload_kbit, &mail);
     tokio::spawn(async move {
@@ -386,16 +384,21 @@ async fn tell_of_admission(mail: mpsc::Sender<Mail>) -> Option<()> {
 async fn follow_the_network(
     listen: SocketAddr,
     mut addr: SocketAddr,
+    is_advertised: bool,
     invited_by: Vec<SocketAddr>,
     mail: mpsc::Sender<Mail>,
 ) -> Option<()> {
+    let mut alt = None;
     loop {
-        tokio::time::sleep(NETWORK_GLANCE).await;
-        if let Some(new) = sockets::reachable_at(listen, &invited_by).filter(|new| *new != addr) {
+        if let Some(new) = sockets::reachable_at(listen, &invited_by).filter(|new| !is_advertised && *new != addr) {
             tracing::info!("this machine's address is now {new}");
             addr = new;
             mail.send(Mail::Input(Input::Listening(new))).await.ok()?;
         }
+        if std::mem::replace(&mut alt, sockets::also_reachable_at(listen, addr)) != alt {
+            mail.send(Mail::Input(Input::AlsoListening(alt))).await.ok()?;
+        }
+        tokio::time::sleep(NETWORK_GLANCE).await;
     }
 }
 

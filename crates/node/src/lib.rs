@@ -31,6 +31,7 @@ mod providers;
 mod quantities;
 mod sockets;
 mod text_file;
+mod udp;
 mod waiting;
 
 pub use app::{App, File, Json};

@@ -12,57 +12,23 @@ use crate::cli::reader::Setting;
 /// Ports chosen for the player are remembered, so they come from below the range that the kernel hands out to any
 /// program that happens to want one while the peer is away.
 const CHOSEN_PORTS: Range<u16> = 20_000..32_000;
-/// What arrives while the event loop is busy waits here. The kernel may grant less.
-const SOCKET_BUFFER: usize = 2 << 20;
-
-/// The one UDP socket for all other peers.
-pub struct Udp {
-    socket: mio::net::UdpSocket,
-    pub addr: SocketAddr,
-}
-
-impl Udp {
-    pub fn bind(addr: SocketAddr) -> Result<Self> {
-        let (socket, addr) = bind(addr, Setting::LISTEN, bind_udp)?;
-        socket.set_nonblocking(true)?;
-        let options = socket2::SockRef::from(&socket);
-        let _ = options.set_recv_buffer_size(SOCKET_BUFFER).and(options.set_send_buffer_size(SOCKET_BUFFER));
-        os::ignore_icmp_errors(&socket);
-        Ok(Self { socket: mio::net::UdpSocket::from_std(socket), addr })
-    }
-
-    pub fn source(&mut self) -> &mut impl mio::event::Source {
-        &mut self.socket
-    }
-
-    /// The next datagram's sender and length, if one is waiting. One that could not be read is given as empty.
-    pub fn receive(&self, buffer: &mut [u8]) -> Option<(SocketAddr, usize)> {
-        let (len, mut from) = match self.socket.recv_from(buffer) {
-            Err(error) if os::is_about_one_datagram(&error) => (0, self.addr),
-            received => received.ok()?,
-        };
-        from.set_ip(from.ip().to_canonical());
-        Some((from, len))
-    }
-
-    /// A datagram that the kernel will not take is lost like any other.
-    pub fn send(&self, mut to: SocketAddr, datagram: &[u8]) {
-        if let (IpAddr::V6(_), IpAddr::V4(ip)) = (self.addr.ip(), to.ip()) {
-            to.set_ip(ip.to_ipv6_mapped().into());
-        }
-        if let Err(error) = self.socket.send_to(datagram, to) {
-            tracing::debug!(%to, %error, "could not send a datagram");
-        }
-    }
-}
+/// These addresses are reserved for examples, and find the default routes.
+const INTERNET: [SocketAddr; 2] = [
+    SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 9),
+    SocketAddr::new(IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1)), 9),
+];
 
 /// The socket's own address or, if it listens on all, the one from which this machine would reach the first of
 /// `others` that it can, or else the internet. IPv4 comes first, since more homes have it.
 pub fn reachable_at(listen: SocketAddr, others: &[SocketAddr]) -> Option<SocketAddr> {
-    // These addresses are reserved for examples, and find the default routes.
-    let internet = [SocketAddr::from(([192, 0, 2, 1], 9)), SocketAddr::from(([0x2001, 0xdb8, 0, 0, 0, 0, 0, 1], 9))];
-    let all = || others.iter().chain(&internet);
+    let all = || others.iter().chain(&INTERNET);
     all().filter(|to| to.is_ipv4()).chain(all()).find_map(|towards| source(listen, *towards))
+}
+
+/// The socket's public address in the other family than that of `addr`, if it listens in both and the machine has one.
+pub fn also_reachable_at(listen: SocketAddr, addr: SocketAddr) -> Option<SocketAddr> {
+    let towards = INTERNET.into_iter().find(|it| it.is_ipv4() != addr.is_ipv4() && listen.ip().is_unspecified())?;
+    source(listen, towards).filter(|own| !wire::is_local(own.ip()))
 }
 
 /// Any address and port, in both families if the machine has IPv6.
@@ -91,6 +57,10 @@ pub fn source(listen: SocketAddr, towards: SocketAddr) -> Option<SocketAddr> {
     let probe = UdpSocket::bind((any, 0)).ok()?;
     let ip = probe.connect(towards).and(probe.local_addr()).ok()?.ip();
     Some((ip.to_canonical(), listen.port()).into())
+}
+
+pub fn bind_for_peers(addr: SocketAddr) -> Result<(UdpSocket, SocketAddr)> {
+    bind(addr, Setting::LISTEN, bind_udp)
 }
 
 /// Port 0 asks for any free one.

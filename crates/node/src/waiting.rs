@@ -12,7 +12,7 @@ use mio::{Events, Interest, Poll, Token};
 use tokio::sync::mpsc::Receiver;
 
 use crate::mail::Mail;
-use crate::sockets::Udp;
+use crate::udp::Udp;
 
 const DATAGRAMS: Token = Token(0);
 const MAIL: Token = Token(1);

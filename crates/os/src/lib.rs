@@ -173,6 +173,12 @@ pub fn ignore_icmp_errors(socket: &UdpSocket) {
     system::ignore_icmp_errors(socket)
 }
 
+/// Lets IP fragment a datagram for a path that is known to be narrow, such as the machine's own tunnel. That is the default,
+/// which `quinn-udp` turns off. Without it each session would first have to lose packets. A family that the socket lacks is skipped.
+pub fn allow_fragments(socket: &UdpSocket) {
+    system::ALLOW_FRAGMENTS.into_iter().for_each(|option| system::set_option(socket, option));
+}
+
 /// Whether a failed receive has only used up one datagram or ICMP error, so that more may be waiting behind it.
 pub fn is_about_one_datagram(error: &io::Error) -> bool {
     error.raw_os_error().is_some_and(|code| system::ABOUT_ONE_DATAGRAM.contains(&code))

@@ -101,6 +101,8 @@ pub enum Input {
     ClientLeft(ClientId),
     /// The machine has another address than [`Boot::addr`], or than it last had.
     Listening(SocketAddr),
+    /// Its public address in the other family, if it has one.
+    AlsoListening(Option<SocketAddr>),
     /// The router now forwards this address to us, or none.
     Mapped(Option<SocketAddr>),
     /// Peers of this world may be at these addresses. See [`Outlook`](crate::Outlook).

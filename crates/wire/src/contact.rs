@@ -1,76 +1,114 @@
 //! The way to a peer.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
 use crate::PeerId;
+use crate::addresses::{Addresses, PackedAddr};
 
 /// A peer, and how it could last be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "EncodedContact", into = "EncodedContact")]
 pub struct Contact {
     pub id: PeerId,
     /// Where it is seen from outside its home.
     pub addr: SocketAddr,
+    /// The same in the other family, if it has both IPv4 and IPv6.
+    pub alt: Option<PackedAddr>,
     /// Present if its router lets no stranger in.
     pub via: Option<GoBetween>,
 }
 
 impl Contact {
-    /// A peer that is not known to need a go-between.
+    /// A peer that is not known to have another address, or to need a go-between.
     pub fn new(id: PeerId, addr: SocketAddr) -> Self {
-        Self { id, addr, via: None }
+        Self { id, addr, alt: None, via: None }
     }
 
-    /// Whether a stranger would try both in the same way. Some routers show everybody another address.
+    pub fn addrs(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        [self.addr].into_iter().chain(self.alt.map(PackedAddr::get))
+    }
+
+    /// It is now seen at `addr`. If it has an address in each family, it keeps the other.
+    pub fn move_to(&mut self, addr: SocketAddr) {
+        if self.alt.is_some() && addr.is_ipv4() != self.addr.is_ipv4() {
+            self.alt = Some(self.addr.into());
+        }
+        self.addr = addr;
+    }
+
+    /// The same contact, with its address in the family of `own` first.
+    pub fn as_seen_from(mut self, own: SocketAddr) -> Self {
+        self.addrs().find(|addr| addr.is_ipv4() == own.is_ipv4()).inspect(|&addr| self.move_to(addr));
+        self
+    }
+
+    /// Whether a stranger who has tried this one has tried the other too. Some routers show everybody another address.
     pub fn is_same_way(&self, other: &Self) -> bool {
-        self.id == other.id && self.via == other.via && (self.via.is_some() || self.addr == other.addr)
+        let is_tried = |addr| self.addrs().any(|tried| tried == addr);
+        self.id == other.id && self.via == other.via && (self.via.is_some() || other.addrs().all(is_tried))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedContact {
+    id: PeerId,
+    addr: Addresses,
+    via: Option<GoBetween>,
+}
+
+impl From<Contact> for EncodedContact {
+    fn from(Contact { id, addr, alt, via }: Contact) -> Self {
+        Self { id, addr: Addresses::new(addr, alt), via }
+    }
+}
+
+impl From<EncodedContact> for Contact {
+    fn from(EncodedContact { id, addr, via }: EncodedContact) -> Self {
+        let (addr, alt) = addr.split();
+        Self { id, addr, alt, via }
     }
 }
 
 /// A peer that strangers can reach, and to which a hidden peer keeps a connection open.
-///
-/// Every contact has room for one, so it is packed.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "(PeerId, SocketAddr)", into = "(PeerId, SocketAddr)")]
+#[serde(from = "(PeerId, Addresses)", into = "(PeerId, Addresses)")]
 pub struct GoBetween {
     pub id: PeerId,
-    ip: Ipv6Addr,
-    port: u16,
+    addr: PackedAddr,
+    alt: Option<PackedAddr>,
 }
 
 impl GoBetween {
     pub fn contact(self) -> Contact {
-        Contact::new(self.id, SocketAddr::new(self.ip.to_canonical(), self.port))
+        Contact { alt: self.alt, ..Contact::new(self.id, self.addr.get()) }
     }
 }
 
 impl From<Contact> for GoBetween {
-    fn from(contact: Contact) -> Self {
-        (contact.id, contact.addr).into()
+    fn from(Contact { id, addr, alt, .. }: Contact) -> Self {
+        Self { id, addr: addr.into(), alt }
     }
 }
 
-impl From<(PeerId, SocketAddr)> for GoBetween {
-    fn from((id, addr): (PeerId, SocketAddr)) -> Self {
-        let ip = match addr {
-            SocketAddr::V4(addr) => addr.ip().to_ipv6_mapped(),
-            SocketAddr::V6(addr) => *addr.ip(),
-        };
-        Self { id, ip, port: addr.port() }
+impl From<(PeerId, Addresses)> for GoBetween {
+    fn from((id, addresses): (PeerId, Addresses)) -> Self {
+        let (addr, alt) = addresses.split();
+        Self { id, addr: addr.into(), alt }
     }
 }
 
-impl From<GoBetween> for (PeerId, SocketAddr) {
+impl From<GoBetween> for (PeerId, Addresses) {
     fn from(via: GoBetween) -> Self {
-        (via.id, via.contact().addr)
+        (via.id, Addresses::new(via.addr.get(), via.alt))
     }
 }
 
 impl std::fmt::Debug for GoBetween {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{:?} at {}", self.id, self.contact().addr)
+        write!(f, "{:?} at {:?}", self.id, self.addr)
     }
 }
 
@@ -116,5 +154,30 @@ mod tests {
             let hidden = Contact { id: PeerId([2; 32]), via: Some(open.into()), ..open };
             assert_eq!(decode::<Contact>(&encode(&hidden)).unwrap().via.map(GoBetween::contact), Some(open));
         }
+    }
+
+    fn both_families() -> [SocketAddr; 2] {
+        ["192.0.2.1:7400", "[2001:db8::1]:7400"].map(|addr| addr.parse().unwrap())
+    }
+
+    #[test]
+    fn a_contact_with_one_address_has_the_bytes_of_the_first_release() {
+        let (id, open) = (PeerId([1; 32]), PeerId([2; 32]));
+        for addr in both_families() {
+            for via in both_families().map(Some).into_iter().chain([None]) {
+                let released = encode(&(id, addr, via.map(|via| (open, via))));
+                let contact = Contact { via: via.map(|via| Contact::new(open, via).into()), ..Contact::new(id, addr) };
+                assert_eq!((decode(&released), encode(&contact)), (Ok(contact), released));
+            }
+        }
+    }
+
+    #[test]
+    fn a_contact_with_two_addresses_keeps_both_when_it_is_sent_or_seen_in_the_other_family() {
+        let [v4, v6] = both_families();
+        let open = Contact { alt: Some(v6.into()), ..Contact::new(PeerId([1; 32]), v4) };
+        let hidden = Contact { via: Some(open.into()), ..open };
+        assert_eq!(decode(&encode(&hidden)), Ok(hidden));
+        assert!(open.as_seen_from(v6).addrs().eq([v6, v4]) && open.as_seen_from(v4) == open);
     }
 }

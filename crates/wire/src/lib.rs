@@ -3,6 +3,7 @@
 //! Each layer defines its own messages beside the code that handles them. This crate fixes how they become bytes
 //! ([`encode`]), and the version that covers them all ([`WIRE_VERSION`]).
 
+mod addresses;
 mod admission;
 mod ancestor;
 mod blob;
@@ -25,6 +26,7 @@ mod time;
 mod versions;
 mod world;
 
+pub use addresses::PackedAddr;
 pub use admission::Admission;
 pub use ancestor::Ancestor;
 pub use blob::{Blob, ChunkRef, Data, Hash};

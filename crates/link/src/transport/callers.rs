@@ -213,7 +213,7 @@ impl Transport {
                 let paths =
                     [Path::Direct(source.addr)].into_iter().chain(source.claimed.map(|_| source.path)).collect();
                 self.holes.extend(source.claimed.map(|peer| (peer, now)));
-                let how = Handshake { paths, is_hidden: true, introduced: None, last_sent: Vec::new() };
+                let how = Handshake::new(paths, true);
                 let mut session = Session::new(now, id, connection, source.addr, how, self.payer(source.path));
                 session.peer = source.claimed;
                 self.sessions.insert(id, session);

@@ -36,6 +36,13 @@ const MAX_SERIAL: u32 = 1 << 23;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId(pub [u8; 5]);
 
+impl SessionId {
+    /// The session that a datagram claims to belong to.
+    pub fn of(datagram: &[u8]) -> Option<Self> {
+        datagram.get(1..)?.first_chunk().copied().map(Self)
+    }
+}
+
 /// The low bits of a clock, in ticks of 256 µs. It wraps after 17 s.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp(u16);

@@ -125,6 +125,8 @@ pub struct Transport {
     pub outgoing: Vec<(SocketAddr, Vec<u8>)>,
     /// When a peer of this world last called, or answered a call that we had given up.
     pub stray_at: Time,
+    /// Its family is dialled first.
+    pub own_addr: Option<SocketAddr>,
 
     me: PeerId,
     credentials: Credentials,
@@ -171,6 +173,7 @@ impl Transport {
             reset_by: Vec::new(),
             outgoing: Vec::new(),
             stray_at: Time(0),
+            own_addr: None,
             me: identity.id(),
             credentials,
             tokens: Tokens::new(identity, world, entropy),
@@ -243,8 +246,8 @@ impl Transport {
             return None;
         }
         let connection = self.endpoint.dial(now, id, self.credentials.first_connection_id(id), to.id)?;
-        let paths = vec![Path::Direct(to.addr)];
-        let how = Handshake { paths, is_hidden: to.via.is_some(), introduced: None, last_sent: Vec::new() };
+        let to = &self.orient(*to);
+        let how = Handshake::new(vec![Path::Direct(to.addr)], to.via.is_some());
         let mut session = Session::new(now, id, connection, to.addr, how, self.payer(Path::Direct(to.addr)));
         session.peer = Some(to.id);
         self.sessions.insert(id, session);
@@ -256,9 +259,18 @@ impl Transport {
         Some(id)
     }
 
+    /// The same contact, with the address first that we are surest to have a route to.
+    pub fn orient(&self, contact: Contact) -> Contact {
+        self.own_addr.map_or(contact, |own| contact.as_seen_from(own))
+    }
+
     /// Has a dial try the ways that a contact names.
     fn try_contact(&mut self, now: Time, id: SessionId, to: &Contact) -> SessionId {
+        let to = self.orient(*to);
         self.try_path(now, id, Path::Direct(to.addr), true);
+        if let (Stage::Handshake(handshake), Some(alt)) = (&mut self.session(id).stage, to.alt) {
+            handshake.fallback = Some(Path::Direct(alt.get()));
+        }
         if let Some(via) = to.via.filter(|via| via.id != to.id && self.dial(now, &via.contact()).is_some()) {
             self.try_path(now, id, Path::Via(via.id), true);
         }

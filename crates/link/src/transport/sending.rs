@@ -10,8 +10,8 @@ use super::datagram::{self, Header, Item, SessionId, Stamp};
 use super::scheduler::time_to_send;
 use super::session::Stage;
 use super::tokens::Token;
-use super::{Path, Source, Transport, Turn, quic};
 use crate::{Class, Traced};
+use super::{MAX_PATHS, Path, Source, Transport, Turn, quic};
 
 /// Long enough for a second copy to get a datagram of its own.
 const COPY_DELAY: Duration = Duration::from_millis(3);
@@ -99,6 +99,9 @@ impl Transport {
                 let is_first = std::mem::replace(&mut handshake.last_sent, load.quic.clone()).is_empty();
                 if is_first {
                     session.heard = now;
+                } else if let Some(fallback) = handshake.fallback.take().filter(|it| !handshake.paths.contains(it)) {
+                    handshake.paths.truncate(MAX_PATHS - 1);
+                    handshake.paths.push(fallback);
                 }
                 // A hidden peer's router would drop the first packet. One byte opens our own router just as well.
                 let punches = is_first && handshake.is_hidden && session.quic.is_dialler();

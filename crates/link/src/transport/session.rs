@@ -85,12 +85,20 @@ pub enum Stage {
 /// came before answering and forwarding, peers that start together would only begin handshakes, and finish none.
 pub struct Handshake {
     pub paths: Vec<Path>,
+    /// The peer's other address, which only repeats take.
+    pub fallback: Option<Path>,
     /// The peer is behind a router that lets no stranger in, so nobody but its go-between should dial it for us.
     pub is_hidden: bool,
     /// When a forwarder last said that it is in touch with the peer.
     pub introduced: Option<Time>,
     /// QUIC's latest packet, for a path that is added later.
     pub last_sent: Vec<u8>,
+}
+
+impl Handshake {
+    pub fn new(paths: Vec<Path>, is_hidden: bool) -> Self {
+        Self { paths, fallback: None, is_hidden, introduced: None, last_sent: Vec::new() }
+    }
 }
 
 #[derive(Default)]

@@ -2,6 +2,7 @@
 
 mod detours;
 mod estimate;
+mod families;
 mod hostile;
 mod liveness;
 mod moves;

@@ -271,7 +271,8 @@ impl Net {
     fn transmit(&mut self, from: usize, addr: SocketAddr, datagram: Vec<u8>) {
         assert!(datagram.len() <= MAX_DATAGRAM);
         let Some(leaves) = self.enter_router(from, datagram.len() + HEADERS) else { return };
-        let Some(to) = self.nodes.iter().position(|node| node.contact.addr == addr) else { return };
+        let Some(to) = self.nodes.iter().position(|node| node.contact.addrs().any(|it| it == addr)) else { return };
+        let Some(source) = self.nodes[from].contact.addrs().find(|it| it.is_ipv4() == addr.is_ipv4()) else { return };
         let fits = datagram.len() + HEADERS <= self.nodes[from].mtu.min(self.nodes[to].mtu);
         if fits && self.gets_through(from, to) {
             let jitter = self.jitter.mul_f64(-(1.0 - self.rng.f64()).ln());
@@ -280,7 +281,7 @@ impl Net {
             let last = self.last_arrival.entry((from, to)).or_default();
             *last = arrives.max(*last).max(receiver.stalled_until);
             let arrives = *last;
-            self.schedule(arrives, to, Event::Arrive(self.nodes[from].contact.addr, datagram));
+            self.schedule(arrives, to, Event::Arrive(source, datagram));
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use os::{Stop, StopRequests};
-use peer::{ClientId, Effect, Input, MAX_DATAGRAM, Peer};
+use peer::{ClientId, Effect, Input, Peer};
 use store::Disk;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep_until;
@@ -20,7 +20,7 @@ use crate::clock::Clock;
 use crate::logging::LogFormat;
 use crate::mail::{MAX_TURN, Mail, Outbox};
 use crate::new_invite::NewInvite;
-use crate::sockets::Udp;
+use crate::udp::Udp;
 use crate::waiting::Waiting;
 
 /// The peer says goodbye sooner than this. Should it not, the process still ends within the twenty seconds that the longest may take.
@@ -61,7 +61,7 @@ impl EventLoop {
         // Input comes before timers, or a peer that wakes from a pause would give up on those who have answered.
         let now = self.clock.now();
         self.peer.set_wall_clock(self.clock.at(now), UNIX_EPOCH.elapsed().unwrap_or_default());
-        let flooded = self.receive(now) == MAX_TURN;
+        let flooded = self.receive(now) >= MAX_TURN;
         mail.drain(..).for_each(|mail| self.open(now, mail));
         self.peer.flush(self.clock.at(now), effects);
         let exit = effects.iter().any(|effect| matches!(effect, Effect::Exit));
@@ -73,14 +73,12 @@ impl EventLoop {
 
     /// Says how many datagrams it took.
     fn receive(&mut self, now: Instant) -> usize {
-        let (mut buffer, mut count) = ([0; MAX_DATAGRAM], 0);
+        let mut count = 0;
         while count < MAX_TURN
-            && let Some((from, len)) = self.udp.receive(&mut buffer)
+            && let taken @ 1.. =
+                self.udp.receive(|from, datagram| self.peer.receive(self.clock.at(now), from, datagram))
         {
-            if len > 0 {
-                self.peer.receive(self.clock.at(now), from, &buffer[..len]);
-            }
-            count += 1;
+            count += taken;
         }
         count
     }

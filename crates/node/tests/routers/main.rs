@@ -1,5 +1,6 @@
 //! Real peers behind the kernel's own NAT, on uplinks of 3 Mbit/s. No peer is told anything of its network.
 
+mod addresses;
 mod discovery;
 mod internet;
 mod silence;

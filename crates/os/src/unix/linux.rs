@@ -5,6 +5,12 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
+pub const ALLOW_FRAGMENTS: [(i32, i32, i32); 3] = [
+    (libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_WANT),
+    (libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::IPV6_PMTUDISC_WANT),
+    (libc::IPPROTO_IPV6, libc::IPV6_DONTFRAG, 0),
+];
+
 use rustix::time::{ClockId, clock_gettime};
 
 pub fn sync_tree(dir: &Path) -> io::Result<()> {

@@ -4,6 +4,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+pub const ALLOW_FRAGMENTS: [(i32, i32, i32); 2] =
+    [(libc::IPPROTO_IP, libc::IP_DONTFRAG, 0), (libc::IPPROTO_IPV6, libc::IPV6_DONTFRAG, 0)];
+
 pub fn sync_tree(dir: &Path) -> io::Result<()> {
     crate::sync_file_by_file(dir)
 }

@@ -8,6 +8,7 @@ mod shared_memory;
 use std::fs::{DirBuilder, File};
 use std::io;
 use std::net::UdpSocket;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -78,6 +79,12 @@ pub fn access(dir: &Path) -> io::Result<String> {
 
 /// A socket that is not connected hears of none.
 pub fn ignore_icmp_errors(_: &UdpSocket) {}
+
+#[expect(unsafe_code)]
+pub fn set_option(socket: &UdpSocket, (level, name, value): (i32, i32, i32)) {
+    // SAFETY: the socket is open, and the value is as long as is said.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), 4) };
+}
 
 pub fn prepare_to_host() -> io::Result<()> {
     // Tokio's handler stays for good, and the signal would otherwise end the process.

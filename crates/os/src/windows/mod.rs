@@ -24,7 +24,8 @@ pub use stop::StopRequests;
 use windows_sys::Win32::Media::timeBeginPeriod;
 use windows_sys::Win32::NetworkManagement::IpHelper::{GetBestRoute, MIB_IPFORWARDROW};
 use windows_sys::Win32::Networking::WinSock::{
-    SIO_UDP_CONNRESET, SIO_UDP_NETRESET, WSAECONNRESET, WSAEMSGSIZE, WSAENETRESET, WSAIoctl,
+    IP_DONTFRAGMENT, IPPROTO_IP, IPPROTO_IPV6, IPV6_DONTFRAG, SIO_UDP_CONNRESET, SIO_UDP_NETRESET, WSAECONNRESET,
+    WSAEMSGSIZE, WSAENETRESET, WSAIoctl, setsockopt,
 };
 use windows_sys::Win32::System::Console::{
     ENABLE_EXTENDED_FLAGS, ENABLE_QUICK_EDIT_MODE, ENABLE_VIRTUAL_TERMINAL_PROCESSING, GetConsoleMode, GetStdHandle,
@@ -36,6 +37,7 @@ use windows_sys::Win32::UI::WindowsAndMessaging::SW_SHOWNORMAL;
 
 /// Unlike Unix, Windows fails a receive whose datagram is longer than the buffer.
 pub const ABOUT_ONE_DATAGRAM: [i32; 3] = [WSAECONNRESET, WSAENETRESET, WSAEMSGSIZE];
+pub const ALLOW_FRAGMENTS: [(i32, i32, i32); 2] = [(IPPROTO_IP, IP_DONTFRAGMENT, 0), (IPPROTO_IPV6, IPV6_DONTFRAG, 0)];
 
 /// Not the roaming one, which a domain copies from machine to machine.
 pub fn data_dir(program: &str) -> Option<PathBuf> {
@@ -69,6 +71,11 @@ pub fn ignore_icmp_errors(socket: &UdpSocket) {
         // SAFETY: the socket is open, and the input is the four bytes that both codes take.
         unsafe { WSAIoctl(socket, report, (&raw const off).cast(), 4, null_mut(), 0, &mut returned, null_mut(), None) };
     }
+}
+
+pub fn set_option(socket: &UdpSocket, (level, name, value): (i32, i32, i32)) {
+    // SAFETY: the socket is open, and the value is as long as is said.
+    unsafe { setsockopt(socket.as_raw_socket() as usize, level, name, (&raw const value).cast(), 4) };
 }
 
 pub fn default_gateway() -> Option<Ipv4Addr> {

@@ -153,6 +153,7 @@ impl Peer {
                 self.listening = addr;
                 net.links.listen_at(now, self.mapped.unwrap_or(addr));
             }
+            Input::AlsoListening(addr) => net.links.also_listen_at(now, addr),
             Input::Mapped(outside) => {
                 if std::mem::replace(&mut self.mapped, outside) != outside {
                     net.links.listen_at(now, outside.unwrap_or(self.listening));
