@@ -223,6 +223,11 @@ impl Links {
         }
     }
 
+    /// How many peers are sent fragments, because the path to them drops long datagrams.
+    pub fn narrow_paths(&self) -> usize {
+        self.transport.narrow_paths()
+    }
+
     /// The best way to it that we know: where it was last heard from, while that works.
     pub fn contact(&self, peer: PeerId) -> Option<Contact> {
         self.table.get(peer).map(|link| link.contact)

@@ -35,6 +35,8 @@ pub struct Status {
     pub detours: u32,
     /// The mean round trip to them.
     pub round_trip_ms: Option<u32>,
+    /// How many peers it sends fragments to, because the path drops long packets.
+    pub narrow_paths: u32,
     /// Writes have stopped completing, so this peer counts as down.
     pub disk_stalled: bool,
     /// Why the data folder is not trusted, for as long as some replica is unconfirmed on that account.

@@ -216,6 +216,9 @@ impl Transport {
                 let how = Handshake::new(paths, true);
                 let mut session = Session::new(now, id, connection, source.addr, how, self.payer(source.path));
                 session.peer = source.claimed;
+                if source.in_fragments {
+                    session.mtu.suspect(now);
+                }
                 self.sessions.insert(id, session);
                 self.serve(now, id, Class::Lookup);
             }

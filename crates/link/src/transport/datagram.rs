@@ -27,8 +27,10 @@ const HAS_ECHO: u8 = 1;
 const HAS_ITEMS: u8 = 2;
 const HAS_QUIC: u8 = 4;
 const IS_RESET: u8 = 8;
+pub const IS_FRAGMENT: u8 = 16;
+pub const LONGEST_HEADER: usize = 12;
 /// The most that a header and the encryption of items add.
-pub const OVERHEAD: usize = 12 + 2 + 3 + TAG;
+pub const OVERHEAD: usize = LONGEST_HEADER + 2 + 3 + TAG;
 /// All that RFC 9001 lets one key encrypt.
 const MAX_SERIAL: u32 = 1 << 23;
 
@@ -181,6 +183,9 @@ pub enum Item {
     /// See [`validation`](super::validation).
     Challenge(Challenge),
     Response(Challenge),
+    /// Padding, and the news that it has arrived. See [`mtu`](super::mtu).
+    MtuProbe(Bytes),
+    MtuProbeAck,
 }
 
 impl Item {

@@ -10,6 +10,8 @@ use super::datagram::{Item, OVERHEAD};
 
 /// What every IPv6 path carries, less the headers of IP, UDP and our own.
 pub const LONGEST_ITEMS: usize = 1280 - 48 - OVERHEAD;
+/// The longest datagram that a forwarder passes on in one piece, beside its sender's key and address.
+pub const LONGEST_FORWARDED: usize = LONGEST_ITEMS - 55;
 /// Halves leave back to back, so few others can come between them.
 const MAX_WAITING: usize = 4;
 

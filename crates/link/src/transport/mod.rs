@@ -20,10 +20,12 @@ mod backoff;
 mod callers;
 pub mod connection;
 mod datagram;
+mod fragments;
 mod halves;
 mod handshake;
 pub mod hostile;
 mod meter;
+mod mtu;
 mod quic;
 mod quinn;
 mod scheduler;
@@ -44,8 +46,10 @@ use callers::{Accounts, Call};
 use connection::{Endpoint, Event};
 use datagram::{Datagram, Item, SessionId};
 pub use datagram::{Echo, Stamp};
+use fragments::{Fragment, Reassembly};
 use handshake::Credentials;
 pub use meter::{Meter, kbit};
+use mtu::PathMtu;
 use quinn::QuinnEndpoint;
 pub use scheduler::{Pace, Scheduler};
 use sending::Parcel;
@@ -92,6 +96,7 @@ struct Source {
     path: Path,
     addr: SocketAddr,
     claimed: Option<PeerId>,
+    in_fragments: bool,
 }
 
 /// A datagram that is known to be from this peer.
@@ -148,6 +153,7 @@ pub struct Transport {
     copies: VecDeque<(Time, SessionId, Class, Item)>,
     memory: usize,
     load: Load,
+    reassembly: Reassembly,
 
     accounts: Accounts,
     /// Those who wait for an answer.
@@ -190,6 +196,7 @@ impl Transport {
             copies: VecDeque::new(),
             memory: 0,
             load: Load::default(),
+            reassembly: Reassembly::default(),
             accounts: Accounts::default(),
             callers: Set::default(),
             crowded_out: Vec::new(),
@@ -204,6 +211,11 @@ impl Transport {
 
     pub fn has_session(&self, peer: PeerId) -> bool {
         self.peers.contains_key(&peer)
+    }
+
+    /// How many peers are behind a path that drops long datagrams.
+    pub fn narrow_paths(&self) -> usize {
+        self.peers.values().filter(|all| all.iter().any(|id| self.sessions[id].mtu.is_surely_narrow())).count()
     }
 
     pub fn has_backlog_for(&self, peer: PeerId, class: Class) -> bool {
@@ -298,7 +310,7 @@ impl Transport {
         for id in self.peers.get(&peer).cloned().unwrap_or_default() {
             let session = self.session(id);
             if session.is_open() && std::mem::replace(&mut session.path, path) != path {
-                (session.unechoed, session.path_confirmed) = (None, now);
+                (session.unechoed, session.path_confirmed, session.mtu) = (None, now, PathMtu::wide());
                 session.quic.path_changed(now);
                 self.transfer_charge(id);
             }
@@ -392,10 +404,19 @@ impl Transport {
     pub fn receive(&mut self, now: Time, addr: SocketAddr, datagram: &[u8]) {
         self.usage.datagrams_received += 1;
         self.usage.bytes_received += datagram.len() as u64;
-        self.receive_from(now, Source { path: Path::Direct(addr), addr, claimed: None }, datagram);
+        self.receive_from(now, Source { path: Path::Direct(addr), addr, claimed: None, in_fragments: false }, datagram);
     }
 
     fn receive_from(&mut self, now: Time, source: Source, bytes: &[u8]) {
+        let Some(fragment) = Fragment::parse(bytes) else { return self.receive_whole(now, source, bytes) };
+        if self.credentials.knows(fragment.session)
+            && let Some(whole) = self.reassembly.join(now, source.path, fragment)
+        {
+            self.receive_whole(now, Source { in_fragments: true, ..source }, &whole);
+        }
+    }
+
+    fn receive_whole(&mut self, now: Time, source: Source, bytes: &[u8]) {
         let Some(datagram) = Datagram::parse(bytes).filter(|_| bytes.len() <= MAX_DATAGRAM) else { return };
         let id = datagram.header.session;
         let Some(session) = self.sessions.get(&id) else { return self.receive_unknown(now, source, &datagram) };
@@ -415,7 +436,8 @@ impl Transport {
             match item {
                 Item::Forwarded { from: sender, addr, datagram } => {
                     self.trace.note(|| Traced::Forwarded { from: sender, datagram: datagram.clone() });
-                    self.receive_from(now, Source { path: Path::Via(from.id), addr, claimed: Some(sender) }, &datagram)
+                    let source = Source { path: Path::Via(from.id), addr, claimed: Some(sender), in_fragments: false };
+                    self.receive_from(now, source, &datagram)
                 }
                 Item::Witness(Some(peer)) => {
                     let dial = self.peers.get(&peer).and_then(|sessions| sessions.last().copied());
@@ -457,6 +479,14 @@ impl Transport {
             let (lane, head) = match item {
                 Item::Packet(head) => (Lane::Probe, head),
                 Item::Copy { class, number, head } if session.takes_copy(class, number) => (class.lane(), head),
+                Item::MtuProbe(_) => {
+                    session.queue_item(now, Class::Event, &Item::MtuProbeAck);
+                    continue;
+                }
+                Item::MtuProbeAck => {
+                    session.mtu = PathMtu::wide();
+                    continue;
+                }
                 Item::Copy { .. } | Item::Witness(None) | Item::Half(_) => continue,
                 Item::Forward { .. }
                 | Item::Forwarded { .. }
@@ -497,6 +527,9 @@ impl Transport {
     ) -> Result<bool, Malformed> {
         let session = self.session(id);
         let is_heard = session.quic.receive(now, bytes);
+        if is_heard {
+            session.mtu.hear();
+        }
         session.stir_quic();
         // The caller is trying several paths, and may hear us only on this one.
         if !session.is_open() && !session.quic.is_dialler() && source.claimed.is_some() {

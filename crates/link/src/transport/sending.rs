@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use wire::{Contact, Packet, PeerId, Time};
 
 use super::datagram::{self, Header, Item, SessionId, Stamp};
@@ -24,6 +24,8 @@ const MAX_READY: usize = 2048;
 const FORWARD_PARTS: u32 = 4;
 const FORWARD_DEPTH: Duration = Duration::from_millis(500);
 
+/// A handshake's packets are long, so its third try goes in fragments.
+const FRAGMENT_AFTER: Duration = Duration::from_millis(800);
 /// Partners hear from each other more often than this.
 const IN_TOUCH: Duration = Duration::from_secs(4);
 
@@ -73,7 +75,7 @@ impl Transport {
         let send = |(peer, packet): (PeerId, Packet)| {
             let (id, addr) = self.direct_session(peer).filter(|(id, _)| self.sessions[id].is_open())?;
             let datagram = self.session(id).datagram(now, true, &wire::encode(&Item::Packet(packet.head)), &[]);
-            Some(self.emit(now, None, addr, datagram))
+            Some(self.session(id).fit(datagram).into_iter().map(|it| self.emit(now, None, addr, it)).sum::<usize>())
         };
         let sizes = packets.map(send).map(Option::unwrap_or_default).collect();
         self.scheduler.forgive(now, level + longest);
@@ -103,17 +105,29 @@ impl Transport {
                     handshake.paths.truncate(MAX_PATHS - 1);
                     handshake.paths.push(fallback);
                 }
+                if now - session.heard >= FRAGMENT_AFTER {
+                    session.mtu.suspect(now);
+                }
                 // A hidden peer's router would drop the first packet. One byte opens our own router just as well.
                 let punches = is_first && handshake.is_hidden && session.quic.is_dialler();
                 let dial = Some(session.addr).filter(|_| !handshake.is_hidden);
                 for path in handshake.paths.clone() {
                     let is_punch = punches && matches!(path, Path::Direct(_));
                     let datagram = if is_punch { vec![0] } else { session.datagram(now, false, &[], &load.quic) };
-                    parcels.push(Parcel { path, to, probe: dial.map(Some), datagram });
+                    // A forwarder's sessions know their own paths.
+                    let datagrams =
+                        if let Path::Direct(_) = path { session.fit(datagram) } else { smallvec![datagram] };
+                    parcels.extend(datagrams.into_iter().map(|datagram| Parcel {
+                        path,
+                        to,
+                        probe: dial.map(Some),
+                        datagram,
+                    }));
                 }
             }
         } else {
-            let datagrams = session.datagrams(now, &load.items, &load.quic);
+            let mut datagrams = session.datagrams(now, &load.items, &load.quic);
+            datagrams.extend(session.mtu_probe(now));
             parcels.extend(datagrams.into_iter().map(|datagram| Parcel { path, to, probe: None, datagram }));
         }
         let class = if let Path::Via(_) = path { class.max(session.class_in_flight(now)) } else { class };

@@ -14,8 +14,10 @@ use wire::{Bytes, Malformed, Packet, PeerId, Time};
 use super::backoff::Backoff;
 use super::callers::Payer;
 use super::connection::Connection;
-use super::datagram::{Cipher, Header, Item, OVERHEAD, SessionId, Stamp};
-use super::halves::{Halves, LONGEST_ITEMS};
+use super::datagram::{Cipher, Header, Item, LONGEST_HEADER, OVERHEAD, SessionId, Stamp};
+use super::fragments;
+use super::halves::{Halves, LONGEST_FORWARDED, LONGEST_ITEMS};
+use super::mtu::PathMtu;
 use super::scheduler::Scheduler;
 use super::stream::{self, Reader};
 use super::tokens::Token;
@@ -64,6 +66,9 @@ pub struct Session {
     /// The stamp of the last datagram that came by `path`, and when it did.
     pub unechoed: Option<(Stamp, Time)>,
     pub halves: Halves,
+    pub mtu: PathMtu,
+    /// The number of the last datagram that went in fragments.
+    fragmented: u16,
     /// By class, then by age.
     outbox: VecDeque<Outgoing>,
     lanes: [Lane; LANES],
@@ -181,6 +186,8 @@ impl Session {
             stage: Stage::Handshake(Box::new(how)),
             unechoed: None,
             halves: Halves::default(),
+            mtu: PathMtu::wide(),
+            fragmented: 0,
             outbox: VecDeque::new(),
             lanes: Default::default(),
             counted: 0,
@@ -220,6 +227,9 @@ impl Session {
     /// Ends the handshake.
     pub fn open(&mut self, now: Time, peer: PeerId, path: Path, own_reset_token: Token) -> Result<(), Malformed> {
         self.quic.write(Class::Vote, [wire::encode(&own_reset_token), Bytes::new()])?;
+        if matches!(path, Path::Via(_)) {
+            self.mtu = PathMtu::wide();
+        }
         self.stage = Stage::Open(Cipher::new());
         // The last flight may still have to leave, and no item could be read before it.
         (self.peer, self.path, self.heard, self.quic_due) = (Some(peer), path, now, Some(Class::Vote));
@@ -330,6 +340,9 @@ impl Session {
             if class.is_paced() {
                 self.backoff.count(now, self.quic.lost_packets(), self.quic.rtt());
             }
+            if load.quic.len() > fragments::PART && self.is_open() {
+                self.mtu.count(now, self.quic.lost_packets(), self.quic.rtt());
+            }
             // A handshake's flight fits one datagram, and QUIC would send each repeat of it twice.
             let has_more = load.quic.len() >= FULL_PACKET && self.is_open();
             // Repeats of a copy must not go on at the pace of an acknowledgment.
@@ -416,7 +429,28 @@ impl Session {
         } else if !items.is_empty() && (quic.is_empty() || !fit_together) {
             datagrams.push(self.datagram(now, true, items, &[]));
         }
-        datagrams
+        if self.mtu.is_narrow() { datagrams.into_iter().flat_map(|it| self.fit(it)).collect() } else { datagrams }
+    }
+
+    /// The datagram itself, or its fragments if it is too long for the path.
+    pub fn fit(&mut self, datagram: Vec<u8>) -> SmallVec<[Vec<u8>; 2]> {
+        if !self.mtu.is_narrow() || datagram.len() <= fragments::PART {
+            return smallvec![datagram];
+        }
+        self.fragmented = self.fragmented.wrapping_add(1);
+        fragments::split(self.id, self.fragmented, &datagram).collect()
+    }
+
+    /// A datagram as long as any that a wide path has to carry, if it is time to try one.
+    pub fn mtu_probe(&mut self, now: Time) -> Option<Vec<u8>> {
+        (self.is_open() && self.mtu.take_probe(now, self.heard)).then_some(())?;
+        let longest = match self.path {
+            Path::Direct(_) => (self.quic.mtu() + LONGEST_HEADER).max(LONGEST_ITEMS + OVERHEAD),
+            Path::Via(_) => LONGEST_FORWARDED,
+        };
+        let mut padded = |len| self.datagram(now, false, &wire::encode(&Item::MtuProbe(vec![0; len].into())), &[]);
+        let wrapping = padded(longest).len() - longest;
+        Some(padded(longest - wrapping))
     }
 
     pub fn takes_copy(&mut self, class: Class, number: u32) -> bool {

@@ -6,6 +6,7 @@ mod families;
 mod hostile;
 mod liveness;
 mod moves;
+mod narrow_paths;
 mod net;
 mod pace;
 mod routers;

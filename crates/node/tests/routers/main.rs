@@ -3,6 +3,7 @@
 mod addresses;
 mod discovery;
 mod internet;
+mod narrow_path;
 mod silence;
 
 use api::Status;

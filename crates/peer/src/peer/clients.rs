@@ -210,6 +210,7 @@ impl Peer {
             partners_down: partners.iter().filter(|partner| net.standing(partner.id) == Standing::Down).count() as u32,
             detours: partners.iter().filter(|partner| !net.links.is_direct(partner.id)).count() as u32,
             round_trip_ms: net.links.own_round_trip_ms().map(u32::from),
+            narrow_paths: net.links.narrow_paths() as u32,
             disk_stalled: net.condition() == Condition::Sick,
             restored: match self.host.doubt() {
                 None | Some(Doubt::Unproven) => None,

@@ -735,6 +735,10 @@ detours: number,
  */
 round_trip_ms: number | null,
 /**
+ * How many peers it sends fragments to, because the path drops long packets.
+ */
+narrow_paths: number,
+/**
  * Writes have stopped completing, so this peer counts as down.
  */
 disk_stalled: boolean,

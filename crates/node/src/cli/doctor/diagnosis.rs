@@ -153,6 +153,15 @@ pub fn no_network() -> Finding {
     Finding::about("Reach", (Notable, NO_NETWORK.into()))
 }
 
+pub fn narrow_paths(status: &Status) -> Option<Finding> {
+    let words = format!(
+        "Large packets are dropped on the way to {} of the other peers, so they go in pieces, which is a little slower. If \
+         this machine or theirs is on a VPN or a tunnel, turn that off or correct its MTU.",
+        status.narrow_paths
+    );
+    (status.narrow_paths > 0).then(|| Finding::about("Path", (Notable, words)))
+}
+
 /// `others` are where some other peers are.
 pub fn reach(status: &Status, others: &[IpAddr], listen: SocketAddr, reader: &Reader) -> Finding {
     let (Status { addr, reach, contacts, .. }, port) = (status, listen.port());
@@ -282,6 +291,7 @@ mod tests {
             mapped: None,
             dht_answers: None,
             detours: 0,
+            narrow_paths: 0,
             cell: None,
             contacts: 20,
             contact_addrs: Vec::new(),

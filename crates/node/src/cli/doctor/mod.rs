@@ -72,6 +72,7 @@ async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
                 None if is_offline => diagnosis::no_network(),
                 None => diagnosis::reach(&status, &others, profile.listen, reader),
             });
+            findings.extend(diagnosis::narrow_paths(&status));
             findings.extend(diagnosis::dht(&status, reader).filter(|_| !is_offline));
             findings.push(diagnosis::uplink(&status, reader));
             findings.push(diagnosis::hosting(&status, profile.invite.is_some(), reader));
