@@ -6,23 +6,25 @@
 //! By default the router is left alone until a peer on the internet has found this one hidden. Nobody can find that of
 //! a founder, whose router is therefore asked at once.
 
+mod upnp;
+
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::num::NonZeroU16;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use crab_nat::{InternetProtocol, PortMappingOptions, natpmp};
-use igd_next::{PortMappingProtocol, SearchOptions};
 use peer::Input;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use wire::is_local;
 
+use self::upnp::Permanent;
 use crate::mail::Mail;
 
 /// Short, so that a peer which has gone leaves no port open for long. It is renewed when half has passed.
 const LEASE: Duration = Duration::from_secs(20 * 60);
-/// A router that has the protocol answers at once.
+/// A router that has NAT-PMP answers at once.
 const PATIENCE: Duration = Duration::from_secs(2);
 const GLANCE: Duration = Duration::from_secs(2);
 
@@ -75,16 +77,24 @@ async fn keep_mapped_by(
     while when == MapPort::IfHidden && !is_hidden_from_the_internet(&mail).await? {
         sleep(GLANCE).await;
     }
-    let mut told = None;
+    let (mut told, mut permanent) = (None::<Option<SocketAddr>>, None::<Permanent>);
     loop {
-        let mapped = async { router()?.map().await }.await;
-        let outside = mapped.as_ref().ok().map(|(outside, _)| *outside);
-        let lease = mapped.as_ref().map_or(LEASE, |(_, lease)| *lease);
+        // Invites name the port that we had.
+        let outside_port = told.flatten().map_or(listen.port(), |outside| outside.port());
+        let lease = async { Router { outside_port, ..router()? }.map().await }.await;
+        if let Ok(Lease { outside, permanent_at: Some(gateway), .. }) = &lease
+            && permanent
+                .as_ref()
+                .is_none_or(|it| (it.gateway.addr.ip(), it.port) != (gateway.addr.ip(), outside.port()))
+        {
+            permanent = Some(Permanent { gateway: gateway.clone(), port: outside.port() });
+        }
+        let (outside, time) = lease.as_ref().map_or((None, LEASE), |lease| (Some(lease.outside), lease.time));
         if told.replace(outside) != Some(outside) {
             mail.send(Mail::Input(Input::Mapped(outside))).await.ok()?;
-            report(mapped.map(|(outside, _)| outside));
+            report(lease.map(|lease| lease.outside));
         }
-        sleep(lease.clamp(GLANCE, LEASE) / 2).await;
+        timeout(time.clamp(GLANCE, LEASE) / 2, mail.closed()).await.err()?;
     }
 }
 
@@ -101,6 +111,20 @@ struct Router {
     /// Where UPnP devices are asked to show themselves.
     search: SocketAddr,
     inside: SocketAddrV4,
+    /// The one to ask UPnP for. By NAT-PMP a router renews the one that it gave.
+    outside_port: u16,
+}
+
+#[derive(Debug)]
+struct Lease {
+    outside: SocketAddr,
+    time: Duration,
+    /// The router, if it grants no mapping that lapses.
+    permanent_at: Option<igd_next::Gateway>,
+}
+
+fn public(outside: IpAddr) -> Result<IpAddr, SecondRouter> {
+    if is_local(outside) || outside.is_unspecified() { Err(SecondRouter(outside)) } else { Ok(outside) }
 }
 
 impl Router {
@@ -110,24 +134,26 @@ impl Router {
         else {
             bail!("this peer does not listen on IPv4");
         };
-        Ok(Self { gateway, search: SearchOptions::default().broadcast_address, inside })
+        Ok(Self {
+            gateway,
+            search: igd_next::SearchOptions::default().broadcast_address,
+            inside,
+            outside_port: inside.port(),
+        })
     }
 
-    /// The outside address, and for how long it is ours.
-    async fn map(self) -> Result<(SocketAddr, Duration)> {
-        let (outside, lease) = match timeout(PATIENCE, self.by_nat_pmp()).await {
-            Ok(Ok(mapped)) => mapped,
-            _ => {
-                // On a thread that nothing waits for, so that a slow router cannot hold up the peer's goodbye.
-                let (tell, told) = oneshot::channel();
-                std::thread::Builder::new().spawn(move || tell.send(self.by_upnp()))?;
-                told.await?.context("by neither NAT-PMP nor UPnP")?
-            }
-        };
-        if is_local(outside.ip()) || outside.ip().is_unspecified() {
-            bail!(SecondRouter(outside.ip()));
+    async fn map(self) -> Result<Lease> {
+        if let Ok(Ok((outside, time))) = timeout(PATIENCE, self.by_nat_pmp()).await {
+            public(outside.ip())?;
+            return Ok(Lease { outside, time, permanent_at: None });
         }
-        Ok((outside, lease))
+        // On a thread that nothing waits for, so that a slow router cannot hold up the peer's goodbye.
+        let (tell, told) = oneshot::channel();
+        std::thread::Builder::new().spawn(move || drop(tell.send(upnp::map(self))))?;
+        match told.await? {
+            Err(error) if !error.is::<SecondRouter>() => Err(error.context("by neither NAT-PMP nor UPnP")),
+            mapped => mapped,
+        }
     }
 
     async fn by_nat_pmp(self) -> Result<(SocketAddr, Duration)> {
@@ -138,28 +164,17 @@ impl Router {
         let mapping = natpmp::port_mapping(self.gateway.into(), InternetProtocol::Udp, port, options).await?;
         Ok(((ip, mapping.external_port().get()).into(), Duration::from_secs(mapping.lifetime().into())))
     }
-
-    fn by_upnp(self) -> Result<(SocketAddr, Duration)> {
-        let mut options = SearchOptions::default();
-        (options.bind_addr, options.broadcast_address) = ((*self.inside.ip(), 0).into(), self.search);
-        (options.timeout, options.allowed_gateway_ips) = (Some(PATIENCE), vec![IpAddr::V4(self.gateway)]);
-        let router = igd_next::search_gateway(options)?;
-        let (port, seconds) = (self.inside.port(), LEASE.as_secs() as u32);
-        router.add_port(PortMappingProtocol::UDP, port, self.inside.into(), seconds, "Driftmoor")?;
-        Ok(((router.get_external_ip()?, port).into(), LEASE))
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::io::{BufRead, BufReader, Read, Write};
-    use std::net::{TcpListener, UdpSocket};
-    use std::sync::mpsc::{Receiver, channel};
+    use std::net::UdpSocket;
     use std::sync::{Arc, Mutex};
     use std::thread::spawn;
 
     use wire::Reach;
 
+    use super::upnp::tests::speak_upnp;
     use super::*;
 
     /// On a loopback address of its own, since NAT-PMP has a fixed port.
@@ -168,7 +183,7 @@ mod tests {
         let gateway = Ipv4Addr::new(127, a | 128, b, c & 127);
         let ssdp = UdpSocket::bind((gateway, 0)).unwrap();
         let inside = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7470);
-        (Router { gateway, search: ssdp.local_addr().unwrap(), inside }, ssdp)
+        (Router { gateway, search: ssdp.local_addr().unwrap(), inside, outside_port: inside.port() }, ssdp)
     }
 
     struct NatPmp {
@@ -196,56 +211,47 @@ mod tests {
         shared
     }
 
-    /// Returns the bodies of the requests.
-    fn speak_upnp(router: Router, ssdp: UdpSocket) -> Receiver<String> {
-        const DEVICE: &str = "<root><device><serviceList><service>\
-            <serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType>\
-            <SCPDURL>/actions</SCPDURL><controlURL>/control</controlURL></service></serviceList></device></root>";
-        let argument = |name| format!("<argument><name>New{name}</name><direction>in</direction></argument>");
-        let arguments = ["ExternalPort", "Protocol", "InternalPort", "InternalClient"].map(argument).concat();
-        let action = format!("<action><name>AddPortMapping</name><argumentList>{arguments}</argumentList></action>");
-        let soap = |inner| format!("<Envelope><Body>{inner}</Body></Envelope>");
-        let ip = "<GetExternalIPAddressResponse><NewExternalIPAddress>203.0.113.8</NewExternalIPAddress>\
-            </GetExternalIPAddressResponse>";
-        let pages = [
-            DEVICE.into(),
-            format!("<scpd><actionList>{action}</actionList></scpd>"),
-            soap("<AddPortMappingResponse/>"),
-            soap(ip),
-        ];
-
-        let (http, (tell, told)) = (TcpListener::bind((router.gateway, 0)).unwrap(), channel());
-        spawn(move || {
-            let (_, from) = ssdp.recv_from(&mut [0; 512]).unwrap();
-            let here = format!("HTTP/1.1 200 OK\r\nLOCATION: http://{}/device\r\n\r\n", http.local_addr().unwrap());
-            ssdp.send_to(here.as_bytes(), from).unwrap();
-            for page in pages {
-                let mut stream = BufReader::new(http.accept().unwrap().0);
-                let head = stream.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty());
-                let len =
-                    head.filter_map(|line| line.to_lowercase().strip_prefix("content-length: ")?.parse::<usize>().ok());
-                let mut body = vec![0; len.sum()];
-                stream.read_exact(&mut body).unwrap();
-                tell.send(String::from_utf8(body).unwrap()).unwrap();
-                write!(stream.get_mut(), "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{page}", page.len()).unwrap();
-            }
-        });
-        told
-    }
-
     #[tokio::test]
     async fn nat_pmp_gives_the_port_and_the_lease_that_the_router_chose() {
         let (router, _ssdp) = router();
         speak_nat_pmp(router, [203, 0, 113, 7], 60);
-        assert_eq!(router.map().await.unwrap(), ("203.0.113.7:7471".parse().unwrap(), Duration::from_secs(60)));
+        let lease = router.map().await.unwrap();
+        assert_eq!((lease.outside, lease.time), ("203.0.113.7:7471".parse().unwrap(), Duration::from_secs(60)));
     }
 
     #[tokio::test]
     async fn upnp_is_tried_where_there_is_no_nat_pmp() {
         let (router, ssdp) = router();
-        let asked = speak_upnp(router, ssdp);
-        assert_eq!(router.map().await.unwrap().0, "203.0.113.8:7470".parse().unwrap());
+        let asked = speak_upnp(ssdp, Duration::ZERO, |_| None);
+        assert_eq!(router.map().await.unwrap().outside, "203.0.113.8:7470".parse().unwrap());
         assert!(asked.try_iter().any(|body| body.contains(">UDP<") && body.contains("<NewInternalPort>7470<")));
+    }
+
+    #[tokio::test]
+    async fn a_router_may_take_three_seconds_to_show_itself() {
+        let (router, ssdp) = router();
+        speak_upnp(ssdp, Duration::from_secs(3), |_| None);
+        assert_eq!(router.map().await.unwrap().outside.port(), 7470);
+    }
+
+    #[tokio::test]
+    async fn the_next_port_is_taken_where_another_machine_has_ours() {
+        let (router, ssdp) = router();
+        speak_upnp(ssdp, Duration::ZERO, |body| body.contains("<NewExternalPort>7470<").then_some(718));
+        assert_eq!(router.map().await.unwrap().outside.port(), 7471);
+    }
+
+    #[tokio::test]
+    async fn a_router_that_grants_only_permanent_mappings_has_ours_removed_when_the_peer_ends() {
+        let ((router, ssdp), (mail, mut mailbox)) = (router(), crate::mail::mailbox());
+        let asked = speak_upnp(ssdp, Duration::ZERO, |body| body.contains("<NewLeaseDuration>1200<").then_some(725));
+        let is_removal = |body: String| body.contains("DeletePortMapping") && body.contains("<NewExternalPort>7470<");
+        let keeping = tokio::spawn(keep_mapped_by(move || Ok(router), MapPort::Always, ANYWHERE, mail, log));
+        assert_eq!(next_mapping(&mut mailbox).await, Some(([203, 0, 113, 8], 7470).into()));
+        assert!(!asked.try_iter().any(is_removal));
+        drop(mailbox);
+        keeping.await.unwrap();
+        assert!(std::iter::from_fn(|| asked.recv_timeout(Duration::from_secs(30)).ok()).any(is_removal));
     }
 
     #[tokio::test]
