@@ -5,7 +5,7 @@
 //! | [`Volatile`] memory | a file in `/dev/shm` | POSIX shared memory | a volatile registry key |
 //! | [`fingerprint`] | inode and change time | the same | file id and change time |
 //! | private files | mode 600 | the same | an access list of the user and the system |
-//! | [`sync_dir`] | `fsync` | `F_FULLFSYNC` | `FlushFileBuffers` |
+//! | [`sync_dir`] | `fsync` | `F_FULLFSYNC`, or `fsync` on a share | `FlushFileBuffers` |
 //! | [`time_suspended`] | boot time less monotonic time | continuous time less uptime | tick count less `Instant` |
 //! | [`StopRequests`] | SIGTERM, SIGINT, SIGHUP | the same | Ctrl-C, a closed console, log-off, shutdown |
 //!
@@ -67,6 +67,11 @@ pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
 /// Makes durable the names that were added to a directory, or removed from it.
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
     system::sync_dir(dir)
+}
+
+/// Makes a backup as durable as its disk allows. On macOS a network share may refuse the full sync that a log must have.
+pub fn sync_backup(file: &File) -> io::Result<()> {
+    system::sync_backup(file)
 }
 
 /// Makes durable a directory and everything under it.

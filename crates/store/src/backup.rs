@@ -278,7 +278,7 @@ impl Draft {
         let (length, hash) = ((manifest.len() as u64).to_le_bytes(), Hash::of_both(&header(), &manifest));
         let mut finish = || {
             self.file.write_all(&[&manifest[..], &length, &hash.0].concat())?;
-            self.file.sync_all()?;
+            os::sync_backup(&self.file)?;
             for rival in drafts_of(&self.path).filter(|draft| *draft != self.draft) {
                 let _ = fs::remove_file(rival);
             }
@@ -309,7 +309,7 @@ fn keep_damaged(path: &Path) -> io::Result<()> {
     let copy_to = |name: &Path| {
         let (mut from, mut to) = (File::open(path)?, File::create_new(name)?);
         to.set_permissions(from.metadata()?.permissions())?;
-        io::copy(&mut from, &mut to).and_then(|_| to.sync_all())
+        io::copy(&mut from, &mut to).and_then(|_| os::sync_backup(&to))
     };
     let numbered = (2..).map(|number| format!("{}.{number}", files::DAMAGED));
     let names = [files::DAMAGED.to_owned()].into_iter().chain(numbered).map(|it| path.with_added_extension(it));

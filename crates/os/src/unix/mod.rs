@@ -53,7 +53,22 @@ pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
 }
 
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
-    File::open(dir)?.sync_all()
+    sync_or_fall_back(&File::open(dir)?, File::sync_all)
+}
+
+pub fn sync_backup(file: &File) -> io::Result<()> {
+    sync_or_fall_back(file, File::sync_all)
+}
+
+/// Only a sync that is not supported is followed by a plain one. After one that has failed, another may succeed without writing.
+fn sync_or_fall_back(file: &File, full_sync: impl Fn(&File) -> io::Result<()>) -> io::Result<()> {
+    const UNSUPPORTED: [i32; 4] = [libc::ENOTSUP, libc::EOPNOTSUPP, libc::ENOTTY, libc::EINVAL];
+    match full_sync(file) {
+        Err(error) if error.raw_os_error().is_some_and(|code| UNSUPPORTED.contains(&code)) => {
+            Ok(rustix::fs::fsync(file)?)
+        }
+        synced => synced,
+    }
 }
 
 pub fn free_space(dir: &Path) -> io::Result<u64> {
@@ -121,4 +136,11 @@ fn ignores_hangups() -> bool {
         let mut action: libc::sigaction = std::mem::zeroed();
         libc::sigaction(libc::SIGHUP, std::ptr::null(), &mut action) == 0 && action.sa_sigaction == libc::SIG_IGN
     }
+}
+
+#[test]
+fn a_full_sync_that_is_not_supported_gives_way_to_a_plain_one_and_one_that_fails_does_not() {
+    let file = tempfile::tempfile().unwrap();
+    let is_synced = |code| sync_or_fall_back(&file, |_| Err(io::Error::from_raw_os_error(code))).is_ok();
+    assert_eq!([libc::ENOTSUP, libc::ENOTTY, libc::EIO, libc::ENOSPC].map(is_synced), [true, true, false, false]);
 }

@@ -102,6 +102,10 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
     Ok(())
 }
 
+pub fn sync_backup(file: &File) -> io::Result<()> {
+    file.sync_all()
+}
+
 pub fn sync_tree(dir: &Path) -> io::Result<()> {
     crate::sync_file_by_file(dir)
 }

@@ -32,6 +32,10 @@ use windows_sys::Win32::System::Console::{
     STD_ERROR_HANDLE, STD_HANDLE, STD_INPUT_HANDLE, SetConsoleMode,
 };
 use windows_sys::Win32::System::SystemInformation::GetTickCount64;
+use windows_sys::Win32::System::Threading::{
+    GetCurrentProcess, PROCESS_POWER_THROTTLING_CURRENT_VERSION, PROCESS_POWER_THROTTLING_IGNORE_TIMER_RESOLUTION,
+    PROCESS_POWER_THROTTLING_STATE, ProcessPowerThrottling, SetProcessInformation,
+};
 use windows_sys::Win32::UI::Shell::ShellExecuteW;
 use windows_sys::Win32::UI::WindowsAndMessaging::SW_SHOWNORMAL;
 
@@ -89,10 +93,24 @@ pub fn default_gateway() -> Option<Ipv4Addr> {
 pub fn prepare_to_host() -> io::Result<()> {
     // SAFETY: it takes no pointer. The default is 15.6 ms, which would be added to every pause between paced datagrams.
     unsafe { timeBeginPeriod(1) };
+    keep_timer_resolution();
     change_console(STD_ERROR_HANDLE, |mode| mode | ENABLE_VIRTUAL_TERMINAL_PROCESSING);
     // Otherwise a click in the console begins a selection, which blocks whichever thread logs next.
     change_console(STD_INPUT_HANDLE, |mode| mode & !ENABLE_QUICK_EDIT_MODE | ENABLE_EXTENDED_FLAGS);
     Ok(())
+}
+
+/// Windows 11 otherwise ignores `timeBeginPeriod` while none of the process's windows can be seen. Windows 10 refuses this,
+/// and does not need it.
+fn keep_timer_resolution() {
+    let never = PROCESS_POWER_THROTTLING_STATE {
+        Version: PROCESS_POWER_THROTTLING_CURRENT_VERSION,
+        ControlMask: PROCESS_POWER_THROTTLING_IGNORE_TIMER_RESOLUTION,
+        StateMask: 0,
+    };
+    let (state, len) = ((&raw const never).cast(), size_of_val(&never) as u32);
+    // SAFETY: the call only reads the state, which is of the class and the length that are given.
+    unsafe { SetProcessInformation(GetCurrentProcess(), ProcessPowerThrottling, state, len) };
 }
 
 /// Does nothing if the stream is no console.
