@@ -181,9 +181,9 @@ pub enum Output {
     Restarted(PeerId),
     /// The peer had forgotten our session, so whatever we last sent it is lost, though we never saw it as down.
     Reset(PeerId),
-    /// A peer, perhaps this one, has another address or another go-between.
+    /// A peer, perhaps this one, has another address or another rendezvous peer.
     Moved(Contact),
-    /// This hidden peer does not answer through its go-between. Somebody may know of a newer one.
+    /// This hidden peer does not answer through its rendezvous peer. Somebody may know of a newer one.
     Seek(PeerId),
     /// This peer's own line has just become much worse. It may have duties to give up.
     Strained,

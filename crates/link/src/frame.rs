@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use bytes::Buf;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use wire::{Blob, Bytes, Contact, GoBetween, Lane, Packet, PeerId};
+use wire::{Blob, Bytes, Contact, Lane, Packet, PeerId, RendezvousPeer};
 
 use crate::Vitals;
 
@@ -85,10 +85,10 @@ pub struct Boot(#[serde(with = "postcard::fixint::le")] pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Card {
     pub boot: Boot,
-    /// Counts changes of condition and of go-between, so that a late card cannot undo one.
+    /// Counts changes of condition and of rendezvous peer, so that a late card cannot undo one.
     pub edition: u32,
     pub vitals: Vitals,
-    pub via: Option<GoBetween>,
+    pub via: Option<RendezvousPeer>,
     /// The time that it has lately lost, waiting for a processor.
     pub lost_ms: u16,
 }

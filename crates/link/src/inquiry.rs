@@ -129,7 +129,7 @@ impl Links {
     pub(crate) fn patience(&self, now: Time, slot: Slot) -> Duration {
         let link = &self.table[slot];
         let answer = link.timing.patience().unwrap_or(self.line.typical_round_trip() * 3 / 2 + MIN_GAP / 2);
-        // A handshake, and perhaps one with its go-between first.
+        // A handshake, and perhaps one with its rendezvous peer first.
         let trips = if link.is_cold(now) { 2 + u32::from(link.contact.via.is_some()) } else { 1 };
         let theirs = Duration::from_millis(link.card.map_or(0, |card| card.vitals.delay_ms).into());
         ((answer + self.queue(now)) * trips + theirs + self.allowance(now, slot)).min(MAX_PATIENCE)

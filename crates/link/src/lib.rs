@@ -7,7 +7,7 @@
 //!   (`liveness`), and one that misses a ping gets an `inquiry`, which ends in [`Health::Up`] or [`Health::Down`]. The
 //!   first to notice raises an [alarm](Links::alarm), and the others check for themselves.
 //! - **Which way?** Where a pair cannot talk, a third peer forwards their datagrams unread (`paths`), so a peer that only
-//!   we cannot reach is not down. A peer behind a home router finds that out (`reach`), and is called through a go-between
+//!   we cannot reach is not down. A peer behind a home router finds that out (`reach`), and is called through a rendezvous peer
 //!   while a hole is punched.
 //! - **When?** Every byte passes one scheduler, which keeps the home router's queue short and does the waiting here, by
 //!   [`Class`]. Its pace comes from `probing` for the capacity and from watching the `uplink` for a queue. What they find

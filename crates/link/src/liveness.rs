@@ -250,7 +250,7 @@ impl Links {
             Some(known) if known.edition > card.edition => return,
             _ => {}
         }
-        // A peer that has just started will most likely choose the go-between that it had.
+        // A peer that has just started will most likely choose the rendezvous peer that it had.
         let via = card.via.or(link.contact.via.filter(|_| card.vitals.reach != Reach::Open));
         if std::mem::replace(&mut link.contact.via, via) != via {
             self.outputs.push_back(Output::Moved(link.contact));

@@ -8,7 +8,7 @@
 //! Meanwhile both sides retry the direct path, less and less often, and each has been told where the forwarder sees the
 //! other: which is also how a hole is punched through a NAT. If the forwarder's line is strained, they try others too.
 //!
-//! A peer whose router lets no stranger in names a *go-between* in its contact: an open partner of its own, and so a
+//! A peer whose router lets no stranger in names a *rendezvous peer* in its contact: an open partner of its own, and so a
 //! forwarder that can always reach it. That one may have left since the contact was written down. If a call stays
 //! unanswered, the layers above are asked to [seek](Output::Seek) a newer contact.
 
@@ -107,7 +107,7 @@ impl Links {
         self.rearm(now, slot);
     }
 
-    /// Pings through the peer's go-between, and through up to `count` other forwarders, which it returns.
+    /// Pings through the peer's rendezvous peer, and through up to `count` other forwarders, which it returns.
     pub(crate) fn probe_indirectly(&mut self, now: Time, slot: Slot, count: usize) -> Vec<PeerId> {
         let target = &self.table[slot];
         let inquiry = match &target.watch {
@@ -136,9 +136,9 @@ impl Links {
         }
         lots.sort_unstable();
         let chosen: Vec<_> = lots.into_iter().take(count).map(|(_, peer)| peer).collect();
-        let go_between = target.contact.via.filter(|via| via.id != target.id() && !chosen.contains(&via.id));
-        let go_between = go_between.filter(|via| self.transport.dial(now, &via.contact()).is_some());
-        for forwarder in go_between.map(|via| via.id).into_iter().chain(chosen.iter().copied()) {
+        let rendezvous_peer = target.contact.via.filter(|via| via.id != target.id() && !chosen.contains(&via.id));
+        let rendezvous_peer = rendezvous_peer.filter(|via| self.transport.dial(now, &via.contact()).is_some());
+        for forwarder in rendezvous_peer.map(|via| via.id).into_iter().chain(chosen.iter().copied()) {
             self.ping_by(now, slot, Path::Via(forwarder));
         }
         chosen

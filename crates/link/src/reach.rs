@@ -13,7 +13,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use wire::{Contact, GoBetween, Lane, PeerId, Reach, Time, is_local};
+use wire::{Contact, Lane, PeerId, Reach, RendezvousPeer, Time, is_local};
 
 use crate::bucket::Bucket;
 use crate::frame::{Acquaintances, Frame, Trial};
@@ -29,7 +29,7 @@ const STEP: Duration = Duration::from_secs(1);
 const FIRST_GAP: Duration = Duration::from_millis(250);
 /// Routers and their rules change without notice.
 const AGAIN: Duration = Duration::from_secs(600);
-/// A hidden peer that finds no go-between may be wrong, and be the very one that the others need.
+/// A hidden peer that finds no rendezvous peer may be wrong, and be the very one that the others need.
 const AGAIN_IF_STRANDED: Duration = Duration::from_secs(15);
 /// Others can make us doubt our verdict no more often.
 const MIN_DOUBT_GAP: Duration = Duration::from_secs(10);
@@ -48,7 +48,7 @@ pub struct Outside {
     addr: Option<SocketAddr>,
     /// In the other family, as the shell believes.
     pub alt: Option<SocketAddr>,
-    pub via: Option<GoBetween>,
+    pub via: Option<RendezvousPeer>,
     pub reach: Reach,
     score: i8,
     sighting: Option<(PeerId, SocketAddr)>,
@@ -136,11 +136,11 @@ impl Links {
     }
 
     /// Names the partner through which strangers are to call.
-    pub fn set_go_between(&mut self, now: Time, via: Option<GoBetween>) {
+    pub fn set_rendezvous_peer(&mut self, now: Time, via: Option<RendezvousPeer>) {
         self.move_to(now, self.outside.addr, via);
     }
 
-    fn move_to(&mut self, now: Time, addr: Option<SocketAddr>, via: Option<GoBetween>) {
+    fn move_to(&mut self, now: Time, addr: Option<SocketAddr>, via: Option<RendezvousPeer>) {
         let before = self.own_contact();
         (self.outside.addr, self.outside.via) = (addr, via);
         if let Some((before, after)) = before.zip(self.own_contact()).filter(|(before, after)| before != after) {
@@ -203,7 +203,7 @@ impl Links {
     }
 
     /// A peer behind a symmetric router gets through only to open peers, and to those in its own house. But one that has
-    /// just moved may take itself for such a peer, and one may lie. So it takes two to make us give up a go-between.
+    /// just moved may take itself for such a peer, and one may lie. So it takes two to make us give up a rendezvous peer.
     fn lets_in_the_symmetric(&self, now: Time) -> bool {
         let Some(own) = self.outside.addr.map(|addr| addr.ip()) else { return false };
         let let_in = self.table.iter().filter(|(_, link)| {
@@ -307,14 +307,14 @@ mod tests {
     use crate::frame::{Boot, Card};
 
     /// What a peer behind a port-restricted router concludes, when so many who say that they are symmetric reach it.
-    fn verdict(claimants: u8, has_go_between: bool) -> Reach {
+    fn verdict(claimants: u8, has_rendezvous_peer: bool) -> Reach {
         let (now, at) = (Time(0), |host| SocketAddr::from(([203, 0, 113, host], 7470)));
         let peer = |n| Contact::new(PeerId([n; 32]), at(n));
         let (identity, world) = (Identity::from_secret([1; 32]), World::new([0; 32], 0, 1));
         let mut links =
             Links::new(&identity, &world, wire::RulesId { version: 1, fingerprint: [0; 6] }, Rng::with_seed(1), now);
         links.listen_at(now, at(100));
-        links.set_go_between(now, has_go_between.then(|| peer(50).into()));
+        links.set_rendezvous_peer(now, has_rendezvous_peer.then(|| peer(50).into()));
         (links.outside.reach, links.outside.score) = (Reach::Cone, HIDDEN);
         let vitals = Vitals { reach: Reach::Symmetric, ..Vitals::default() };
         let card = Card { boot: Boot(1), edition: 0, vitals, via: None, lost_ms: 0 };
@@ -327,7 +327,7 @@ mod tests {
     }
 
     #[test]
-    fn one_who_calls_itself_symmetric_does_not_cost_a_hidden_peer_its_go_between() {
+    fn one_who_calls_itself_symmetric_does_not_cost_a_hidden_peer_its_rendezvous_peer() {
         assert_eq!([verdict(1, true), verdict(2, true), verdict(1, false)], [Reach::Cone, Reach::Open, Reach::Open]);
     }
 }

@@ -1,6 +1,6 @@
 //! One walk towards a key: whom to ask next, and when to stop.
 
-use wire::{CellId, Contact, GoBetween, PeerId};
+use wire::{CellId, Contact, PeerId, RendezvousPeer};
 
 use crate::{Distance, Key};
 
@@ -60,7 +60,7 @@ pub(crate) struct Lookup {
     candidates: Vec<Candidate>,
     asked: usize,
     /// For some hidden candidates, a second way: through the peer that named them.
-    named_by: Vec<(PeerId, GoBetween)>,
+    named_by: Vec<(PeerId, RendezvousPeer)>,
 }
 
 impl Lookup {

@@ -37,7 +37,7 @@ impl<V> Message<V> {
 
 impl<V: Serialize> Message<V> {
     /// No message encodes to more, unless its value alone does. It leaves room in a datagram for an envelope.
-    /// Go-betweens and second addresses come on top: another datagram costs less than knowing only half of a neighbourhood.
+    /// Rendezvous peers and second addresses come on top: another datagram costs less than knowing only half of a neighbourhood.
     pub const MAX_LEN: usize = 900;
 
     /// An answer with as many of `contacts` as fit.

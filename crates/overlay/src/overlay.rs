@@ -276,7 +276,7 @@ impl<V: Serialize> Overlay<V> {
         id
     }
 
-    /// A peer without a place in the tables is nobody's go-between, and passes no news of us on. Yet where a few peers are
+    /// A peer without a place in the tables is nobody's rendezvous peer, and passes no news of us on. Yet where a few peers are
     /// all hidden, it may be the only one that their routers still let in.
     fn note_outsiders_word(&mut self, id: LookupId, from: Contact, named: &[Contact]) {
         if self.finds_no_host

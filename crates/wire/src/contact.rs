@@ -18,11 +18,11 @@ pub struct Contact {
     /// The same in the other family, if it has both IPv4 and IPv6.
     pub alt: Option<PackedAddr>,
     /// Present if its router lets no stranger in.
-    pub via: Option<GoBetween>,
+    pub via: Option<RendezvousPeer>,
 }
 
 impl Contact {
-    /// A peer that is not known to have another address, or to need a go-between.
+    /// A peer that is not known to have another address, or to need a rendezvous peer.
     pub fn new(id: PeerId, addr: SocketAddr) -> Self {
         Self { id, addr, alt: None, via: None }
     }
@@ -56,7 +56,7 @@ impl Contact {
 struct EncodedContact {
     id: PeerId,
     addr: Addresses,
-    via: Option<GoBetween>,
+    via: Option<RendezvousPeer>,
 }
 
 impl From<Contact> for EncodedContact {
@@ -75,38 +75,38 @@ impl From<EncodedContact> for Contact {
 /// A peer that strangers can reach, and to which a hidden peer keeps a connection open.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "(PeerId, Addresses)", into = "(PeerId, Addresses)")]
-pub struct GoBetween {
+pub struct RendezvousPeer {
     pub id: PeerId,
     addr: PackedAddr,
     alt: Option<PackedAddr>,
 }
 
-impl GoBetween {
+impl RendezvousPeer {
     pub fn contact(self) -> Contact {
         Contact { alt: self.alt, ..Contact::new(self.id, self.addr.get()) }
     }
 }
 
-impl From<Contact> for GoBetween {
+impl From<Contact> for RendezvousPeer {
     fn from(Contact { id, addr, alt, .. }: Contact) -> Self {
         Self { id, addr: addr.into(), alt }
     }
 }
 
-impl From<(PeerId, Addresses)> for GoBetween {
+impl From<(PeerId, Addresses)> for RendezvousPeer {
     fn from((id, addresses): (PeerId, Addresses)) -> Self {
         let (addr, alt) = addresses.split();
         Self { id, addr: addr.into(), alt }
     }
 }
 
-impl From<GoBetween> for (PeerId, Addresses) {
-    fn from(via: GoBetween) -> Self {
+impl From<RendezvousPeer> for (PeerId, Addresses) {
+    fn from(via: RendezvousPeer) -> Self {
         (via.id, Addresses::new(via.addr.get(), via.alt))
     }
 }
 
-impl std::fmt::Debug for GoBetween {
+impl std::fmt::Debug for RendezvousPeer {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "{:?} at {:?}", self.id, self.addr)
     }
@@ -148,11 +148,11 @@ mod tests {
     use crate::{decode, encode};
 
     #[test]
-    fn a_go_between_keeps_its_address_in_either_family() {
+    fn a_rendezvous_peer_keeps_its_address_in_either_family() {
         for addr in ["192.0.2.1:7400", "[2001:db8::1]:7400"] {
             let open = Contact::new(PeerId([1; 32]), addr.parse().unwrap());
             let hidden = Contact { id: PeerId([2; 32]), via: Some(open.into()), ..open };
-            assert_eq!(decode::<Contact>(&encode(&hidden)).unwrap().via.map(GoBetween::contact), Some(open));
+            assert_eq!(decode::<Contact>(&encode(&hidden)).unwrap().via.map(RendezvousPeer::contact), Some(open));
         }
     }
 

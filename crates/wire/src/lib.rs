@@ -32,7 +32,7 @@ pub use ancestor::Ancestor;
 pub use blob::{Blob, ChunkRef, Data, Hash};
 pub use bytes::Bytes;
 pub use codec::{Malformed, decode, encode, encoded_len};
-pub use contact::{Contact, GoBetween, Reach, is_local};
+pub use contact::{Contact, Reach, RendezvousPeer, is_local};
 /// A seeded generator, for all that need not be kept from others. For the rest there is [`Secrets`].
 pub use fastrand::Rng;
 pub use host_name::{BadHostName, HostName, NamedPeer};

@@ -242,7 +242,7 @@ impl Transport {
         }
     }
 
-    /// The session on which to send to this peer. It is dialled if need be, and its go-between too.
+    /// The session on which to send to this peer. It is dialled if need be, and its rendezvous peer too.
     pub fn dial(&mut self, now: Time, to: &Contact) -> Option<SessionId> {
         while let Some(&id) = self.peers.get(&to.id).and_then(|sessions| sessions.last()) {
             let session = &self.sessions[&id];

@@ -10,8 +10,8 @@ use super::datagram::{self, Header, Item, SessionId, Stamp};
 use super::scheduler::time_to_send;
 use super::session::Stage;
 use super::tokens::Token;
-use crate::{Class, Traced};
 use super::{MAX_PATHS, Path, Source, Transport, Turn, quic};
+use crate::{Class, Traced};
 
 /// Long enough for a second copy to get a datagram of its own.
 const COPY_DELAY: Duration = Duration::from_millis(3);

@@ -92,7 +92,7 @@ pub struct Handshake {
     pub paths: Vec<Path>,
     /// The peer's other address, which only repeats take.
     pub fallback: Option<Path>,
-    /// The peer is behind a router that lets no stranger in, so nobody but its go-between should dial it for us.
+    /// The peer is behind a router that lets no stranger in, so nobody but its rendezvous peer should dial it for us.
     pub is_hidden: bool,
     /// When a forwarder last said that it is in touch with the peer.
     pub introduced: Option<Time>,

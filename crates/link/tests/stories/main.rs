@@ -1,8 +1,8 @@
 //! Short stories about a few peers on a small network, in virtual time.
 
-mod detours;
 mod estimate;
 mod families;
+mod forwarded_paths;
 mod hostile;
 mod liveness;
 mod moves;

@@ -18,9 +18,9 @@ fn two_streets(seed: u64) -> Net {
     net
 }
 
-fn name_go_between(net: &mut Net, go_between: usize) -> Contact {
-    let via = Some(net.nodes[go_between].contact.into());
-    net.with(HIDDEN, |links, now| links.set_go_between(now, via));
+fn name_rendezvous_peer(net: &mut Net, rendezvous_peer: usize) -> Contact {
+    let via = Some(net.nodes[rendezvous_peer].contact.into());
+    net.with(HIDDEN, |links, now| links.set_rendezvous_peer(now, via));
     Contact { via, ..net.nodes[HIDDEN].contact }
 }
 
@@ -29,10 +29,10 @@ fn call(net: &mut Net, to: Contact, class: Class, words: &'static str) {
 }
 
 #[test]
-fn a_first_word_to_a_hidden_peer_takes_a_handshake_and_three_detours_at_most_and_a_hole_is_punched() {
+fn a_first_message_to_a_hidden_peer_takes_a_handshake_and_three_forwarded_trips_at_most_and_a_hole_is_punched() {
     for (seed, class) in (0..20).zip([Class::Commit, Class::Lookup].into_iter().cycle()) {
         let mut net = two_streets(seed);
-        let hidden = name_go_between(&mut net, 1);
+        let hidden = name_rendezvous_peer(&mut net, 1);
         call(&mut net, hidden, class, "hello");
         net.run(5 * net.distance(CALLER, 1) + 3 * net.distance(1, HIDDEN) + ms(50));
         assert_eq!(net.inbox(HIDDEN).len(), 1);
@@ -43,10 +43,10 @@ fn a_first_word_to_a_hidden_peer_takes_a_handshake_and_three_detours_at_most_and
 }
 
 #[test]
-fn where_no_hole_can_be_punched_the_go_between_carries_everything() {
+fn where_no_hole_can_be_punched_the_rendezvous_peer_carries_everything() {
     let mut net = two_streets(1);
     net.cut(HIDDEN, CALLER);
-    let hidden = name_go_between(&mut net, 1);
+    let hidden = name_rendezvous_peer(&mut net, 1);
     for _ in 0..50 {
         call(&mut net, hidden, Class::Commit, "hello");
         net.run(ms(500));
@@ -55,11 +55,11 @@ fn where_no_hole_can_be_punched_the_go_between_carries_everything() {
 }
 
 #[test]
-fn a_caller_whose_contact_names_a_dead_go_between_seeks_a_newer_one_and_loses_nothing() {
+fn a_caller_whose_contact_names_a_dead_rendezvous_peer_seeks_a_newer_one_and_loses_nothing() {
     let mut net = two_streets(2);
-    let old = name_go_between(&mut net, 1);
+    let old = name_rendezvous_peer(&mut net, 1);
     net.kill(1);
-    let new = name_go_between(&mut net, 2);
+    let new = name_rendezvous_peer(&mut net, 2);
     call(&mut net, old, Class::Commit, "one");
     net.run(ms(1000));
     assert!(net.inbox(HIDDEN).is_empty());

@@ -1,6 +1,6 @@
 //! Asking the home router to forward our port, by NAT-PMP or else by UPnP.
 //!
-//! A peer plays without it. But the world needs open peers as coordinators and go-betweens, and a founder must be open
+//! A peer plays without it. But the world needs open peers as coordinators and rendezvous peers, and a founder must be open
 //! for anybody to join. Whether the mapping works is for other peers to say, as ever.
 //!
 //! By default the router is left alone until a peer on the internet has found this one hidden. Nobody can find that of

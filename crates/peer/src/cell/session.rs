@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use protocol::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
-use wire::{ActionId, Bytes, GoBetween, World, encode};
+use wire::{ActionId, Bytes, RendezvousPeer, World, encode};
 
 use super::{Fingerprint, RequestKey};
 
@@ -48,7 +48,7 @@ pub(crate) struct SessionRecord {
     pub login: Login,
     /// Where a coordinator can reach the player, even one that the player has never heard of.
     pub addr: SocketAddr,
-    pub via: Option<GoBetween>,
+    pub via: Option<RendezvousPeer>,
     pub crossings: u64,
     /// In the order of their ids.
     pub(super) recent: Vec<Record>,

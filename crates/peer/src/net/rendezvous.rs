@@ -48,7 +48,7 @@ impl RendezvousPeers {
             (vitals.reach != Reach::Open, vitals.is_strained(), named != Some(peer))
         });
         let via = best.and_then(|&peer| net.links.contact(peer));
-        net.links.set_go_between(net.now, via.map(Into::into));
+        net.links.set_rendezvous_peer(net.now, via.map(Into::into));
     }
 }
 

@@ -251,11 +251,11 @@ fn neither_an_unknown_version_nor_a_stray_packet_gets_an_answer() {
 }
 
 #[test]
-fn a_stranger_that_gets_past_the_knock_fails_the_handshake_on_either_side() {
+fn a_stranger_that_gets_past_the_worlds_tag_fails_the_handshake_on_either_side() {
     for stranger in 0..2 {
         let mut network = Network::of(2);
         network.peers[stranger] = boot(&identity(stranger), &World { secret: [8; 32], ..world() }, 0);
-        // The answering side now checks knocks, though nothing else, by the dialler's secret.
+        // The answering side now checks tags, though nothing else, by the dialler's secret.
         network.peers[1].credentials = network.peers[0].credentials.clone();
         network.say(0, 1, 1);
         network.run(5 * SECOND);

@@ -25,8 +25,8 @@ fn chain(seed: u64) -> Net {
 fn a_cut_pair_talks_through_a_third_peer_until_the_cut_heals() {
     let mut net = chain(1);
     assert!(can_talk(&mut net, 0, 1) && !net.is_direct(0, 1) && !net.is_direct(1, 0));
-    let detour = 2 * (net.distance(0, 2) + net.distance(2, 1));
-    assert!(net.nodes[0].links.rtt(net.id(1)).unwrap().abs_diff(detour) < ms(20));
+    let forwarded_path = 2 * (net.distance(0, 2) + net.distance(2, 1));
+    assert!(net.nodes[0].links.rtt(net.id(1)).unwrap().abs_diff(forwarded_path) < ms(20));
 
     net.cuts.clear();
     net.run(ms(25_000));
@@ -54,7 +54,7 @@ fn a_pair_meets_and_copies_through_a_forwarder_though_a_path_drops_long_packets(
 }
 
 #[test]
-fn a_pair_that_is_cut_one_way_takes_a_detour_too() {
+fn a_pair_that_is_cut_one_way_takes_a_forwarded_path_too() {
     let mut net = Net::settled(5, 2);
     net.cuts.insert((0, 1));
     net.run(ms(10_000));
@@ -85,7 +85,7 @@ fn everybody_talks_through_the_only_peer_that_is_still_connected() {
 }
 
 #[test]
-fn a_detour_outlives_its_forwarder() {
+fn a_forwarded_path_outlives_its_forwarder() {
     let mut net = Net::settled(6, 4);
     net.cut(0, 1);
     for forwarder in 2..5 {
@@ -98,7 +98,7 @@ fn a_detour_outlives_its_forwarder() {
 }
 
 #[test]
-fn a_death_is_noticed_through_a_detour() {
+fn a_death_is_noticed_through_a_forwarded_path() {
     let mut net = chain(5);
     net.kill(1);
     net.run(ms(5000));
