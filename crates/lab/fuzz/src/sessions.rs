@@ -99,7 +99,7 @@ pub fn items(input: &[u8]) {
 pub fn item_seeds() -> Vec<Vec<u8>> {
     let (head, third, stranger) = (Bytes::from("\0hello"), contact(THIRD), contact(STRANGER));
     let mut seeds = vec![wire::encode(&(0_u8, &head)), wire::encode(&(1_u8, Class::Commit, 0_u32, &head))];
-    seeds.extend([wire::encode(&4_u8), wire::encode(&(8_u8, &head)), wire::encode(&9_u8)]);
+    seeds.extend([wire::encode(&4_u8), wire::encode(&(8_u8, &head)), wire::encode(&(9_u8, true))]);
     seeds.extend([6_u8, 7].map(|kind| wire::encode(&(kind, 1_u64, [0_u8; 8]))));
     for datagram in datagrams().into_iter().map(Bytes::from) {
         for (to, probe) in [(third.id, None), (stranger.id, Some(Some(stranger.addr)))] {

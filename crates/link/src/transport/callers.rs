@@ -217,7 +217,7 @@ impl Transport {
                 let mut session = Session::new(now, id, connection, source.addr, how, self.payer(source.path));
                 session.peer = source.claimed;
                 if source.in_fragments {
-                    session.mtu.suspect(now);
+                    session.mtu.narrow(now);
                 }
                 self.sessions.insert(id, session);
                 self.serve(now, id, Class::Lookup);

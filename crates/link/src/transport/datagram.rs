@@ -185,7 +185,9 @@ pub enum Item {
     Response(Challenge),
     /// Padding, and the news that it has arrived. See [`mtu`](super::mtu).
     MtuProbe(Bytes),
-    MtuProbeAck,
+    MtuProbeAck {
+        in_fragments: bool,
+    },
 }
 
 impl Item {

@@ -480,11 +480,11 @@ impl Transport {
                 Item::Packet(head) => (Lane::Probe, head),
                 Item::Copy { class, number, head } if session.takes_copy(class, number) => (class.lane(), head),
                 Item::MtuProbe(_) => {
-                    session.queue_item(now, Class::Event, &Item::MtuProbeAck);
+                    session.queue_item(now, Class::Event, &Item::MtuProbeAck { in_fragments: source.in_fragments });
                     continue;
                 }
-                Item::MtuProbeAck => {
-                    session.mtu = PathMtu::wide();
+                Item::MtuProbeAck { in_fragments } => {
+                    session.mtu.take_ack(now, in_fragments);
                     continue;
                 }
                 Item::Copy { .. } | Item::Witness(None) | Item::Half(_) => continue,
@@ -541,7 +541,7 @@ impl Transport {
             match session.quic.poll() {
                 None => return Ok(is_heard),
                 Some(Event::Opened(peer)) if peer == me || !key_rule.admits(peer) => return Err(Malformed),
-                Some(Event::Opened(peer)) => self.opened(now, id, peer, source.path)?,
+                Some(Event::Opened(peer)) => self.opened(now, id, peer, source)?,
                 Some(Event::Readable(class)) => session.read(class, stand_ins, packets)?,
                 Some(Event::Writable(class)) => session.unblock(class),
                 Some(Event::Failed(why)) => {
@@ -554,8 +554,12 @@ impl Transport {
         }
     }
 
-    fn opened(&mut self, now: Time, id: SessionId, peer: PeerId, came: Path) -> Result<(), Malformed> {
-        let path = self.session(id).first_path(came);
+    fn opened(&mut self, now: Time, id: SessionId, peer: PeerId, source: Source) -> Result<(), Malformed> {
+        let path = self.session(id).first_path(source.path);
+        // A call in fragments is answered in fragments, so this handshake was only slow.
+        if !source.in_fragments {
+            self.session(id).mtu = PathMtu::wide();
+        }
         let (payer, token, session) = (self.payer(path), self.tokens.reset(id), self.session(id));
         session.open(now, peer, path, token)?;
         // Whoever named the address that we dialled may have lied.

@@ -1,8 +1,10 @@
 //! Finding a path that drops long datagrams without a word, after RFC 8899.
 //!
 //! QUIC sends no packet shorter than 1,200 bytes when it has that much to say, and would repeat it without end. So a session
-//! whose long packets are nearly all lost sends [fragments](super::fragments) instead. An outage looks the same, so it goes on
-//! probing with a long datagram, and is back to whole ones as soon as that is answered. A sound path costs no probe.
+//! whose long packets are nearly all lost sends a long probe twice: whole, and in [fragments](super::fragments). It goes over to
+//! fragments if only the second arrives. Loss alone will not do, since on a congested path fragments fare far worse.
+//!
+//! It then goes on probing, and is back to whole datagrams as soon as one is answered. A sound path costs no probe.
 
 use std::time::Duration;
 
@@ -30,6 +32,15 @@ pub struct Sample {
     lost_before: u64,
     /// Since QUIC last heard the peer. It calls no packet lost until it does.
     unanswered: Run,
+    probes: Probes,
+}
+
+#[derive(Default)]
+enum Probes {
+    #[default]
+    Needless,
+    Due,
+    Sent(Time),
 }
 
 /// Some long packets.
@@ -61,7 +72,7 @@ impl PathMtu {
         matches!(self, Self::Narrow { probes: SURE_AFTER_PROBES.., .. })
     }
 
-    pub fn suspect(&mut self, now: Time) {
+    pub fn narrow(&mut self, now: Time) {
         if !self.is_narrow() {
             *self = Self::Narrow { probes: 0, probed_at: now };
         }
@@ -76,8 +87,18 @@ impl PathMtu {
         }
         let are_lost =
             sample.sent.add(now, span) && 3 * (lost - sample.lost_before) >= 2 * std::mem::take(&mut sample.sent).count;
-        if sample.unanswered.add(now, span) || are_lost {
-            self.suspect(now);
+        let are_unanswered = sample.unanswered.add(now, span);
+        if (are_lost || are_unanswered) && !matches!(sample.probes, Probes::Sent(at) if now - at < span) {
+            sample.probes = Probes::Due;
+        }
+    }
+
+    /// A probe has arrived. Of a pair, the whole one left first.
+    pub fn take_ack(&mut self, now: Time, in_fragments: bool) {
+        match self {
+            _ if !in_fragments => *self = Self::wide(),
+            Self::Wide(Sample { probes: Probes::Sent(_) | Probes::Due, .. }) => self.narrow(now),
+            _ => {}
         }
     }
 
@@ -88,13 +109,17 @@ impl PathMtu {
         }
     }
 
-    /// Whether to probe now. That would show nothing unless the peer has been `heard` since the last time.
+    /// Whether to probe now. A narrow path is tried again only if the peer has been `heard` since the last time.
     pub fn take_probe(&mut self, now: Time, heard: Time) -> bool {
-        let Self::Narrow { probes, probed_at } = self else { return false };
-        let is_due = heard > *probed_at && now - *probed_at >= FIRST_GAP * (1 << DOUBLINGS.min(*probes));
-        if is_due {
-            (*probes, *probed_at) = (probes.saturating_add(1), now);
+        match self {
+            Self::Wide(Sample { probes: probes @ Probes::Due, .. }) => *probes = Probes::Sent(now),
+            Self::Narrow { probes, probed_at }
+                if heard > *probed_at && now - *probed_at >= FIRST_GAP * (1 << DOUBLINGS.min(*probes)) =>
+            {
+                (*probes, *probed_at) = (probes.saturating_add(1), now)
+            }
+            _ => return false,
         }
-        is_due
+        true
     }
 }

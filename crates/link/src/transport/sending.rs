@@ -106,7 +106,7 @@ impl Transport {
                     handshake.paths.push(fallback);
                 }
                 if now - session.heard >= FRAGMENT_AFTER {
-                    session.mtu.suspect(now);
+                    session.mtu.narrow(now);
                 }
                 // A hidden peer's router would drop the first packet. One byte opens our own router just as well.
                 let punches = is_first && handshake.is_hidden && session.quic.is_dialler();
@@ -127,7 +127,7 @@ impl Transport {
             }
         } else {
             let mut datagrams = session.datagrams(now, &load.items, &load.quic);
-            datagrams.extend(session.mtu_probe(now));
+            datagrams.extend(session.mtu_probes(now));
             parcels.extend(datagrams.into_iter().map(|datagram| Parcel { path, to, probe: None, datagram }));
         }
         let class = if let Path::Via(_) = path { class.max(session.class_in_flight(now)) } else { class };

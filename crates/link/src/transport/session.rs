@@ -227,9 +227,6 @@ impl Session {
     /// Ends the handshake.
     pub fn open(&mut self, now: Time, peer: PeerId, path: Path, own_reset_token: Token) -> Result<(), Malformed> {
         self.quic.write(Class::Vote, [wire::encode(&own_reset_token), Bytes::new()])?;
-        if matches!(path, Path::Via(_)) {
-            self.mtu = PathMtu::wide();
-        }
         self.stage = Stage::Open(Cipher::new());
         // The last flight may still have to leave, and no item could be read before it.
         (self.peer, self.path, self.heard, self.quic_due) = (Some(peer), path, now, Some(Class::Vote));
@@ -437,20 +434,28 @@ impl Session {
         if !self.mtu.is_narrow() || datagram.len() <= fragments::PART {
             return smallvec![datagram];
         }
-        self.fragmented = self.fragmented.wrapping_add(1);
-        fragments::split(self.id, self.fragmented, &datagram).collect()
+        self.split(&datagram)
     }
 
-    /// A datagram as long as any that a wide path has to carry, if it is time to try one.
-    pub fn mtu_probe(&mut self, now: Time) -> Option<Vec<u8>> {
-        (self.is_open() && self.mtu.take_probe(now, self.heard)).then_some(())?;
+    fn split(&mut self, datagram: &[u8]) -> SmallVec<[Vec<u8>; 2]> {
+        self.fragmented = self.fragmented.wrapping_add(1);
+        fragments::split(self.id, self.fragmented, datagram).collect()
+    }
+
+    /// If it is time to probe: a datagram as long as any that a wide path has to carry, and perhaps its like in fragments.
+    pub fn mtu_probes(&mut self, now: Time) -> Vec<Vec<u8>> {
+        if !self.is_open() || !self.mtu.take_probe(now, self.heard) {
+            return Vec::new();
+        }
         let longest = match self.path {
             Path::Direct(_) => (self.quic.mtu() + LONGEST_HEADER).max(LONGEST_ITEMS + OVERHEAD),
             Path::Via(_) => LONGEST_FORWARDED,
         };
         let mut padded = |len| self.datagram(now, false, &wire::encode(&Item::MtuProbe(vec![0; len].into())), &[]);
         let wrapping = padded(longest).len() - longest;
-        Some(padded(longest - wrapping))
+        let [whole, second] = [longest - wrapping; 2].map(padded);
+        let fragments = (!self.mtu.is_narrow()).then(|| self.split(&second));
+        [whole].into_iter().chain(fragments.into_iter().flatten()).collect()
     }
 
     pub fn takes_copy(&mut self, class: Class, number: u32) -> bool {

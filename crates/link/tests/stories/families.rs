@@ -77,12 +77,16 @@ fn two_who_dial_each_other_in_different_families_settle_on_one() {
     for seed in 0..20 {
         let mut net = peers(&[&[4, 6], &[6, 4]], seed);
         net.form(vec![0, 1]);
-        net.run(ms(5000));
+        // Each hears by its own path all the time, if only the other's challenges.
+        let chatter = |net: &mut Net| {
+            (0..2).for_each(|n| net.send(n, 1 - n, Class::Commit, "hello", Blob::default()));
+            net.run(ms(5));
+        };
+        (0..200).for_each(|_| chatter(&mut net));
         let is_ipv4 = |net: &Net| [0, 1].map(|n| net.nodes[n].links.contact(net.id(1 - n)).unwrap().addr.is_ipv4());
         let [settled, _] = is_ipv4(&net);
         for _ in 0..200 {
-            (0..2).for_each(|n| net.send(n, 1 - n, Class::Commit, "hello", Blob::default()));
-            net.run(ms(25));
+            chatter(&mut net);
             assert_eq!(is_ipv4(&net), [settled; 2], "seed {seed}");
         }
         assert_eq!(net.reports(Health::Down), 0, "seed {seed}");

@@ -71,3 +71,20 @@ fn neither_loss_nor_stalls_make_a_path_count_as_narrow() {
         assert_eq!(net.nodes[0].links.narrow_paths(), 0);
     }
 }
+
+#[test]
+fn a_forwarder_that_drops_most_packets_for_want_of_room_is_not_sent_fragments() {
+    let mut net = Net::strangers(3, 3);
+    net.nodes[2].kbit = 800;
+    net.cut(0, 1);
+    net.form(vec![0, 1, 2]);
+    net.run(ms(10_000));
+    net.forget();
+    for _ in 0..2000 {
+        net.send(0, 1, Class::Commit, "a mural", bytes(2000));
+        net.run(ms(10));
+    }
+    let of_a_fragments_size = sizes(&net).filter(|size| (530..=576).contains(size)).count();
+    assert!(of_a_fragments_size < sizes(&net).count() / 20, "{of_a_fragments_size} of {}", sizes(&net).count());
+    assert!(net.inbox(1).len() > 100, "{}", net.inbox(1).len());
+}
