@@ -8,6 +8,6 @@
 
 **The fix** (`link/src/transport/halves.rs`). Items that would not fit 1,280 bytes go in two datagrams, and the next hop joins them.
 
-**The test.** `detours::a_pair_meets_and_copies_through_a_forwarder_though_a_path_drops_long_packets`, on real QUIC.
+**The test.** `forwarded_paths::a_pair_meets_and_copies_through_a_forwarder_though_a_path_drops_long_packets`, on real QUIC.
 
 **The cost.** A new kind of item on the wire. A full datagram through a forwarder is two, which is about 5% more bytes and twice the chance of a loss, on any path.

@@ -96,7 +96,7 @@ impl Links {
         }
         (link.forwarder, link.retry) = match path {
             Path::Direct(addr) => {
-                link.contact.addr = addr;
+                link.contact.move_to(addr);
                 (None, None)
             }
             Path::Via(forwarder) => (Some(forwarder), link.retry.or(Some(Retry { last: now, gap: FIRST_RETRY }))),
