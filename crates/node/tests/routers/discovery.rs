@@ -105,7 +105,7 @@ fn a_founder_is_told_whether_friends_can_reach_them_before_any_has_tried() {
     assert!(told(Line::Open, &[]).contains("Friends can reach you: 203.0.113.1:7470"));
     let refused = told(Line::PortRestricted, &[]);
     assert!(refused.contains("did not open a port") && refused.contains("port 7470 to 192.168.1.2"), "{refused}");
-    assert!(told(Line::PortRestricted, &["--map-port", "never"]).contains("Restart with --map-port always"));
+    assert!(told(Line::PortRestricted, &["--map-port", "never"]).contains("restart with `--map-port always`"));
 }
 
 #[test]
