@@ -62,4 +62,4 @@ pub use link::{MAX_DATAGRAM, Usage};
 pub use message::respell;
 pub use peer::trace::{ActionKey, Gist};
 pub use peer::{Peer, hostile};
-pub use sizes::SMALL_WORLD;
+pub use sizes::{LARGE_WORLD, SMALL_WORLD};

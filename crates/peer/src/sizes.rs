@@ -14,6 +14,9 @@ pub const NEIGHBOURHOOD: usize = 16;
 /// A peer that knows fewer others than this is among friends: thirty of them, and their spare machines. It learns their
 /// names, and keeps a copy of the whole world.
 pub const SMALL_WORLD: usize = 40;
+/// From this many online, the voters of a frozen cell are strangers who may never meet again, so they begin a thaw. It is so far
+/// above [`SMALL_WORLD`] that no error in the estimate takes friends for strangers: `journal/thaws-by-default.md`.
+pub const LARGE_WORLD: usize = 200;
 
 /// From this many players a cell is a *crowd*, a little before its coordinator needs relays. The coordinator is chosen for its strength,
 /// from the players' own ranks if need be. Batches are signed for relays. A standby keeps sessions open to the players, who wait

@@ -32,8 +32,8 @@ pub struct World {
     // This and `thaws` are off unless the founder asks. `Command::New` in the node says what each gains, and when.
     /// It is for trying things out, so the game lets players act and travel without its usual costs.
     pub sandbox: bool,
-    /// The voters of a frozen cell give promises to a custodian, so that it can go on though they never meet again. The
-    /// price is that a bare majority of them may also have to wait for that custodian.
+    /// The voters of a frozen cell give promises to a custodian from nine peers online, and not only in a large world. It can then
+    /// go on though they never meet again. The price is that a bare majority of them may also have to wait for that custodian.
     pub thaws: bool,
     /// The hash of its [`ProviderTable`](crate::ProviderTable), if it has one.
     pub providers: Option<Hash>,

@@ -196,8 +196,11 @@ fn rebooted_ahead(sim: &mut Sim, blows: &Blows, cell: CellId, serving: &[PeerNo]
     (left.len() == voters.len() / 2 + 1 && left.iter().any(waits)).then_some(Excuse::Rebooted)
 }
 
-/// Whether its majority needs voters that only an excused cell can release.
+/// Whether its majority needs voters that only an excused cell can release. Among friends that is no excuse.
 fn awaits_custodian(sim: &Sim, cell: CellId, excused: &BTreeMap<CellId, Excuse>) -> bool {
+    if !sim.population().world().thaws && sim.peers().count() < peer::LARGE_WORLD / 2 {
+        return false;
+    }
     let is_held =
         |voter: &PeerNo| stored::custodian(&sim.shelf(*voter, cell)).is_some_and(|it| excused.contains_key(&it));
     let (majority, serving) = (sim.voters(cell).len() / 2 + 1, serving(sim, cell));

@@ -74,11 +74,11 @@ enum Command<P: Play> {
         /// For trying things out: the game lets players act and travel without its usual costs
         #[arg(long, env = "DRIFTMOOR_SANDBOX")]
         sandbox: bool,
-        // Gains cells whose voters never meet again: in `scattered`, 100 of 3,000 stayed frozen without thaws, and none
-        // with them (journal/thaw.md). Off, since the wait for a custodian breaks the promise that a majority can go
-        // on. Turn it on where players come once and may not return. See journal/bug-21-waiting-for-a-custodian.md.
-        /// For hundreds of strangers: a cell that has lost its majority also resumes once its voters have come back one at a
-        /// time. In return, a bare majority that is back may have to wait for a second cell. It cannot be changed later
+        // Gains cells whose voters never meet again, in a world too small to thaw by itself. Off, since friends can be
+        // asked to meet, and should not wait for a custodian. Turn it on for a few dozen strangers who may not return.
+        // See journal/thaws-by-default.md.
+        /// Thaw cells from nine players online, and not only from 200. A cell that has lost its majority then also resumes once
+        /// its voters have come back one at a time, but a bare majority may have to wait for a second cell. It cannot be changed later
         #[arg(long)]
         thaws: bool,
         /// Make it of the best copies in these backups or data folders. Unlike with `refound`, everybody needs a new invite

@@ -31,11 +31,11 @@ const CUSTODIANS: usize = 3;
 /// The cells that may thaw this one, in the order in which they are asked: its parent, and so on up. The root is in the
 /// care of the cell where the world's founder starts. So the line is a ring, and any cell of it that is alive thaws the rest.
 ///
-/// There are none in a world that was founded without thaws. Every step of a thaw is taken only with a cell of this line.
+/// Every step of a thaw is taken only with a cell of this line.
 pub fn custodians(world: &World, cell: CellId) -> Vec<CellId> {
     let mut line = Vec::new();
     let mut next = cell;
-    while world.thaws && line.len() < CUSTODIANS && world.contains(cell) {
+    while line.len() < CUSTODIANS && world.contains(cell) {
         next = parent(next).unwrap_or(middle(world));
         if line.contains(&next) {
             break;

@@ -53,8 +53,8 @@ pub struct World {
     pub cell_kb_sigma: f64,
     pub view_kb: f64,
     pub start: Start,
-    // Off, as in a real world. Turn it on where voters come back one at a time: in `scattered`, 100 of 3,000 cells
-    // stayed frozen without thaws, and none with them. See journal/thaw.md.
+    // Off, as in a real world, which thaws by itself from 200 online. Turn it on to have thaws among fewer.
+    // See journal/thaws-by-default.md.
     /// As `driftmoor new --thaws`.
     pub thaws: bool,
 }

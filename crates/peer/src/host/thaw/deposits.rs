@@ -10,6 +10,7 @@ use link::Condition;
 use protocol::Trouble;
 use wire::{Blob, Bytes, CellId, Contact, Hash, Index, Time, decode};
 
+use super::policy::{Part, part};
 use crate::cell::{Contents, Founding, tree};
 use crate::chunks::{Reader, Source};
 use crate::coordinator::VISIT_EVERY;
@@ -78,7 +79,8 @@ fn answer(env: &mut Env, to: Contact, custodian: CellId, ward: CellId, talk: Tha
 
 impl Host {
     pub fn on_deposit(&mut self, env: &mut Env, from: Contact, custodian: CellId, ward: CellId, talk: DepositTalk) {
-        if env.net.condition() != Condition::Well || !tree::custodians(&env.net.world, ward).contains(&custodian) {
+        let is_willing = env.net.condition() == Condition::Well && part(&env.net) >= Part::Holds;
+        if !is_willing || !tree::custodians(&env.net.world, ward).contains(&custodian) {
             return;
         }
         let group = self.replicas.get(&ward).map(|replica| &replica.group);

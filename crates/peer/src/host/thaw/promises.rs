@@ -15,6 +15,7 @@ use group::{Doubt, Group};
 use link::Condition;
 use wire::{Blob, Bytes, CellId, ChunkRef, Time, encode};
 
+use super::policy::{Part, part};
 use crate::cell::{Bond, Contents, Manifest, Progress, Promise, Report, quorum, tree};
 use crate::env::Env;
 use crate::friends::is_online;
@@ -277,13 +278,13 @@ impl Inquiry {
             !group.is_halted() && group.doubt() < Some(Doubt::Outdated) && net.condition() == Condition::Well;
         let is_frozen = group.adrift_since().is_some_and(|since| net.now >= self.since.max(since + PATIENCE))
             && !can_resume(net, group);
-        let can_thaw = quorum(voters, env.planted) <= voters && !net.is_small_world();
+        let can_thaw = quorum(voters, env.planted) <= voters && part(net) >= Part::Joins;
         is_sound && is_frozen && can_thaw && !self.is_superseded(env, cell, group)
     }
 
     fn tend(&mut self, env: &mut Env, cell: CellId, group: Option<&Group>, may_speak: bool) {
         let now = env.net.now;
-        if env.net.is_small_world() && self.bound.is_none() {
+        if part(&env.net) < Part::Joins && self.bound.is_none() {
             return;
         }
         // Most often the group has only gone on without this member, and a lookup shows that.
@@ -309,7 +310,9 @@ impl Inquiry {
         let is_busy = match (&self.bound, group) {
             (Some(_), Some(group)) => self.keep_promise(env, cell, group, &line, thawing),
             (None, Some(group)) if self.should_promise(env, cell, group) => {
-                self.seek_thaw(env, cell, group, &line, thawing);
+                if part(&env.net) == Part::Begins {
+                    self.seek_thaw(env, cell, group, &line, thawing);
+                }
                 true
             }
             _ => thawing.is_none() && now - self.since < SILENCE,
