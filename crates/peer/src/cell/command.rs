@@ -2,13 +2,12 @@
 
 use game::Game;
 use group::Era;
-use link::Vitals;
 use protocol::{Committed, Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, ChunkRef, Contact, Malformed, MemberId, PlayerId, Signature, Tick, decode};
 
 use super::{
-    Delivery, Departure, FencingToken, Finding, InviteChange, Login, Mail, Receipt, RequestKey, ThawCommand,
+    Delivery, Departure, FencingToken, Finding, InviteChange, Login, Mail, Post, Receipt, RequestKey, ThawCommand,
     TransferNumber, Whereabouts,
 };
 
@@ -110,15 +109,6 @@ pub(crate) enum Command {
     Upgrade(wire::RulesId),
     /// At the home of an invite's maker.
     Invites(InviteChange),
-}
-
-/// A relay's place in the tree that carries the cell's events.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Post {
-    pub relay: Contact,
-    pub vitals: Vitals,
-    /// Which of the posts before it is its parent, if not the coordinator.
-    pub under: Option<u16>,
 }
 
 /// How a new avatar begins.

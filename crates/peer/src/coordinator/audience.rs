@@ -91,7 +91,7 @@ impl Audience {
         audience.tree.rebalance(now, net.links.own_vitals().uplink_kbit, least_stream_kbit(audience.len()));
         for post in state.crew.iter().filter(|post| post.relay.id != net.me.id && !audience.roll.is_empty()) {
             let parent = post.under.and_then(|at| state.crew.get(usize::from(at))).map(|above| above.relay.id);
-            audience.tree.inherit(post.relay.id, post.vitals, parent);
+            audience.tree.inherit(post.relay.id, post.vitals.into(), parent);
             audience.relays.insert(post.relay.id, post.relay);
         }
         audience.announce(net);
@@ -116,7 +116,7 @@ impl Audience {
         let crew = self.tree.crew();
         let post = |&(relay, vitals, parent): &(PeerId, Vitals, Parent)| {
             let under = crew.iter().position(|&(above, ..)| Some(above) == parent).map(|at| at as u16);
-            Some(Post { relay: *self.relays.get(&relay)?, vitals, under })
+            Some(Post { relay: *self.relays.get(&relay)?, vitals: vitals.into(), under })
         };
         crew.iter().take(MAX_CREW).map_while(post).collect()
     }
