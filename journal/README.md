@@ -16,6 +16,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Crowds: 900 players on hosts with 2 Mbit/s](crowds.md)
 - [Noticing replicas that differ](divergence.md)
 - [Durability: how often does a cell freeze?](durability.md)
+- [Disks that take seconds to sync](slow-disks.md)
 - [Duties follow the line](duties.md)
 - [Beside etcd](etcd.md)
 - [Finding a world whose addresses have all changed](finding-a-world.md)

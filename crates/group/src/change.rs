@@ -110,7 +110,7 @@ impl Group {
                 self.can_change().then(|| self.node.propose_change(waiting.change));
                 return Time::NEVER;
             }
-            waiting.lapses_at.get_or_insert(now + ROLL_CALL + self.lateness(peers));
+            waiting.lapses_at.get_or_insert(now + ROLL_CALL + self.lateness(peers) + self.slowness(peers));
         }
         let lapses_at = waiting.lapses_at.unwrap_or(Time::NEVER);
         let Some(spacing) = self.spacing().filter(|_| now < lapses_at) else { return Time::NEVER };

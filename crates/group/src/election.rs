@@ -21,6 +21,8 @@ const TURN: Duration = Duration::from_millis(250);
 /// How long a campaign, ours or another's, is given to succeed. It doubles with each failure, up to the limit.
 const CAMPAIGN: Duration = Duration::from_millis(500);
 const MAX_CAMPAIGN: Duration = Duration::from_secs(4);
+/// A campaign spans the pre-vote, the candidate's write and the voters'. Each may be slow.
+const CAMPAIGN_STEPS: u32 = 3;
 /// How often a member that cannot stand asks around, in case the group has gone on without it.
 const ASK_AROUND: Duration = Duration::from_secs(5);
 
@@ -40,17 +42,20 @@ struct Adrift {
     in_reach: bool,
     /// What `next` was made when it was last put off for the voters' lateness.
     stretched: Time,
+    /// How many steps of a campaign, ours or another's, `next` waits for, and what their slowness adds to it.
+    steps: u32,
+    extra: Duration,
 }
 
 impl Adrift {
     fn until(now: Time, next: Time, in_reach: bool) -> Self {
-        Self { since: now, attempts: 0, next, in_reach, stretched: Time::NEVER }
+        Self { since: now, attempts: 0, next, in_reach, stretched: Time::NEVER, steps: 0, extra: Duration::ZERO }
     }
 }
 
 impl Candidacy {
     pub fn wake(&self) -> Time {
-        self.adrift.as_ref().map_or(Time::NEVER, |adrift| adrift.next)
+        self.adrift.as_ref().map_or(Time::NEVER, |adrift| adrift.next + adrift.extra)
     }
 }
 
@@ -84,6 +89,16 @@ impl Group {
         let voters = self.config().voters().map(|voter| voter.contact.id);
         let up = voters.filter(|&voter| peers.standing(voter) != Standing::Down);
         up.map(|voter| peers.lateness(voter)).max().unwrap_or_default()
+    }
+
+    /// How much longer than usual a commit takes: it waits for this member's disk, and for the quickest majority.
+    pub fn slowness(&self, peers: &impl Liveness) -> Duration {
+        let voters = self.config().voters().map(|voter| voter.contact.id);
+        let up = voters.filter(|&voter| peers.standing(voter) != Standing::Down);
+        let mut all: Vec<_> = up.map(|voter| peers.slowness(voter)).collect();
+        all.sort_unstable();
+        all.truncate(self.config().majority());
+        all.pop().max(self.config().get(self.me).map(|me| peers.slowness(me.contact.id))).unwrap_or_default()
     }
 
     /// Checks that the group is still as this member thinks. An idle group is otherwise silent, so call this after
@@ -151,6 +166,10 @@ impl Group {
         let in_reach = !following && self.can_stand(peers);
         let place = if in_reach { self.place_in_line(peers) + u32::from(has_abdicated) } else { 0 };
         let (turn, lateness) = (TURN * place, if in_reach { self.lateness(peers) } else { Duration::ZERO });
+        // A vote that has yet to leave cannot have failed. And a sole voter wins at once, so its log must be on disk.
+        let is_sole = || self.configs().iter().any(|config| config.has_only(self.me));
+        let is_writing = in_reach && (self.is_writing_hard_state() || !self.node.is_all_written() && is_sole());
+        let slowness = if in_reach { self.slowness(peers) } else { Duration::ZERO };
         let Phase::Member(candidacy) = &mut self.phase else { return };
         if following {
             candidacy.adrift = None;
@@ -159,15 +178,17 @@ impl Group {
 
         let adrift = candidacy.adrift.get_or_insert(Adrift::until(now, now + turn, in_reach));
         if in_reach && !adrift.in_reach {
-            (adrift.attempts, adrift.next) = (0, now + turn);
+            (adrift.attempts, adrift.steps, adrift.next) = (0, 0, now + turn);
         }
         adrift.in_reach = in_reach;
+        // A successor writes its own vote before it asks for ours.
+        adrift.extra = slowness * adrift.steps.max(has_abdicated.into());
         // Among slow voters a campaign outlasts its turn, and each candidate would depose the one before.
         if now >= adrift.next && adrift.next != adrift.stretched {
             adrift.next += lateness * (2 + place);
             adrift.stretched = adrift.next;
         }
-        if now < adrift.next {
+        if now < adrift.next + adrift.extra {
             return;
         }
         if !in_reach {
@@ -179,8 +200,7 @@ impl Group {
                     self.tell(member, Body::Suspended);
                 }
             }
-        } else if !self.node.is_all_written() {
-            // A sole voter wins at once, and Raft insists that a winner's log is on disk.
+        } else if is_writing {
             adrift.next = now + TURN;
         } else if peers.queue() > TURN / 2 {
             // The voters would give up on a winner whose first entry is that late. Votes go before entries, so where many
@@ -188,7 +208,7 @@ impl Group {
             adrift.next = now + TURN + TURN * self.rng.u32(..400) / 100;
         } else {
             let patience = (CAMPAIGN * 2u32.pow(adrift.attempts.min(4))).min(MAX_CAMPAIGN);
-            adrift.attempts += 1;
+            (adrift.attempts, adrift.steps) = (adrift.attempts + 1, CAMPAIGN_STEPS);
             adrift.next = now + patience + patience * self.rng.u32(..100) / 100;
             let attempts = adrift.attempts;
             self.choose_electorate(attempts, peers);
@@ -250,7 +270,7 @@ impl Group {
         let next = now + at_least + CAMPAIGN * self.rng.u32(..100) / 100;
         let adrift = candidacy.adrift.get_or_insert(Adrift::until(now, next, true));
         if adrift.in_reach {
-            adrift.next = adrift.next.max(next);
+            (adrift.next, adrift.steps) = (adrift.next.max(next), CAMPAIGN_STEPS);
         }
     }
 

@@ -75,6 +75,10 @@ pub trait Liveness {
     fn lateness(&self, _peer: PeerId) -> std::time::Duration {
         std::time::Duration::ZERO
     }
+    /// How much longer than on ordinary lines and disks it takes to have it write something and say so.
+    fn slowness(&self, _peer: PeerId) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
     /// How long an entry sent now would wait for this peer's own uplink.
     fn queue(&self) -> std::time::Duration {
         std::time::Duration::ZERO

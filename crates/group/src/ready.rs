@@ -38,6 +38,10 @@ impl Group {
         (*epoch, *vote, incarnations, *repute) != (self.epoch(), self.vote(), &self.incarnations, self.repute())
     }
 
+    pub(crate) fn is_writing_hard_state(&self) -> bool {
+        self.has_new_hard_state() || self.held.iter().any(|held| held.solemn)
+    }
+
     /// Appends all outputs so far to `outputs`. The puts and erasures among them become the owner's write number
     /// `write`; returns whether there are any, in which case [`written`](Self::written) must follow.
     pub fn flush(&mut self, now: Time, write: u64, outputs: &mut Vec<Output>) -> bool {
@@ -94,7 +98,7 @@ impl Group {
 
     /// Sends a coordinator's word that vouches for no write of its own, and so need not wait for a slow disk.
     pub(crate) fn tell_at_once(&mut self, to: MemberId, body: Body) {
-        if self.has_new_hard_state() || self.held.iter().any(|held| held.solemn) {
+        if self.is_writing_hard_state() {
             self.tell(to, body);
         } else if let Some(contact) = self.contact(to) {
             self.outputs.push(Output::Send(contact, self.envelope(to, self.epoch(), body)));
@@ -139,8 +143,13 @@ impl Group {
         self.store(ready.entries);
         prompt.extend(ready.prompt.into_iter().filter_map(|message| self.address(now, message)));
         for message in ready.once_written {
+            // A pre-vote binds nobody. Held for a slow disk, it would come after the next candidate's turn.
+            let is_pre_vote = matches!(
+                message.body,
+                Some(Body::RequestVote { pre_vote: true, .. } | Body::Ballot { pre_vote: true, .. })
+            );
             let message = self.address(now, message);
-            self.outbox.extend(message);
+            if is_pre_vote { &mut *prompt } else { &mut self.outbox }.extend(message);
         }
         ready.committed.into_iter().for_each(|(index, entry)| self.apply(now, index, entry));
         self.node.on_applied();

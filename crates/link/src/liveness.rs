@@ -171,6 +171,7 @@ impl Links {
             vitals: self.own_vitals(),
             via: self.outside.via,
             lost_ms,
+            sync_ms: self.line.sync_ms,
         }
     }
 

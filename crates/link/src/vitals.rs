@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wire::{Reach, Time};
+use wire::{PeerId, Reach, Time};
 
 use crate::table::Slot;
 use crate::transport::Echo;
@@ -22,6 +22,8 @@ const LOSSY: f32 = 0.05;
 const RETRY_MS: f32 = 400.0;
 /// While one partner is late and nothing else is known, others are asked this often.
 const SECOND_OPINIONS: Duration = Duration::from_millis(100);
+/// A coordinator syncs while its entry travels to the followers and back, so a sync this quick costs nothing.
+const HIDDEN_SYNC_MS: u16 = 60;
 
 #[derive(Default)]
 pub struct Line {
@@ -32,7 +34,9 @@ pub struct Line {
     told: Vitals,
     /// The mean of the partners' least round trips.
     pub round_trip_ms: Option<u16>,
-    pub handicap_ms: u16,
+    pub sync_ms: u16,
+    /// The median of our own and the partners' syncs.
+    typical_sync_ms: u16,
     loss: f32,
     waiting_since: Option<Time>,
     asked_at: Time,
@@ -102,6 +106,7 @@ impl Links {
         if now - self.line.reviewed >= REVIEW || self.line.round_trip_ms.is_none() {
             self.line.reviewed = now;
             self.measure_remoteness();
+            self.compare_disks();
             self.review_uplink(now);
         }
     }
@@ -115,6 +120,22 @@ impl Links {
         if mean.zip(self.line.round_trip_ms).is_none_or(|(mean, told)| mean.abs_diff(told) > STEADY_MS) {
             self.line.round_trip_ms = mean.or(self.line.round_trip_ms);
         }
+    }
+
+    fn compare_disks(&mut self) {
+        let told = self.liveness.partners.iter().filter_map(|&slot| Some(self.table[slot].card?.sync_ms));
+        let mut syncs: Vec<_> = told.chain([self.line.sync_ms]).collect();
+        let middle = syncs.len() / 2;
+        self.line.typical_sync_ms = *syncs.select_nth_unstable(middle).1;
+    }
+
+    pub fn typical_round_trip(&self) -> Duration {
+        self.line.typical_round_trip()
+    }
+
+    /// How long a sync takes on most disks that this peer knows of.
+    pub fn typical_sync(&self) -> Duration {
+        Duration::from_millis(self.line.typical_sync_ms.into())
     }
 
     /// Must follow a change of the estimate. Bad news is told at once, and good news waits for the next ping.
@@ -150,7 +171,8 @@ impl Links {
             }
         }
         let (line, reach) = (&self.line, self.outside.reach);
-        let parts = [line.round_trip_ms.unwrap_or(u16::MAX), handicap_ms(reach), line.handicap_ms];
+        let disk_ms = line.sync_ms.saturating_sub(HIDDEN_SYNC_MS);
+        let parts = [line.round_trip_ms.unwrap_or(u16::MAX), handicap_ms(reach), disk_ms];
         let remoteness_ms = parts.into_iter().fold(0, u16::saturating_add);
         Vitals { condition: self.liveness.condition, reach, remoteness_ms, ..line.vitals }
     }
@@ -160,9 +182,14 @@ impl Links {
         self.line.vitals.stay = stay;
     }
 
-    /// Makes this peer seem so much more remote than it is, for a slowness that round trips do not show.
-    pub fn set_handicap(&mut self, handicap: Duration) {
-        self.line.handicap_ms = millis(handicap);
+    pub fn set_sync(&mut self, sync: Duration) {
+        self.line.sync_ms = millis(sync);
+    }
+
+    /// How long a peer's disk has lately taken to sync, by its own word.
+    pub fn sync(&self, peer: PeerId) -> Duration {
+        let told = || self.table.get(peer).and_then(|link| link.card).map_or(0, |card| card.sync_ms);
+        Duration::from_millis(if peer == self.me { self.line.sync_ms } else { told() }.into())
     }
 }
 

@@ -10,16 +10,14 @@ use wire::{Bytes, CellId, Contact, Rng, Time, encode};
 
 use crate::io::PEER_SHELF;
 use crate::message::Message;
-use crate::net::Net;
+use crate::net::{Net, STALL};
 use crate::{Batch, Counter, Edit, Guard, Key, Mark};
 
-/// A write that takes this long means that the disk has stopped, and the peer counts as down.
-const STALL: Duration = Duration::from_secs(3);
-/// Clients wait so much longer for it. A busy disk often recovers by then, and they give up by themselves soon after.
+/// Clients wait so much longer than a [`STALL`]. A busy disk often recovers by then, and they give up by themselves soon after.
 const CLIENTS_PATIENCE: Duration = Duration::from_secs(4);
 
-/// A coordinator writes while its entry travels to the followers and back, so a write this quick costs nothing.
-const HIDDEN_WRITE: Duration = Duration::from_millis(60);
+/// The disk is judged by the median of so many syncs. One slow sync, or two, say nothing.
+const TIMED_SYNCS: usize = 5;
 
 /// The slots of the peer's own shelf.
 #[derive(Clone, Copy)]
@@ -114,14 +112,14 @@ pub(crate) struct Disk {
     /// All edits that were made before this time are durable.
     durable_before: Time,
     waiters: VecDeque<(u64, Waiter)>,
-    /// How long the last few writes took, the latest last.
-    took: [Duration; 8],
+    /// How long the last few syncs took, the latest last.
+    took: Option<[Duration; TIMED_SYNCS]>,
 }
 
 struct Write {
     seq: u64,
     began: Time,
-    /// The same, unless the peer has since been paused.
+    /// The same, unless it has had to wait for an earlier sync, or the peer has since been paused.
     timed_from: Time,
 }
 
@@ -185,16 +183,21 @@ impl Disk {
 
     pub fn written(&mut self, now: Time, seq: u64) {
         if let Some(write) = self.unfinished.iter().find(|write| write.seq == seq) {
-            self.took.rotate_left(1);
-            self.took[self.took.len() - 1] = now - write.timed_from;
             self.durable_before = write.began;
+            let sync = now - self.unfinished[0].timed_from;
+            let took = self.took.get_or_insert([sync; TIMED_SYNCS]);
+            took[0] = sync;
+            took.rotate_left(1);
+            self.forgive(now);
         }
         while self.unfinished.pop_front_if(|write| write.seq <= seq).is_some() {}
     }
 
-    /// What this disk would add to every action that we coordinate. One slow write, or a few, say nothing.
-    pub fn handicap(&self) -> Duration {
-        self.took.iter().min().map_or(Duration::ZERO, |quickest| quickest.saturating_sub(HIDDEN_WRITE))
+    /// How long a sync takes. Until the first has ended, as long as that has taken so far.
+    pub fn sync_time(&self, now: Time) -> Duration {
+        let median = self.took.map(|mut took| *took.select_nth_unstable(TIMED_SYNCS / 2).1);
+        let so_far = self.unfinished.front().map(|write| now - write.timed_from);
+        median.or(so_far).unwrap_or_default()
     }
 
     /// The last batch that is durable.
@@ -240,7 +243,7 @@ impl Disk {
         self.unfinished.front().map_or(Time::NEVER, |write| write.timed_from + STALL)
     }
 
-    /// The peer was not running, so the time since says nothing about the disk.
+    /// The time so far says nothing about the sync that is under way: it had not begun, or the peer was not running.
     pub fn forgive(&mut self, now: Time) {
         self.unfinished.iter_mut().for_each(|write| write.timed_from = now);
     }

@@ -67,7 +67,7 @@ impl Call {
         let is_awaited =
             |it: &&Contact| may_host(net, it.id) && self.founders.iter().all(|(_, other)| other.id != it.id);
         let silent = self.asked.iter().filter(is_awaited).count();
-        match net.now - self.since {
+        match (net.now - self.since).saturating_sub(net.slowness()) {
             _ if have == 0 => false,
             _ if silent == 0 && have == self.asked.len() => true,
             _ if silent == 0 && self.spares.is_empty() => true,
@@ -154,7 +154,7 @@ impl Coordinator {
             _ => best.split_off(best.len().min(GROUP_SIZE)),
         };
         let mut call = Call { since: net.now, asked: Vec::new(), spares, founders: Vec::new() };
-        birth.until = net.now + PATIENCE;
+        birth.until = net.now + PATIENCE + net.slowness();
         call.ask(desk, child, best);
         birth.stage = Stage::Preparing(call);
     }
@@ -170,7 +170,7 @@ impl Coordinator {
     }
 
     pub(super) fn tend_births(&mut self, desk: &mut Desk) -> Time {
-        let (now, parent) = (desk.env.net.now, self.cell);
+        let (now, parent, slowness) = (desk.env.net.now, self.cell, desk.env.net.slowness());
         let (mut ready, mut wake) = (Vec::new(), Time::NEVER);
         // Whoever needs the cell asks again.
         self.births.retain(|_, birth| now < birth.until);
@@ -200,14 +200,14 @@ impl Coordinator {
                     let withheld = net.withheld(founders, |(_, founder)| founder.id);
                     founders.retain(|founder| !withheld.contains(founder));
                     ready.push(Command::CreateChild(child, std::mem::take(founders)));
-                    (birth.stage, birth.until) = (Stage::Proposed, now + PATIENCE);
+                    (birth.stage, birth.until) = (Stage::Proposed, now + PATIENCE + slowness);
                 }
                 Stage::Preparing(call) => {
-                    if now >= call.since + PREPARE {
+                    if now >= call.since + PREPARE + slowness {
                         let spares = std::mem::take(&mut call.spares);
                         call.ask(desk, child, spares);
                     }
-                    let turns = [PREPARE, 2 * PREPARE].map(|wait| call.since + wait);
+                    let turns = [PREPARE, 2 * PREPARE].map(|wait| call.since + wait + slowness);
                     wake = turns.into_iter().filter(|&turn| now < turn).fold(wake, Time::min);
                 }
                 Stage::Proposed | Stage::Waking { .. } => {}

@@ -187,7 +187,7 @@ impl Coordinator {
                 }
                 self.on_act(desk, from, login, key, (!is_astray).then_some(action), signature);
                 if let Some(crossing) = self.crossings.get_mut(&from.id).filter(|_| fresh) {
-                    crossing.count_in(now, Duration::from_millis(waited_ms.into()));
+                    crossing.count_in(&desk.env.net, Duration::from_millis(waited_ms.into()));
                 }
             }
             CellRequest::Goodbye => {

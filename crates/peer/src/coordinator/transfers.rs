@@ -11,8 +11,9 @@ use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
 use crate::cell::{Command, Departure, FencingToken, Receipt, RequestKey};
 use crate::message::{Answer, CellMessage, CellRequest, Hint, Message};
+use crate::net::Net;
 
-/// The source gives up after this long, so the player is back in play within five seconds.
+/// The source gives up after this long, so the player is back in play within five seconds. It always waits for one commit.
 const GIVE_UP: Duration = Duration::from_secs(4);
 const BACK_IN_PLAY: Duration = Duration::from_secs(5);
 /// An offer is repeated, and its route doubted, after longer than a handshake and a commit take.
@@ -39,9 +40,9 @@ pub(super) struct Crossing {
 impl Crossing {
     /// The time that the player `waited` for an earlier coordinator counts too. If it is too late anyway, the fault was
     /// the source's, and the destination gets its whole chance.
-    pub fn count_in(&mut self, now: Time, waited: Duration) {
+    pub fn count_in(&mut self, net: &Net, waited: Duration) {
         if waited < BACK_IN_PLAY {
-            self.deadline = now + GIVE_UP.saturating_sub(waited).max(OFFER_AGAIN);
+            self.deadline = net.now + GIVE_UP.saturating_sub(waited).max(OFFER_AGAIN + net.slowness());
         }
     }
 }
@@ -56,7 +57,7 @@ impl Coordinator {
         action: Bytes,
         to: CellId,
     ) {
-        let now = desk.env.net.now;
+        let (now, slowness) = (desk.env.net.now, desk.env.net.slowness());
         // One at a time. The player repeats any other.
         if !self.crossings.contains_key(&player.id) {
             let crossing = Crossing {
@@ -67,7 +68,7 @@ impl Coordinator {
                 to,
                 offer_at: now + OFFER_AGAIN,
                 unanswered: 1,
-                deadline: now + GIVE_UP,
+                deadline: now + GIVE_UP.max(OFFER_AGAIN + slowness),
             };
             self.offer(desk, &crossing);
             self.crossings.insert(player.id, crossing);

@@ -6,6 +6,7 @@ mod domains;
 mod goodbye;
 mod providers;
 mod rendezvous;
+mod slowness;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,6 +22,7 @@ pub(crate) use self::census::Census;
 pub(crate) use self::goodbye::Goodbye;
 pub(crate) use self::providers::Providers;
 pub(crate) use self::rendezvous::RendezvousPeers;
+pub(crate) use self::slowness::STALL;
 use crate::lineages::Lineages;
 use crate::message::{AdmissionTalk, Answer, CellRequest, ChunkTalk, Footing, Hint, Message, OfferTalk, SeatTalk};
 use crate::sizes::{CROWD, GROUP_SIZE};
@@ -384,6 +386,10 @@ impl Liveness for Peers<'_> {
 
     fn lateness(&self, peer: PeerId) -> std::time::Duration {
         self.net.links.lateness(self.net.now, peer)
+    }
+
+    fn slowness(&self, peer: PeerId) -> Duration {
+        self.net.slowness_of(peer)
     }
 
     fn queue(&self) -> Duration {

@@ -31,7 +31,7 @@ impl Peer {
         if net.goodbye.as_ref().is_some_and(|goodbye| goodbye.overlaps) {
             self.host.check_neighbours(net);
         }
-        net.links.set_handicap(disk.handicap());
+        net.links.set_sync(disk.sync_time(net.now));
         self.rendezvous_peers.tend(net);
         self.gate.expire(net.now);
         self.gossip.tend(net, disk);

@@ -142,7 +142,10 @@ impl Peer {
                 net.links.inject(now, from, packet);
                 self.drain_links();
             }
-            Input::Written { seq } if !planted.has(Bug::SkipFsync) => disk.written(now, seq),
+            Input::Written { seq } if !planted.has(Bug::SkipFsync) => {
+                disk.written(now, seq);
+                net.links.set_sync(disk.sync_time(now));
+            }
             Input::Written { .. } => {}
             Input::ChunkStored(hash) => chunks.on_stored(net, hash),
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),

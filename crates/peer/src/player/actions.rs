@@ -343,11 +343,12 @@ impl Actions {
                 spoke |= left;
             }
             let sent = open.sent.unwrap_or(now);
-            if !open.doubted && now >= sent + OVERDUE {
+            let overdue = OVERDUE + env.net.slowness();
+            if !open.doubted && now >= sent + overdue {
                 open.doubted = true;
                 env.routes.probe(&mut env.net, cell);
             }
-            wake = wake.min(sent + if open.doubted { open.patience } else { OVERDUE });
+            wake = wake.min(sent + if open.doubted { open.patience } else { overdue.min(open.patience) });
         }
         (wake, spoke)
     }

@@ -102,7 +102,7 @@ impl Shown {
     }
 
     pub fn hold(&mut self, net: &mut Net, client: ClientId, reply: Reply) {
-        self.held.push_back((client, reply, None, net.now + LONGEST_HOLD));
+        self.held.push_back((client, reply, None, net.now + LONGEST_HOLD + net.slowness_of(net.me.id)));
         if let Some((client, reply, ..)) = (self.held.len() > MAX_HELD).then(|| self.held.pop_front()).flatten() {
             net.reply(client, withhold(reply, "too many requests are waiting; try again"));
         }

@@ -46,6 +46,30 @@ fn a_coordinator_whose_disk_is_only_slow_hands_over_and_stays_a_voter() {
 }
 
 #[test]
+fn where_every_sync_takes_seconds_all_is_still_saved_and_one_election_follows_a_death() {
+    for sync in [1, 2] {
+        let mut sim = busy_world("");
+        sim.peers().for_each(|peer| sim.condition(peer, |disk| disk.fsync = secs(sync)));
+        sim.run_for(secs(30));
+        let (since, journey) = (sim.now(), sim.journey());
+        let (player, cell) = (journey.traveller, journey.to);
+        sim.send(player, journey.crossing.clone());
+        sim.within(12 * sync, "the player is across", |sim| sim.cell_of(player) == Some(cell));
+        (0..5).for_each(|_| assert!(is_saved(sim.say(player, "slowly"))));
+        assert_eq!(sim.elections(cell, since), 0);
+
+        let victim = sim.coordinator(cell).unwrap();
+        sim.crash(victim, DiskFate::Empty);
+        sim.within(10 * sync, "a successor", |sim| sim.coordinator(cell).is_some_and(|it| it != victim));
+        sim.run_for(secs(10 * sync));
+        assert!(is_saved(sim.say(player, "and surely")));
+        assert_eq!(sim.elections(cell, since), 1);
+        assert!(!sim.status(player).disk_stalled);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
 fn a_cell_with_most_of_its_disks_stalled_or_full_saves_nothing_until_they_recover() {
     for ailment in AILMENTS {
         let mut sim = busy_world("");

@@ -59,7 +59,8 @@ impl Standby {
         while self.recent.pop_front_if(|oldest| oldest.tick.0 + PARENT_TICKS < tick.0).is_some() {}
         self.recent.push_back(EventBatch::new(Epoch::default(), before, tick, events));
 
-        self.vigil = Some((group.epoch(), net.now + BURIED + 4 * group.lateness(&Peers { net, crowd })));
+        let peers = Peers { net, crowd };
+        self.vigil = Some((group.epoch(), net.now + BURIED + 4 * group.lateness(&peers) + 2 * net.slowness()));
         let gap = (3 * self.moved.1 + (net.now - self.moved.0).min(PAUSE.1)) / 4;
         (self.moved, self.probe_at) = ((net.now, gap), net.now + (4 * gap).clamp(PAUSE.0, PAUSE.1));
 

@@ -439,7 +439,7 @@ impl Recruiter {
             let lost = net.standing(recruit.contact.id) == Standing::Down
                 || net.lineages.is_expelled(recruit.contact.id)
                 || net.vitals(recruit.contact.id).condition == Condition::Leaving
-                || now - recruit.heard >= RECRUIT_SILENCE
+                || now - recruit.heard >= RECRUIT_SILENCE + net.slowness_of(recruit.contact.id)
                 || now - recruit.since >= RECRUIT_PATIENCE;
             if lost {
                 tracing::debug!(cell = self.cell.0, silent = ?(now - recruit.heard), "gave up a recruit");
