@@ -38,7 +38,7 @@ pub fn replica(sim: &Sim, peer: PeerNo, cell: CellId) -> Option<(MemberId, peer:
     sim.shelf(peer, cell).iter().find_map(|(key, value)| peer::stored::group(*key, value))
 }
 
-fn hosted(sim: &mut Sim, peer: PeerNo) -> Vec<CellId> {
+pub fn hosted(sim: &mut Sim, peer: PeerNo) -> Vec<CellId> {
     sim.status(peer).hosted.iter().map(|hosted| hosted.cell).collect()
 }
 
@@ -324,42 +324,4 @@ fn nor_is_it_erased_if_the_liar_passes_for_the_cells_custodian_too() {
     [liar, dupe, host].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
     away.iter().for_each(|&peer| sim.restart(peer));
     sim.within(10, "it is taken up", |sim| replica(sim, host, cell).is_some_and(|(member, _)| member == old));
-}
-
-/// A host is away while its groups go on. Returns how many replicas it had, and how many sleep once all have stopped.
-fn left_behind(turnovers: usize) -> (usize, usize) {
-    let mut sim = Sim::story("peers.online = 12\nworld.cells_per_peer = 3\nworld.cell_kb = 0");
-    let (away, mut others) = (PeerNo(5), sim.all_but(&[PeerNo(5)]));
-    let old = Vec::from_iter(hosted(&mut sim, away).into_iter().map(|it| (it, replica(&sim, away, it).unwrap().0)));
-    sim.crash(away, DiskFate::Kept);
-    sim.run_for(secs(60));
-    let mut inviter = others[0];
-    for place in (0..others.len()).cycle().take(turnovers * others.len()) {
-        inviter = sim.join(inviter);
-        let leaver = std::mem::replace(&mut others[place], inviter);
-        sim.run_for(secs(10));
-        sim.leave(leaver);
-        sim.run_for(secs(10));
-    }
-    let invite = sim.invite(inviter);
-    sim.restart_with(away, invite);
-    let runs = |sim: &Sim, (cell, member)| replica(sim, away, cell).is_some_and(|it| it.0 == member);
-    sim.within(400, "its orphans have stopped", |sim| !old.iter().any(|&it| runs(sim, it)));
-    // One that gave way to a new seat goes when the tour comes by.
-    sim.run_for(secs(25));
-    let kept = old.iter().filter(|it| peer::stored::sleeping(&sim.shelf(away, it.0)).pop() == Some(it.1)).count();
-
-    sim.crash(away, DiskFate::Kept);
-    sim.restart(away);
-    sim.gets_through(20, away);
-    sim.within(400, "they have stopped again", |sim| !old.iter().any(|&it| runs(sim, it)));
-    sim.assert_promises_kept();
-    (old.len(), kept)
-}
-
-#[test]
-fn orphans_leave_the_disk_if_a_chain_reaches_them_and_sleep_if_none_does() {
-    assert_eq!([0, 1].map(|turnovers| left_behind(turnovers).1), [0, 0]);
-    let (had, kept) = left_behind(4);
-    assert!(had > 16 && kept == had, "{kept} of {had}");
 }
