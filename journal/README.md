@@ -53,6 +53,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The `raft` crate stays, behind one module](raft-crate.md)
 - [Restarts: a disk cannot show that it is not an old backup](restarts.md)
 - [Restored folders: a lone voter has nobody to ask](restored-folders.md)
+- [Only its own signature makes a folder outdated](outdated-folders.md)
 - [Getting back in when everybody whom you met is away](returning-peers.md)
 - [Whose votes count while a roster changes](roster-ahead.md)
 - [Home routers: calling a peer that lets no stranger in](routers.md)

@@ -604,3 +604,13 @@ that nothing is lost with no owner's help. Beyond those:
 - `custodians::a_log_that_only_its_own_voter_holds_…` demanded a thaw that was *begun* with no promise. A claim may open it first. It now demands that the voter has promised, and that no promise counts.
 - `journey` passes over a border whose coordinators changed while the traveller gathered.
 - `reconfiguration::a_removed_member_does_not_go_on_following…` follows the new dismissal.
+### Hearsay only contests a folder
+
+[outdated-folders.md](outdated-folders.md) has the rule. Each of these still demands that the folder waits.
+
+- `Outdated` became `Contested` where nobody in reach holds a certificate: `restores::a_player_who_has_never_hosted_…`, both `old_folders::the_originals_of_both_…`, which now also check that neither coordinates,
+  and `restarts::a_later_entry_…`. `restores::a_friend_who_knows_better_…` still demands `Outdated` of a friend who has replicas.
+- **Weaker, by that rule:** `restarts::an_owners_word_is_not_taken_…` and `a_word_that_was_refused_…` rested on a forgotten incarnation alone. Their old disk now also lacks changes that it signed.
+  `a_word_from_before_the_hearsay_does_not_count_nor_does_a_restart_forget_that` keeps the old scene.
+- **The group's crew** forged each checkpoint's certificate with every voter's key, also of one that lacked the entry. In `random::` seed 980 that outdated a second disk, which no real signature could.
+  The majority with the longest logs now signs. Seeds, deeds and demands are the same.

@@ -174,6 +174,7 @@ impl Group {
             return;
         }
         let certificate = message.evidence.take().and_then(|evidence| evidence.checkpoint);
+        certificate.iter().for_each(|it| self.seek_proof_of_age(Some(it)));
         self.obey(now, sender, message, peers);
         self.certify_commits();
         if let Some(certificate) =

@@ -159,14 +159,14 @@ pub fn logged_audit(
     Some((snapshot.end(), state.audit()))
 }
 
-/// Whether a replica is known to be old, or was made anew for a lost seat, and has yet to be confirmed.
+/// Whether a replica is known or said to be old, or was made anew for a lost seat, and has yet to be confirmed.
 pub fn is_outdated(shelf: &[(Key, Bytes)]) -> bool {
-    read(shelf).is_some_and(|stored| stored.doubt() == Some(Doubt::Outdated))
+    read(shelf).is_some_and(|stored| stored.doubt().is_some_and(Doubt::suspects_later_copy))
 }
 
-/// Whether it is known to be at least a copy, so that it confirms nobody.
+/// Whether it is known or said to be at least a copy, so that it confirms nobody.
 pub fn is_no_witness(shelf: &[(Key, Bytes)]) -> bool {
-    read(shelf).is_some_and(|stored| stored.doubt() >= Some(Doubt::Copied))
+    read(shelf).is_some_and(|stored| stored.doubt() > Some(Doubt::Unproven))
 }
 
 /// Where a replica would send a player who looks for their avatar, and how far it knows its log to be committed. That

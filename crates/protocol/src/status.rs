@@ -189,6 +189,8 @@ pub enum Restored {
     Copied,
     /// A later copy of it has run.
     Outdated,
+    /// Another peer says so, without proof. The owner's word overrules that.
+    Contested,
 }
 
 /// One cell of which this peer holds a replica.

@@ -30,7 +30,7 @@ export interface World {
     has_forked: boolean;
     problems: string[];
     unconfirmed: boolean;
-    restored: "copied" | "outdated" | null;
+    restored: "copied" | "outdated" | "contested" | null;
     successors: [id: string, words: string][];
   } | null;
 }

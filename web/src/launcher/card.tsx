@@ -113,7 +113,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
         {hosting?.problems.map((words) => (
           <Failure words={words} />
         ))}
-        {hosting?.unconfirmed && !hosting.restored && hosting.waiting.length > 0 && (
+        {hosting?.unconfirmed && (hosting.restored ? hosting.restored === "contested" : hosting.waiting.length > 0) && (
           <p class="note">
             This machine cannot prove that its copy of the world is the latest, so it waits for a friend’s.{" "}
             <button class="link" onClick={vouch}>

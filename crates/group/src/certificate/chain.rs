@@ -206,6 +206,7 @@ impl Group {
     pub fn take_proof(&mut self, proof: &Proof) {
         if proof.is_sound() {
             proof.follow(&self.signer, self.certified()).into_iter().for_each(|step| self.extend_chain(step));
+            self.seek_proof_of_age(None);
         }
     }
 

@@ -15,6 +15,7 @@
 mod chain;
 mod checkpoints;
 mod evidence;
+mod own_signatures;
 mod proof;
 mod screening;
 

@@ -83,10 +83,13 @@ impl Group {
         let configs = self.configs();
         let known = configs.iter().rfind(|config| config.index <= committed.index).unwrap_or(&configs[0]);
         let is_pair = known.voters().count() == 2 && known.depends_on(self.me) && !known.unsettled;
-        let counts = is_witness && configs.iter().any(|config| config.get(member).is_some_and(|it| it.voter));
+        let votes = configs.iter().any(|config| config.get(member).is_some_and(|it| it.voter));
+        let counts = is_witness && votes;
         let adds_only_uncommitted =
             tip > self.tip() && (committed.index <= self.applied() || self.node.has_entry(committed));
-        is_pair && !counts && adds_only_uncommitted && self.doubt() == Some(Doubt::Unproven)
+        // Or a learner could keep an owner's word from counting, by telling of a log that it never sends.
+        let is_overruled = self.overrules_hearsay() && !votes && configs.iter().all(|it| it.has_only(self.me));
+        is_overruled || is_pair && !counts && adds_only_uncommitted && self.doubt() == Some(Doubt::Unproven)
     }
 
     pub(crate) fn on_vouch(&mut self, now: Time, message: &Message, tip: Tip, is_witness: bool) {
@@ -112,7 +115,7 @@ impl Group {
         confirmation.fetching = None;
         // Once it has caught up, no poll could show that any more.
         if is_old {
-            self.doubt_disk(Doubt::Outdated);
+            self.doubt_disk(Doubt::Contested);
         }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         if !better {

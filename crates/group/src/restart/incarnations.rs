@@ -28,7 +28,7 @@ impl Incarnation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Stage {
     Begun,
-    /// It knows that its disk is old, so it saves nothing alone but by giving up the promises.
+    /// Its disk is in doubt, so it saves nothing alone unless its owner says that it is the current one.
     Refuted,
     Confirmed,
 }
@@ -83,8 +83,8 @@ impl Group {
     pub(crate) fn incarnations_now(&self) -> Incarnations {
         let stage = match self.doubt() {
             None => Stage::Confirmed,
-            Some(Doubt::Outdated) => Stage::Refuted,
-            Some(_) => Stage::Begun,
+            Some(Doubt::Unproven) => Stage::Begun,
+            Some(_) => Stage::Refuted,
         };
         let mut incarnations = self.incarnations.clone();
         incarnations.advance(self.me, self.incarnations.of(self.me), stage);
@@ -123,19 +123,17 @@ impl Group {
         false
     }
 
-    /// Another disk of ours has begun a later incarnation. Among several voters that is cheap to take for the worst,
+    /// Another disk of ours is said to have begun a later incarnation. Among several voters that is cheap to take for the worst,
     /// since they confirm us again. Nobody can confirm a lone voter, so it goes by what became of that incarnation.
     fn on_superseded(&mut self, now: Time, stage: Stage) {
         let is_alone = self.configs().iter().all(|config| config.has_only(self.me));
-        let doubt = match stage {
-            Stage::Refuted if is_alone => return self.begin_incarnation(),
-            Stage::Begun if is_alone => Doubt::Copied,
-            _ => Doubt::Outdated,
-        };
+        if is_alone && (stage == Stage::Refuted || self.overrules_hearsay()) {
+            return self.begin_incarnation();
+        }
         let before = self.doubt();
         self.unconfirm(now);
         if let Phase::Unconfirmed(confirmation) = &mut self.phase {
-            confirmation.doubt = before.map_or(doubt, |before| before.max(doubt));
+            confirmation.doubt = before.unwrap_or(Doubt::Contested).max(Doubt::Contested);
             confirmation.wake = if before.is_none() { now + TWIN_TRUCE } else { now };
         }
     }

@@ -32,6 +32,7 @@
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
 mod answers;
+mod hearsay;
 mod incarnations;
 
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,9 @@ pub(crate) struct Confirmation {
     doubt: Doubt,
     /// It is not written down, and lasts only until the next start.
     has_word: bool,
+    /// The word was given while the disk was [`Doubt::Contested`].
+    overrules_hearsay: bool,
+    has_untold_proof: bool,
     /// The other voters have answered, and are too few, or too few of them are witnesses.
     needs_poll: bool,
     /// Only while nothing is known against the disk.
@@ -68,15 +72,17 @@ struct CatchUp {
     was_behind: bool,
 }
 
-/// What is known against an unconfirmed member's disk. It only grows.
+/// What is known against an unconfirmed member's disk. The numbers rank it, and the order is that of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Doubt {
     /// Nothing, as after a reboot.
-    Unproven,
+    Unproven = 0,
     /// Its files are not the ones that were last written, though they may hold the same.
-    Copied,
-    /// A later copy of it has run.
-    Outdated,
+    Copied = 2,
+    /// A later copy of it has run, as its own machine or its own signature shows.
+    Outdated = 3,
+    /// Somebody says so, which is only [`hearsay`].
+    Contested = 1,
 }
 
 /// What an unconfirmed member says of its own disk.
@@ -87,6 +93,13 @@ pub(crate) enum DiskClaim {
     OwnersWord,
     /// It is no witness.
     Doubted,
+}
+
+impl Doubt {
+    /// Whether a later copy is known, or said, to have run.
+    pub fn suspects_later_copy(self) -> bool {
+        matches!(self, Self::Contested | Self::Outdated)
+    }
 }
 
 impl Confirmation {
@@ -127,19 +140,12 @@ impl Group {
             fetching: None,
             doubt: Doubt::Unproven,
             has_word: false,
+            overrules_hearsay: false,
+            has_untold_proof: false,
             needs_poll: false,
             mark,
         };
         self.phase = Phase::Unconfirmed(Box::new(confirmation));
-    }
-
-    /// The owner says that the disk holds all that was last written. Returns whether this member has use for that: no word
-    /// counts for a disk that is known to be a copy.
-    pub fn take_owners_word(&mut self) -> bool {
-        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return false };
-        confirmation.has_word = true;
-        confirmation.hurry();
-        confirmation.is_said_current()
     }
 
     pub(crate) fn has_owners_word(&self) -> bool {
@@ -151,7 +157,7 @@ impl Group {
         self.doubt().map(|doubt| match doubt {
             _ if self.has_owners_word() => DiskClaim::OwnersWord,
             Doubt::Unproven => DiskClaim::Unproven,
-            Doubt::Copied | Doubt::Outdated => DiskClaim::Doubted,
+            Doubt::Contested | Doubt::Copied | Doubt::Outdated => DiskClaim::Doubted,
         })
     }
 
@@ -159,8 +165,11 @@ impl Group {
         Body::Confirm { disk: self.disk_claim().unwrap_or(DiskClaim::Unproven) }
     }
 
-    /// Takes evidence against the disk. It stands until the member is confirmed.
+    /// Takes evidence against the disk. Unless it is hearsay, it stands until the member is confirmed.
     pub fn doubt_disk(&mut self, doubt: Doubt) {
+        if doubt == Doubt::Contested && self.overrules_hearsay() {
+            return;
+        }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.doubt = confirmation.doubt.max(doubt);
         if doubt > Doubt::Unproven && confirmation.mark.take().is_some() {
@@ -192,9 +201,12 @@ impl Group {
         };
     }
 
-    /// Somebody knows of an entry beyond this log. Returns whether that shows the disk to be old. If not, the others may
+    /// Somebody tells of an entry beyond this log. Returns whether the disk is old if that is true. If not, the others may
     /// have committed it by themselves, and only this replica has to hear from them.
     pub fn on_later_entry(&mut self, now: Time) -> bool {
+        if self.overrules_hearsay() {
+            return false;
+        }
         let is_catching_up = matches!(&self.phase, Phase::Unconfirmed(it) if it.mark.is_some() && !it.needs_poll);
         let has_yet_to_hear = self.awaits_poll || is_catching_up;
         let is_old = self.configs().iter().all(|it| it.depends_on(self.me) && !(it.unsettled && has_yet_to_hear));
@@ -209,13 +221,14 @@ impl Group {
                 self.unconfirm(now);
             }
         } else {
-            self.doubt_disk(Doubt::Outdated);
+            self.doubt_disk(Doubt::Contested);
             self.discount_mark(now);
         }
+        self.seek_proof_of_age(None);
         is_old
     }
 
-    /// A later copy of the disk has run, so a replica that has yet to take part must be confirmed first.
+    /// A later copy of the disk may have run, so a replica that has yet to take part must be confirmed first.
     pub fn discount_mark(&mut self, now: Time) {
         if self.awaits_poll && self.doubt().is_none() {
             self.unconfirm(now);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftmoor_group::{Change, Doubt, Group, Notable, Role};
+use driftmoor_group::{Change, Doubt, Group, Notable, Proof, Role};
 
 use crate::crew::{Crew, Disk, seat};
 
@@ -213,11 +213,55 @@ fn reboot_twice(crew: &mut Crew, member: &str) {
     }
 }
 
+/// A, B and C are the only majority, so each has signed them.
+fn change_twice(crew: &mut Crew) {
+    crew.split("ABC");
+    crew.save("ABC", "saved");
+    let coordinator = "ABC".chars().find(|&name| crew.role(name) == Role::Coordinator).unwrap();
+    (0..2).for_each(|_| crew.change(coordinator, Change::Settle));
+    crew.heal();
+    crew.assert_agreed("ABCDE");
+}
+
+#[test]
+fn a_word_from_before_the_hearsay_does_not_count_nor_does_a_restart_forget_that() {
+    let mut crew = Crew::of("ABCDE");
+    let yesterday = crew.backup('C');
+    reboot_twice(&mut crew, "C");
+    crew.crash("CAB");
+    crew.restore('C', yesterday);
+    assert!(crew.with_group('C', |it| it.take_owners_word()));
+    crew.run_for(A_WHILE);
+    assert_eq!(crew.group('C').doubt(), Some(Doubt::Contested));
+
+    crew.crash("C");
+    crew.restart("C");
+    crew.run_for(A_WHILE);
+    assert_eq!(crew.group('C').doubt(), Some(Doubt::Contested));
+}
+
+#[test]
+fn only_its_own_signature_on_a_later_change_outdates_a_disk() {
+    for (signers, doubt) in [("B", Doubt::Contested), ("AB", Doubt::Outdated)] {
+        let mut crew = Crew::of("AB");
+        crew.crash("AB");
+        crew.reboot("A");
+        let (now, signers) = (crew.now, Vec::from_iter(signers.chars().map(crate::crew::signer)));
+        crew.with_group('A', |group| {
+            group.on_later_entry(now);
+            group.take_proof(&Proof::forged(group.config(), group.last_index().next(), Change::Settle, &signers));
+        });
+        assert_eq!(crew.group('A').doubt(), Some(doubt));
+        assert_eq!(crew.with_group('A', |it| it.take_owners_word()), doubt == Doubt::Contested);
+    }
+}
+
 #[test]
 fn an_owners_word_is_not_taken_for_a_disk_that_the_others_know_to_be_old() {
     let mut crew = Crew::of("ABCDE");
     let yesterday = crew.backup('C');
     reboot_twice(&mut crew, "C");
+    change_twice(&mut crew);
     crew.crash("CAB");
     crew.restore('C', yesterday);
     // The word comes before the others have told it of the incarnations that it has forgotten, and again after.
@@ -330,6 +374,7 @@ fn a_word_that_was_refused_is_still_refused_after_a_restart() {
     let mut crew = Crew::of("ABCDE");
     let yesterday = crew.backup('C');
     reboot_twice(&mut crew, "C");
+    change_twice(&mut crew);
     crew.split("ABC");
     crew.save("ABC", "saved");
     crew.crash("CAB");
@@ -499,7 +544,7 @@ fn a_later_entry_does_not_show_a_disk_to_be_old_if_a_logged_third_voter_could_ha
         crew.reboot("B");
         let now = crew.now;
         assert_eq!(crew.with_group('B', |group| group.on_later_entry(now)), !is_third_logged);
-        assert_eq!(crew.group('B').doubt(), Some(Doubt::Outdated));
+        assert_eq!(crew.group('B').doubt(), Some(Doubt::Contested));
     }
 }
 

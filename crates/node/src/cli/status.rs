@@ -95,6 +95,11 @@ pub fn restored(why: Restored, reader: &Reader) -> String {
             "This folder has been copied, moved or restored since it last ran, so it saves nothing until other voters \
              confirm it. If it was the last to leave there are none."
         }
+        Restored::Contested => {
+            "Another player's peer says that this folder is an old copy, but has shown no proof. It saves nothing until other \
+             voters confirm it. If its disk has not been restored, and no clone of it has run, `driftmoor vouch` overrules \
+             that peer. Otherwise put the newest copy back, or go on in a successor world with `driftmoor refound`."
+        }
         Restored::Outdated => {
             "This folder is an old copy, or has lost its log. It saves nothing until other voters confirm it. Put the \
              newest copy back, or ask your friends to come online: it takes all that they have. If it still waits after \

@@ -252,7 +252,8 @@ impl Host {
     }
 
     /// The owner says that the disk is current. Returns the cells that had use for that.
-    pub fn take_owners_word(&mut self) -> Vec<CellId> {
+    pub fn take_owners_word(&mut self, env: &mut Env) -> Vec<CellId> {
+        self.seats.revise_doubts(env, |doubt| if doubt == Doubt::Contested { Doubt::Unproven } else { doubt });
         let mut cells = Vec::new();
         self.touch_where(
             |it| it.group.doubt().is_some(),
@@ -324,6 +325,7 @@ impl Host {
                 None => env.disk.take_part(),
                 Some(_) => {}
             }
+            let is_outdated = replica.group.take_proof_of_age();
             match fate {
                 // A timer that is too early is left to fire: that is cheaper than moving it with every message.
                 Fate::WakeAt(time) if time < replica.wake => {
@@ -335,6 +337,9 @@ impl Host {
                     self.erase(env, cell);
                     self.search_again(cell);
                 }
+            }
+            if is_outdated {
+                self.discredit_disk(env, Doubt::Outdated);
             }
         }
     }

@@ -122,7 +122,7 @@ impl Peer {
                 env.net.reply(client, Reply::Error { tag: Some(tag), message: protocol::NO_ROLLBACK.into() })
             }
             Request::Vouch { tag, .. } => {
-                let cells = self.host.take_owners_word();
+                let cells = self.host.take_owners_word(&mut self.env);
                 self.env.net.reply(client, Reply::Vouched { tag, cells });
             }
         }
@@ -214,6 +214,7 @@ impl Peer {
             disk_stalled: net.condition() == Condition::Sick,
             restored: match self.host.doubt() {
                 None | Some(Doubt::Unproven) => None,
+                Some(Doubt::Contested) => Some(Restored::Contested),
                 Some(Doubt::Copied) => Some(Restored::Copied),
                 Some(Doubt::Outdated) => Some(Restored::Outdated),
             },

@@ -620,7 +620,7 @@ nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type
  */
 accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, };
 
-export type Restored = "copied" | "outdated";
+export type Restored = "copied" | "outdated" | "contested";
 
 export type Role = "coordinator" | "follower" | "learner" | "unconfirmed";
 

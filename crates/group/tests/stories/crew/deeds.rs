@@ -161,8 +161,11 @@ impl Crew {
         self.checkpoint_of(name, Bytes::new(), keep);
     }
 
+    /// A bare majority signs, of those with the longest logs. A signature for an entry that a voter lacks would outdate its disk.
     pub fn checkpoint_of(&mut self, name: char, state: Bytes, keep: u64) {
-        let signers = Vec::from_iter(self.voters(name).chars().map(signer));
+        let mut voters = Vec::from_iter(self.voters(name).chars());
+        voters.sort_by_key(|it| self.homes.get(it).and_then(Home::stored).map(|it| it.snapshot.end()));
+        let signers = Vec::from_iter(voters.iter().rev().take(voters.len() / 2 + 1).map(|&it| signer(it)));
         self.with_group(name, |group| {
             let verdict = group.forged_verdict(&state, &Default::default(), &signers);
             group.save_checkpoint(group.applied(), state, Default::default(), verdict, keep)

@@ -9,7 +9,7 @@ use peer::hostile::{self, Lie};
 use peer::{Guard, Limits};
 use rules::Action;
 use stage::PeerNo;
-use stage::scenario::DiskFate;
+use stage::scenario::{Direction, DiskFate};
 use wire::{CellId, Code, Data, Invite};
 
 use crate::small_worlds::{founded, until_every_group_has, world_of};
@@ -136,7 +136,8 @@ fn the_originals_of_both_of_two_voters_ask_their_friends_too() {
     [ANN, BO].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
     desktops.into_iter().for_each(|(peer, desktop)| start_the_original(&mut sim, peer, desktop));
     sim.run_for(secs(30));
-    assert_eq!([ANN, BO].map(|peer| sim.status(peer).restored), [Some(Restored::Outdated); 2]);
+    assert_eq!([ANN, BO].map(|peer| sim.status(peer).restored), [Some(Restored::Contested); 2]);
+    assert!(!coordinates(&mut sim, ANN) && !coordinates(&mut sim, BO));
 }
 
 #[test]
@@ -159,7 +160,8 @@ fn the_originals_of_both_of_two_voters_ask_their_friends_after_a_reboot_too() {
         }
         sim.run_for(secs(30));
         let restored = [ANN, BO].map(|peer| sim.status(peer).restored);
-        assert_eq!(restored, [Some(Restored::Outdated); 2], "{seconds_apart} s apart");
+        assert_eq!(restored, [Some(Restored::Contested); 2], "{seconds_apart} s apart");
+        assert!(!coordinates(&mut sim, ANN) && !coordinates(&mut sim, BO));
     }
 }
 
@@ -203,6 +205,29 @@ fn a_peer_that_was_never_admitted_cannot_have_the_only_copy_taken_for_an_old_one
     claim_a_later_log(&mut sim, stranger, &asked, 15);
     assert_eq!(sim.status(ANN).restored, None);
     sim.gets_through(2, ANN);
+}
+
+#[test]
+fn a_guest_who_goes_on_calling_the_only_copy_old_is_overruled_by_its_owner() {
+    for has_rebooted in [false, true] {
+        let mut sim = founded(1, 1);
+        let guest = guest_of(&mut sim, ANN);
+        let asked = overhear_polls(&mut sim);
+        sim.crash(ANN, if has_rebooted { DiskFate::UnsyncedLost } else { DiskFate::Kept });
+        // The first question leaves before anything can be intercepted, and must get no honest answer.
+        let cut = sim.partition(&[ANN], Direction::Both);
+        sim.restart(ANN);
+        sim.run_for(secs(7) / 2);
+        sim.mend(cut);
+        claim_a_later_log(&mut sim, guest, &asked, 15);
+        assert_eq!((sim.status(ANN).restored, coordinates(&mut sim, ANN)), (Some(Restored::Contested), false));
+
+        assert_eq!(vouch(&mut sim, ANN), [CellId(0)]);
+        claim_a_later_log(&mut sim, guest, &asked, 10);
+        assert_eq!(sim.status(ANN).restored, None);
+        sim.gets_through(5, ANN);
+        sim.assert_promises_kept();
+    }
 }
 
 #[test]

@@ -85,7 +85,9 @@ fn a_friend_who_knows_better_outweighs_a_clean_disk_and_its_owners_word() {
         restore(&mut sim, LAST, finding);
         let is_known_copy = finding(Guard::default()).copied;
         assert_eq!(takes_the_word(&mut sim, LAST), !is_known_copy, "it is given before anybody has answered");
-        assert_waits(&mut sim, LAST, Restored::Outdated);
+        let unproven = if is_known_copy { Restored::Copied } else { Restored::Contested };
+        assert_waits(&mut sim, LAST, if keeps_copies { Restored::Outdated } else { unproven });
+        assert!(!keeps_copies || !takes_the_word(&mut sim, LAST));
     }
 }
 
@@ -112,7 +114,7 @@ fn a_player_who_has_never_hosted_knows_better_too() {
     assert!(is_saved(sim.say(guest, "after the backup")));
     assert!(sim.status(guest).hosted.is_empty());
     restore(&mut sim, founder, WHOLE_DISK);
-    assert_waits(&mut sim, founder, Restored::Outdated);
+    assert_waits(&mut sim, founder, Restored::Contested);
 }
 
 #[test]

@@ -71,9 +71,9 @@ impl Prepared {
 }
 
 impl Seats {
-    /// A later copy of the disk has run, and may have filled any seat that is not known to be empty.
-    pub fn outdate(&mut self, env: &mut Env) {
-        self.prepared.iter_mut().for_each(|(&cell, it)| it.set_doubt(env, cell, it.doubt.and(Some(Doubt::Outdated))));
+    /// A later copy of the disk may have filled any seat that is not known to be empty.
+    pub fn revise_doubts(&mut self, env: &mut Env, revised: impl Fn(Doubt) -> Doubt) {
+        self.prepared.iter_mut().for_each(|(&cell, it)| it.set_doubt(env, cell, it.doubt.map(&revised)));
     }
 
     pub fn load(&mut self, env: &mut Env, cell: CellId, mut prepared: Prepared, doubt: Option<Doubt>) {

@@ -185,7 +185,7 @@ impl Host {
             let is_wanted = is_needed_at_once(&env.net) && hint.coordinator.is_some();
             let orphaned =
                 replica.group.adrift_since().is_some_and(|since| is_wanted || env.net.now - since >= ORPHANED)
-                    || replica.group.needs_poll() && replica.group.doubt() == Some(Doubt::Outdated);
+                    || replica.group.needs_poll() && replica.group.doubt() > Some(Doubt::Unproven);
             // A learner is in no hint. It gives up its seat only to a group that works without it.
             let is_later = hint.config > replica.group.config().index || Era::of(hint.epoch) > replica.group.era();
             let is_refuted = || replica.group.has_majority_in_place(&Peers { net: &env.net, crowd: 0 });

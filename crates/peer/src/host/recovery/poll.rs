@@ -6,6 +6,7 @@
 //! since nothing is committed without it. What is known of an earlier [`Era`] than the log's does not count: its owner gave that up.
 //!
 //! A mark does not spare it the poll, since the later copy may have run on another machine. Only admitted peers are heard.
+//! No answer is signed, so it only contests the disk, and the owner can overrule it (`group/src/restart/hearsay.rs`).
 //!
 //! Nobody's silence proves anything, so the poll is only one of the rollback guard's witnesses (see [`crate::Guard`]).
 //! It is repeated for as long as a replica waits, which is how an old copy finds those who have gone on without it.
@@ -158,12 +159,10 @@ impl Host {
             }
             let is_disk_old = self.touch(cell).is_some_and(|replica| replica.group.on_later_entry(now));
             if is_disk_old {
-                self.touch_where(|it| it.group.needs_poll(), |it| it.group.discount_mark(now));
-                self.doubt_disk(Doubt::Outdated);
-                self.seats.outdate(env);
+                self.discredit_disk(env, Doubt::Contested);
             }
-            let is_outdated = self.replicas[&cell].group.doubt() == Some(Doubt::Outdated);
-            if (is_disk_old || is_outdated) && matches!(known, Known::Hosted(_)) {
+            let is_doubted = self.replicas[&cell].group.doubt() > Some(Doubt::Unproven);
+            if is_doubted && matches!(known, Known::Hosted(_)) {
                 // If the group no longer counts this replica, a lookup will show that, and it will be given up.
                 if !env.net.quests.values().any(|quest| matches!(quest, Quest::Kin(it) if *it == cell)) {
                     env.net.look_up(Quest::Kin(cell));
@@ -173,6 +172,14 @@ impl Host {
         if is_complete {
             self.close_poll(env);
         }
+    }
+
+    /// A later copy of the folder has run, or is said to have.
+    pub(in crate::host) fn discredit_disk(&mut self, env: &mut Env, doubt: Doubt) {
+        let now = env.net.now;
+        self.touch_where(|it| it.group.needs_poll(), |it| it.group.discount_mark(now));
+        self.doubt_disk(doubt);
+        self.seats.revise_doubts(env, |held| held.max(doubt));
     }
 
     /// A lone voter's last write may be damaged, and look as if it had never been finished. A learner that has it is asked

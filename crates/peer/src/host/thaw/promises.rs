@@ -274,8 +274,8 @@ impl Inquiry {
 
     fn should_promise(&self, env: &Env, cell: CellId, group: &Group) -> bool {
         let (net, voters) = (&env.net, group.config().voters().count());
-        let is_sound =
-            !group.is_halted() && group.doubt() < Some(Doubt::Outdated) && net.condition() == Condition::Well;
+        let is_old = group.doubt().is_some_and(Doubt::suspects_later_copy);
+        let is_sound = !group.is_halted() && !is_old && net.condition() == Condition::Well;
         let is_frozen = group.adrift_since().is_some_and(|since| net.now >= self.since.max(since + PATIENCE))
             && !can_resume(net, group);
         let can_thaw = quorum(voters, env.planted) <= voters && part(net) >= Part::Joins;

@@ -100,7 +100,7 @@ impl SleepingLog {
     fn may_wake(&self) -> bool {
         let is_indispensable = self.group.config().depends_on(self.group.me());
         matches!(self.about.reason, Reason::Superseded | Reason::Displaced)
-            && !(is_indispensable && self.group.doubt() == Some(Doubt::Outdated))
+            && !(is_indispensable && self.group.doubt().is_some_and(Doubt::suspects_later_copy))
             && !self.group.is_dismissed()
     }
 }
@@ -151,7 +151,7 @@ impl Host {
     /// Whether the cell's replica, if there is one, may be stopped. Nobody can have gone on without a lone voter whose disk is current.
     pub(in crate::host) fn may_sleep(&self, cell: CellId) -> bool {
         self.replicas.get(&cell).map(|it| &it.group).is_none_or(|group| {
-            let is_alone = group.config().has_only(group.me()) && group.doubt() < Some(Doubt::Outdated);
+            let is_alone = group.config().has_only(group.me()) && group.doubt() < Some(Doubt::Copied);
             !is_alone && self.has_room_to_sleep(cell)
         })
     }
@@ -226,7 +226,9 @@ impl Host {
 
     /// Whether a seat is only asleep, and so has not been lost.
     pub(super) fn is_asleep(&self, cell: CellId, seat: MemberId) -> bool {
-        let is_current = |it: &SleepingLog| it.about.reason != Reason::Void && it.group.doubt() < Some(Doubt::Outdated);
+        let is_current = |it: &SleepingLog| {
+            it.about.reason != Reason::Void && !it.group.doubt().is_some_and(Doubt::suspects_later_copy)
+        };
         self.sleeping_in(cell).iter().any(|it| it.group.me() == seat && is_current(it))
     }
 
