@@ -378,7 +378,5 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 289: [`invites --json` passed a part for the whole](bug-289-invites-in-json-hid-a-gap.md)
 - 290: [A letter went to whoever's key began with the word](bug-290-any-word-began-a-key.md)
 - 291: [A key that moved by an unrecorded long invite was called expelled, and played on](bug-291-unrecorded-move-escapes-expel.md)
-- 292: [A voter that was shed unawares says that a stall has no known cause (open)](bug-292-shed-voter-knows-no-cause.md)
 - 293: [A transfer that was delivered has not ended at its source](bug-293-delivered-transfer-has-not-ended.md)
 - 292: [A voter that was shed unawares says that a stall has no known cause](bug-292-shed-voter-knows-no-cause.md)
-- 293: [A transfer that was delivered has not ended at its source (open)](bug-293-delivered-transfer-has-not-ended.md)

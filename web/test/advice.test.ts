@@ -5,10 +5,11 @@ import { readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
+import { inFolder } from "@driftmoor/client/node";
 import { button } from "./browser";
 import { Machine, twoFriends } from "./machine";
 
-/** Neither the card nor the check-up is green, asks for a report, or names a command or a flag. */
+/** Neither the card nor the check-up is green, asks for a report, says that others answer, or names a command or a flag. */
 async function expectTrouble(machine: Machine, title: string, words: string): Promise<void> {
   await machine.card(title).getByText(words).first().waitFor();
   expect(await machine.card(title).locator(".state").getAttribute("class")).toBe("state waiting");
@@ -16,7 +17,7 @@ async function expectTrouble(machine: Machine, title: string, words: string): Pr
   await machine.press(title, "Check-up");
   await machine.page.getByRole("dialog", { name: "Something needs mending" }).waitFor();
   await machine.screenshot(`check-up-${words.length}`);
-  expect(await machine.card(title).textContent()).not.toMatch(/`| --[a-z]|a\s+bug/);
+  expect(await machine.card(title).textContent()).not.toMatch(/`| --[a-z]|a\s+bug|others answer/);
   await button(machine.page, "Close").click();
 }
 
@@ -45,6 +46,17 @@ test("a frozen world is not green until it can be played in again", async () => 
   await expectTrouble(bo, "Ada's", "comes online");
   await ada.post("worlds/1/play", null);
   await bo.card("Ada's").locator(".state.hosting").waitFor();
+});
+
+test("so it is after a friend's crash, and an invite that is made meanwhile names no command", async () => {
+  const [ada, bo] = await twoFriends();
+  const client = inFolder(bo.folder());
+  await expect.poll(() => client.status()).toMatchObject({ uplink: { kbit: expect.any(Number) } });
+  client.close();
+  ada.crashPeer();
+  await expectTrouble(bo, "Ada's", "comes online");
+  await bo.press("Ada's", "Invite");
+  expect(await bo.page.locator("dialog", { hasText: "did not answer" }).textContent()).not.toContain("`");
 });
 
 test("a port that another program has taken is changed where the error says", async () => {

@@ -38,6 +38,7 @@ test("a friend joins by an invite from the page, brings another, and both are ex
   const forBo = await invite(ada, "Bo <b>");
   const bo = await start(90, "Bo", forBo);
   const cy = await start(91, "Cy", await invite(bo, "my cousin"));
+  await bo.getByText("pastes this into “Join a world”").waitFor();
   await button(cy, "Help & invite").waitFor();
   await (await start(92, "Di", forBo)).getByText("Your invite is used up").waitFor();
 

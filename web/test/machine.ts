@@ -1,6 +1,6 @@
 /** Players' machines for tests of the launcher. Importing this gives each test of a file fresh ones. */
 
-import { type ChildProcess, spawn } from "node:child_process";
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -64,6 +64,10 @@ export class Machine {
     await this.page.goto(address);
     await button(this.page, "Quit").waitFor();
     return this;
+  }
+
+  crashPeer(): void {
+    process.kill(parseInt(execFileSync("pgrep", ["-oP", `${this.program.pid}`], { encoding: "utf8" })), "SIGKILL");
   }
 
   folder(suffix = ""): string {

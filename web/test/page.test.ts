@@ -159,6 +159,19 @@ test("on a phone nothing covers anything else, and every window fits", async () 
   }
 });
 
+test("the chart needs no scrolling sideways, at any usual size", async () => {
+  await button(page, "Map").click();
+  for (const [width, height] of [
+    [1280, 773],
+    [1366, 657],
+    [1536, 730],
+    [1920, 950],
+  ] as const) {
+    await page.setViewportSize({ width, height });
+    expect(await page.locator(".map .content").evaluate((it) => it.scrollWidth - it.clientWidth)).toBe(0);
+  }
+});
+
 test("the mailbox is marked stale, and says why, only while it is frozen or cannot be read", async () => {
   const mark = (hasText: RegExp) => page.locator(".window.friends [role=status]", { hasText });
   await button(page, "Friends").click();

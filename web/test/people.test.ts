@@ -65,3 +65,13 @@ test("what is said under a borrowed name keeps its speaker's key", async () => {
   await texts(".chat li").toEqual(["Ada 11111111 good evening", "Ada 22222222 an insult"]);
   await picture("borrowed-name");
 });
+
+test("a homestead keeps its owner's new name after he has left", async () => {
+  peer.arrive(BO, "Bo");
+  peer.commit([
+    { claimed: { who: 1, cell: peer.scene.cell, title: "Haven" } },
+    { renamed: { who: 1, name: "Robin" } },
+    { left: { slot: 1, player: BO } },
+  ]);
+  await page.locator(".place", { hasText: "Robin's" }).waitFor();
+});

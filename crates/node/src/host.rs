@@ -327,7 +327,9 @@ pub fn no_key(dir: &Path) -> String {
 }
 
 pub fn no_world(dir: &Path) -> String {
-    format!("{} holds no world. Found one with `driftmoor new`, or join one with `driftmoor join`", dir.display())
+    let reader = Reader::of(dir);
+    let (found, join) = (reader.run("new", "press “Found a world”"), reader.run("join INVITE", "press “Join a world”"));
+    format!("{} holds no world. To found one, {found}. To join one, {join}", dir.display())
 }
 
 fn finish_founding(dir: &Path) {

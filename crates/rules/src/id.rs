@@ -9,7 +9,7 @@ use crate::{Catalog, catalog};
 
 /// Every cell begins under these rules.
 pub(crate) const FIRST: u16 = RELEASED[0].version;
-/// From these rules on, whatever is said, written or painted has its author's key.
+/// From these rules on, whatever is said, written or painted has its author's key, and a homestead follows its keepers' names.
 pub(crate) const AUTHORS: u16 = 18;
 
 /// The rules of each earlier release.

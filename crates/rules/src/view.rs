@@ -350,11 +350,15 @@ impl View {
                 self.chat.push(Line { name, text: text.clone(), player: self.author(slot) });
             }
             Event::Wrote { sealed, .. } => self.pages.extend(sealed),
-            Event::Renamed { name, .. } => self.figure_mut(slot)?.name.clone_from(name),
+            Event::Renamed { name, .. } => {
+                self.figure_mut(slot)?.name.clone_from(name);
+                self.rename_keeper(slot, name);
+            }
             Event::Painted { mural, .. } => (self.mural, self.painter) = (Some(*mural), self.author(slot)),
             Event::Arrived { player, name, at, .. } | Event::Returned { player, name, at, .. } => {
                 let walk = Walk { from: *at, to: *at, since: tick };
                 self.seat(slot, Figure { player: *player, name: name.clone(), walk, offer: None });
+                self.rename_keeper(slot, name);
             }
             Event::Departed { .. } | Event::Left { .. } => self.vacate(slot),
             Event::Used { item, .. } if item.kind.info().festive => {
@@ -397,6 +401,14 @@ impl View {
         self.avatars.resize(self.avatars.len().max(index + 1), None);
         if self.avatars[index].replace(figure).is_none() {
             self.present = self.present.saturating_add(1);
+        }
+    }
+
+    /// A homestead goes by the names under which it last saw its owner and her friends.
+    fn rename_keeper(&mut self, slot: Slot, name: &str) {
+        let (Some(player), Some(home)) = (self.author(slot), self.homestead.as_deref_mut()) else { return };
+        for keeper in home.friends.iter_mut().chain([&mut home.owner]).filter(|it| it.player == player) {
+            keeper.name = name.into();
         }
     }
 

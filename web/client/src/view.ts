@@ -28,6 +28,11 @@ function author(view: View, slot: Slot): View["painter"] {
   return view.rules > 17 ? (view.avatars[slot]?.player ?? null) : null;
 }
 
+function renameKeeper(view: View, slot: Slot, name: string): void {
+  const keepers = view.homestead ? [view.homestead.owner, ...view.homestead.friends] : [];
+  for (const keeper of keepers) if (keeper.player === author(view, slot)) keeper.name = name;
+}
+
 /** The items that leave the actor's satchel. */
 export function partedWith(event: Flat<Event>): Item[] {
   if ("used" in event) return event.used;
@@ -137,11 +142,13 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
       return;
     case "renamed":
       if (figure) figure.name = event.name;
+      renameKeeper(view, slot, event.name);
       return;
     case "arrived":
     case "returned": {
       const { player, name, at } = event;
       seat(view, slot, { player, name, walk: { from: at, to: at, since: tick }, offer: null });
+      renameKeeper(view, slot, name);
       return;
     }
     case "departed":

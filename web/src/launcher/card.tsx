@@ -152,8 +152,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
 
 const NOT_A_COPY = `You can give your word that this world's data folder is just as Driftmoor last left it: not restored from
   a backup or a snapshot, and with no copy that has run elsewhere. If that is false, other players may lose what they have
-  saved, and things may be duplicated, for good. Waiting is always safe. If you moved the folder here, delete the original,
-  and never start it again.`;
+  saved, and things may be duplicated, for good. Waiting is always safe.`;
 
 /** Only a world that can be played in is green. */
 function stateOf({ life, hosting, about }: api.World): [tone: string, words: string] {

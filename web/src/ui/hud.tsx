@@ -4,7 +4,7 @@ import { festivalAt, offerOf } from "@driftmoor/client";
 import { CHAPTERS, isMet } from "../game/goals";
 import { TOOLS } from "../game/keys";
 import { biomeInfo, hourName, span } from "../game/names";
-import { nameOf } from "../game/people";
+import { nameOf, shortKey } from "../game/people";
 import { sound } from "../game/sound";
 import { linkTo } from "../tab";
 import { Building } from "./building";
@@ -18,7 +18,6 @@ import { Build, Craft } from "./making";
 import { WorldMap } from "./map";
 import { Banner, Outcomes } from "./notices";
 import type { Props } from "./parts";
-import { Author } from "./people";
 import { designPicture, itemPicture } from "./pictures";
 import { Satchel } from "./satchel";
 import { Trade } from "./trade";
@@ -102,8 +101,8 @@ function Place({ game }: Props) {
       </p>
       {festival && (
         <p class="festival">
-          <Author player={festival.player} name={festival.host} />
-          's festival, for {span(festival.ends - game.tick)}: in company, all work goes twice as fast
+          <bdi>{festival.host}</bdi>'s festival{festival.player && ` (${shortKey(festival.player)})`}, for{" "}
+          {span(festival.ends - game.tick)}: in company, all work goes twice as fast
         </p>
       )}
       {missing > 0 && (

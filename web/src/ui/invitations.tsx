@@ -114,7 +114,7 @@ function NewInvite({ client, onMade }: { client: Client; onMade: () => void }) {
           <small>
             {launcher
               ? "This world is local, so it can be joined only from this machine."
-              : "Whoever runs this starts beside you. It works while you are away, too."}
+              : "Your friend pastes this into “Join a world”, or runs it, and starts beside you. It works while you are away, too."}
           </small>
         </>
       )}

@@ -82,7 +82,7 @@ impl Command {
                 let text = client.invite_with(InviteOptions { uses, seconds, label, long: None }).await?;
                 let invite: Invite = text.parse()?;
                 let long = "note: your home cell did not answer, so this invite carries its own permit. It is longer, \
-                            and only `expel` can shut out a holder who runs altered code";
+                            and only an expulsion can shut out a holder who runs altered code";
                 let caveat = crate::founder::caveat(&invite, &super::reader::Reader::of(dir));
                 let notes = invite.permit.is_some().then(|| long.into()).into_iter().chain(caveat);
                 notes.for_each(|note| _ = writeln!(std::io::stderr(), "{note}"));

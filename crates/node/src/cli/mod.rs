@@ -37,6 +37,9 @@ pub(crate) type Client = client::Client<protocol::Opaque>;
 pub trait Play: Subcommand {
     fn run(self, dir: &Path) -> impl Future<Output = Result<ExitCode>>;
 
+    /// The longest name that the game keeps whole, in bytes.
+    const MAX_NAME: usize = usize::MAX;
+
     /// Adds each name that this player is shown, with the key that goes with it. It may be cut short.
     fn names_shown(_dir: &Path, _names: &mut Vec<(wire::PlayerId, String)>) -> impl Future<Output = Result<()>> {
         async { Ok(()) }
@@ -192,6 +195,14 @@ fn grammar<P: Play>(app: App) -> clap::Command {
 
 async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Result<ExitCode> {
     let command = command.unwrap_or_else(|| Command::Launcher(launcher::Options::parse_from([app.name])));
+    if let Command::New { options, .. } | Command::Join { options, .. } = &command {
+        let name = options.name.clone().or(Options::in_folder(&dir)?.name).unwrap_or_default();
+        let most = P::MAX_NAME;
+        anyhow::ensure!(
+            name.trim().len() <= most,
+            "a name has at most {most} letters, and fewer if they are not plain ones"
+        );
+    }
     match command {
         Command::Launcher(options) => launcher::run(app, &dir, options).await?,
         Command::New { cells, local, sandbox, thaws, from, providers, options } => {

@@ -63,7 +63,7 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
         sheet.line(
             "once a majority of the other voters has answered, so after a reboot a cell may need one more voter.",
         );
-        sheet.line("If none will come, see `driftmoor vouch`.");
+        sheet.line(&format!("If none will come, {}.", reader.run("vouch --help", "press “What if nobody comes?”")));
     }
     sheet.0
 }

@@ -19,7 +19,8 @@ async fn printed_commands_work_when_pasted_whatever_the_folder_is_called() {
         shell.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
         shell
     };
-    let mut start = r#""$0" new --local --listen 127.0.0.1:0 --dir "$1""#.to_owned();
+    let refusal = String::from_utf8(shell(r#""$0" run --dir "$1""#).output().await.unwrap().stderr).unwrap();
+    let mut start = format!("{} --local --listen 127.0.0.1:0", refusal.split('`').nth(1).unwrap());
     for _ in 0..2 {
         let mut peer = shell(&start).spawn().unwrap();
         let mut lines = BufReader::new(peer.stdout.take().unwrap()).lines();
@@ -59,4 +60,15 @@ async fn a_key_is_exported_with_word_of_what_else_the_move_takes() {
     assert!(world.cli(0, &["key", "export"]).await.err.contains("quit this peer"));
     world.stop(0, Signal::TERM).await;
     assert_eq!(world.cli(0, &["key", "export"]).await.err, "");
+}
+
+#[tokio::test]
+async fn a_name_that_would_be_cut_short_is_refused() {
+    let world = World::of(1).await;
+    let invite = world.cli(0, &["invite"]).await.out;
+    for start in [["new", "--local"], ["join", &invite]] {
+        let refused =
+            world.cli(1, &[&start[..], &["--listen", "127.0.0.1:0", "--name", "あいうえおかき"]].concat()).await;
+        assert!(refused.code == 1 && refused.err.contains("at most 20 letters"), "{refused:?}");
+    }
 }

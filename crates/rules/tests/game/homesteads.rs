@@ -86,6 +86,18 @@ fn a_claim_that_an_older_copy_of_its_island_lacks_is_made_again_or_ends_on_comin
 }
 
 #[test]
+fn a_homestead_goes_by_the_names_under_which_it_last_saw_its_keepers() {
+    let (mut home, mut away) = (homestead(), Island::at(7));
+    let names = |island: &Island| island.view.homestead.clone().map(|it| [it.owner.name, it.friends[0].name.clone()]);
+    home.act(ADA, Action::Share { player: BOB }).unwrap();
+    home.act(ADA, Action::Rename { name: "Wren".into() }).unwrap();
+    home.send(BOB, &mut away);
+    away.act(BOB, Action::Rename { name: "Robin".into() }).unwrap();
+    away.send(BOB, &mut home);
+    assert_eq!(names(&home).unwrap(), ["Wren", "Robin"]);
+}
+
+#[test]
 fn a_guest_may_gather_and_write_but_change_nothing_until_it_is_shared() {
     let mut island = homestead();
     let (chest, garden, stall) =

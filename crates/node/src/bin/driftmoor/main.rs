@@ -47,6 +47,8 @@ enum Command {
 }
 
 impl Play for Command {
+    const MAX_NAME: usize = rules::limits::MAX_NAME;
+
     async fn run(self, dir: &Path) -> anyhow::Result<ExitCode> {
         match self {
             Self::Look { json } => {

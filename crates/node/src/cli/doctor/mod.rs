@@ -67,14 +67,16 @@ async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
         Ok(status) => {
             let others: Vec<_> = status.contact_addrs.iter().map(|addr| addr.ip()).collect();
             let is_offline = lacks_network(&profile);
-            findings.push(match Silence::of(&status, dir, game) {
+            let silence = Silence::of(&status, dir, game);
+            findings.push(match silence {
                 Some(silence) => diagnosis::silence(&status, silence, reader),
                 None if is_offline => diagnosis::no_network(),
                 None => diagnosis::reach(&status, &others, profile.listen, reader),
             });
             findings.extend(diagnosis::narrow_paths(&status));
             findings.extend(diagnosis::dht(&status, reader).filter(|_| !is_offline));
-            findings.push(diagnosis::uplink(&status, reader));
+            // What was measured in company says nothing of a line on which nobody answers.
+            findings.extend(silence.is_none().then(|| diagnosis::uplink(&status, reader)));
             findings.push(diagnosis::hosting(&status, profile.invite.is_some(), reader));
             if let Admission::Rejected { .. } | Admission::Expelled { .. } = status.admission {
                 findings.push(Finding::problem("Invited", format!("Not let in: {}.", status.admission)));
