@@ -614,3 +614,9 @@ that nothing is lost with no owner's help. Beyond those:
   `a_word_from_before_the_hearsay_does_not_count_nor_does_a_restart_forget_that` keeps the old scene.
 - **The group's crew** forged each checkpoint's certificate with every voter's key, also of one that lacked the entry. In `random::` seed 980 that outdated a second disk, which no real signature could.
   The majority with the longest logs now signs. Seeds, deeds and demands are the same.
+
+**Advice and the page.** Each demands what it did, and more.
+
+- `advice::printed_commands_work_…` now founds its world with the command that an empty folder's error prints.
+- `advice.test.ts` also forbids "others answer" in a world in trouble, and `invitations.test.ts` also reads the advice beside an invite.
+- The page's scripted peer lacked `successors` in its status, which a real peer always has, so the page threw in any test of over two seconds.

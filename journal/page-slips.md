@@ -52,3 +52,9 @@ The suite has only Chromium, where it checks that no socket is tried meanwhile.
 
 Stepping an errand on each message from the peer needs no timer, but those come once a second, which would add up to a second to the 2.5 s of a log. A worker's timer is not slowed.
 A driven browser does not slow a tab down, so the test silences the page's own timers.
+
+## A homestead's owner
+
+The first fix was in the page, which showed the name of an owner who was present or a friend. Strangers and `look` still saw the name of the day of the claim.
+So from rules 18 the cell itself takes a keeper's name whenever she renames, arrives or returns there. Telling it of a rename on another island would take a message between cells,
+for a name that her next visit mends anyway.

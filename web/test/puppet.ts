@@ -80,7 +80,10 @@ export class Puppet {
         const request: Request = JSON.parse(String(json));
         // The page asks this by itself, at any moment, and reads nothing else of the answer.
         if (request.type === "status")
-          return this.say({ ...request, status: { alarms: this.alarms, waiting: this.waiting } as Status });
+          return this.say({
+            ...request,
+            status: { successors: [], alarms: this.alarms, waiting: this.waiting } as Status,
+          });
         if (request.type === "peek") {
           const seen = this.afar.get(request.cell);
           if (typeof seen === "string") return this.say({ type: "error", tag: request.tag, message: seen });
