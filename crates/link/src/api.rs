@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use wire::{Blob, Bytes, Contact, Lane, Packet, PeerId, Reach};
 
+use crate::Location;
+
 /// No message is longer, head and body together.
 pub const MAX_MESSAGE: usize = 18 << 20;
 
@@ -88,7 +90,11 @@ pub struct Vitals {
     pub uplink_kbit: u32,
     /// The uplink less what the prompt classes use.
     pub spare_kbit: u32,
+    /// How long its disk has lately taken to sync.
+    pub sync_ms: u16,
     pub stay: Stay,
+    /// `None` until it has measured a round trip.
+    pub location: Option<Location>,
 }
 
 /// How long a peer expects to run. It is fixed for the run, so that all who compare two peers agree.
@@ -102,6 +108,17 @@ impl Vitals {
     pub(crate) const STRAINED_MS: u16 = 60;
     /// Enough to follow a few busy cells, and to play.
     const STRAINED_KBIT: u32 = 400;
+
+    /// What a well chosen forwarder adds to a round trip: its own last mile, twice.
+    const FORWARDER_MS: u32 = 40;
+
+    /// The round trip to expect between two peers, without queues, and through a forwarder if their routers need one.
+    pub fn round_trip_ms(&self, other: &Self) -> Option<u32> {
+        let is_forwarded = self.reach.is_hidden()
+            && other.reach.is_hidden()
+            && (self.reach == Reach::Symmetric || other.reach == Reach::Symmetric);
+        Some(self.location?.round_trip_ms(other.location?) + Self::FORWARDER_MS * u32::from(is_forwarded))
+    }
 
     /// What it sends that cannot wait.
     pub fn busy_kbit(&self) -> u32 {
@@ -133,7 +150,9 @@ impl Default for Vitals {
             load_ms: 0,
             uplink_kbit: 0,
             spare_kbit: 0,
+            sync_ms: 0,
             stay: Stay::Minutes(0),
+            location: None,
         }
     }
 }

@@ -91,8 +91,6 @@ pub struct Card {
     pub via: Option<RendezvousPeer>,
     /// The time that it has lately lost, waiting for a processor.
     pub lost_ms: u16,
-    /// How long its disk has lately taken to sync.
-    pub sync_ms: u16,
 }
 
 impl Frame {

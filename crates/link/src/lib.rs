@@ -11,7 +11,7 @@
 //!   while a hole is punched.
 //! - **When?** Every byte passes one scheduler, which keeps the home router's queue short and does the waiting here, by
 //!   [`Class`]. Its pace comes from `probing` for the capacity and from watching the `uplink` for a queue. What they find
-//!   is told to others as [`Vitals`], by which duties are given out.
+//!   is told to others as [`Vitals`], by which duties are given out. So is the [`Location`] that round trips show (`locating`).
 //!
 //! Delivery is best effort: a message reaches each boot of its receiver at most once, and every protocol above has a
 //! retry of its own. [`Health`] is a hint about time. No promise may rest on it.
@@ -27,6 +27,8 @@ mod inquiry;
 mod lateness;
 mod link;
 mod liveness;
+mod locating;
+mod location;
 mod messages;
 mod paths;
 mod probing;
@@ -44,6 +46,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Stay, Usage, Vitals};
+pub use location::Location;
 pub use messages::Care;
 pub use trace::Traced;
 pub use transport::{MAX_DATAGRAM, WorldFilter, connection, hostile};
@@ -53,6 +56,7 @@ use crate::bucket::Bucket;
 use crate::frame::Boot;
 use crate::link::Link;
 use crate::liveness::Liveness;
+use crate::locating::Locating;
 use crate::probing::Probing;
 use crate::reach::Outside;
 use crate::table::{Slot, Table};
@@ -77,6 +81,7 @@ pub struct Links {
     uplink: Uplink,
     probing: Probing,
     line: Line,
+    locating: Locating,
     seeking: Bucket,
     outputs: VecDeque<Output>,
     filter: Option<Filter>,
@@ -97,6 +102,7 @@ impl Links {
             uplink,
             probing: Probing::new(),
             line: Line::default(),
+            locating: Locating::default(),
             seeking: Bucket::default(),
             outputs: VecDeque::new(),
             filter: None,
@@ -234,7 +240,11 @@ impl Links {
     }
 
     pub fn vitals(&self, peer: PeerId) -> Option<Vitals> {
-        Some(self.table.get(peer)?.card?.vitals)
+        self.table.get(peer)?.checked_vitals()
+    }
+
+    pub fn partners(&self) -> impl Iterator<Item = Contact> {
+        self.liveness.partners.iter().map(|&slot| self.table[slot].contact)
     }
 
     /// The mean round trip to our partners.

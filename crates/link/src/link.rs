@@ -31,6 +31,9 @@ pub struct Link {
     /// The layers above say that it belongs to the world.
     pub is_admitted: bool,
     pub card: Option<Card>,
+    pub card_at: Time,
+    /// How much farther it is than its card says, if that is plain.
+    pub understated_ms: u16,
     pub twins: crate::twins::Twins,
 
     pub watch: Watch,
@@ -68,6 +71,8 @@ impl Link {
             is_caller: false,
             is_admitted: false,
             card: None,
+            card_at: now,
+            understated_ms: 0,
             twins: Default::default(),
             watch: Watch::Calm,
             health: Health::Up,

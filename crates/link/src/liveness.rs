@@ -171,7 +171,6 @@ impl Links {
             vitals: self.own_vitals(),
             via: self.outside.via,
             lost_ms,
-            sync_ms: self.line.sync_ms,
         }
     }
 
@@ -251,6 +250,7 @@ impl Links {
             Some(known) if known.edition > card.edition => return,
             _ => {}
         }
+        link.card_at = now;
         // A peer that has just started will most likely choose the rendezvous peer that it had.
         let via = card.via.or(link.contact.via.filter(|_| card.vitals.reach != Reach::Open));
         if std::mem::replace(&mut link.contact.via, via) != via {

@@ -317,7 +317,7 @@ mod tests {
         links.set_rendezvous_peer(now, has_rendezvous_peer.then(|| peer(50).into()));
         (links.outside.reach, links.outside.score) = (Reach::Cone, HIDDEN);
         let vitals = Vitals { reach: Reach::Symmetric, ..Vitals::default() };
-        let card = Card { boot: Boot(1), edition: 0, vitals, via: None, lost_ms: 0, sync_ms: 0 };
+        let card = Card { boot: Boot(1), edition: 0, vitals, via: None, lost_ms: 0 };
         (1..=claimants).for_each(|n| links.inject(now, peer(n), Frame::Notice(card).alone(Lane::Prompt)));
         for _ in 0..3 {
             links.outside.sighting = Some((peer(50).id, at(100)));

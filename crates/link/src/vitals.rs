@@ -10,8 +10,8 @@ use crate::uplink::Sample;
 use crate::{Class, Links, Output, Stay, Vitals};
 
 const REVIEW: Duration = Duration::from_secs(1);
-/// Coordinators are chosen by remoteness, so it ignores changes up to this.
-const STEADY_MS: u16 = 2;
+/// Duties are given out by remoteness and location, so those ignore changes up to this.
+pub const STEADY_MS: u16 = 2;
 /// Events that have had to wait for the scheduler for this long without a break are not just a burst.
 const STANDING: Duration = Duration::from_millis(300);
 /// The share of lost pings is a mean over about so many.
@@ -34,7 +34,6 @@ pub struct Line {
     told: Vitals,
     /// The mean of the partners' least round trips.
     pub round_trip_ms: Option<u16>,
-    pub sync_ms: u16,
     /// The median of our own and the partners' syncs.
     typical_sync_ms: u16,
     loss: f32,
@@ -103,6 +102,9 @@ impl Links {
         if self.uplink.judge_silence(now, self.transport.stray_at, &self.transport.meter) {
             self.review_uplink(now);
         }
+        if now - self.line.reviewed >= REVIEW {
+            self.locate(now);
+        }
         if now - self.line.reviewed >= REVIEW || self.line.round_trip_ms.is_none() {
             self.line.reviewed = now;
             self.measure_remoteness();
@@ -123,8 +125,8 @@ impl Links {
     }
 
     fn compare_disks(&mut self) {
-        let told = self.liveness.partners.iter().filter_map(|&slot| Some(self.table[slot].card?.sync_ms));
-        let mut syncs: Vec<_> = told.chain([self.line.sync_ms]).collect();
+        let told = self.liveness.partners.iter().filter_map(|&slot| Some(self.table[slot].card?.vitals.sync_ms));
+        let mut syncs: Vec<_> = told.chain([self.line.vitals.sync_ms]).collect();
         let middle = syncs.len() / 2;
         self.line.typical_sync_ms = *syncs.select_nth_unstable(middle).1;
     }
@@ -171,7 +173,7 @@ impl Links {
             }
         }
         let (line, reach) = (&self.line, self.outside.reach);
-        let disk_ms = line.sync_ms.saturating_sub(HIDDEN_SYNC_MS);
+        let disk_ms = line.vitals.sync_ms.saturating_sub(HIDDEN_SYNC_MS);
         let parts = [line.round_trip_ms.unwrap_or(u16::MAX), handicap_ms(reach), disk_ms];
         let remoteness_ms = parts.into_iter().fold(0, u16::saturating_add);
         Vitals { condition: self.liveness.condition, reach, remoteness_ms, ..line.vitals }
@@ -183,13 +185,13 @@ impl Links {
     }
 
     pub fn set_sync(&mut self, sync: Duration) {
-        self.line.sync_ms = millis(sync);
+        self.line.vitals.sync_ms = millis(sync);
     }
 
     /// How long a peer's disk has lately taken to sync, by its own word.
     pub fn sync(&self, peer: PeerId) -> Duration {
-        let told = || self.table.get(peer).and_then(|link| link.card).map_or(0, |card| card.sync_ms);
-        Duration::from_millis(if peer == self.me { self.line.sync_ms } else { told() }.into())
+        let told = || self.table.get(peer).and_then(|link| link.card).map_or(0, |card| card.vitals.sync_ms);
+        Duration::from_millis(if peer == self.me { self.line.vitals.sync_ms } else { told() }.into())
     }
 }
 

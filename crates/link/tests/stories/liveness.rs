@@ -214,6 +214,23 @@ fn remoteness_is_the_mean_round_trip_to_partners() {
 }
 
 #[test]
+fn locations_tell_the_round_trip_between_peers_that_have_never_spoken() {
+    let mut net = Net::strangers(36, 12);
+    for line in 0..6 {
+        net.form((0..6).map(|n| 6 * line + n).collect());
+        net.form((0..6).map(|n| 6 * n + line).collect());
+        net.form((0..6).map(|n| 6 * n + (n + line) % 6).collect());
+    }
+    net.run(ms(90_000));
+    let vitals = |n: usize| net.nodes[n].links.own_vitals();
+    let pairs = (0..36).flat_map(|a| (0..a).map(move |b| (a, b)));
+    let strangers = pairs.filter(|&(a, b)| !net.nodes[a].links.heard(net.id(b)));
+    let miss = |(a, b)| ms(vitals(a).round_trip_ms(&vitals(b)).unwrap().into()).abs_diff(2 * net.distance(a, b));
+    let most = crate::net::quantile(strangers.map(miss).collect(), 0.9);
+    assert!(most < ms(6), "{most:?}");
+}
+
+#[test]
 fn a_stranger_is_probed_only_on_request_and_is_forgotten() {
     // A peer with too few partners does measure its uplink against strangers.
     let mut net = Net::strangers(12, 13);

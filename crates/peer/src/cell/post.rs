@@ -35,6 +35,6 @@ impl From<Vitals> for StoredVitals {
 impl From<StoredVitals> for Vitals {
     fn from(stored: StoredVitals) -> Self {
         let StoredVitals { condition, reach, remoteness_ms, delay_ms, load_ms, uplink_kbit, spare_kbit, stay } = stored;
-        Self { condition, reach, remoteness_ms, delay_ms, load_ms, uplink_kbit, spare_kbit, stay }
+        Self { condition, reach, remoteness_ms, delay_ms, load_ms, uplink_kbit, spare_kbit, stay, ..Self::default() }
     }
 }
