@@ -82,7 +82,7 @@ export class Puppet {
         if (request.type === "status")
           return this.say({
             ...request,
-            status: { successors: [], alarms: this.alarms, waiting: this.waiting } as Status,
+            status: { successors: [] as Status["successors"], alarms: this.alarms, waiting: this.waiting } as Status,
           });
         if (request.type === "peek") {
           const seen = this.afar.get(request.cell);
