@@ -620,3 +620,10 @@ that nothing is lost with no owner's help. Beyond those:
 - `advice::printed_commands_work_…` now founds its world with the command that an empty folder's error prints.
 - `advice.test.ts` also forbids "others answer" in a world in trouble, and `invitations.test.ts` also reads the advice beside an invite.
 - The page's scripted peer lacked `successors` in its status, which a real peer always has, so the page threw in any test of over two seconds.
+### Orders
+
+- `formats::json_uses_names_…` wanted `"plonk"` not to parse. A patch may now add that id, so the test uses `"Plank"`, and `patches::nothing_that_the_catalog_lacks_…` demands that the rules refuse `plonk`.
+- An untouched cell takes 69 bytes, not 68: one says that it has no patch.
+- Two tests of the scenario format and one of the gate wanted `upgrade` and `order` refused. `patch-day` must now parse like the rest, `order` is refused a `who`, and the gate's test uses `lie`.
+- **The swarm** draws a release into a third of the seeds from 1,000 on, with dice of its own, so their other faults are the same. Before the recovery the laggards update, except in odd seeds with nine updated players.
+  There the laggards are not expected to play, and the groups must be whole without them.

@@ -72,7 +72,7 @@ fn constants() -> String {
         constant("refusals: Record<Refusal, string>", &wording::<api::Refusal>()),
         constant("stalenesses: Record<Staleness, string>", &wording::<api::Staleness>()),
         constant("troubles: Record<Trouble, string>", &wording::<api::Trouble>()),
-        constant("catalog: Catalog", rules::catalog()),
+        constant("builtInCatalog: Catalog", rules::catalog()),
     ]
     .join("\n")
 }

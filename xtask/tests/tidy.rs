@@ -14,8 +14,8 @@ mod files;
 
 /// In the order in which they may import each other: each only those before it.
 const CORE: &str = "wire game protocol link overlay group peer rules bot api";
-const SHELLS: &str =
-    "os store client node lab/judge lab/stage lab/sim lab/swarm lab/live lab/cli lab/fuzz lab/formats models";
+const SHELLS: &str = "os store client node lab/next lab/judge lab/stage lab/sim lab/swarm lab/live lab/cli \
+    lab/fuzz lab/formats models";
 /// These serve any game, so they import none of [`GAME`], unless for a binary of their own.
 const PLATFORM: &str = "wire game protocol link overlay group peer os store client node";
 const GAME: [&str; 3] = ["rules", "bot", "api"];

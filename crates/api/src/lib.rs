@@ -2,9 +2,9 @@
 
 use protocol::Progress;
 pub use protocol::{
-    API_VERSION, Admission, Alarm, Cause, Dialect, Expellee, FREE_IDS, Forecast, Guest, Hosted, Invitation,
-    InviteOptions, Limit, Position, Refusal, Rejection, Restored, Role, Staleness, Status, Tag, Thaw, Trouble, Uplink,
-    Wait, Waiting, WorldInfo,
+    API_VERSION, Admission, Alarm, Amendment, Cause, Dialect, Expellee, FREE_IDS, Forecast, Guest, Hosted, Invitation,
+    InviteOptions, Limit, Position, Refusal, Rejection, ReleaseCount, Restored, Role, Staleness, Status, Tag, Thaw,
+    Trouble, Uplink, Wait, Waiting, WorldInfo,
 };
 use rules::{Action, Avatar, Breach, Event, Item, Ledger, PenFriend, Private, Satchel, View};
 use serde::{Deserialize, Serialize};
@@ -94,7 +94,7 @@ impl Dialect for Driftmoor {
 
     fn apply(scene: &mut Scene, player: PlayerId, Committed { tick, action, event, .. }: &Committed) {
         if let Some(me) = scene.view.slot_of(player) {
-            scene.satchel.apply(me, *tick, event);
+            scene.satchel.apply(&scene.view.catalog, me, *tick, event);
             if let Some(id) = action.filter(|_| event.actor() == Some(me)) {
                 scene.last_action = scene.last_action.max(id);
             }

@@ -11,7 +11,7 @@ mod trade;
 use std::cmp::Reverse;
 
 use rules::limits::MAX_CRAFTS;
-use rules::{Action, Design, Node, NodeId, Recipe, Satchel, Spot, View, recipes};
+use rules::{Action, Node, NodeId, Recipe, Satchel, Spot, View};
 use wire::{Data, PlayerId, Rng, Tick};
 
 use crate::outlook::Outlook;
@@ -97,7 +97,9 @@ fn gather(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
     let reserve = (outlook.pending_count(Deed::Gather) + view.present as usize / 2) as u64;
     let stocked = |(_, node): &(u8, &Node)| node.stock(tick, view.present) > reserve;
     let workable = |(_, node): &(u8, &Node)| {
-        view.sandbox || node.kind.info().hardness <= outlook.free.power() && node.spot(view.shape, tick).is_some()
+        view.sandbox
+            || view.catalog.kind(node.kind).hardness <= outlook.free.power(&view.catalog)
+                && node.spot(view.shape, tick).is_some()
     };
     let nodes = (0..=u8::MAX).zip(&view.nodes).filter(stocked).filter(workable);
     let (id, _) = nodes.min_by_key(|(_, node)| (outlook.free.count(node.kind), rng.u8(..)))?;
@@ -107,8 +109,12 @@ fn gather(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
 /// Crafts what it has least of. It has no use for a pick.
 fn craft(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
     let busy = outlook.free.crafts.len() + outlook.pending_count(Deed::Craft) >= MAX_CRAFTS;
-    let possible = recipes().iter().filter(|recipe| {
-        !busy && recipe.makes.info().power == 0 && outlook.view.is_equipped_for(recipe) && outlook.affords(&recipe.cost)
+    let catalog = &outlook.view.catalog;
+    let possible = catalog.recipes().filter(|recipe| {
+        !busy
+            && catalog.kind(recipe.makes).power == 0
+            && outlook.view.is_equipped_for(recipe)
+            && outlook.affords(&recipe.cost)
     });
     let Recipe { makes, .. } = possible.min_by_key(|recipe| (outlook.free.count(recipe.makes), rng.u8(..)))?;
     Some(Action::Craft { kind: *makes })
@@ -117,11 +123,12 @@ fn craft(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
 /// Builds as grandly as it can when it has plenty, and as cheaply as it can otherwise.
 fn build(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
     let wants_chest = outlook.view.chests().count() < ENOUGH_CHESTS && outlook.my_turn(rng);
-    let possible = Design::all().filter(|design| !design.info().homely && (wants_chest || !design.is_chest()));
-    let design = possible.filter(|design| outlook.affords(&design.info().cost)).max_by_key(|design| {
-        let (rank, size) = (design.info().rank, design.info().cost.count());
+    let designs = outlook.view.catalog.designs().map(|design| (design, outlook.view.catalog.design(design)));
+    let possible = designs.filter(|(_, info)| !info.homely && (wants_chest || !info.is_chest()));
+    let (design, _) = possible.filter(|(_, info)| outlook.affords(&info.cost)).max_by_key(|(_, info)| {
+        let (rank, size) = (info.rank, info.cost.count());
         let grandeur = outlook.has_plenty().then_some((rank, size));
-        (design.is_chest(), grandeur, Reverse(size), rng.u8(..))
+        (info.is_chest(), grandeur, Reverse(size), rng.u8(..))
     })?;
     let mut inscription = vec![0; if outlook.view.logbook_is_full() { 0 } else { INSCRIPTION_BYTES }];
     rng.fill(&mut inscription);

@@ -27,10 +27,16 @@ impl<'a> Outlook<'a> {
     }
 
     fn allow_for(&mut self, action: &Action) {
+        let catalog = &self.view.catalog;
         match action {
             Action::Gather { .. } | Action::PickUp { .. } | Action::Take { .. } => self.expect(1),
-            Action::Craft { kind } => kind.recipe().into_iter().for_each(|r| self.set_aside(&r.cost.kinds, r.cost.any)),
-            Action::Build { design, .. } => self.set_aside(&design.info().cost.kinds, design.info().cost.any),
+            Action::Craft { kind } => {
+                catalog.recipe(*kind).into_iter().for_each(|r| self.set_aside(&r.cost.kinds, r.cost.any))
+            }
+            Action::Build { design, .. } => {
+                let cost = &catalog.design(*design).cost;
+                self.set_aside(&cost.kinds, cost.any)
+            }
             Action::Drop { item } | Action::Put { item, .. } => self.free.items.retain(|kept| kept.id != *item),
             Action::Offer { give, .. } => self.free.items.retain(|kept| !give.contains(&kept.id)),
             Action::Accept { from, .. } => {
@@ -48,7 +54,7 @@ impl<'a> Outlook<'a> {
     }
 
     fn set_aside(&mut self, kinds: &[Kind], any: u8) {
-        let spent = self.free.pick(kinds, any).unwrap_or_default();
+        let spent = self.free.pick(&self.view.catalog, kinds, any).unwrap_or_default();
         self.free.items.retain(|item| !spent.contains(item));
     }
 

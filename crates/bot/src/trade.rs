@@ -57,7 +57,7 @@ fn offer(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
 fn use_chest(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
     let chest = any(outlook.view.chests(), rng)?;
     let takes = chest.items.iter().map(|item| Action::Take { chest: chest.id, item: item.id });
-    let put = spare(outlook, rng).filter(|_| chest.room() > outlook.pending.len());
+    let put = spare(outlook, rng).filter(|_| chest.room(&outlook.view.catalog) > outlook.pending.len());
     give_or_take(outlook, put.map(|item| Action::Put { chest: chest.id, item: item.id }), takes, rng)
 }
 

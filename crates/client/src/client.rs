@@ -251,6 +251,24 @@ impl<D: Dialect> Client<D> {
         Ok(forecast)
     }
 
+    /// Gives an order, or only checks it. Returns its number, and what it changes.
+    pub async fn order(&self, amendment: protocol::Amendment, dry_run: bool) -> Result<(u32, Vec<String>), Error> {
+        let reply = self.question(|tag| Request::Order { tag, amendment, dry_run }).await?;
+        let Reply::Ordered { order, changes, .. } = reply else { return Err(amiss()) };
+        Ok((order, changes))
+    }
+
+    /// The game's tables that are in force, as a person writes them.
+    pub async fn tables(&self) -> Result<String, Error> {
+        Ok(String::from_utf8_lossy(&data_of(self.question(|tag| Request::Tables { tag }).await?)?).into())
+    }
+
+    pub async fn releases(&self) -> Result<Vec<protocol::ReleaseCount>, Error> {
+        let reply = self.question(|tag| Request::Releases { tag }).await?;
+        let Reply::Releases { counts, .. } = reply else { return Err(amiss()) };
+        Ok(counts)
+    }
+
     /// Gives the owner's word that the peer's folder is no old copy, and returns the cells that were in doubt of it. A
     /// false word can lose saved actions: see `docs/GUARANTEES.md`.
     pub async fn vouch(&self) -> Result<Vec<CellId>, Error> {

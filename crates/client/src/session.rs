@@ -62,6 +62,8 @@ impl Ticket {
             | Reply::Invite { tag, .. }
             | Reply::Invitations { tag, .. }
             | Reply::Forecast { tag, .. }
+            | Reply::Ordered { tag, .. }
+            | Reply::Releases { tag, .. }
             | Reply::Vouched { tag, .. }
             | Reply::Error { tag: Some(tag), .. } => Some(Self::Question(tag)),
             _ => None,

@@ -49,12 +49,33 @@ pub const MAX_ACTION: usize = 17 << 10;
 
 /// A game's rules. They hold no state of their own.
 pub trait Game: Send + Sync {
-    /// Names these rules exactly. Peers whose rules differ do not talk, since one log would give them different worlds.
+    /// Names the latest of its rules exactly.
     fn id(&self) -> RulesId;
 
     /// The rules of earlier releases, whose folders, backups and invites these still open.
     fn earlier(&self) -> &[RulesId] {
         &[]
+    }
+
+    /// The rules of a world that has had no [order](wire::Order). Programs talk only if these are the same, so they never
+    /// change once they have been released.
+    fn base(&self) -> RulesId {
+        self.earlier().first().copied().unwrap_or(self.id())
+    }
+
+    /// For rehearsing an upgrade: fields that no release knows yet, with which every request between peers is to end.
+    fn later_fields(&self) -> &'static [u8] {
+        &[]
+    }
+
+    /// Checks the tables that a founder has written, which are to replace those in force. The error says what is wrong.
+    fn read_tables(&self, _in_force: &[u8], _text: &str) -> Result<Tables, String> {
+        Err("this game has no tables".into())
+    }
+
+    /// The text that [`read_tables`](Self::read_tables) would make these of.
+    fn write_tables(&self, _tables: &[u8]) -> String {
+        String::new()
     }
 
     /// A cell that nobody has entered, under the *first* rules that were released. Its founders each make it, and an
@@ -67,7 +88,7 @@ pub trait Game: Send + Sync {
     /// Undoes [`Cell::view`] and [`View::save`].
     fn load_view(&self, view: &[u8]) -> Result<Box<dyn View>, Malformed>;
 
-    /// A new player's avatar, for [`Cell::arrive`]. `name` is whatever the player typed.
+    /// A new player's avatar, as the first rules have it, for [`Cell::arrive`]. `name` is whatever the player typed.
     fn avatar(&self, player: PlayerId, name: &str) -> Bytes;
 
     /// What can be told of an action without its cell. The platform drops one that is malformed.
@@ -114,7 +135,11 @@ pub trait Cell: Send + Sync {
     }
 
     /// Takes up the [next rules](Self::next_rules). Every replica does so at the same place in the log.
-    fn upgrade(&mut self, _out: &mut Effects) {}
+    fn upgrade(&mut self, _now: Tick, _out: &mut Effects) {}
+
+    /// Goes on with these [tables](Game::read_tables) in place of its last. It may have missed any in between, and an
+    /// avatar may come from a cell that is ahead of it.
+    fn set_tables(&mut self, _tables: &[u8], _out: &mut Effects) {}
 
     /// Lets time pass, up to `to`. One long step must equal many short ones, for a cell sleeps while nobody is there.
     fn advance(&mut self, to: Tick, out: &mut Effects);
@@ -196,6 +221,11 @@ pub trait View: Send + Sync {
 
     fn save(&self) -> Bytes;
 
+    /// The version of the rules that the cell is under. A peer shows nothing of a cell whose rules it does not have.
+    fn rules(&self) -> u16 {
+        0
+    }
+
     /// How many players are present.
     fn population(&self) -> usize;
 
@@ -227,6 +257,14 @@ impl Effects {
     }
 }
 
+/// Tables that have been checked.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tables {
+    pub encoded: Bytes,
+    /// How they differ from those in force, a line for each difference.
+    pub changes: Vec<String>,
+}
+
 /// A cell at rest.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Saved {
@@ -250,6 +288,8 @@ pub struct Arrival<'a> {
     pub player: PlayerId,
     /// From [`Cell::depart`] or [`Game::avatar`].
     pub avatar: &'a [u8],
+    /// The version of the rules that gave it, or 0 for the [base](Game::base). They are never later than the cell's.
+    pub rules: u16,
     pub from: CellId,
     /// Whose invite a new player came by.
     pub beside: Option<PlayerId>,
@@ -266,6 +306,8 @@ pub struct Intent {
     pub bulk: usize,
     /// It may store a chunk of its own, of at most this length. However short, that takes a block of every host's disk.
     pub stores: Option<usize>,
+    /// The version of the rules that brought it, if they came after the [base](Game::base). Until then it is refused.
+    pub since: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -95,6 +95,8 @@ pub struct Vitals {
     pub stay: Stay,
     /// `None` until it has measured a round trip.
     pub location: Option<Location>,
+    /// The version of the latest rules that its program has. Zero while unknown.
+    pub rules: u16,
 }
 
 /// How long a peer expects to run. It is fixed for the run, so that all who compare two peers agree.
@@ -151,6 +153,7 @@ impl Default for Vitals {
             uplink_kbit: 0,
             spare_kbit: 0,
             sync_ms: 0,
+            rules: 0,
             stay: Stay::Minutes(0),
             location: None,
         }

@@ -184,6 +184,11 @@ impl Links {
         self.line.vitals.stay = stay;
     }
 
+    /// Must come before anything is sent.
+    pub fn set_latest_rules(&mut self, version: u16) {
+        self.line.vitals.rules = version;
+    }
+
     pub fn set_sync(&mut self, sync: Duration) {
         self.line.vitals.sync_ms = millis(sync);
     }

@@ -1,6 +1,7 @@
 //! Small, exhaustive models of the protocols whose mistakes could not be undone.
 //!
 //! - [`transfer`]: an avatar crosses between cells, and is in exactly one of them at every moment.
+//! - [`switch`]: it does so while the cells take up later rules.
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
 //! - [`restart::lost`]: it has no disk at all, or another member has an old one too.
 //! - [`restart::marked`]: its original catches up from another member, and is not confirmed.
@@ -15,6 +16,7 @@
 pub mod certificates;
 pub mod restart;
 pub mod ring;
+pub mod switch;
 pub mod transfer;
 
 use std::fmt::Debug;
@@ -34,6 +36,7 @@ impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::marked::CatchingUp {}
 impl Checkable for restart::thaw::Thaws {}
 impl Checkable for ring::Ring {}
+impl Checkable for switch::Switches {}
 impl Checkable for transfer::Transfers {}
 
 /// Explores every state, and prints how many there are.

@@ -41,6 +41,7 @@ pub(crate) enum Record {
     Spared,
     Successors,
     Announcements,
+    Order,
 }
 
 impl Record {

@@ -7,7 +7,7 @@ use crate::chunks::Chunks;
 use crate::disk::{Disk, Record};
 use crate::feed::Feeds;
 use crate::message::CellRequest;
-use crate::net::Net;
+use crate::net::{Net, Signal};
 use crate::routes::Routes;
 
 pub(crate) struct Env {
@@ -31,6 +31,19 @@ impl Env {
             self.disk.put_casually(Record::Providers, encoded);
             self.disk.hurry();
         }
+    }
+
+    /// Keeps an order and passes it on, if it is genuine and outranks the last. Returns whether it did.
+    pub fn take_order(&mut self, order: wire::Order) -> bool {
+        let record = wire::encode(&order);
+        let is_news = self.net.orders.take(&self.net.world, order);
+        if is_news {
+            self.disk.put_casually(Record::Order, record);
+            self.disk.hurry();
+            self.net.spread_order();
+            self.net.signals.push_back(Signal::Ordered);
+        }
+        is_news
     }
 
     pub fn on_chunk_read(&mut self, hash: Hash, contents: Option<Blob>) {

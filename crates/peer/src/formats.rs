@@ -33,7 +33,7 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<(CellId, crate::player::Extent)>>();
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
-    let schema = schema.with::<wire::Chain>().with::<crate::lineages::StoredExpulsions>();
+    let schema = schema.with::<wire::Order>().with::<wire::Chain>().with::<crate::lineages::StoredExpulsions>();
     let schema = schema.with::<crate::peer::habit::Habit>().with::<crate::cell::Clocks>().with::<crate::cell::Bond>();
     let schema = schema.with::<Vec<crate::peer::Spared>>();
     let schema = schema.with::<Vec<crate::message::Notice>>().with::<Vec<crate::succession::Announcement>>();

@@ -62,6 +62,11 @@ pub fn providers_record(table: &wire::ProviderTable) -> (Key, Bytes) {
     (Record::Providers.key(), encode(table))
 }
 
+/// The record of the latest order that a peer knows of.
+pub fn order_record(order: &wire::Order) -> (Key, Bytes) {
+    (Record::Order.key(), encode(order))
+}
+
 /// The record of a peer's having been admitted.
 pub fn lineage_record(lineage: &wire::Lineage) -> (Key, Bytes) {
     (Record::Lineage.key(), encode(&lineage.chain()))

@@ -76,8 +76,8 @@ pub fn anchor_key() -> Key {
 /// Whether a record is kept when the log around it is damaged: it lets the peer find its friends and be let in, and no
 /// promise depends on its being the latest.
 pub fn outlives_the_log(key: Key) -> bool {
-    use Record::{AddressBook, Contacts, Expulsions, Friends, HostNames, Lineage, Providers};
-    [Contacts, AddressBook, Friends, HostNames, Providers, Lineage, Expulsions].iter().any(|it| it.key() == key)
+    use Record::{AddressBook, Contacts, Expulsions, Friends, HostNames, Lineage, Order, Providers};
+    [Contacts, AddressBook, Friends, HostNames, Providers, Lineage, Expulsions, Order].iter().any(|it| it.key() == key)
 }
 
 /// The mark that goes with these records, if `kept` proves them. A crash may have come between a write and its mark.

@@ -116,6 +116,10 @@ impl<A: Serialize> Request<A> {
             Self::Withdraw { tag, maker, invite } => Request::Withdraw { tag, maker, invite },
             Self::Expel { tag, maker, invite, guest } => Request::Expel { tag, maker, invite, guest },
             Self::Vouch { tag, accept_loss } => Request::Vouch { tag, accept_loss },
+            Self::Order { tag, amendment, dry_run } => Request::Order { tag, amendment, dry_run },
+            Self::Publish { tag, order } => Request::Publish { tag, order },
+            Self::Tables { tag } => Request::Tables { tag },
+            Self::Releases { tag } => Request::Releases { tag },
             Self::Forecast { tag, targets } => Request::Forecast { tag, targets },
         }
     }
@@ -157,6 +161,8 @@ impl Reply {
             Self::Invitations { tag, invites, is_complete } => Reply::Invitations { tag, invites, is_complete },
             Self::Vouched { tag, cells } => Reply::Vouched { tag, cells },
             Self::Error { tag, message } => Reply::Error { tag, message },
+            Self::Ordered { tag, order, changes } => Reply::Ordered { tag, order, changes },
+            Self::Releases { tag, counts } => Reply::Releases { tag, counts },
             Self::Forecast { tag, forecast } => Reply::Forecast { tag, forecast },
         })
     }

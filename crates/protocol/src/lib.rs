@@ -8,6 +8,7 @@
 
 mod dialect;
 mod invitations;
+mod orders;
 mod outcome;
 mod status;
 mod successor;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
 pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOptions, Rejection};
+pub use orders::{Amendment, InForce, ReleaseCount};
 pub use outcome::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 pub use status::{
@@ -169,6 +171,27 @@ pub enum Request<A = Bytes> {
         tag: Tag,
         targets: Vec<Expellee>,
     },
+    /// Signs an order with this peer's key, and publishes it. With `dry_run` it is only checked.
+    Order {
+        tag: Tag,
+        amendment: Amendment,
+        #[serde(default)]
+        dry_run: bool,
+    },
+    /// Publishes an encoded [`wire::Order`] that was signed elsewhere. It is answered in the same way.
+    #[ts(skip)]
+    Publish {
+        tag: Tag,
+        order: Data,
+    },
+    /// The game's tables that are in force, as a person writes them. They come as a [`Reply::Read`].
+    Tables {
+        tag: Tag,
+    },
+    /// Which releases a sample of the world's peers run. It takes a few seconds.
+    Releases {
+        tag: Tag,
+    },
 }
 
 impl<A> Request<A> {
@@ -274,6 +297,17 @@ pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
         tag: Tag,
         forecast: Forecast,
     },
+    /// Unless it was a dry run, the order is on this peer's disk, and on its way to the others.
+    Ordered {
+        tag: Tag,
+        order: u32,
+        /// For a person to read. If there are none, no order was needed.
+        changes: Vec<String>,
+    },
+    Releases {
+        tag: Tag,
+        counts: Vec<ReleaseCount>,
+    },
 }
 
 /// A place in one cell's history.
@@ -354,6 +388,8 @@ pub enum Wait {
     SetBack,
     #[error("{admission}")]
     NotAdmitted { admission: Admission },
+    #[error("{}", Refusal::TooOld)]
+    TooOld,
 }
 
 /// A cell's whole committed contents.

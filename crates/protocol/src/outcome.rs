@@ -40,4 +40,8 @@ pub enum Refusal {
     IdTaken,
     #[error("you had left the cell that this was meant for")]
     LeftTheCell,
+    #[error("this world has gone on to a later release; start that on the same folder, and you have lost nothing")]
+    TooOld,
+    #[error("that comes with a later release, whose rules this cell has not taken up yet")]
+    TooNew,
 }

@@ -61,6 +61,8 @@ pub struct Status {
     pub dominated: Vec<Dominated>,
     /// Worlds that members have founded from copies of this one. Nobody follows them but by choice.
     pub successors: Vec<crate::Successor>,
+    #[serde(default)]
+    pub in_force: crate::InForce,
 }
 
 /// Cells in which most voters came by one invite, or by invites of those who did. They freeze if those all leave.
@@ -109,6 +111,8 @@ pub enum Cause {
     Unknown,
     /// No other peer answers, so this one cannot learn what the cell needs.
     Isolated,
+    /// This program does not have the world's rules.
+    TooOld,
 }
 
 /// A custodian is collecting promises from a frozen cell's voters, in order to give the cell a new group.

@@ -27,9 +27,26 @@ fn beacons() -> island::Island {
     island
 }
 
+/// A new item is crafted and used, and a recipe that has changed.
+fn patched() -> island::Island {
+    let mut island = island::Island::with(&[island::ADA]);
+    let glider = "items = [{ id = 'glider', name = 'Glider', from = { driftwood = 1 }, ticks = 7, wind = 2 },";
+    let text = include_str!("../data/catalog.toml").replace("ticks = 15", "ticks = 16").replace("items = [", glider);
+    let tables = game::Game::read_tables(&Driftmoor, &[], &text).expect("it strands nothing");
+    island.change(|cell, out| cell.set_catalog(wire::decode(&tables.encoded).expect("they differ"), out));
+    for kind in ["plank", "glider"].map(island::kind) {
+        island.bestow(island::ADA, &["driftwood"; 2]);
+        island.act(island::ADA, Action::Craft { kind }).expect("she has the wood");
+        island.wait(20);
+    }
+    let item = island.cell.satchel(island::ADA).and_then(|mut it| it.items.pop()).expect("it is finished").id;
+    island.act(island::ADA, Action::Use { item }).expect("it gives wind");
+    island
+}
+
 fn main() {
     let others = [careless::settle(1, 4000), careless::toil(1, 2000, true), careless::toil(2, 500, false), beacons()];
-    for island in (1..=2).flat_map(|seed| careless::play(seed, 4000)).chain(others) {
+    for island in (1..=2).flat_map(|seed| careless::play(seed, 4000)).chain([patched()]).chain(others) {
         let mut view = Cell::new(&World { sandbox: island.view.sandbox, ..island::world() }, island.cell.id()).view();
         let mut satchels = vec![Satchel::default(); 5];
         println!("{}", json!({ "start": view }));
@@ -41,10 +58,10 @@ fn main() {
                 println!("{}", json!({ "ground": { "patch": patch, "old": old, "new": new } }));
             }
             view.apply(*tick, event);
-            (0..).zip(&mut satchels).for_each(|(slot, satchel)| satchel.apply(Slot(slot), *tick, event));
+            (0..).zip(&mut satchels).for_each(|(slot, satchel)| satchel.apply(&view.catalog, Slot(slot), *tick, event));
             let stocks: Vec<_> = view.nodes.iter().map(|node| node.stock(Tick(tick.0 + 3), view.present)).collect();
             let costs = Design::all().map(|design| &design.info().cost);
-            let picks: Vec<_> = costs.map(|cost| satchels[0].pick(&cost.kinds, cost.any)).collect();
+            let picks: Vec<_> = costs.map(|cost| satchels[0].pick(&view.catalog, &cost.kinds, cost.any)).collect();
             let sites = Design::all().map(|design| view.is_clear(design, Spot { x: 116, y: 94 }, None));
             let sites: Vec<_> = sites.collect();
             let ripe: Vec<_> = view.buildings.iter().map(|it| view.ripe(it.id, Tick(tick.0 + 150_000))).collect();

@@ -329,4 +329,6 @@ pub enum Breach {
         "the mailbox can no longer tell whether it has had a letter of that date. If this one is new, write it again"
     )]
     LetterTooOld,
+    #[error("this world's catalog has no such thing; `driftmoor tables` lists what it has")]
+    NotInCatalog,
 }

@@ -8,7 +8,7 @@ use wire::{Bytes, CellId, Malformed, PlayerId, Tick, decode, encode, printable};
 
 use crate::limits::{FIRST_WIND, MAX_CARRIED, MAX_NAME, MAX_WIND};
 use crate::past::Past;
-use crate::{Event, Item, ItemId, Kind};
+use crate::{Event, Item, ItemId, Kind, Overrides};
 
 /// Names a present avatar within one cell in a byte or two, where its key would take 32. It is given to another
 /// once the avatar has left or departed.
@@ -126,7 +126,7 @@ pub struct Craft {
 
 impl Satchel {
     /// Keeps the satchel of the avatar in slot `me` current, until that avatar has left or departed.
-    pub fn apply(&mut self, me: Slot, tick: Tick, event: &Event) {
+    pub fn apply(&mut self, catalog: &Overrides, me: Slot, tick: Tick, event: &Event) {
         self.feats.extend(Feat::of(me, event).filter(|feat| !self.feats.contains(feat)));
         match event {
             Event::Traded { with, got, gave, .. } if *with == me => {
@@ -142,7 +142,7 @@ impl Satchel {
             }
             Event::CraftBegun { item, used, .. } => {
                 self.remove(used);
-                let ticks = item.kind.recipe().map_or(0, |recipe| recipe.ticks);
+                let ticks = catalog.recipe(item.kind).map_or(0, |recipe| recipe.ticks);
                 self.crafts.push(Craft { item: *item, ready: Tick(tick.0.saturating_add(ticks.into())) });
             }
             Event::Crafted { item, .. } => {
@@ -159,7 +159,7 @@ impl Satchel {
             }
             Event::Used { item, .. } => {
                 self.remove(&[*item]);
-                self.wind = self.wind.saturating_add(item.kind.info().wind).min(MAX_WIND);
+                self.wind = self.wind.saturating_add(catalog.kind(item.kind).wind).min(MAX_WIND);
             }
             Event::Claimed { cell, .. } => self.home = Some(*cell),
             Event::Abandoned { home, .. } => self.home = *home,
@@ -183,8 +183,8 @@ impl Satchel {
     }
 
     /// That of the best pick in it, or zero.
-    pub fn power(&self) -> u8 {
-        self.items.iter().map(|item| item.kind.info().power).max().unwrap_or(0)
+    pub fn power(&self, catalog: &Overrides) -> u8 {
+        self.items.iter().map(|item| catalog.kind(item.kind).power).max().unwrap_or(0)
     }
 
     /// How many more items fit.
@@ -194,7 +194,7 @@ impl Satchel {
 
     /// The items that the rules would take for one of each of `kinds`, and for `any` more: the oldest of each kind,
     /// then whatever there is most of, raw before crafted, and never a pick.
-    pub fn pick(&self, kinds: &[Kind], any: u8) -> Option<Vec<Item>> {
+    pub fn pick(&self, catalog: &Overrides, kinds: &[Kind], any: u8) -> Option<Vec<Item>> {
         let mut rest = self.items.clone();
         let mut picked = Vec::with_capacity(kinds.len() + usize::from(any));
         for kind in kinds {
@@ -202,7 +202,7 @@ impl Satchel {
         }
         for _ in 0..any {
             let plenty = |kind| rest.iter().filter(|item| item.kind == kind).count();
-            let spare = (0..rest.len()).filter(|&index| rest[index].kind.info().power == 0);
+            let spare = (0..rest.len()).filter(|&index| catalog.kind(rest[index].kind).power == 0);
             let index = spare.min_by_key(|&index| (Reverse(plenty(rest[index].kind)), rest[index].kind))?;
             picked.push(rest.remove(index));
         }

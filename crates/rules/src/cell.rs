@@ -123,6 +123,13 @@ impl Cell {
         }
     }
 
+    /// See [`game::Cell::set_tables`]. A craft that has begun keeps its time.
+    pub fn set_catalog(&mut self, catalog: crate::Overrides, out: &mut Effects) {
+        if catalog != self.view.catalog {
+            self.emit(Event::Patched { catalog }, out);
+        }
+    }
+
     /// Gives a cell its starting contents. There is no event, so nobody may be watching yet.
     pub fn furnish(&mut self, pages: Vec<ChunkRef>, mural: Option<ChunkRef>) {
         self.view.pages = pages;
@@ -421,7 +428,7 @@ impl Cell {
             let Some(resident) = self.view.player_at(slot).and_then(|key| self.residents.get_mut(&key)) else {
                 continue;
             };
-            resident.satchel.apply(slot, tick, &event);
+            resident.satchel.apply(&self.view.catalog, slot, tick, &event);
             match &event {
                 Event::CraftBegun { .. } => {
                     self.due.extend(resident.satchel.crafts.last().map(|craft| (craft.ready, slot, craft.item)));

@@ -53,9 +53,13 @@ impl<'a> Turn<'a> {
             }
             Action::Put { chest, item } => {
                 let into = self.view.chest(*chest).ok_or(Breach::NoSuchChest)?;
-                require(into.room() > 0, Breach::ChestFull)?;
+                require(into.room(&view.catalog) > 0, Breach::ChestFull)?;
                 let item = self.carried(*item)?;
-                require(into.takes(item.kind), Breach::NotWanted).map(|()| Event::Put { who, chest: *chest, item })
+                require(into.takes(&view.catalog, item.kind), Breach::NotWanted).map(|()| Event::Put {
+                    who,
+                    chest: *chest,
+                    item,
+                })
             }
             Action::Take { chest, item } => {
                 let contents = &self.view.chest(*chest).ok_or(Breach::NoSuchChest)?.items;
@@ -108,14 +112,21 @@ impl<'a> Turn<'a> {
                     input,
                 })
             }
-            &Action::Price { stall, price } => view.may_price(who, stall).map(|()| Event::Priced { who, stall, price }),
+            &Action::Price { stall, price } => view
+                .may_price(who, stall)
+                .and(self.knows(price.as_slice()))
+                .map(|()| Event::Priced { who, stall, price }),
             &Action::Buy { stall, item, price } => {
                 let (got, paid) = (view.for_sale(stall, item, price)?, self.pay(&Cost { kinds: vec![price], any: 0 })?);
                 Ok(Event::Bought { who, stall, got, gave: paid[0] })
             }
             &Action::Use { item } => {
                 let item = self.carried(item)?;
-                let fits = self.satchel.wind.checked_add(item.kind.info().wind).is_some_and(|wind| wind <= MAX_WIND);
+                let fits = self
+                    .satchel
+                    .wind
+                    .checked_add(view.catalog.kind(item.kind).wind)
+                    .is_some_and(|wind| wind <= MAX_WIND);
                 require(fits && view.has_use_for(item.kind, self.tick), Breach::NotWanted)
                     .map(|()| Event::Used { who, item })
             }
@@ -143,13 +154,14 @@ impl<'a> Turn<'a> {
     fn gather(&self, asked: Option<NodeId>) -> Result<Event, Breach> {
         let id = asked.or_else(|| self.view.nearest_node(self.at, self.tick)).ok_or(Breach::Depleted)?;
         let node = self.view.nodes.get(usize::from(id.0)).ok_or(Breach::NoSuchNode)?;
-        self.view.may_gather(self.who, node, self.satchel.power(), self.tick)?;
+        self.view.may_gather(self.who, node, self.satchel.power(&self.view.catalog), self.tick)?;
         require(self.satchel.room() > 0, Breach::SatchelFull)?;
         Ok(Event::Gathered { who: self.who, node: id, item: self.next_item(node.kind) })
     }
 
     fn craft(&self, kind: Kind) -> Result<Event, Breach> {
-        let recipe = kind.recipe().ok_or(Breach::NoRecipe)?;
+        self.knows(&[kind])?;
+        let recipe = self.view.catalog.recipe(kind).ok_or(Breach::NoRecipe)?;
         let used = self.pay(&recipe.cost)?;
         require(self.view.is_equipped_for(recipe), Breach::NeedsWorkshop)?;
         require(self.satchel.crafts.len() < MAX_CRAFTS, Breach::HandsFull)?;
@@ -160,7 +172,7 @@ impl<'a> Turn<'a> {
         require(inscription.0.len() <= MAX_INSCRIPTION, Breach::TooLong)?;
         require(inscription.0.is_empty() || !self.view.logbook_is_full(), Breach::LogbookFull)?;
         self.view.room_for(design)?;
-        let (used, crumbled) = (self.pay(&design.info().cost)?, self.view.next_to_crumble());
+        let (used, crumbled) = (self.pay(&self.view.catalog.design(design).cost)?, self.view.next_to_crumble());
         let site = match at {
             Some(at) => self.view.is_clear(design, at, crumbled).then_some(at),
             None => self.view.site_near(design, self.at, crumbled),
@@ -187,6 +199,7 @@ impl<'a> Turn<'a> {
 
     fn offer(&self, to: Option<PlayerId>, give: &[ItemId], want: &[Kind]) -> Result<Event, Breach> {
         require(fair_size(give.len(), want.len()), Breach::BadOffer)?;
+        self.knows(want)?;
         let give = give.iter().map(|id| self.carried(*id)).collect::<Result<Vec<_>, _>>()?;
         require(distinct(&give), Breach::BadOffer)?;
         let partner = |to| self.cell.slot_of(to).filter(|slot| *slot != self.who).ok_or(Breach::NoSuchPartner);
@@ -199,11 +212,15 @@ impl<'a> Turn<'a> {
         require(from != self.who && offer.is_for(self.who), Breach::NotYourOffer)?;
         // The offerer still has these, or the offer would have been withdrawn.
         let got = offer.give.clone();
-        let gave = self.satchel.pick(&offer.want, 0).ok_or(Breach::MissingItems)?;
+        let gave = self.satchel.pick(&self.view.catalog, &offer.want, 0).ok_or(Breach::MissingItems)?;
         let partner = self.view.player_at(from).and_then(|key| self.cell.as_satchel(key)).ok_or(Breach::NoSuchOffer)?;
         require(self.satchel.room() + gave.len() >= got.len(), Breach::SatchelFull)?;
         require(partner.room() + got.len() >= gave.len(), Breach::PartnerFull)?;
         Ok(Event::Traded { who: self.who, with: from, offer: id, got, gave })
+    }
+
+    fn knows(&self, kinds: &[Kind]) -> Result<(), Breach> {
+        require(kinds.iter().all(|kind| self.view.catalog.kinds().any(|known| known == *kind)), Breach::NotInCatalog)
     }
 
     fn next_item(&self, kind: Kind) -> Item {
@@ -215,7 +232,7 @@ impl<'a> Turn<'a> {
     }
 
     fn pay(&self, cost: &Cost) -> Result<Vec<Item>, Breach> {
-        self.satchel.pick(&cost.kinds, cost.any).ok_or(Breach::MissingItems)
+        self.satchel.pick(&self.view.catalog, &cost.kinds, cost.any).ok_or(Breach::MissingItems)
     }
 
     /// One item out of a pile, if the player can carry it.

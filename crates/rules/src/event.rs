@@ -216,6 +216,11 @@ pub enum Event {
     Upgraded {
         rules: u16,
     },
+    /// These replace the view's from now on.
+    Patched {
+        #[ts(as = "Option<crate::Catalog>")]
+        catalog: crate::Overrides,
+    },
 }
 
 impl Event {
@@ -263,7 +268,7 @@ impl Event {
             | Self::Painted { who, .. } => Some(*who),
             Self::Returned { slot, .. } | Self::Left { slot, .. } => Some(*slot),
             Self::Arrived { slot, .. } | Self::Departed { slot, .. } => *slot,
-            Self::Upgraded { .. } => None,
+            Self::Upgraded { .. } | Self::Patched { .. } => None,
         }
     }
 

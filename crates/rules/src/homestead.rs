@@ -102,7 +102,7 @@ impl View {
         self.present == 1
             && self.homestead.is_none()
             && self.terrain.is_empty()
-            && self.buildings.iter().all(|it| it.design.info().rank == 0)
+            && self.buildings.iter().all(|it| self.catalog.design(it.design).rank == 0)
     }
 
     pub(crate) fn is_home_of(&self, player: PlayerId) -> bool {
@@ -138,8 +138,8 @@ impl View {
     }
 
     pub(crate) fn may_plant(&self, who: Slot, garden: BuildingId, seed: Kind) -> Result<(), Breach> {
-        require(self.kept_building(who, garden)?.design.is_garden(), Breach::NoSuchBuilding)?;
-        require(seed.info().grows.is_some(), Breach::DoesNotGrow)
+        require(self.catalog.design(self.kept_building(who, garden)?.design).is_garden(), Breach::NoSuchBuilding)?;
+        require(self.catalog.kind(seed).grows.is_some(), Breach::DoesNotGrow)
     }
 
     /// The kind that a harvest would give, and the input that a workshop would use up for it.
@@ -153,7 +153,7 @@ impl View {
     }
 
     pub(crate) fn may_price(&self, who: Slot, stall: BuildingId) -> Result<(), Breach> {
-        require(self.kept_building(who, stall)?.design.info().sells, Breach::NoSuchBuilding)
+        require(self.catalog.design(self.kept_building(who, stall)?.design).sells, Breach::NoSuchBuilding)
     }
 
     /// The item, if the stall sells it at that price.
@@ -193,7 +193,9 @@ impl View {
 
     /// How many inputs a building holds, if it is a workshop. Those of finished items count until they are harvested.
     fn inputs(&self, building: BuildingId) -> Option<u64> {
-        self.building(building).filter(|it| it.design.info().input.is_some()).map(|it| it.items.len() as u64)
+        self.building(building)
+            .filter(|it| self.catalog.design(it.design).input.is_some())
+            .map(|it| it.items.len() as u64)
     }
 
     /// A workshop is about to get another input. The time that it has stood idle is lost.
@@ -206,13 +208,13 @@ impl View {
 
     /// The ticks that a building takes for each item.
     fn pace(&self, building: BuildingId) -> u64 {
-        let every = self.building(building).and_then(|it| it.design.info().every).unwrap_or(u32::MAX);
+        let every = self.building(building).and_then(|it| self.catalog.design(it.design).every).unwrap_or(u32::MAX);
         u64::from(every).div_ceil(self.haste()).max(1)
     }
 
     /// How many times as fast things are made.
     pub(crate) fn haste(&self) -> u64 {
-        if self.buildings.iter().any(|it| it.design.info().hastens) { 2 } else { 1 }
+        if self.buildings.iter().any(|it| self.catalog.design(it.design).hastens) { 2 } else { 1 }
     }
 
     /// Leaves each crop as far along as it was, though a beacon has come or gone.
@@ -276,7 +278,7 @@ impl View {
                 }
             }
             Event::Planted { garden, item, first, .. } => {
-                self.sow(garden, item.kind.info().grows?, tick, first);
+                self.sow(garden, self.catalog.kind(item.kind).grows?, tick, first);
                 return Some(self.building(garden)?.at);
             }
             Event::Harvested { building, item, input, .. } => {

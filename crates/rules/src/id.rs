@@ -15,7 +15,7 @@ pub(crate) const AUTHORS: u16 = 18;
 /// The rules of each earlier release.
 pub(crate) const RELEASED: [RulesId; 1] = [RulesId { version: 17, fingerprint: [0xc1, 0xc6, 0xf8, 0x0c, 0xf3, 0xf1] }];
 
-/// It changes by itself with the catalog and the limits. A test sees to it that [`RULES_VERSION`] does with the code.
+/// It changes by itself with the catalog's numbers and the limits. A test sees to it that [`RULES_VERSION`] does with the code.
 pub fn id() -> RulesId {
     static ID: LazyLock<RulesId> = LazyLock::new(|| id_of(catalog(), include_str!("limits.rs")));
     *ID
@@ -30,7 +30,7 @@ pub(crate) fn after(version: u16) -> Option<RulesId> {
 fn id_of(catalog: &Catalog, limits: &str) -> RulesId {
     let code = limits.lines().filter_map(|line| line.split("//").next());
     let limits: String = code.flat_map(str::split_whitespace).collect();
-    let hash = Hash::of(&wire::encode(&(catalog, limits)));
+    let hash = Hash::of(&wire::encode(&(catalog.clone().without_words(), limits)));
     RulesId { version: RULES_VERSION, fingerprint: std::array::from_fn(|at| hash.0[at]) }
 }
 
@@ -45,5 +45,12 @@ mod tests {
         assert_ne!(id_of(&dearer, limits), id_of(catalog(), limits));
         assert_ne!(id_of(catalog(), "const MOST: u8 = 5;"), id_of(catalog(), limits));
         assert_eq!(id_of(catalog(), "/// Plenty.\r\nconst MOST: u8 =\n    4; // For now."), id_of(catalog(), limits));
+    }
+
+    #[test]
+    fn nor_does_a_word_that_only_players_read() {
+        let mut reworded = catalog().clone();
+        reworded.kinds[0].about += " Or so they say.";
+        assert_eq!(id_of(&reworded, ""), id_of(catalog(), ""));
     }
 }

@@ -28,7 +28,7 @@ impl View {
             }
             Action::Gather { node } => {
                 let node = self.nodes.get(usize::from(node.or(self.nearest_node(walk.at(tick), tick))?.0))?;
-                match self.worked_at(me, node, satchel.power(), tick) {
+                match self.worked_at(me, node, satchel.power(&self.catalog), tick) {
                     Err(Breach::TooFar) => node.spot(self.shape, tick).map(Err),
                     ready => ready.ok().map(Ok),
                 }
@@ -49,7 +49,7 @@ impl View {
     pub fn effort(&self, who: Slot, kind: Kind, power: u8, tick: Tick) -> u64 {
         let in_company = self.present > 1 && self.festival_at(tick).is_some();
         let pace = if in_company || self.kept_by(who).is_ok() { 2 } else { 1 };
-        u64::from(kind.info().takes) * 4 / (4 + u64::from(power)) / pace
+        u64::from(self.catalog.kind(kind).takes) * 4 / (4 + u64::from(power)) / pace
     }
 
     /// The first tick at which that avatar may gather from `node`, if it stays where its walk ends.
@@ -58,7 +58,7 @@ impl View {
             return Ok(Tick(0));
         }
         let walk = self.figure(who).ok_or(Breach::NotHere)?.walk;
-        require(power >= node.kind.info().hardness, Breach::NeedsTool)?;
+        require(power >= self.catalog.kind(node.kind).hardness, Breach::NeedsTool)?;
         require(walk.to.distance(node.spot(self.shape, tick).ok_or(Breach::Hiding)?) <= REACH, Breach::TooFar)?;
         Ok(Tick(walk.ends().0.saturating_add(self.effort(who, node.kind, power, tick))))
     }

@@ -52,8 +52,8 @@ mod works;
 pub use action::{Action, Breach};
 pub use avatar::{Avatar, Craft, Feat, Satchel, Slot};
 pub use catalog::{
-    Biome, BiomeInfo, Catalog, Cost, Creature, Design, DesignInfo, Hours, Kind, KindInfo, Recipe, Stage, Surface,
-    SurfaceInfo, catalog, recipes,
+    Biome, BiomeInfo, Catalog, Cost, Creature, Design, DesignInfo, Hours, Kind, KindInfo, Overrides, Recipe, Stage,
+    Surface, SurfaceInfo, catalog, recipes,
 };
 pub use cell::{Cell, Effects};
 pub use event::Event;

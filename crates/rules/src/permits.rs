@@ -8,7 +8,7 @@ use crate::decide::{fair_size, fits, nameable, require, sayable};
 use crate::item::distinct;
 use crate::limits::{MAX_CARRIED, MAX_DATA, MAX_INSCRIPTION, MAX_NAME, PAGE_BYTES};
 use crate::serial::may_follow;
-use crate::{Breach, Cost, Event, Item, ItemId, Kind, PATCH_BYTES, Slot, Spot, View};
+use crate::{Breach, Cost, Event, Item, ItemId, PATCH_BYTES, Slot, Spot, View};
 
 type Verdict = Result<(), &'static str>;
 
@@ -26,10 +26,8 @@ impl View {
                 require(*to != self.cell, "an avatar departed for the cell that it was in")?;
                 require(self.slot_of(*player) == *slot, "an avatar departed from a slot that was not its own")
             }
-            Event::Upgraded { rules } => require(
-                crate::id::after(self.rules).is_some_and(|next| next.version == *rules),
-                "those rules are not next",
-            ),
+            Event::Upgraded { rules } => require(self.rules.checked_add(1) == Some(*rules), "those rules are not next"),
+            Event::Patched { catalog } => require(*catalog != self.catalog, "the patch changes nothing"),
             Event::Left { slot, player } => {
                 require(self.player_at(*slot) == Some(*player), "an avatar left a slot that was not its own")
             }
@@ -65,22 +63,24 @@ impl View {
                 let node = self.nodes.get(usize::from(node.0)).ok_or("there is no such node")?;
                 require(node.stock(tick, self.present) > 0, "the node was bare")?;
                 // A view does not show picks, so it allows for the best.
-                let best = Kind::all().map(|kind| kind.info().power).max().unwrap_or(0);
+                let best = self.catalog.kinds().map(|kind| self.catalog.kind(kind).power).max().unwrap_or(0);
                 require(self.may_gather(*who, node, best, tick).is_ok(), "the avatar had not worked for it")?;
                 require(self.may_make(*item, node.kind), "the item is not the next that the node would give")
             }
             Event::CraftBegun { item, used, .. } => {
-                let recipe = item.kind.recipe().ok_or("there is no such recipe")?;
+                let recipe = self.catalog.recipe(item.kind).ok_or("there is no such recipe")?;
                 paid(&recipe.cost, used)?;
                 require(self.is_equipped_for(recipe), "the island lacks the workshop for it")?;
                 require(self.may_make(*item, item.kind), "the item does not have the next id")
             }
             Event::Crafted { item, .. } => {
                 let begun_here = item.id.cell == self.cell && item.id.serial < self.serial;
-                require(begun_here && item.kind.recipe().is_some(), "a craft finished that was never begun")
+                // A patch may have withdrawn the recipe meanwhile.
+                let had_recipe = item.kind.recipe().is_some() || self.catalog != *crate::Overrides::NONE;
+                require(begun_here && had_recipe, "a craft finished that was never begun")
             }
             Event::Built { building, design, at, used, inscription, crumbled, sealed, .. } => {
-                paid(&design.info().cost, used)?;
+                paid(&self.catalog.design(*design).cost, used)?;
                 require(may_follow(self.serial, building.0), "the building does not have the next id")?;
                 require(self.room_for(*design).is_ok(), "there was no room for another such building")?;
                 require(*crumbled == self.next_to_crumble(), "the wrong building crumbled")?;
@@ -97,7 +97,8 @@ impl View {
                 require(self.ground.iter().any(|litter| litter.item == *item), "the item was not on the ground")
             }
             Event::Put { chest, item, .. } => {
-                require(self.chest(*chest).is_some_and(|c| c.room() > 0 && c.takes(item.kind)), "no chest had room")
+                let fits = |it: &crate::Building| it.room(&self.catalog) > 0 && it.takes(&self.catalog, item.kind);
+                require(self.chest(*chest).is_some_and(fits), "no chest had room")
             }
             Event::Took { chest, item, .. } => {
                 require(self.chest(*chest).is_some_and(|c| c.items.contains(item)), "the item was not in the chest")
@@ -156,7 +157,7 @@ impl View {
                 allowed(self.may_settle(who, patch))
             }
             Event::Arrived { .. } | Event::Departed { .. } | Event::Returned { .. } | Event::Left { .. } => Ok(()),
-            Event::Upgraded { .. } => Ok(()),
+            Event::Upgraded { .. } | Event::Patched { .. } => Ok(()),
         }
     }
 

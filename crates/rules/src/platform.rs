@@ -6,9 +6,12 @@ use game::{Arrival, Concern, Game, Intent, Saved};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World, decode, encode};
 
+use crate::catalog::revision;
 use crate::decide::require;
 use crate::limits::{MAX_DATA, MAX_NAME};
-use crate::{Action, Avatar, Breach, Cell, Effects, Event, PATCH_BYTES, PenFriend, Satchel, Slot, View, stored};
+use crate::{
+    Action, Avatar, Breach, Cell, Effects, Event, Overrides, PATCH_BYTES, PenFriend, Satchel, Slot, View, stored,
+};
 
 /// The most that an inscription takes in a page beside its data: a name, a key, and five numbers.
 const INSCRIPTION_OVERHEAD: usize = MAX_NAME + 65;
@@ -27,6 +30,8 @@ pub struct Private {
     pub satchel: Satchel,
     /// Empty, but in a glimpse of the cell that takes the player's post.
     pub friends: Vec<PenFriend>,
+    /// What keeps the satchel current without the view.
+    pub catalog: Overrides,
 }
 
 impl Game for Driftmoor {
@@ -36,6 +41,19 @@ impl Game for Driftmoor {
 
     fn earlier(&self) -> &[RulesId] {
         &crate::id::RELEASED
+    }
+
+    /// The release of rules 17 talks to no other, so nobody need be waited for.
+    fn base(&self) -> RulesId {
+        crate::id::after(crate::id::FIRST).expect("there have been rules since the first")
+    }
+
+    fn read_tables(&self, in_force: &[u8], text: &str) -> Result<game::Tables, String> {
+        revision::read(in_force, text)
+    }
+
+    fn write_tables(&self, tables: &[u8]) -> String {
+        revision::write(tables)
     }
 
     fn create(&self, world: &World, cell: CellId) -> Box<dyn game::Cell> {
@@ -71,7 +89,7 @@ impl Game for Driftmoor {
             Action::Settle { .. } => Some(PATCH_BYTES),
             _ => None,
         };
-        Ok(Intent { signed: action.is_signed(), way: action.way(), bulk, stores })
+        Ok(Intent { signed: action.is_signed(), way: action.way(), bulk, stores, since: 0 })
     }
 
     fn check_length(&self, action: &[u8], is_posted: bool) -> Result<(), game::Breach> {
@@ -93,15 +111,17 @@ impl Game for Driftmoor {
             Event::Left { player, .. } if player == me => (Concern::Present(false), None),
             Event::Returned { player, slot, .. } if player == me => (Concern::Present(true), Some(slot)),
             Event::Departed { player, to, .. } if player == me => (Concern::Departed(to), None),
+            Event::Patched { .. } => (Concern::None, slot),
             _ if slot.is_none() => return Concern::None,
             _ if event.actor() == slot => (Concern::Acted, slot),
             Event::Traded { with, .. } if Some(with) == slot => (Concern::None, slot),
             _ if event.subject() == slot => (Concern::None, slot),
             _ => return Concern::None,
         };
-        if let Ok(Private { mut satchel, .. }) = decode(private) {
-            slot.inspect(|&slot| satchel.apply(slot, tick, &event));
-            *private = encode(&Private { slot: next_slot, satchel, friends: Vec::new() });
+        if let Ok(Private { mut satchel, catalog, .. }) = decode(private) {
+            let catalog = if let Event::Patched { catalog } = &event { catalog.for_satchels() } else { catalog };
+            slot.inspect(|&slot| satchel.apply(&catalog, slot, tick, &event));
+            *private = encode(&Private { slot: next_slot, satchel, friends: Vec::new(), catalog });
         }
         concern
     }
@@ -120,8 +140,12 @@ impl game::Cell for Cell {
         crate::id::after(self.as_view().rules)
     }
 
-    fn upgrade(&mut self, out: &mut game::Effects) {
+    fn upgrade(&mut self, _: Tick, out: &mut game::Effects) {
         step(out, |out| self.upgrade(out));
+    }
+
+    fn set_tables(&mut self, tables: &[u8], out: &mut game::Effects) {
+        step(out, |out| self.set_catalog(revision::decode_tables(tables), out));
     }
 
     fn advance(&mut self, to: Tick, out: &mut game::Effects) {
@@ -169,6 +193,7 @@ impl game::Cell for Cell {
             slot: self.slot_of(player),
             satchel: self.satchel(player).unwrap_or_default(),
             friends: Vec::new(),
+            catalog: self.as_view().catalog.for_satchels(),
         })
     }
 
@@ -226,6 +251,10 @@ impl game::View for View {
 
     fn save(&self) -> Bytes {
         encode(self)
+    }
+
+    fn rules(&self) -> u16 {
+        self.rules
     }
 
     fn population(&self) -> usize {

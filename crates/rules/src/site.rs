@@ -10,12 +10,12 @@ impl View {
     /// Whether a building at `at` would be on land and touch nothing, once the one that is `leaving` has gone.
     pub fn is_clear(&self, design: Design, at: Spot, leaving: Option<BuildingId>) -> bool {
         let staying = self.buildings.iter().filter(|building| Some(building.id) != leaving);
-        let buildings = staying.map(|building| (building.at, building.design.info().size));
+        let buildings = staying.map(|building| (building.at, self.catalog.design(building.design).size));
         let mut taken = buildings
             .chain(self.nodes.iter().filter(|it| !it.is_creature()).map(|node| (node.at, NODE_SIZE)))
             .chain([(Spot::MURAL, MURAL_SIZE)]);
-        self.shape.is_land(at)
-            && taken.all(|(other, size)| at.distance(other) >= i32::from(size) + i32::from(design.info().size))
+        let own = i32::from(self.catalog.design(design).size);
+        self.shape.is_land(at) && taken.all(|(other, size)| at.distance(other) >= i32::from(size) + own)
     }
 
     /// A clear site at `near`, or else the nearest on the smallest square around it that has one.

@@ -85,6 +85,6 @@ impl From<View17> for View {
     fn from(view: View17) -> Self {
         let chat = view.chat.into_iter().map(|(name, text)| Line { name, text, player: None }).collect();
         let festival = view.festival.map(|(host, ends)| Festival { host, ends, player: None });
-        convert!(view, rules: FIRST, chat, painter: None, festival)
+        convert!(view, rules: FIRST, catalog: Default::default(), chat, painter: None, festival)
     }
 }

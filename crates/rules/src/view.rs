@@ -13,8 +13,8 @@ use crate::limits::{
     OFFER_TICKS, RULES_VERSION,
 };
 use crate::{
-    Biome, Breach, Dab, Design, Event, Festival, Homestead, Item, ItemId, Kind, Node, Patch, Shape, Slot, Spot, Walk,
-    Work, biome_of, hearth, serial,
+    Biome, Breach, Dab, Design, Event, Festival, Homestead, Item, ItemId, Kind, Node, Overrides, Patch, Shape, Slot,
+    Spot, Walk, Work, biome_of, hearth, serial,
 };
 
 /// Names a building within its cell, for ever.
@@ -31,6 +31,9 @@ pub struct OfferId(pub u64);
 pub struct View {
     /// The version of the rules that the cell is under.
     pub rules: u16,
+    /// The entries that a patch has changed or added, if any. A recipe that costs nothing has been withdrawn.
+    #[ts(as = "Option<crate::Catalog>")]
+    pub catalog: Overrides,
     pub cell: CellId,
     pub biome: Biome,
     pub shape: Shape,
@@ -114,13 +117,13 @@ pub struct Building {
 
 impl Building {
     /// A workshop takes only its input.
-    pub fn takes(&self, kind: Kind) -> bool {
-        self.design.info().input.is_none_or(|input| input == kind)
+    pub fn takes(&self, catalog: &Overrides, kind: Kind) -> bool {
+        catalog.design(self.design).input.is_none_or(|input| input == kind)
     }
 
     /// How many more items fit inside.
-    pub fn room(&self) -> usize {
-        usize::from(self.design.info().holds).saturating_sub(self.items.len())
+    pub fn room(&self, catalog: &Overrides) -> usize {
+        usize::from(catalog.design(self.design).holds).saturating_sub(self.items.len())
     }
 }
 
@@ -147,6 +150,7 @@ impl View {
             Vec::from_iter(shared.map(|design| Building { id, design, at: Spot::SPIRE, items: Vec::new() }));
         Self {
             rules: RULES_VERSION,
+            catalog: Overrides::default(),
             cell,
             biome,
             shape,
@@ -174,6 +178,7 @@ impl View {
         let figures = self.figures().take(GLIMPSED).map(|(_, it)| Some(Figure { offer: None, ..it.clone() }));
         let homestead = self.homestead.as_ref().map(|home| Homestead::new(home.title.clone(), home.owner.clone()));
         Self {
+            catalog: self.catalog.clone(),
             nodes: Vec::new(),
             avatars: figures.collect(),
             ground: Vec::new(),
@@ -219,7 +224,7 @@ impl View {
     }
 
     pub fn chests(&self) -> impl Iterator<Item = &Building> {
-        self.buildings.iter().filter(|building| building.design.is_chest())
+        self.buildings.iter().filter(|building| self.catalog.design(building.design).is_chest())
     }
 
     pub fn chest(&self, id: BuildingId) -> Option<&Building> {
@@ -236,12 +241,14 @@ impl View {
 
     pub(crate) fn room_for(&self, design: Design) -> Result<(), Breach> {
         let most = if self.homestead.is_some() { MAX_HOME_CHESTS } else { MAX_CHESTS };
-        require(!design.is_chest() || self.chests().count() < most, Breach::TooManyChests)?;
-        require(!design.info().shared, Breach::NotWanted)?;
+        require(self.catalog.designs().any(|known| known == design), Breach::NotInCatalog)?;
+        require(!self.catalog.design(design).is_chest() || self.chests().count() < most, Breach::TooManyChests)?;
+        require(!self.catalog.design(design).shared, Breach::NotWanted)?;
         if self.homestead.is_none() {
-            return require(!design.info().homely, Breach::NoHomestead);
+            return require(!self.catalog.design(design).homely, Breach::NoHomestead);
         }
-        let yields = |design: Design| design.info().every.is_some() && design.info().input.is_none();
+        let yields =
+            |design: Design| self.catalog.design(design).every.is_some() && self.catalog.design(design).input.is_none();
         let yielding = self.buildings.iter().filter(|building| yields(building.design));
         require(!yields(design) || yielding.count() < MAX_YIELDING, Breach::TooManyYielding)?;
         require(self.buildings.len() < MAX_BUILDINGS, Breach::TooManyBuildings)
@@ -258,8 +265,8 @@ impl View {
 
     /// The building that one more would displace: of those of least rank, the oldest.
     pub(crate) fn next_to_crumble(&self) -> Option<BuildingId> {
-        let plain = self.buildings.iter().filter(|building| !building.design.is_chest());
-        let humblest = plain.min_by_key(|building| building.design.info().rank);
+        let plain = self.buildings.iter().filter(|building| !self.catalog.design(building.design).is_chest());
+        let humblest = plain.min_by_key(|building| self.catalog.design(building.design).rank);
         humblest.filter(|_| self.buildings.len() >= MAX_BUILDINGS).map(|building| building.id)
     }
 
@@ -275,8 +282,10 @@ impl View {
 
     /// Brings the view up to date with the cell's next event. What makes no sense in this view is passed over.
     pub fn apply(&mut self, tick: Tick, event: &Event) {
-        if let &Event::Upgraded { rules } = event {
-            self.rules = rules;
+        match event {
+            Event::Upgraded { rules } => self.rules = *rules,
+            Event::Patched { catalog } => self.catalog = catalog.clone(),
+            _ => {}
         }
         let Some(slot) = event.subject() else { return };
         let goal = self.change(slot, tick, event);
@@ -299,14 +308,14 @@ impl View {
                 return node.spot(self.shape, tick);
             }
             Event::CraftBegun { item, .. } => self.serial = item.id.serial.saturating_add(1),
-            Event::Crafted { .. } | Event::Upgraded { .. } => {}
+            Event::Crafted { .. } | Event::Upgraded { .. } | Event::Patched { .. } => {}
             Event::Built { building, design, at, crumbled, sealed, .. } => {
                 self.serial = building.0.saturating_add(1);
                 let haste = self.haste();
                 self.buildings.retain(|building| Some(building.id) != *crumbled);
                 self.buildings.push(Building { id: *building, design: *design, at: *at, items: Vec::new() });
                 self.keep_growth(haste, tick);
-                design.info().yields.inspect(|kind| self.sow(*building, *kind, tick, false));
+                self.catalog.design(*design).yields.inspect(|kind| self.sow(*building, *kind, tick, false));
                 self.pages.extend(sealed);
                 return Some(*at);
             }
@@ -361,7 +370,7 @@ impl View {
                 self.rename_keeper(slot, name);
             }
             Event::Departed { .. } | Event::Left { .. } => self.vacate(slot),
-            Event::Used { item, .. } if item.kind.info().festive => {
+            Event::Used { item, .. } if self.catalog.kind(item.kind).festive => {
                 let ends = Tick(tick.0.saturating_add(FESTIVAL_TICKS));
                 self.festival =
                     Some(Festival { host: self.figure(slot)?.name.clone(), ends, player: self.author(slot) });

@@ -32,7 +32,7 @@ impl View {
 
     /// Whether using such an item would do anything.
     pub(crate) fn has_use_for(&self, kind: Kind, tick: Tick) -> bool {
-        kind.info().wind > 0 || kind.info().festive && self.festival_at(tick).is_none()
+        self.catalog.kind(kind).wind > 0 || self.catalog.kind(kind).festive && self.festival_at(tick).is_none()
     }
 
     fn work(&self, building: BuildingId) -> Option<&Work> {
@@ -40,8 +40,9 @@ impl View {
     }
 
     /// The stage that a building is at, unless it has none left.
-    pub fn stage(&self, building: BuildingId) -> Option<&'static Stage> {
-        self.building(building)?.design.info().stages.get(self.work(building).map_or(0, |work| work.stage.into()))
+    pub fn stage(&self, building: BuildingId) -> Option<&Stage> {
+        let stages = &self.catalog.design(self.building(building)?.design).stages;
+        stages.get(self.work(building).map_or(0, |work| work.stage.into()))
     }
 
     /// What that stage still lacks.
@@ -57,12 +58,12 @@ impl View {
 
     /// Whether the Skyspire stands here, and is finished.
     pub fn has_fair_winds(&self) -> bool {
-        self.buildings.iter().any(|it| it.design.info().shared && self.stage(it.id).is_none())
+        self.buildings.iter().any(|it| self.catalog.design(it.design).shared && self.stage(it.id).is_none())
     }
 
     /// The items are all of one kind.
     pub(crate) fn give(&mut self, building: BuildingId, items: &[Item]) -> Option<()> {
-        let (wants, kind) = (&self.stage(building)?.wants, items.first()?.kind);
+        let (wants, kind) = (self.stage(building)?.wants.clone(), items.first()?.kind);
         let index = wants.iter().position(|(wanted, _)| *wanted == kind)?;
         if self.work(building).is_none() {
             self.works.push(Work { building, stage: 0, given: Vec::new() });
@@ -71,7 +72,7 @@ impl View {
         work.given.resize(wants.len(), 0);
         work.given[index] = work.given[index].saturating_add(items.len() as u16);
         if wants.iter().zip(&work.given).all(|((_, count), given)| given >= count) {
-            (work.stage, work.given) = (work.stage + 1, Vec::new());
+            (work.stage, work.given) = (work.stage.saturating_add(1), Vec::new());
         }
         Some(())
     }

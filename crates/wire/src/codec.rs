@@ -32,6 +32,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
     }
 }
 
+/// Decodes the value that `bytes` begin with, and gives the rest too. That is where a later release puts what it adds.
+pub fn decode_head<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
+    postcard::take_from_bytes(bytes).map_err(|_| Malformed)
+}
+
 /// Gives a 32-byte newtype its text form (hex, as in JSON), its binary form (the bytes), and the order of its bytes.
 macro_rules! hex_bytes {
     ($name:ident) => {

@@ -3,6 +3,8 @@
 //! Every cell is a yard with a signboard, and begins with three marbles. Players pocket them, carry them to other yards
 //! and drop them there. There will never be more, so if the platform keeps its promises, each is always in one place.
 
+pub mod second;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use game::{Arrival, Cell, Concern, Direction, Effects, Game, Grid, Intent, Loss, Saved, Way};
@@ -11,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Blob, Bytes, CellId, ChunkRef, Malformed, PlayerId, RulesId, Tick, World, decode, encode};
 
 pub const MARBLES_IN_A_YARD: u32 = 3;
+const FIRST: RulesId = RulesId { version: 1, fingerprint: *b"marble" };
 const POCKET: usize = 5;
 const MAX_SIGN: usize = 1000;
 
@@ -175,7 +178,7 @@ pub struct Marbles;
 
 impl Game for Marbles {
     fn id(&self) -> RulesId {
-        RulesId { version: 1, fingerprint: *b"marble" }
+        FIRST
     }
 
     fn create(&self, world: &World, id: CellId) -> Box<dyn Cell> {

@@ -14,16 +14,20 @@ type Client = client::Client<Marbles>;
 /// For what must happen in the end, even on a loaded machine.
 const PATIENCE: Duration = Duration::from_secs(120);
 const PEERS: usize = 5;
+const FIRST: &str = env!("CARGO_BIN_EXE_marbles");
+const SECOND: &str = env!("CARGO_BIN_EXE_marbles2");
 
-fn marbles(folder: &Path, arguments: &[&str]) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_marbles"));
+fn marbles(release: &str, folder: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(release);
     command.arg("--dir").arg(folder).args(arguments).stderr(Stdio::null()).kill_on_drop(true);
     command
 }
 
-async fn start(folder: &Path, arguments: &[&str]) -> (Child, Client) {
-    let mut command = marbles(folder, arguments);
-    command.args(["--listen", "127.0.0.1:0", "--map-port", "never", "--marks"]).arg(folder.with_extension("marks"));
+async fn start(release: &str, folder: &Path, arguments: &[&str]) -> (Child, Client) {
+    let mut command = marbles(release, folder, arguments);
+    command
+        .args(["--listen", "127.0.0.1:0", "--map-port", "never", "--dht", "off", "--lan", "off", "--marks"])
+        .arg(folder.with_extension("marks"));
     command.arg("--state").arg(folder.with_extension("state"));
     let process = command.stdout(Stdio::null()).spawn().unwrap();
     loop {
@@ -47,11 +51,11 @@ async fn insist(client: &Client, action: Action) -> Outcome<Breach> {
 async fn story() {
     let root = tempfile::tempdir().unwrap();
     let folder = |peer: usize| root.path().join(format!("peer-{peer}"));
-    let mut peers = vec![start(&folder(0), &["new", "--local", "--cells", "9"]).await];
+    let mut peers = vec![start(FIRST, &folder(0), &["new", "--local", "--cells", "9"]).await];
     let home = peers[0].1.scene().await.cell;
     let invite = peers[0].1.invite().await.unwrap();
     for peer in 1..PEERS {
-        peers.push(start(&folder(peer), &["join", &invite]).await);
+        peers.push(start(FIRST, &folder(peer), &["join", &invite]).await);
     }
     let (ada, bob) = (peers[1].1.clone(), peers[2].1.clone());
     bob.until(|scene| scene.view.players.len() == PEERS).await;
@@ -70,7 +74,7 @@ async fn story() {
     assert!(matches!(insist(&ada, Action::Go(Direction::West)).await, Outcome::Saved { .. }));
     let abroad = ada.until(|scene| scene.cell != home).await;
     assert_eq!(abroad.private, Pocket::from([marble]));
-    let dropped = marbles(&folder(1), &["act", &format!(r#"{{"drop": [{home}, 0]}}"#)]).output().await.unwrap();
+    let dropped = marbles(FIRST, &folder(1), &["act", &format!(r#"{{"drop": [{home}, 0]}}"#)]).output().await.unwrap();
     assert!(dropped.status.success(), "{dropped:?}");
     ada.until(|scene| scene.private.is_empty() && scene.view.ground.contains(&marble)).await;
 
@@ -82,4 +86,61 @@ async fn story() {
 #[tokio::test]
 async fn a_marble_is_carried_to_the_next_yard_after_the_founder_has_died() {
     tokio::time::timeout(PATIENCE, story()).await.expect("the story never ended");
+}
+
+/// Returns all that the command printed.
+async fn run(release: &str, folder: &Path, arguments: &[&str]) -> String {
+    let output = marbles(release, folder, arguments).stderr(Stdio::piped()).output().await.unwrap();
+    let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    println!("{arguments:?}: {printed}");
+    printed
+}
+
+async fn run_until(release: &str, folder: &Path, arguments: &[&str], words: &str) {
+    while !run(release, folder, arguments).await.contains(words) {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+async fn second_story() {
+    let root = tempfile::tempdir().unwrap();
+    let [ann, bo, cy, tables] = ["ann", "bo", "cy", "tables"].map(|name| root.path().join(name));
+    let mut peers = vec![start(FIRST, &ann, &["new", "--local", "--cells", "9"]).await];
+    for friend in [&bo, &cy] {
+        let invite = peers[0].1.invite().await.unwrap();
+        peers.push(start(FIRST, friend, &["join", &invite]).await);
+    }
+    let marble = (peers[2].1.scene().await.cell, 2);
+    let mut update = async |peer: usize, folder| {
+        peers[peer].0.kill().await.unwrap();
+        peers[peer] = start(SECOND, folder, &["run"]).await;
+        peers[peer].1.clone()
+    };
+
+    update(0, &ann).await;
+    run_until(FIRST, &cy, &["act", &format!(r#"{{"take": [{}, 2]}}"#, marble.0)], "saved").await;
+    run_until(SECOND, &ann, &["act", r#""grab""#], "too_new").await;
+    run_until(SECOND, &ann, &["releases"], "rules 2: 1 of the peers asked (33%)").await;
+    assert!(run(SECOND, &ann, &["patch", "--release"]).await.contains("nothing was ordered"));
+
+    let grabber = update(1, &bo).await;
+    std::fs::write(&tables, "8").unwrap();
+    let order = ["patch", tables.to_str().unwrap(), "--release", "--anyway", "--download", "example.org/marbles"];
+    assert!(run(SECOND, &ann, &order).await.contains("That is order 1"));
+    run_until(FIRST, &cy, &["status"], "example.org/marbles").await;
+    for (grabs, way) in [(2, r#"{"go": "west"}"#), (3, r#"{"go": "north"}"#), (3, r#"{"go": "east"}"#)] {
+        for action in [vec![r#""grab""#; grabs], vec![way]].concat() {
+            run_until(SECOND, &bo, &["act", action], "saved").await;
+        }
+    }
+    grabber.until(|scene| scene.private.len() == 8).await;
+    update(2, &cy).await.until(|scene| scene.stale.is_none() && scene.private == Pocket::from([marble])).await;
+
+    peers[2].0.kill().await.unwrap();
+    assert!(run(FIRST, &cy, &["run"]).await.contains("this program has rules 1"));
+}
+
+#[tokio::test]
+async fn the_second_release_rolls_through_a_world_of_the_first() {
+    tokio::time::timeout(PATIENCE, second_story()).await.expect("the story never ended");
 }

@@ -1,6 +1,6 @@
 /** The archipelago: which cells border which, and their biomes. Mirrors `crates/rules/src/grid.rs`. */
 
-import { catalog } from "./generated/rules";
+import { catalog } from "./catalog";
 import type { Biome, CellId, Direction, WorldInfo } from "./generated/types";
 
 export const DIRECTIONS: readonly Direction[] = ["north", "east", "south", "west"];

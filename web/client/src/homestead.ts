@@ -1,8 +1,8 @@
 /** An island of one's own. Mirrors `crates/rules/src/homestead.rs`. */
 
+import { designInfo as info, kindInfo } from "./catalog";
 import { limits } from "./generated/rules";
 import type { BuildingId, Crop, Event, Kind, PeerId, Shape, Slot, Spot, Tick, Tile, View } from "./generated/types";
-import { designInfo as info, kindInfo } from "./island";
 import { isLand } from "./shore";
 import type { Flat } from "./view";
 

@@ -5,6 +5,7 @@
  * browsers. In Node, `@driftmoor/client/node` has all of it too, and finds a peer from its data folder.
  */
 
+export * from "./catalog";
 export { type ActOptions, Client, drawNonce, explain, isSaved, type Options, type Posted, type Socket } from "./client";
 export * from "./generated/rules";
 export type * from "./generated/types";

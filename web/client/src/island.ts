@@ -1,27 +1,13 @@
 /** Spots, walks and nodes. Mirrors `island.rs` and `site.rs` in `crates/rules/src`, whole-number arithmetic and all. */
 
-import { catalog, limits, MURAL_SPOT } from "./generated/rules";
-import type {
-  BuildingId,
-  Design,
-  DesignInfo,
-  Kind,
-  KindInfo,
-  Node,
-  Shape,
-  Spot,
-  Tick,
-  View,
-  Walk,
-} from "./generated/types";
+import { designInfo, kindInfo } from "./catalog";
+import { limits, MURAL_SPOT } from "./generated/rules";
+import type { BuildingId, Design, Node, Shape, Spot, Tick, View, Walk } from "./generated/types";
 import { mix } from "./grid";
 import { ashore, distance, isLand, towards } from "./shore";
 
 /** Parts of a tick in which regrowth is counted. */
 const FINE = 1000;
-
-export const kindInfo = (kind: Kind): KindInfo => catalog.kinds.find(({ id }) => id === kind)!;
-export const designInfo = (design: Design): DesignInfo => catalog.designs.find(({ id }) => id === design)!;
 
 export function isNight(tick: Tick): boolean {
   return tick % limits.DAY_TICKS >= limits.DAY_TICKS - limits.NIGHT_TICKS;

@@ -1,9 +1,10 @@
 /** What gathering and crafting take. Mirrors `crates/rules/src/labour.rs`. */
 
+import { kindInfo } from "./catalog";
 import { limits } from "./generated/rules";
 import type { Breach, Kind, Node, Recipe, Satchel, Slot, Tick, View } from "./generated/types";
 import { isKeeper } from "./homestead";
-import { kindInfo, spotOf, walkEnds } from "./island";
+import { spotOf, walkEnds } from "./island";
 import { distance } from "./shore";
 import { festivalAt, stageOf } from "./works";
 

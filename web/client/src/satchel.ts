@@ -1,8 +1,8 @@
 /** What one player carries. Mirrors `crates/rules/src/avatar.rs`. */
 
-import { catalog, limits } from "./generated/rules";
+import { catalog, kindInfo } from "./catalog";
+import { limits } from "./generated/rules";
 import type { Cost, Event, Feat, Item, Kind, Recipe, Satchel, Slot, Tick } from "./generated/types";
-import { kindInfo } from "./island";
 import { type Flat, partedWith, subject } from "./view";
 
 export function recipeFor(kind: Kind): Recipe | undefined {

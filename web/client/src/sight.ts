@@ -1,3 +1,4 @@
+import { adoptCatalog } from "./catalog";
 import type { CellId, Committed, PeerId, Reply, Request, Scene, Version, Wait } from "./generated/types";
 import { applyToSatchel } from "./satchel";
 import { applyToView, flat, slotOf, subject } from "./view";
@@ -48,6 +49,7 @@ export class Sight {
         if (this.positions().some(([cell, seen]) => cell === reply.scene.cell && seen > reply.scene.version))
           return false;
         [this.scene, this.waiting, this.currentAt] = [reply.scene, null, Infinity];
+        adoptCatalog(reply.scene.view.catalog);
         break;
       case "waiting":
         this.waiting = reply.why;
@@ -75,6 +77,7 @@ export class Sight {
 
 function apply(scene: Scene, player: PeerId, committed: Committed): void {
   const [event, me] = [flat(committed.event), slotOf(scene.view, player)];
+  adoptCatalog(scene.view.catalog);
   if (me !== null) {
     applyToSatchel(scene.satchel, me, committed.tick, event);
     if (subject(event) === me) scene.last_action = Math.max(scene.last_action, committed.action ?? 0);

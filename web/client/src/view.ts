@@ -1,9 +1,10 @@
 /** How an event changes the public picture of a cell. Mirrors `crates/rules/src/view.rs`. */
 
+import { adoptCatalog, kindInfo } from "./catalog";
 import { limits } from "./generated/rules";
 import type { Event, Figure, Item, Offer, PeerId, Slot, Spot, Tick, View } from "./generated/types";
 import { changeHomestead, restock, setBuildings } from "./homestead";
-import { deplete, kindInfo, spotOf, walkerAt } from "./island";
+import { deplete, spotOf, walkerAt } from "./island";
 import { ashore } from "./shore";
 import { addDab, patchOf } from "./terrain";
 import { give } from "./works";
@@ -56,6 +57,8 @@ export function offerOf(view: View, slot: Slot, tick: Tick): Offer | null {
 /** Brings a view up to date with the cell's next event. What makes no sense in this view is passed over. */
 export function applyToView(view: View, tick: Tick, event: Flat<Event>): void {
   if ("rules" in event) view.rules = event.rules;
+  if (event.type === "patched") view.catalog = event.catalog;
+  adoptCatalog(view.catalog);
   const slot = subject(event);
   if (slot === null) return;
   const goal = change(view, slot, tick, event);
@@ -85,6 +88,7 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
       return;
     case "crafted":
     case "upgraded":
+    case "patched":
       return;
     case "built": {
       view.serial = event.building + 1;

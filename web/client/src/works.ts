@@ -1,7 +1,7 @@
 /** Buildings that grow by stages, and festivals. Mirrors `crates/rules/src/works.rs`. */
 
+import { designInfo } from "./catalog";
 import type { BuildingId, Festival, Item, Kind, Stage, Tick, View } from "./generated/types";
-import { designInfo } from "./island";
 
 export function festivalAt({ festival }: View, tick: Tick): Festival | null {
   return festival && tick < festival.ends ? festival : null;

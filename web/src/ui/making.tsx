@@ -46,7 +46,10 @@ interface Entry {
 function Book({ game, verb, entries }: Props & { verb: string; entries: Entry[] }) {
   const [shown, show] = useState(0);
   const items = game.attempts.freeItems();
-  const { name, about, cost } = entries[shown]!;
+  // A patch may withdraw the one that is shown.
+  const entry = entries[shown] ?? entries[0];
+  if (!entry) return null;
+  const { name, about, cost } = entry;
   return (
     <>
       <div class="book">

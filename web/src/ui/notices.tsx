@@ -16,6 +16,7 @@ const WAY_IN = "Each start has a new address: press Play in the launcher, or ope
 function waitingFor(why: Wait): string {
   if (why === "joining") return "Looking for your avatar among the islands…";
   if (why === "playing_elsewhere") return sentence(refusals.playing_elsewhere);
+  if (why === "too_old") return sentence(refusals.too_old);
   if (why === "two_histories")
     return "Your island has two histories, and one does not follow from the other. Restart your peer to play on.";
   if (why === "set_back")

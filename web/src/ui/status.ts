@@ -1,7 +1,8 @@
 /** The peer's account of itself, which the page asks for now and then, and what it says of absent friends. */
 
-import type { Cause, Client, Friend, Status } from "@driftmoor/client";
+import { type Cause, type Client, type Friend, refusals, type Status } from "@driftmoor/client";
 import { useEffect, useState } from "preact/hooks";
+import { sentence } from "../game/names";
 import { meet, nameOf, shortKey } from "../game/people";
 
 const ASK_EVERY_MS = 2000;
@@ -36,6 +37,8 @@ export function awaited(status: Status | undefined): string | undefined {
   const waiting = status?.waiting.find(({ stops_play }) => stops_play);
   if (!waiting) return;
   const { cause, needed, absent, thaw } = waiting;
+  if (cause === "too_old")
+    return `${sentence(refusals.too_old)} Get it from ${status?.in_force.download || "the world's founder."}`;
   if (needed === 0) return causes[cause] && `The island saves nothing: ${causes[cause]}. ${CHECK_UP}`;
   for (const { peer, name } of absent) if (name) meet({ player: peer, name });
   const friends = new Intl.ListFormat("en-GB", { type: needed === 1 ? "disjunction" : "conjunction" }).format(

@@ -93,7 +93,13 @@ fn together(seed: u64) -> (Vec<Player>, u64) {
             meet(&all);
             for (a, b) in (0..all.len()).flat_map(|a| (0..a).map(move |b| (a, b))) {
                 let (to, turn) = (Some(all[b].key), &mut Turn { sky: &mut sky, me: &mut all[a] });
-                let give = turn.satchel().pick(&vec![goods[a]; share], 0).unwrap().iter().map(|it| it.id).collect();
+                let give = turn
+                    .satchel()
+                    .pick(rules::Overrides::NONE, &vec![goods[a]; share], 0)
+                    .unwrap()
+                    .iter()
+                    .map(|it| it.id)
+                    .collect();
                 let Event::Offered { who: from, offer, .. } =
                     turn.act(Action::Offer { to, give, want: vec![goods[b]; share] })
                 else {

@@ -217,12 +217,12 @@ impl Turn<'_> {
         } else if let Some(maker) = Design::all().find(|design| design.info().yields == Some(wanted)) {
             self.build(maker);
         } else {
-            let garden = self.view().buildings.iter().find(|it| it.design.is_garden()).map(|it| it.id);
+            let garden = self.view().buildings.iter().find(|it| it.design.info().is_garden()).map(|it| it.id);
             let garden = garden.unwrap_or_else(|| self.build("garden".parse().unwrap()));
             let seed = Kind::all().find(|seed| seed.info().grows == Some(wanted)).unwrap();
             self.get(seed, 1);
             self.go(self.me.home);
-            let item = self.satchel().pick(&[seed], 0).unwrap()[0].id;
+            let item = self.satchel().pick(rules::Overrides::NONE, &[seed], 0).unwrap()[0].id;
             self.act(Action::Plant { garden, item });
         }
     }

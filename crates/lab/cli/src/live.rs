@@ -18,6 +18,9 @@ pub struct Live {
     /// The peer to run [default: the `driftmoor` beside this program]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
+    /// The peer that an `upgrade` event starts [default: the `driftmoor-next` beside this program]
+    #[arg(long, value_name = "FILE")]
+    next_binary: Option<PathBuf>,
     /// The peers' folders go under this one, and are removed afterwards [default: --out]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -54,9 +57,13 @@ impl Live {
     pub fn run(self) -> Result<bool> {
         let (scenario, setup) = self.play.prepare(Mode::Live)?;
         let out = &self.play.out;
-        let beside_us = || std::env::current_exe().map(|lab| lab.with_file_name("driftmoor"));
+        let beside_us = |name| move || std::env::current_exe().map(|lab| lab.with_file_name(name));
         let options = Options {
-            binary: self.binary.map_or_else(beside_us, Ok).context("cannot find `driftmoor`; name it with --binary")?,
+            binary: self
+                .binary
+                .map_or_else(beside_us("driftmoor"), Ok)
+                .context("cannot find `driftmoor`; name it with --binary")?,
+            next_binary: self.next_binary.map_or_else(beside_us("driftmoor-next"), Ok)?,
             data_dir: self.data_dir.unwrap_or_else(|| out.clone()),
             out: out.clone(),
             hosts: self.spread.as_ref().map_or(vec![Ipv4Addr::LOCALHOST], |spread| spread.hosts.clone()),

@@ -124,6 +124,12 @@ pub enum Happening {
         peer: PeerId,
         troubled: bool,
     },
+    /// This peer has the next release from its next start on.
+    Installed(PeerId),
+    /// Some peer has been given the order to switch to that release's rules.
+    Ordered {
+        rules: u16,
+    },
     /// Where the time of all sightings went.
     Explained(Breakdown),
     /// A cell's contents once the run has settled.
@@ -187,6 +193,7 @@ pub(crate) enum ClientFact {
     Events { cell: CellId, tick: Tick, events: Arc<[Committed]> },
     Marked { cell: CellId, stale: bool },
     Waiting,
+    ToldTooOld,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

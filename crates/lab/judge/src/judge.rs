@@ -293,6 +293,12 @@ impl Judge {
                 self.players.iter_mut().for_each(|player| player.excuses.end(at, Excuse::Cut(id)))
             }
             Happening::Line { peer, troubled } => self.players.entry(peer).excuses.set_line_trouble(at, troubled),
+            Happening::Installed(peer) => self.players.entry(peer).install(at),
+            Happening::Ordered { rules } => {
+                self.tally.ordered.get_or_insert((at, rules));
+                self.each_tally(|sum, tally| tally.ordered = sum.ordered);
+                self.players.iter_mut().for_each(|player| player.excuse_if_too_old(at, Excuse::Untold));
+            }
             // What is left of a frozen cell may lack anything.
             Happening::Audited(audit) if self.hosts.is_frozen(audit.cell) => {}
             // Until it has a coordinator again, none of its disks need know how much of its log is committed.

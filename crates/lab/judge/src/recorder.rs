@@ -72,6 +72,7 @@ impl Recorder {
             Reply::Look { tag, scene } => ClientFact::Shown { tag: *tag, scene: trimmed(scene) },
             Reply::Resumed { cell, version, .. } => ClientFact::Resumed(Position { cell: *cell, version: *version }),
             Reply::Stale { cell, why } => ClientFact::Marked { cell: *cell, stale: why.is_some() },
+            Reply::Waiting { why: api::Wait::TooOld } => ClientFact::ToldTooOld,
             Reply::Waiting { .. } => ClientFact::Waiting,
             _ => return,
         };

@@ -151,6 +151,8 @@ pub(crate) enum Count {
     VisitsPrompt,
     VisitsKeptWaiting,
     CellsWithoutOpenPeer,
+    AfterOrder,
+    UnderOldRules,
 }
 
 /// A level, of which the timeline keeps the highest in each step.
@@ -192,6 +194,7 @@ pub(crate) struct Laggard {
 pub(crate) struct Tally {
     pub timed: Range<At>,
     pub crowds: Crowds,
+    pub ordered: crate::player::Ordered,
     pub measures: Map<(Span, Measure), Histogram>,
     pub counts: Map<(Span, Count), u64>,
     pub gauges: Map<(Span, Gauge), u64>,
@@ -216,6 +219,7 @@ impl Tally {
         Self {
             timed,
             crowds,
+            ordered: None,
             measures,
             counts,
             gauges,
@@ -322,7 +326,7 @@ impl Tally {
 
     /// Moves all that `other` has found into this.
     pub fn absorb(&mut self, other: &mut Self) {
-        let empty = Self { crowds: other.crowds.clone(), ..Self::new(other.timed.clone()) };
+        let empty = Self { crowds: other.crowds.clone(), ordered: other.ordered, ..Self::new(other.timed.clone()) };
         let other = std::mem::replace(other, empty);
         for ((span, measure), histogram) in other.measures {
             self.histogram(span, measure).merge(&histogram);

@@ -41,6 +41,16 @@ pub async fn invite(folder: &Path) -> Option<Invite> {
     }
 }
 
+/// A peer that has only just started may not listen yet.
+pub async fn publish(folder: std::path::PathBuf, order: Request) {
+    for _ in 0..ATTEMPTS {
+        if let Ok(Some(_)) = timeout(PATIENCE, ask(&folder, &order)).await {
+            return;
+        }
+        sleep(BETWEEN_ATTEMPTS).await;
+    }
+}
+
 /// One cell to audit. If its contents are to be read, these are the chunks that were put there.
 pub struct Inquiry {
     pub cell: CellId,
@@ -72,6 +82,11 @@ fn inquiries(mut cells: Vec<CellId>, seed: u64, seeded: impl Fn(CellId) -> Vec<H
 pub async fn audit(inquiries: Vec<Inquiry>, venue: Arc<Venue>) -> Vec<(Time, Happening)> {
     let (clock, mut seats) = (venue.clock, venue.all_seats());
     seats.retain(|seat| seat.is_running());
+    // The others may be unable to read what they are sent.
+    let is_upgraded = |seat: &Arc<Seat>| venue.upgraded.read().contains(&seat.no);
+    if seats.iter().any(is_upgraded) {
+        seats.retain(is_upgraded);
+    }
     let most_at_once = (seats.len() * AUDITS_A_PEER).max(1);
     let auditors = Arc::new(Auditors { venue, seats, deadline: Instant::now() + AUDIT_TIME });
     let (mut asking, mut found) = (JoinSet::new(), Vec::new());

@@ -139,6 +139,10 @@ impl<'a> Conductor<'a> {
             Order::Gather { peer, crowd } => {
                 self.at(peer, |seat| seat.desk.play(|player, now, moves| player.gather(now, crowd, moves)));
             }
+            Order::Install(peer) => _ = venue.upgraded.write().insert(peer),
+            Order::Switch(peer) => self.at(peer, |seat| {
+                _ = venue.runtime.spawn(crate::ask::publish(seat.places.folder.clone(), population.order(0)))
+            }),
             Order::Cut(cut) => {
                 self.cuts.add(cut);
                 venue.network.set_cuts(&self.cuts);

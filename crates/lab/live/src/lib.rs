@@ -47,6 +47,8 @@ const TOLERABLE_FSYNC_MS: f64 = 25.0;
 pub struct Options {
     /// The `driftmoor` program.
     pub binary: PathBuf,
+    /// The one that an `upgrade` event starts.
+    pub next_binary: PathBuf,
     /// The peers' folders go in a directory under this one, which is removed afterwards.
     pub data_dir: PathBuf,
     /// The report's folder, which must exist.

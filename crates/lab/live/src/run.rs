@@ -55,8 +55,10 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     if options.hosts.len() > 1 {
         machines::check(scenario)?;
     }
-    let binary = &options.binary;
-    ensure!(binary.is_file(), "there is no {}. Build it with `cargo build --release`", binary.display());
+    let upgrades = scenario.events.iter().any(|event| matches!(event.kind, stage::scenario::Kind::Upgrade { .. }));
+    for binary in [&options.binary].into_iter().chain(upgrades.then_some(&options.next_binary)) {
+        ensure!(binary.is_file(), "there is no {}. Build it with `cargo build --release`", binary.display());
+    }
     let most_files = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
 
@@ -140,6 +142,8 @@ fn open_venue(
         network: Network::start(ports, population, clock),
         runtime: runtime.handle().clone(),
         binary: options.binary.clone(),
+        next_binary: options.next_binary.clone(),
+        upgraded: Default::default(),
         log: PeerLog::create(&options.peer_log())?,
         seats: Default::default(),
     });

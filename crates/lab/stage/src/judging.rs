@@ -54,7 +54,7 @@ pub fn happenings(order: &Order, now: Time, scenario: &Scenario, id: impl Fn(Pee
             let event = &scenario.events[*event];
             let stay = event.lasts.map_or(Duration::MAX, |lasts| lasts.0);
             let lasts = match event.kind {
-                Kind::Logoff { over, .. } | Kind::Login { over, .. } => over.0,
+                Kind::Logoff { over, .. } | Kind::Login { over, .. } | Kind::Upgrade { over, .. } => over.0,
                 Kind::Crowd { over, .. } | Kind::Scatter { over, .. } => over.0.saturating_add(stay),
                 _ => stay,
             };
@@ -77,6 +77,8 @@ pub fn happenings(order: &Order, now: Time, scenario: &Scenario, id: impl Fn(Pee
         Order::Condition { peer, conditions } => {
             vec![Happening::Line { peer: id(*peer), troubled: conditions.has_line_trouble() }]
         }
+        Order::Install(peer) => vec![Happening::Installed(id(*peer))],
+        Order::Switch(_) => vec![Happening::Ordered { rules: next::RULES.version }],
         Order::Mend(cut) => vec![Happening::Healed { id: cut.0 }],
         _ => Vec::new(),
     }
@@ -105,12 +107,12 @@ pub fn logged_audit(
     world: &wire::World,
     shelf: &[(peer::Key, wire::Bytes)],
 ) -> Option<((wire::Epoch, wire::Index), api::Audit)> {
-    let (end, audit) = peer::stored::logged_audit(&rules::Driftmoor, world, shelf)?;
-    Some((end, api::Driftmoor::audit(audit).ok()?))
+    let (end, audit) = peer::stored::logged_audit(&next::Next, world, shelf)?;
+    Some((end, next::Next::audit(audit).ok()?))
 }
 
 /// What a replica of one of Driftmoor's cells holds, and how far its log is known to be committed.
 pub fn audit(world: &wire::World, shelf: &[(peer::Key, wire::Bytes)]) -> Option<(wire::Index, api::Audit)> {
-    let (index, audit) = peer::stored::audit(&rules::Driftmoor, world, shelf)?;
-    Some((index, api::Driftmoor::audit(audit).ok()?))
+    let (index, audit) = peer::stored::audit(&next::Next, world, shelf)?;
+    Some((index, next::Next::audit(audit).ok()?))
 }

@@ -87,6 +87,12 @@ impl Population {
         &self.world
     }
 
+    /// What a peer is asked in an `order` event.
+    pub fn order(&self, tag: api::Tag) -> api::Request {
+        let order = wire::encode(&next::order(&self.identity(FOUNDER), self.world()));
+        api::Request::Publish { tag, order: wire::Data(order) }
+    }
+
     pub fn addresses(&self) -> &Addresses {
         &self.addresses
     }

@@ -100,6 +100,7 @@ pub fn draw(seed: u64) -> Scenario {
     }
     if seed % SMALL_WORLDS >= HABITS {
         Dice(dice::rng(seed, "swarm habits", &[])).add_habits(&mut scenario);
+        Dice(dice::rng(seed, "swarm releases", &[])).add_release(&mut scenario);
     }
     Dice(dice::rng(seed, "swarm routers", &[])).install_routers(&mut scenario);
     scenario.events.sort_by_key(|event| event.at);
@@ -243,6 +244,22 @@ impl Dice {
         }
         if self.0.u8(..3) == 0 {
             self.quit_together(scenario);
+        }
+    }
+
+    /// In one world in three, the next release comes among the faults, and is mostly ordered, even when too few have it.
+    fn add_release(&mut self, scenario: &mut Scenario) {
+        if self.0.u8(..3) > 0 {
+            return;
+        }
+        let faults = Vec::from_iter(scenario.events.iter().map(|event| event.at.0));
+        let who = Who { of: Pool::Peers, cell: None, amount: Amount::Share(self.one_of(&[0.3, 0.6, 0.8, 0.9, 1.0])) };
+        let kind = Kind::Upgrade { who, over: self.span(1_000..=40_000) };
+        let (at, lasts) = (self.span(100..=20_000), Some(self.span(100..=5_000)));
+        scenario.events.push(Event { at, lasts, every: None, until: None, kind });
+        if self.0.u8(..5) > 0 {
+            let at = Span(self.one_of(&faults).saturating_sub(self.span(10..=3_000).0));
+            scenario.events.push(Event { at, lasts: None, every: None, until: None, kind: Kind::Order });
         }
     }
 

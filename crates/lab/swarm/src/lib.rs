@@ -9,6 +9,7 @@
 
 mod blows;
 mod draw;
+mod laggards;
 mod open_peer;
 mod shrink;
 mod shut_out;

@@ -17,9 +17,9 @@ use stage::{PeerNo, Scenario, judging};
 use wire::{CellId, Planted};
 
 use crate::blows::Blows;
-use crate::open_peer;
 use crate::truth::{self, Watch};
 use crate::waiver::{Excuse, Waiver, cells, serving};
+use crate::{laggards, open_peer};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// After the scenario's own settling, every group must be whole and every player in play within this many seconds.
@@ -148,8 +148,10 @@ fn was_reached(report: &Report, path: Rare) -> bool {
 
 /// Demands that every group becomes whole and every player can act, but for those that the waiver names.
 pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
+    laggards::update_unless_spared(sim);
     let running: Vec<_> = welcome(sim).collect();
-    let mut players: Vec<_> = sim.players().filter(|peer| sim.is_running(*peer)).collect();
+    let mut players: Vec<_> =
+        sim.players().filter(|peer| sim.is_running(*peer) && !laggards::is_too_old(sim, *peer)).collect();
     // It lost its disk while nobody was there to invite it again.
     let is_uninvited =
         |peer: &PeerNo| blows.took_disk_of(*peer) && sim.lineage(*peer).is_none() && sim.invite_of(*peer).is_none();
@@ -181,9 +183,11 @@ pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), Strin
     (waiver, recovered.map_err(|why| why + &routers(sim)))
 }
 
-/// The running peers, but for those that were turned away.
+/// The running peers, but for those that were turned away or are too old.
 fn welcome(sim: &Sim) -> impl Iterator<Item = PeerNo> {
-    sim.peers().filter(|peer| sim.is_running(*peer) && !sim.population().is_turned_away(*peer))
+    sim.peers().filter(|peer| {
+        sim.is_running(*peer) && !sim.population().is_turned_away(*peer) && !laggards::is_too_old(sim, *peer)
+    })
 }
 
 fn are_kept_out(sim: &Sim) -> Result<(), String> {

@@ -5,7 +5,7 @@
 //! - **The world.** What each side signs is not the TLS transcript but its hash, keyed by the world's secret. Only a
 //!   holder of both the key and the secret can make that signature, and it is good for this one connection. A dial's
 //!   first connection id also carries a tag from the secret, so that a stranger costs no signature and gets no answer.
-//! - **The release.** The application protocol names the wire version and the rules.
+//! - **The release.** The application protocol names the oldest wire version and rules that the program still has.
 
 use std::fmt;
 use std::sync::Arc;

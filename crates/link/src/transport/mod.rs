@@ -58,7 +58,8 @@ use session::{Handshake, Load, Session, Stage};
 use smallvec::{SmallVec, smallvec};
 use tokens::Tokens;
 use wire::{
-    Admission, Blob, Contact, Identity, Lane, Malformed, Map, Packet, PeerId, RulesId, Set, Time, WIRE_VERSION, World,
+    Admission, Blob, Contact, Identity, Lane, Malformed, Map, OLDEST_WIRE_VERSION, Packet, PeerId, RulesId, Set, Time,
+    World,
 };
 pub use world_filter::WorldFilter;
 
@@ -167,7 +168,7 @@ pub struct Transport {
 impl Transport {
     /// `entropy` must differ from boot to boot.
     pub fn new(identity: &Identity, world: &World, rules: RulesId, entropy: u64, pace: Pace) -> Self {
-        let release = format!("driftmoor/{WIRE_VERSION}/{rules}");
+        let release = format!("driftmoor/{OLDEST_WIRE_VERSION}/{rules}");
         let mut credentials = Credentials::new(identity, world, entropy);
         let endpoint = Box::new(QuinnEndpoint::new(&mut credentials, &release));
         Self {

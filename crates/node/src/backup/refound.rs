@@ -144,6 +144,7 @@ impl Refounding {
             store.seed(chunk.hash, &contents).with_context(unwritable)?;
         }
         os::sync_tree(folder).with_context(unwritable)?;
+        records.extend(self.new.order(identity).as_ref().map(peer::genesis::order_record));
         records.extend(self.inherited.iter().flatten().cloned());
         write_log(folder, identity, profile, records, marks)?;
 

@@ -4,6 +4,7 @@ mod doctor;
 mod invitations;
 pub mod key;
 mod names;
+mod orders;
 mod plain;
 pub mod reader;
 pub mod silence;
@@ -133,6 +134,8 @@ enum Command<P: Play> {
     Page,
     #[command(flatten)]
     Invitations(invitations::Command),
+    #[command(flatten)]
+    Orders(orders::Command),
     /// Show how this peer is doing, and what it hosts
     Status {
         /// Print one JSON object
@@ -225,6 +228,7 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         Command::Follow { world, options } => succession::follow(app, &dir, world.as_deref(), options).await?,
         Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
         Command::Invitations(command) => print(&command.run::<P>(&dir).await?),
+        Command::Orders(command) => print(&command.run(&dir).await?),
         Command::Status { json } => {
             let status = Client::in_folder(&dir).await?.status().await?;
             let words = || status::describe(&status, silence::Silence::of(&status, &dir, app.game), &Reader::of(&dir));

@@ -83,6 +83,13 @@ fn explain(cause: Cause, status: &Status, reader: &Reader) -> Option<String> {
             reader.refound()
         ),
         Cause::NotAdmitted => format!("this player has no place in the world. To get one, {}.", reader.rejoin()),
+        Cause::TooOld => {
+            let source = match status.in_force.download.as_str() {
+                "" => "Ask the world's founder for it.".into(),
+                place => format!("Get it from {}", super::text::plain(place)),
+            };
+            format!("{}. {source}", protocol::Refusal::TooOld)
+        }
         Cause::PlayingElsewhere => {
             format!("this key has logged in elsewhere. To play here, quit there, and {restart}.")
         }

@@ -16,6 +16,7 @@ mod last_release;
 mod limits;
 mod namesakes;
 mod pasting;
+mod patches;
 mod players;
 mod releases;
 mod restores;

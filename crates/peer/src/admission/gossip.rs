@@ -62,9 +62,7 @@ impl Gossip {
         self.comparing.retain(|_, debt| net.now < debt.0);
         let Some(digest) = net.lineages.expulsions.digest().filter(|_| net.now >= self.compare_at) else { return };
         self.compare_at = net.now + COMPARE_EVERY;
-        let known = net.lineages.known().map(|lineage| lineage.peer());
-        let warm: Vec<_> = known.filter(|&peer| net.links.is_warm(net.now, peer)).collect();
-        if let Some(contact) = net.rng.choice(warm).and_then(|peer| net.links.contact(peer)) {
+        if let Some(contact) = net.any_warm_acquaintance() {
             send(net, &contact, AdmissionTalk::Digest(Some(digest)));
         }
     }

@@ -6,11 +6,15 @@ use std::time::Duration;
 use game::{Arrival, Effects, Game, Loss};
 use group::records::Stored;
 use group::{Configuration, LogSnapshot};
-use wire::{Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, PlayerId, Secrets, Tick, Version, World};
+use wire::{
+    Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, Order, PlayerId, Secrets, Tick, Version, World,
+};
 
 use super::survey::{Newest, Survey, latest};
 use crate::Key;
-use crate::cell::{Clocks, Instance, Invites, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, tree};
+use crate::cell::{
+    Clocks, Instance, Invites, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, ordered_rules, tree,
+};
 
 /// A world that has yet to be given to its founder.
 pub struct NewWorld {
@@ -27,6 +31,8 @@ pub struct NewWorld {
     pub(super) cells: BTreeMap<CellId, State>,
     /// How many events of each old cell it has.
     pub(crate) versions: BTreeMap<CellId, Version>,
+    /// The latest that any of the old cells had taken.
+    order: Option<Order>,
     /// Those of the old world.
     invites: BTreeMap<CellId, Invites>,
     /// The chunks that need not be looked for, since the snapshots' entries had them.
@@ -58,6 +64,8 @@ pub struct Losses {
 struct Cells {
     rules: &'static dyn Game,
     world: World,
+    /// All are brought up to it, so that any avatar can be put in any of them.
+    order: Option<Order>,
     games: BTreeMap<CellId, Instance>,
     effects: Effects,
 }
@@ -66,16 +74,25 @@ struct Cells {
 struct Body {
     player: PlayerId,
     avatar: Bytes,
+    rules: u16,
     at: Whereabouts,
 }
 
 impl Body {
-    fn of(Traveller { player, avatar, session, .. }: &Traveller, to: CellId) -> Self {
-        Self { player: *player, avatar: avatar.clone(), at: Whereabouts { cell: to, crossings: session.crossings } }
+    fn of(Traveller { player, avatar, session, landing, .. }: &Traveller, to: CellId) -> Self {
+        Self {
+            player: *player,
+            avatar: avatar.clone(),
+            rules: landing.rules,
+            at: Whereabouts { cell: to, crossings: session.crossings },
+        }
     }
 
     fn enter(&self, game: &mut Instance, effects: &mut Effects) -> Result<(), Malformed> {
-        game.arrive(Arrival { player: self.player, avatar: &self.avatar, from: self.at.cell, beside: None }, effects)
+        game.arrive(
+            Arrival { player: self.player, avatar: &self.avatar, rules: self.rules, from: self.at.cell, beside: None },
+            effects,
+        )
     }
 }
 
@@ -105,19 +122,23 @@ impl Survey {
                 (if is_taken { &mut strays } else { &mut travellers }).push(Body::of(traveller, *to));
             }
         }
+        let orders = chosen.values().chain(&older).filter_map(State::order);
+        let order = orders.max_by_key(|order| order.rank()).filter(|order| order.is_genuine(&self.world)).cloned();
         // One that cannot be read counts as missing.
         let is_readable = |body: &Body| {
-            body.enter(&mut Instance::create(rules, &world, body.at.cell), &mut Effects::default()).is_ok()
+            body.enter(&mut untouched(rules, &world, order.as_ref(), body.at.cell), &mut Effects::default()).is_ok()
         };
         travellers.retain(is_readable);
         let travellers = keep_later(&mut places, travellers);
-        let mut cells = Cells { rules, world, games: BTreeMap::new(), effects: Effects::default() };
+        let mut cells =
+            Cells { rules, world, order: order.clone(), games: BTreeMap::new(), effects: Effects::default() };
         let (mut versions, mut invites) = (BTreeMap::new(), BTreeMap::new());
         for (cell, mut state) in chosen {
             for (player, _) in state.residents().filter(|(player, at)| places[player] != *at).collect::<Vec<_>>() {
                 state.game.depart(player, cell, &mut cells.effects);
                 doubled_avatars.extend(Some(player).filter(|_| shows_a_loss && !outdated.contains(&cell)));
             }
+            order.iter().for_each(|order| state.game.switch(order, &mut cells.effects));
             cells.games.insert(cell, state.game);
             versions.insert(cell, state.version);
             invites.insert(cell, state.invites);
@@ -169,7 +190,8 @@ impl Survey {
         let avatars = places.into_iter().map(|(player, at)| (player, at.cell)).collect();
         NewWorld {
             world,
-            cells: with_records(&world, games, &avatars),
+            cells: with_records(&world, order.as_ref(), games, &avatars),
+            order,
             avatars,
             losses,
             follows_a_loss: shows_a_loss,
@@ -205,10 +227,12 @@ fn keep_later(places: &mut BTreeMap<PlayerId, Whereabouts>, mut bodies: Vec<Body
 /// Gives each cell the platform's records afresh: no transfer is under way, and nobody has logged in.
 fn with_records(
     world: &World,
+    order: Option<&Order>,
     games: BTreeMap<CellId, Instance>,
     avatars: &BTreeMap<PlayerId, CellId>,
 ) -> BTreeMap<CellId, State> {
     let mut cells: BTreeMap<_, _> = games.into_iter().map(|(cell, game)| (cell, State::new(game))).collect();
+    cells.values_mut().for_each(|state| state.inherit_order(order.cloned()));
     for (&player, &cell) in avatars {
         cells.entry(cell).and_modify(|it| it.issue_token(player, SessionRecord::new(Login::default(), NOWHERE)));
         let home = cells.entry(tree::home_of(world, player));
@@ -220,9 +244,16 @@ fn with_records(
     cells
 }
 
+fn untouched(rules: &'static dyn Game, world: &World, order: Option<&Order>, cell: CellId) -> Instance {
+    let mut game = Instance::create(rules, world, cell);
+    order.inspect(|order| game.switch(order, &mut Effects::default()));
+    game
+}
+
 impl Cells {
     fn get(&mut self, cell: CellId) -> (&mut Instance, &mut Effects) {
-        let game = self.games.entry(cell).or_insert_with(|| Instance::create(self.rules, &self.world, cell));
+        let game =
+            self.games.entry(cell).or_insert_with(|| untouched(self.rules, &self.world, self.order.as_ref(), cell));
         (game, &mut self.effects)
     }
 
@@ -234,7 +265,12 @@ impl Cells {
     fn bodies_in(&mut self, mut state: State) -> Vec<Body> {
         let mut bodies = Vec::new();
         for (player, at) in state.residents().collect::<Vec<_>>() {
-            bodies.push(Body { player, avatar: state.game.depart(player, at.cell, &mut self.effects), at });
+            bodies.push(Body {
+                player,
+                rules: state.ordered_rules(),
+                avatar: state.game.depart(player, at.cell, &mut self.effects),
+                at,
+            });
         }
         bodies.extend(state.border.outbound.values().map(|(to, traveller)| Body::of(traveller, *to)));
         bodies
@@ -242,11 +278,16 @@ impl Cells {
 
     /// Takes all that it carries from an avatar, in a cell that is then thrown away.
     fn empty(&mut self, body @ Body { player, at, .. }: Body) -> Body {
-        let mut game = Instance::create(self.rules, &self.world, at.cell);
+        let mut game = untouched(self.rules, &self.world, self.order.as_ref(), at.cell);
         body.enter(&mut game, &mut self.effects).expect("it has been read before");
         game.set_present(player, false, &mut self.effects);
         game.salvage(&self.world, Loss { movables: true, chunks: &[] });
-        Body { player, avatar: game.depart(player, at.cell, &mut self.effects), at }
+        Body {
+            player,
+            rules: ordered_rules(self.rules, self.order.as_ref()),
+            avatar: game.depart(player, at.cell, &mut self.effects),
+            at,
+        }
     }
 }
 
@@ -282,6 +323,16 @@ impl NewWorld {
     /// The contents of a chunk, if it is one that the snapshots had in themselves.
     pub fn chunk(&self, hash: Hash) -> Option<Bytes> {
         self.stored.get(&hash).cloned()
+    }
+
+    /// The old world's last order. It holds by itself where that world's lineages do, and is otherwise signed anew.
+    pub fn order(&self, founder: &wire::Identity) -> Option<Order> {
+        let mut order = self.order.clone()?;
+        if order.is_genuine(&self.world) {
+            return Some(order);
+        }
+        order.terms.charter.deputies.clear();
+        Order::sign(founder, &self.world, None, order.terms)
     }
 
     /// The records of a founder who is the one voter of every cell, and the chunks that go with them.

@@ -6,9 +6,9 @@ use protocol::{Committed, Outcome, Refusal};
 use wire::{ActionId, Bug, CellId, Contact, Malformed, Planted, PlayerId, Signature, World};
 
 use super::{
-    Applied, Child, Command, Delivery, Departure, Fact, FencingToken, Instance, Login, Proposal, Recall, Receipt,
-    RequestKey, SIGNED_ACTION, SessionRecord, Setting, Start, State, Traveller, Whereabouts, lodging, signed_form,
-    tree,
+    Applied, Child, Command, Delivery, Departure, Fact, FencingToken, Instance, Landing, Login, Proposal, Recall,
+    Receipt, RequestKey, SIGNED_ACTION, SessionRecord, Setting, Start, State, Traveller, Whereabouts, lodging,
+    signed_form, tree,
 };
 
 impl State {
@@ -21,6 +21,9 @@ impl State {
         out: &mut Applied,
     ) -> Result<(), Malformed> {
         let Some(Proposal { tick, commands }) = Proposal::of(self.game.rules(), entry)? else { return Ok(()) };
+        if commands.iter().any(|command| self.is_beyond(world, command)) {
+            return Err(Malformed);
+        }
         let setting = &mut Setting { world, planted, epoch: entry.epoch, out };
         self.game.set_era(Era::of(entry.epoch));
         self.play(setting, None, |game, effects| game.advance(tick, effects));
@@ -124,13 +127,14 @@ impl State {
                 setting.out.facts.push(Fact::Thaw(ward));
             }
             Command::Upgrade(next) => self.play(setting, None, |game, effects| game.upgrade(next, effects)),
+            Command::Switch(order) => self.switch(setting, *order),
             Command::Invites(change) => self.invites.apply(change),
             Command::InvitesOfFormat16(change) => self.invites.apply_as_format_16(change),
         }
     }
 
     /// Runs a step of the game, and numbers its events. The last of them answers `action`.
-    fn play<T>(
+    pub(super) fn play<T>(
         &mut self,
         setting: &mut Setting,
         action: Option<ActionId>,
@@ -186,7 +190,7 @@ impl State {
     ) -> Option<Outcome> {
         let signed = |signature| player.signed(SIGNED_ACTION, &signed_form(setting.world, id, action), &signature);
         let intent = self.game.rules().inspect(action).ok()?;
-        if intent.signed && !signature.is_some_and(signed) {
+        if intent.since > self.ordered_rules() || intent.signed && !signature.is_some_and(signed) {
             return None;
         }
         let result = match intent.way {
@@ -237,17 +241,21 @@ impl State {
         if !self.note_at_home(player, trail) {
             self.border.trails.insert(player, trail);
         }
-        let number = self.border.send(to, Traveller { player, avatar, session, beside: None, epoch: setting.epoch });
+        let landing = Landing { beside: None, rules: self.ordered_rules() };
+        let number = self.border.send(to, Traveller { player, avatar, session, landing, epoch: setting.epoch });
         setting.out.facts.push(Fact::Departed { player, number });
         Some(())
     }
 
     fn admit(&mut self, setting: &mut Setting, from: CellId, traveller: Traveller) -> Result<(), Malformed> {
-        let Traveller { player, avatar, mut session, beside, .. } = traveller;
+        let Traveller { player, avatar, mut session, landing: Landing { beside, rules }, .. } = traveller;
+        if rules > self.ordered_rules() {
+            return Err(Malformed);
+        }
         // After a loss it may meet a copy of itself, which its home may name.
         session.crossings = session.crossings.max(self.session(player).map_or(0, |(_, copy)| copy.crossings));
         self.play(setting, None, |game, effects| {
-            game.arrive(Arrival { player, avatar: &avatar, from, beside }, effects)
+            game.arrive(Arrival { player, avatar: &avatar, rules, from, beside }, effects)
         })?;
         self.border.end_journey(player);
         self.note_at_home(player, Whereabouts { cell: self.id(), crossings: session.crossings });
@@ -303,7 +311,8 @@ impl State {
     ) {
         let avatar = self.game.rules().avatar(player.id, &start.name);
         let session = SessionRecord { via: player.via, crossings, ..SessionRecord::new(login, player.addr) };
-        let traveller = Traveller { player: player.id, avatar, session, beside: start.beside, epoch: setting.epoch };
+        let landing = Landing { beside: start.beside, rules: 0 };
+        let traveller = Traveller { player: player.id, avatar, session, landing, epoch: setting.epoch };
         if start.cell == self.id() {
             self.admit(setting, start.cell, traveller).expect("a game reads the avatars that it makes");
             self.make_room(setting);

@@ -54,7 +54,7 @@ pub(crate) struct Traveller {
     pub player: PlayerId,
     pub avatar: Bytes,
     pub session: SessionRecord,
-    pub beside: Option<PlayerId>,
+    pub landing: super::Landing,
     /// Of the entry in which it departed.
     pub epoch: Epoch,
 }
@@ -197,7 +197,7 @@ mod tests {
     fn deliver(border: &mut Border, number: u64, floor: u64, epoch: u64, player: u8) -> Receipt {
         let (number, epoch, player) = (TransferNumber(number), Epoch(epoch), wire::PeerId([player; 32]));
         let session = SessionRecord::new(Default::default(), crate::cell::NOWHERE);
-        let traveller = Traveller { player, avatar: Bytes::new(), session, beside: None, epoch };
+        let traveller = Traveller { player, avatar: Bytes::new(), session, landing: Default::default(), epoch };
         let receipt = border.receipt(FROM, number, &traveller);
         if receipt == Receipt::New {
             border.take(FROM, Departure { number, epoch }, player, TransferNumber(floor));

@@ -26,11 +26,8 @@ impl Proposal {
             _ => return Ok(None),
         };
         for command in &proposal.commands {
-            match command {
-                Command::Act { action, .. } | Command::Depart { action, .. } => _ = rules.inspect(action)?,
-                // To pass over it would be to apply later entries by the wrong rules.
-                Command::Upgrade(next) => rules.opens(*next).map_err(|_| Malformed)?,
-                _ => {}
+            if let Command::Act { action, .. } | Command::Depart { action, .. } = command {
+                rules.inspect(action)?;
             }
         }
         Ok(Some(proposal))
@@ -105,10 +102,12 @@ pub(crate) enum Command {
     Adopt(CellId),
     /// This copy of the avatar is the one that is played in this era.
     Date(PlayerId, Era),
-    /// The cell goes on under these rules, if they are the next after its own.
+    /// The cell goes on under these rules, if they are the next after its own and need no order.
     Upgrade(wire::RulesId),
     /// At the home of an invite's maker.
     Invites(InviteChange),
+    /// The cell goes on under this order, if that is genuine and outranks its last.
+    Switch(Box<wire::Order>),
 }
 
 /// How a new avatar begins.

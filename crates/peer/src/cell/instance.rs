@@ -80,9 +80,18 @@ impl Instance {
     }
 
     pub(super) fn upgrade(&mut self, next: RulesId, out: &mut Effects) {
-        if self.cell.next_rules() == Some(next) {
-            self.cell.upgrade(out);
+        if self.cell.next_rules() == Some(next) && next.version <= self.rules.base().version {
+            self.cell.upgrade(self.tick, out);
         }
+    }
+
+    pub fn switch(&mut self, order: &wire::Order, out: &mut Effects) {
+        for _ in self.rules.earlier() {
+            if self.cell.next_rules().is_some_and(|next| next.version <= order.rules().version) {
+                self.cell.upgrade(self.tick, out);
+            }
+        }
+        self.cell.set_tables(&order.terms.tables, out);
     }
 
     pub(super) fn advance(&mut self, to: Tick, out: &mut Effects) {

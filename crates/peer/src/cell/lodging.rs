@@ -78,7 +78,7 @@ mod tests {
         let (claims, digests) = (vec![(far, 1u64 << 32, [0u8; 4]); MAX_CLAIMS], vec![[0u8; 4]; MAX_REMEMBERED]);
         let past = (claims, &digests, u32::MAX, &digests);
         let avatar = wire::encode(&("a".repeat(MAX_NAME), rules::Satchel { items, ..Default::default() }, past));
-        Traveller { player, avatar, session, beside: None, epoch: Epoch(1) }
+        Traveller { player, avatar, session, landing: Default::default(), epoch: Epoch(1) }
     }
 
     /// The avatar arrives, and its player goes offline.

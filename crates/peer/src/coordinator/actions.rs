@@ -34,7 +34,6 @@ impl Coordinator {
                 net.rare(cell, Rare::RetryAnsweredFromRecord);
                 return net.answer(&player, cell, Answer::Outcome(key, outcome));
             }
-            Recall::New if action.as_ref().is_some_and(|action| desk.env.game.inspect(action).is_err()) => return,
             Recall::New => {}
         }
 
@@ -49,10 +48,11 @@ impl Coordinator {
         if undecided.len() >= allowance {
             return net.answer(&player, cell, Answer::Overloaded(key));
         }
-        let Some(action) = action else {
+        let why = if action.is_some() { Refusal::TooNew } else { Refusal::LeftTheCell };
+        let Some(action) = action.filter(|action| desk.state.has_rules_for(action)) else {
             // Another copy may be on its way, so only the log can say that none will be saved.
             self.undecided.entry(token).or_default().push(key);
-            return self.submit(net.now, Command::Abort { token, key, why: Refusal::LeftTheCell });
+            return self.submit(net.now, Command::Abort { token, key, why });
         };
         if let Some(Ok(to)) = desk.state.game.destination(player.id, &action) {
             return self.begin_crossing(desk, player, token, key, action, to);

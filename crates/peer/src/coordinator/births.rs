@@ -80,9 +80,7 @@ impl Call {
 }
 
 fn may_host(net: &Net, peer: PeerId) -> bool {
-    net.standing(peer) != Standing::Down
-        && net.vitals(peer).condition != Condition::Leaving
-        && !net.lineages.is_expelled(peer)
+    net.standing(peer) != Standing::Down && net.vitals(peer).condition != Condition::Leaving && !net.is_unfit(peer)
 }
 
 /// Those who could found the cell, the best first, given who has answered its lookup. `None` if that cannot be the whole

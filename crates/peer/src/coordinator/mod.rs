@@ -14,6 +14,7 @@ mod invites;
 mod outbox;
 mod proposals;
 mod sessions;
+mod switch;
 mod thaw;
 mod transfers;
 mod tree;
@@ -89,6 +90,7 @@ pub(crate) struct Coordinator {
     budget: Budget,
     /// The tick of the last proposal.
     stamped: Tick,
+    proposed_order: wire::Rank,
     /// Session requests, reservations and arrivals that are queued or proposed, so that their repeats are not.
     under_way: Set<Repeatable>,
     /// The same for actions.
@@ -115,6 +117,7 @@ impl Coordinator {
             propose_by: Time::NEVER,
             budget: Budget::new(now),
             stamped: desk.state.game.tick(),
+            proposed_order: Default::default(),
             under_way: Set::default(),
             undecided: Map::default(),
             crossings: Map::default(),

@@ -74,9 +74,7 @@ impl Coordinator {
             fits
         };
         let count = self.queue.iter().take_while(fits).count();
-        // It heads every entry until it is applied, so that nothing new is done under earlier rules.
-        let upgrade = desk.state.game.cell().next_rules().map(Command::Upgrade);
-        let commands = upgrade.into_iter().chain(self.queue.drain(..count)).collect();
+        let commands = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
         let proposal = Proposal { tick: desk.clock.tick_at(now), commands };
         let data = encode(&proposal);
 
@@ -86,6 +84,9 @@ impl Coordinator {
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 
         let index = desk.group.propose(data);
+        if let (Some(_), Some(Command::Switch(order))) = (index, proposal.commands.first()) {
+            self.proposed_order = order.rank();
+        }
         for (.., awaited) in &mut self.questions {
             if let Awaited::Commands(ahead) = *awaited {
                 let left = ahead.saturating_sub(count);

@@ -80,7 +80,12 @@ impl Coordinator {
         self.send_to_cell(
             desk,
             crossing.to,
-            CellMessage::Offer { player: crossing.player, id: crossing.key.id, vitals },
+            CellMessage::Offer {
+                player: crossing.player,
+                id: crossing.key.id,
+                vitals,
+                rules: desk.state.ordered_rules(),
+            },
         );
         // Without this the player would have to ask around before believing the destination's session reply.
         if let Some(hint) = desk.env.routes.vouched(desk.env.net.now, crossing.to) {
@@ -141,7 +146,9 @@ impl Coordinator {
                     crossing.offer_at = crossing.offer_at.max(now + Duration::from_millis(wait_ms.into()));
                 }
             }
-            CellMessage::Offer { player, id, vitals } => {
+            // The source can still abort, which is better than an avatar that waits between two cells.
+            CellMessage::Offer { rules, .. } if !self.will_have(desk, rules) => {}
+            CellMessage::Offer { player, id, vitals, .. } => {
                 // The view, the attachment and both handshakes then overlap the commits that follow.
                 if !self.audience.is_enrolled(player.id) {
                     self.enrol(desk, player, vitals, None);

@@ -8,6 +8,7 @@ mod comparison;
 mod copies;
 mod feed;
 mod names;
+mod order;
 mod poll;
 mod request;
 mod route;
@@ -27,6 +28,7 @@ pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
 pub(crate) use self::feed::{FeedTalk, SealedBatch};
 pub(crate) use self::names::kinds;
+pub(crate) use self::order::OrderTalk;
 pub(crate) use self::poll::{Known, PollTalk};
 pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
 pub(crate) use self::route::{Footing, Hint, RouteTalk, Stall};
@@ -66,6 +68,7 @@ pub(crate) enum Message {
     Admission(AdmissionTalk),
     Copies(CopyTalk),
     Successor(SuccessorTalk),
+    Order(OrderTalk),
 }
 
 /// What a sender must have shown for its message to count.
@@ -93,7 +96,7 @@ impl Message {
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn needs(&self) -> Needs {
         match self {
-            Self::Overlay(_) | Self::Providers(Some(_)) | Self::Successor(_) => Needs::Nothing,
+            Self::Overlay(_) | Self::Providers(Some(_)) | Self::Successor(_) | Self::Order(_) => Needs::Nothing,
             // Silence would tell an old folder that it is current, and the answer is only a number.
             Self::Poll(_, PollTalk::Ask(_)) => Needs::Nothing,
             Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
@@ -169,7 +172,7 @@ impl Message {
                 None
             }
             Self::Poll(..) | Self::Friends { .. } | Self::HostName(_) | Self::Providers(_) | Self::Admission(_) => None,
-            Self::Copies(_) | Self::Successor(_) => None,
+            Self::Copies(_) | Self::Successor(_) | Self::Order(_) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }

@@ -16,6 +16,7 @@ pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
 
 /// To a cell's coordinator. Any other peer answers with what it knows of the group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "requests are encoded or obeyed at once, and boxed where they wait")]
 pub(crate) enum CellRequest {
     /// Log in, or show that a view is current. `asked` comes back in the session reply.
     Enter(Box<Entrance>),
@@ -102,6 +103,8 @@ pub(crate) enum CellMessage {
         player: Contact,
         id: ActionId,
         vitals: Vitals,
+        /// Those that the avatar is under.
+        rules: u16,
     },
     Reserved {
         player: PlayerId,

@@ -4,6 +4,7 @@ mod backlog;
 mod census;
 mod domains;
 mod goodbye;
+mod orders;
 mod providers;
 mod rendezvous;
 mod slowness;
@@ -20,6 +21,7 @@ use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, R
 pub(crate) use self::backlog::Backlog;
 pub(crate) use self::census::Census;
 pub(crate) use self::goodbye::Goodbye;
+pub(crate) use self::orders::Orders;
 pub(crate) use self::providers::Providers;
 pub(crate) use self::rendezvous::RendezvousPeers;
 pub(crate) use self::slowness::STALL;
@@ -38,8 +40,8 @@ const BACKED_UP: Duration = Duration::from_millis(80);
 /// A peer that is cut off from a big world remembers far more contacts than this.
 const FEW_REMEMBERED: usize = 32;
 
-/// More than any line costs, so that an expelled voter coordinates only while no other can.
-pub(crate) const EXPELLED_COST: u32 = u32::MAX / 2;
+/// More than any line costs, so that a voter that is expelled or too old coordinates only while no other can.
+pub(crate) const UNFIT_COST: u32 = u32::MAX / 2;
 
 /// News from one part of the peer for the others.
 #[derive(Debug)]
@@ -54,6 +56,8 @@ pub(crate) enum Signal {
     /// A chunk that is held in memory was asked for.
     ChunkRead(Hash, Blob),
     ChunkLost(Hash),
+    /// There is a new order.
+    Ordered,
     /// A part of this cell's deposited snapshot has been read.
     SnapshotRead(CellId, Hash, Blob),
 }
@@ -91,6 +95,9 @@ pub(crate) struct Net {
     pub backlog: Backlog,
     pub census: Census,
     pub lineages: Lineages,
+    pub orders: Orders,
+    /// See [`game::Game::later_fields`].
+    pub later_fields: &'static [u8],
     /// Once this peer has been asked to quit.
     pub goodbye: Option<Goodbye>,
     pub quests: Map<LookupId, Quest>,
@@ -113,7 +120,10 @@ impl Net {
         if to.id == self.me.id {
             return self.signals.push_back(Signal::Own(Box::new(message), body));
         }
-        let head = encode(&message);
+        let mut head = encode(&message);
+        if !self.later_fields.is_empty() && matches!(message, Message::Request(..)) {
+            head = [&head, self.later_fields].concat().into();
+        }
         let longest = if matches!(message, Message::Group(..)) { LONGEST_FOR_GROUP } else { LONGEST_PROMPT };
         let class = if head.len() + body.len() > longest { class.max(Class::View) } else { class };
         // Among a few, everybody has a place for us in its table, and would only ask.
@@ -334,7 +344,7 @@ fn class_of(message: &Message) -> Class {
         // A peer that can bear nothing else can still play.
         Message::Request(_, CellRequest::Act { .. } | CellRequest::Enter(_) | CellRequest::Stay) => Class::Vote,
         Message::Group(..) | Message::Request(_, CellRequest::FromCell { .. }) => Class::Commit,
-        Message::Copies(_) | Message::Successor(_) => Class::Lookup,
+        Message::Copies(_) | Message::Successor(_) | Message::Order(_) => Class::Lookup,
         Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,
@@ -405,7 +415,7 @@ impl Liveness for Peers<'_> {
     }
 
     fn cost(&self, peer: PeerId) -> u32 {
-        if self.net.lineages.is_expelled(peer) { EXPELLED_COST } else { self.cost_of(self.net.vitals(peer)) }
+        if self.net.is_unfit(peer) { UNFIT_COST } else { self.cost_of(self.net.vitals(peer)) }
     }
 }
 
@@ -425,6 +435,8 @@ impl Net {
             booted_on,
             wall_clock: (now, booted_on),
             lineages,
+            orders: Orders::default(),
+            later_fields: &[],
             me,
             identity: identity.into(),
             world,

@@ -130,6 +130,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Collect { .. }) => 250,
         // A lineage to check, and an inventory to hash.
         Message::Successor(_) => 250,
+        // Some kilobytes to send, or two signatures to check.
+        Message::Order(_) => 250,
         // A write to the disk.
         Message::HostName(_) => 1000,
         // Up to half a megabyte to send, or to hash.

@@ -22,7 +22,7 @@ use crate::host::Host;
 use crate::inquiries::Inquiries;
 use crate::io::{PEER_SHELF, Unreadable};
 use crate::lineages::Lineages;
-use crate::net::{Net, Providers, RendezvousPeers};
+use crate::net::{Net, Orders, Providers, RendezvousPeers};
 use crate::player::Player;
 use crate::routes::Routes;
 use crate::succession::{Announcer, Heard};
@@ -69,8 +69,10 @@ impl Peer {
             booted_on: date,
             wall_clock: (now, date),
             lineages: Lineages::load(&world, me.id, record(Record::Lineage), record(Record::Expulsions)),
+            orders: Orders::load(&world, record(Record::Order)),
+            later_fields: game.later_fields(),
             me,
-            links: Links::new(&identity, &world, game.id(), rng.fork(), now),
+            links: Links::new(&identity, &world, game.base(), rng.fork(), now),
             overlay: Overlay::new(me.id, known, rng.fork(), now)
                 .under(world.admission)
                 .with_address_book(contacts(Record::AddressBook)),
@@ -86,6 +88,7 @@ impl Peer {
             effects: Vec::new(),
         };
         let habit = record(Record::Habit).and_then(|habit| decode::<Habit>(habit).ok()).unwrap_or_default().next_run();
+        net.links.set_latest_rules(game.id().version);
         net.links.set_stay(habit.stay());
         quic.into_iter().for_each(|model| net.links.set_endpoint(model));
         net.links.listen_at(now, addr);
@@ -113,6 +116,7 @@ impl Peer {
         host.set_clocks(now, clocks.at(date));
         if matches!(origin, Origin::Found) && records.is_empty() {
             host.found(&mut env);
+            super::orders::begin_with_latest_rules(&mut env);
         }
         // Every replica's doubt of its disk must be in the first batch, whose mark will vouch for the disk.
         host.drive(&mut env);
@@ -141,6 +145,7 @@ impl Peer {
             gate: Gate::default(),
             gossip: Gossip::default(),
             requests: Requests::load(record(Record::Spared)),
+            censuses: Vec::new(),
             listening: addr,
             mapped: None,
             dht: DhtUse::default(),

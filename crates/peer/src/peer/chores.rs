@@ -21,6 +21,7 @@ const ROUNDS_A_WEIGHING: u32 = 10;
 
 impl Peer {
     pub(super) fn do_chores(&mut self) {
+        self.end_censuses();
         let Env { net, disk, chunks, feeds, routes, .. } = &mut self.env;
         self.allowances.forget_the_paid(net.now);
         let condition = if net.now >= disk.stalls_at() { Condition::Sick } else { Condition::Well };
@@ -35,6 +36,7 @@ impl Peer {
         self.rendezvous_peers.tend(net);
         self.gate.expire(net.now);
         self.gossip.tend(net, disk);
+        net.compare_orders();
         feeds.report_uplink(net, routes);
         // Also on a disk that has stalled, which may be for want of the room that they take.
         chunks.collect(net, self.host.room_for_spares(chunks), disk.durable_before(net.now));

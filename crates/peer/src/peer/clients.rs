@@ -118,6 +118,10 @@ impl Peer {
                 let (me, walk) = (env.net.me.id, Walk::new(&env.net.lineages, targets));
                 self.requests.begin(&mut env.net, (client, tag), me, Task::Forecast(Box::new(walk)))
             }
+            Request::Order { tag, amendment, dry_run } => self.give_order(client, tag, amendment, dry_run),
+            Request::Publish { tag, order } => self.publish_order(client, tag, &order.0),
+            Request::Tables { tag } => self.tell_tables(client, tag),
+            Request::Releases { tag } => self.begin_census(client, tag),
             Request::Vouch { tag, accept_loss: true } => {
                 env.net.reply(client, Reply::Error { tag: Some(tag), message: protocol::NO_ROLLBACK.into() })
             }
@@ -134,7 +138,7 @@ impl Peer {
         let (contacts, names) = (self.best_contacts(), self.host_names.all(net.me.id).take(INVITE_NAMES).collect());
         Invite {
             world: net.world,
-            rules: self.env.game.id(),
+            rules: self.terms().charter.rules,
             code,
             permit: Some(Box::new(permit)),
             cell,
@@ -232,6 +236,7 @@ impl Peer {
             feeding: self.env.feeds.children() as u32,
             alarms,
             waiting: self.waiting(),
+            in_force: self.in_force(),
             unsettled: self.is_unsettled(),
         }
     }

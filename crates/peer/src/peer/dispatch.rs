@@ -5,7 +5,7 @@ use link::{Condition, Health};
 use wire::{Blob, CellId, Contact, NamedPeer};
 
 use super::Peer;
-use crate::message::{Answer, ChunkTalk, CopyTalk, FeedTalk, Message, PollTalk, RouteTalk};
+use crate::message::{Answer, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk};
 use crate::net::Signal;
 use crate::{Effect, admission};
 
@@ -26,6 +26,7 @@ impl Peer {
                     self.requests.hurry(&env.net, Some(cell));
                     self.applicant.iter_mut().for_each(|applicant| applicant.on_routed(env.net.now, cell));
                 }
+                Signal::Ordered => self.on_ordered(),
                 Signal::Copied(cell) => self.host.on_copied(env, cell),
                 Signal::SnapshotRead(cell, hash, contents) => self.host.on_snapshot_read(env, cell, hash, contents),
                 Signal::ChunkRead(hash, contents) => env.on_chunk_read(hash, Some(contents)),
@@ -149,6 +150,8 @@ impl Peer {
             Message::Answer(cell, Answer::Admission(verdict)) => self.on_verdict(cell, verdict),
             Message::Answer(cell, Answer::Invites(serial, listing)) => self.on_invites(cell, serial, &listing),
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
+            Message::Order(OrderTalk::Rank(rank)) => env.net.on_rank(&from, rank),
+            Message::Order(OrderTalk::Latest(order)) => _ = env.take_order(*order),
             Message::Providers(None) => env.net.serve_providers(from),
             Message::Providers(Some(table)) => env.take_providers(table),
             Message::Group(cell, message) => host.on_group(env, from, cell, message),

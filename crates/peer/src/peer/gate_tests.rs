@@ -18,7 +18,7 @@ const OPEN: [(&str, &str); 6] = [
         "Overlay, Request Apply, Route Where, Route Here, Route NotHere, Route WhereAreYou, Answer Beside, \
         Admission Who, Admission Lineage",
     ),
-    ("signed or hashed", "Admission Digest, Admission Expulsions, Chunk Have, Providers"),
+    ("signed or hashed", "Admission Digest, Admission Expulsions, Chunk Have, Providers, Order Latest, Order Rank"),
     (
         "only from one whom we asked",
         "Chunk Lack, Chunk Busy, Feed Unsubscribe, Feed Batch, Feed Snapshot, Feed Attachment",

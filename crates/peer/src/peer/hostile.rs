@@ -259,7 +259,7 @@ impl Peer {
             Lie::Deliver { to, player } => {
                 let (avatar, session) =
                     (self.env.game.avatar(player, "Impostor"), SessionRecord::new(Login::default(), me.addr));
-                let traveller = Traveller { player, avatar, session, beside: None, epoch: Epoch(1) };
+                let traveller = Traveller { player, avatar, session, landing: Default::default(), epoch: Epoch(1) };
                 from_cell(
                     to,
                     CellMessage::Deliver(Box::new(Delivery {

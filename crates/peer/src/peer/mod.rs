@@ -11,6 +11,7 @@ pub(crate) mod habit;
 pub mod hostile;
 mod invites;
 mod lookups;
+mod orders;
 mod outlook;
 mod standing;
 #[cfg(test)]
@@ -62,6 +63,7 @@ pub struct Peer {
     gate: Gate,
     gossip: Gossip,
     requests: Requests,
+    censuses: Vec<orders::ReleaseCensus>,
     listening: SocketAddr,
     mapped: Option<SocketAddr>,
     dht: DhtUse,

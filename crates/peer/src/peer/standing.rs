@@ -19,6 +19,7 @@ impl Peer {
                 let Some(lineage) = chain.verify(&net.world).filter(|it| it.peer() == from.id) else { return };
                 let is_news = net.lineages.of(from.id) != Some(&lineage);
                 net.lineages.note(lineage);
+                net.tell_rank(&from);
                 self.requests.on_lineage(net.now, from.id);
                 self.on_digest(from, digest);
                 let net = &mut self.env.net;

@@ -296,7 +296,7 @@ impl Actions {
         let now = env.net.now;
         self.way_since = way.ok().map(|_| self.way_since.unwrap_or(now));
         self.failing = self.failing.filter(|_| way.is_ok());
-        let hopeless = way == Err(Refusal::PlayingElsewhere);
+        let hopeless = matches!(way, Err(Refusal::PlayingElsewhere | Refusal::TooOld));
         while let Some((&key, open)) = self.open.iter().find(|(_, open)| now >= open.deadline() || hopeless) {
             let otherwise = if open.was_put_off { Refusal::Overloaded } else { Refusal::NoMajority };
             let refused = Outcome::Refused { why: way.err().unwrap_or(otherwise) };

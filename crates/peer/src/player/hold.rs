@@ -47,6 +47,7 @@ impl Player {
         let is_overdue = now - self.able_at >= OVERDUE;
         let hold = Hold { cell, barred: None, is_unanswered: true, is_overdue, ways: Vec::new(), remembered: &[] };
         let barred = match (self.admission, &self.place) {
+            (_, Place::Out(_, Wait::TooOld)) => Some(Cause::TooOld),
             (Admission::Applying { cell }, _) => return Some(Hold { cell, ..hold }),
             (Admission::Rejected { .. } | Admission::Expelled { .. }, _) => Some(Cause::NotAdmitted),
             (_, Place::Out(_, Wait::PlayingElsewhere)) => Some(Cause::PlayingElsewhere),

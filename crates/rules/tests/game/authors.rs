@@ -34,12 +34,12 @@ fn words_get_their_authors_key_from_the_upgrade_on_whether_or_not_the_cell_was_s
             |mut cell: Box<dyn game::Cell>| if is_reloaded { Driftmoor.load(&cell.save()).unwrap() } else { cell };
         let (mut cell, out) = (Driftmoor.create(&world(), CellId(6)), &mut game::Effects::default());
         let (mut watcher, avatar) = (Driftmoor.load_view(&cell.view()).unwrap(), &Driftmoor.avatar(ADA, "Ada"));
-        cell.arrive(game::Arrival { player: ADA, avatar, from: CellId(6), beside: None }, out).unwrap();
+        cell.arrive(game::Arrival { player: ADA, avatar, rules: 0, from: CellId(6), beside: None }, out).unwrap();
         speak_as_ann(&mut *cell, out);
         cell = reload(cell);
         assert_eq!((authors(&*cell), cell.next_rules()), ([vec![None], vec![None], vec![None]], Some(id())));
 
-        cell.upgrade(out);
+        cell.upgrade(wire::Tick(0), out);
         speak_as_ann(&mut *cell, out);
         cell = reload(cell);
         let both = vec![None, Some(ADA)];

@@ -34,7 +34,7 @@ fn json_uses_names_that_a_person_can_write() {
     assert_eq!(action(json!({"pick_up": {"item": "12.345"}})), Ok(Action::PickUp { item }));
     assert_eq!(action(json!({"gather": {}})), Ok(Action::Gather { node: None }));
     assert_eq!(action(json!({"craft": {"kind": "plank"}})), Ok(Action::Craft { kind: kind("plank") }));
-    assert!(action(json!({"craft": {"kind": "plonk"}})).unwrap_err().contains("Choose from: driftwood, "));
+    assert!(action(json!({"craft": {"kind": "Plank"}})).unwrap_err().contains("Choose from: driftwood, "));
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn an_untouched_cell_is_a_few_dozen_bytes_and_keeps_no_secret() {
     let cell =
         |secret| encode(&Cell::new(&World { sandbox: true, ..World::new(secret, u64::MAX, 200_000) }, CellId(199_999)));
     assert_eq!(cell([1; 32]), cell([2; 32]));
-    assert_eq!(cell([1; 32]).len(), 68);
+    assert_eq!(cell([1; 32]).len(), 69);
 }
 
 #[test]

@@ -56,7 +56,7 @@ proptest! {
             let (event, tick) = (decode(&bytes).unwrap_or(event.clone()), Tick(u64::MAX >> rng.u8(..64)));
             let _ = (island.view.permits(tick, &event), event.ledger());
             island.view.apply(tick, &event);
-            satchel.apply(Slot(0), tick, &event);
+            satchel.apply(Overrides::NONE, Slot(0), tick, &event);
         }
     }
 }

@@ -102,7 +102,7 @@ impl Island {
             self.ledger.extend(here(to).map(|place| (item, place.resolve(&self.view))));
         }
         self.view.apply(tick, event);
-        self.satchels.iter_mut().for_each(|(slot, satchel)| satchel.apply(*slot, tick, event));
+        self.satchels.iter_mut().for_each(|(slot, satchel)| satchel.apply(&self.view.catalog, *slot, tick, event));
         if let Event::Left { slot, player } = event {
             assert_eq!(self.satchels.get(slot), self.cell.as_satchel(*player));
         }

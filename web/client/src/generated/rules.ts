@@ -86,6 +86,7 @@ export const breaches: Record<Breach, string> = {
   "not_empty": "take everything out of it first",
   "not_for_sale": "that is not for sale at that price",
   "not_here": "you are not on this island",
+  "not_in_catalog": "this world's catalog has no such thing; `driftmoor tables` lists what it has",
   "not_owner": "only the homestead's owner may do that",
   "not_ripe": "nothing is ready there yet",
   "not_wanted": "that is of no use here just now",
@@ -114,7 +115,9 @@ export const refusals: Record<Refusal, string> = {
   "no_majority": "the cell cannot reach a majority of its hosts; try again when it is no longer stale",
   "not_in_play": "your avatar is not in play yet; try again once you can see its cell",
   "overloaded": "too many actions are waiting; slow down and try again",
-  "playing_elsewhere": "this key has logged in somewhere else; restart this peer to play here again"
+  "playing_elsewhere": "this key has logged in somewhere else; restart this peer to play here again",
+  "too_new": "that comes with a later release, whose rules this cell has not taken up yet",
+  "too_old": "this world has gone on to a later release; start that on the same folder, and you have lost nothing"
 };
 
 export const stalenesses: Record<Staleness, string> = {
@@ -130,7 +133,7 @@ export const troubles: Record<Trouble, string> = {
   "unreadable": "this peer could not read its copy, and stopped using it. The other hosts, if they can read theirs, replace it. Check that all run the same release"
 };
 
-export const catalog: Catalog = {
+export const builtInCatalog: Catalog = {
   "kinds": [
     {
       "id": "driftwood",

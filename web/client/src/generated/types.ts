@@ -30,6 +30,19 @@ export type Alarm = { cell: CellId, trouble: Trouble,
 with: PeerId | null, };
 
 /**
+ * What an order is to change. Whatever is left out stays as it is.
+ */
+export type Amendment = {
+/**
+ * The game's tables, whole, as a person writes them.
+ */
+tables?: string,
+/**
+ * Switch to the latest rules of this peer's program.
+ */
+release?: boolean, download?: string, deputies?: Array<PeerId>, };
+
+/**
  * A cell's whole committed contents.
  */
 export type Audit = { cell: CellId, version: Version, view: View, ledger: Ledger,
@@ -55,7 +68,7 @@ export type Branch = Hash;
 /**
  * Why an action is against the rules, in words for the player.
  */
-export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale" | "too_far" | "still_working" | "needs_tool" | "hiding" | "needs_workshop" | "becalmed" | "not_wanted" | "unsettled" | "already_settled" | "mailbox_full" | "needs_posting" | "letter_too_old";
+export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale" | "too_far" | "still_working" | "needs_tool" | "hiding" | "needs_workshop" | "becalmed" | "not_wanted" | "unsettled" | "already_settled" | "mailbox_full" | "needs_posting" | "letter_too_old" | "not_in_catalog";
 
 /**
  * The first three change heights. Each of the rest lays a colour, whose number is its place among them.
@@ -75,7 +88,7 @@ export type BuildingId = number;
 
 export type Catalog = { kinds: Array<KindInfo>, recipes: Array<Recipe>, biomes: Array<BiomeInfo>, designs: Array<DesignInfo>, surfaces: Array<SurfaceInfo>, };
 
-export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown" | "isolated";
+export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown" | "isolated" | "too_old";
 
 /**
  * A cell's place in the world's grid, counted row by row.
@@ -218,7 +231,7 @@ crumbled: BuildingId | null,
 /**
  * The page of the logbook that the inscription filled.
  */
-sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } } | { "renamed": { who: Slot, name: string, } } | { "claimed": { who: Slot, cell: CellId, title: string, } } | { "abandoned": { who: Slot, home: CellId | null, } } | { "shared": { who: Slot, player: PeerId, } } | { "unshared": { who: Slot, player: PeerId, } } | { "moved": { who: Slot, building: BuildingId, to: Spot, } } | { "removed": { who: Slot, building: BuildingId, } } | { "paved": { who: Slot, surface: Surface | null, tiles: Array<Tile>, } } | { "planted": { who: Slot, garden: BuildingId, item: Item, first: boolean, } } | { "harvested": { who: Slot, building: BuildingId, item: Item, input: Item | null, } } | { "priced": { who: Slot, stall: BuildingId, price: Kind | null, } } | { "bought": { who: Slot, stall: BuildingId, got: Item, gave: Item, } } | { "used": { who: Slot, item: Item, } } | { "gave": { who: Slot, building: BuildingId, used: Array<Item>, } } | { "sculpted": { who: Slot, brush: Brush, size: number, spots: Array<Spot>, } } | { "settled": { who: Slot, patch: PatchId, chunk: ChunkRef, } } | { "upgraded": { rules: number, } };
+sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } } | { "renamed": { who: Slot, name: string, } } | { "claimed": { who: Slot, cell: CellId, title: string, } } | { "abandoned": { who: Slot, home: CellId | null, } } | { "shared": { who: Slot, player: PeerId, } } | { "unshared": { who: Slot, player: PeerId, } } | { "moved": { who: Slot, building: BuildingId, to: Spot, } } | { "removed": { who: Slot, building: BuildingId, } } | { "paved": { who: Slot, surface: Surface | null, tiles: Array<Tile>, } } | { "planted": { who: Slot, garden: BuildingId, item: Item, first: boolean, } } | { "harvested": { who: Slot, building: BuildingId, item: Item, input: Item | null, } } | { "priced": { who: Slot, stall: BuildingId, price: Kind | null, } } | { "bought": { who: Slot, stall: BuildingId, got: Item, gave: Item, } } | { "used": { who: Slot, item: Item, } } | { "gave": { who: Slot, building: BuildingId, used: Array<Item>, } } | { "sculpted": { who: Slot, brush: Brush, size: number, spots: Array<Spot>, } } | { "settled": { who: Slot, patch: PatchId, chunk: ChunkRef, } } | { "upgraded": { rules: number, } } | { "patched": { catalog: Catalog | null, } };
 
 /**
  * Whom an expulsion names: one guest of an invite, or all of them.
@@ -327,6 +340,27 @@ export type Hosted = { cell: CellId, role: Role, epoch: Epoch, coordinator: Peer
 voters_up: number, awake: boolean, };
 
 export type Hours = "day" | "night";
+
+/**
+ * What the latest order that a peer knows of says.
+ */
+export type InForce = {
+/**
+ * Zero if there has been none.
+ */
+order: number, rules: number,
+/**
+ * The latest that this peer's program has. If that is less, the peer is too old to play.
+ */
+own_rules: number,
+/**
+ * Where to get a program that has the rules, if the founder has said.
+ */
+download: string,
+/**
+ * Who may change the tables, beside the founder.
+ */
+deputies: Array<PeerId>, };
 
 /**
  * One invite, and those who came by it.
@@ -564,12 +598,21 @@ export type Recipe = { makes: Kind, cost: Cost, ticks: number,
  */
 needs: Design | null, };
 
-export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell";
+export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new";
 
 /**
  * Why an invite admits no new key.
  */
 export type Rejection = "unknown" | "expired" | "used_up" | "withdrawn" | "expelled" | "full" | "outdated";
+
+/**
+ * How many of the peers that were asked run a program with these latest rules.
+ */
+export type ReleaseCount = {
+/**
+ * Null for those that did not answer.
+ */
+rules: number | null, peers: number, };
 
 /**
  * What an abandoned homestead leaves on common land. Anybody may harvest what was ripe by then, and no more ripens.
@@ -584,7 +627,11 @@ through: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick
 /**
  * False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
  */
-is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, };
+is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, } | { "type": "ordered", tag: number, order: number,
+/**
+ * For a person to read. If there are none, no order was needed.
+ */
+changes: Array<string>, } | { "type": "releases", tag: number, counts: Array<ReleaseCount>, };
 
 export type Request = { "type": "subscribe",
 /**
@@ -618,7 +665,7 @@ nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type
 /**
  * A request with this is refused, and gives no word: a world is never rolled back.
  */
-accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, };
+accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "order", tag: number, amendment: Amendment, dry_run: boolean, } | { "type": "tables", tag: number, } | { "type": "releases", tag: number, };
 
 export type Restored = "copied" | "outdated" | "contested";
 
@@ -777,7 +824,7 @@ dominated: Array<Dominated>,
 /**
  * Worlds that members have founded from copies of this one. Nobody follows them but by choice.
  */
-successors: Array<Successor>, };
+successors: Array<Successor>, in_force: InForce, };
 
 export type Successor = { world: Hash,
 /**
@@ -861,7 +908,11 @@ export type View = {
 /**
  * The version of the rules that the cell is under.
  */
-rules: number, cell: CellId, biome: Biome, shape: Shape,
+rules: number,
+/**
+ * The entries that a patch has changed or added, if any. A recipe that costs nothing has been withdrawn.
+ */
+catalog: Catalog | null, cell: CellId, biome: Biome, shape: Shape,
 /**
  * Gathering takes no reach, time or tools here, crafting no workshop, and travel no wind.
  */
@@ -907,7 +958,7 @@ terrain: Array<Patch>, works: Array<Work>,
  */
 festival: Festival | null, };
 
-export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories" | "set_back" | { "not_admitted": { admission: Admission, } };
+export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories" | "set_back" | { "not_admitted": { admission: Admission, } } | "too_old";
 
 /**
  * Cells that save nothing, or nothing of the player's.

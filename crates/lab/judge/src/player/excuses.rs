@@ -22,6 +22,10 @@ pub(crate) enum Excuse {
     Paused,
     Joining,
     Cut(u64),
+    /// Later rules have been ordered than its program has. That lasts only as long as it may take to be told so.
+    Untold,
+    /// And it has been told.
+    TooOld,
 }
 
 /// Which figures an action or a sighting counts in.
@@ -60,7 +64,8 @@ impl Default for Excuses {
 
 impl Excuses {
     pub fn begin(&mut self, at: At, excuse: Excuse) {
-        self.spans.push((excuse, at..if excuse == Excuse::Joining { at + JOINING } else { At::NEVER }));
+        let is_brief = matches!(excuse, Excuse::Joining | Excuse::Untold);
+        self.spans.push((excuse, at..if is_brief { at + JOINING } else { At::NEVER }));
     }
 
     pub fn end(&mut self, at: At, excuse: Excuse) {

@@ -7,6 +7,7 @@
 mod actions;
 mod avatar;
 mod excuses;
+mod releases;
 mod stream;
 mod visits;
 mod waits;
@@ -18,6 +19,7 @@ use api::{Outcome, Position};
 use avatar::Avatar;
 pub(crate) use avatar::{Change, Luggage, Trace};
 pub(crate) use excuses::{BYSTANDER_SPAN, Excuse, Excuses, STALL, Scope};
+pub(crate) use releases::Ordered;
 use rules::ItemId;
 use stream::Stream;
 use visits::Arrival;
@@ -47,12 +49,13 @@ pub(crate) struct Player {
     avatar: Avatar,
     waits: Waits,
     arrival: Option<Arrival>,
+    has_next_release: bool,
 }
 
 impl Player {
     fn new(key: PlayerId) -> Self {
         let (excuses, stream, actions, avatar, waits) = Default::default();
-        Self { key, who: key.into(), excuses, stream, actions, avatar, waits, arrival: None }
+        Self { key, who: key.into(), excuses, stream, actions, avatar, waits, arrival: None, has_next_release: false }
     }
 
     pub fn seed(&mut self, cell: CellId, items: Vec<ItemId>) {
@@ -83,6 +86,11 @@ impl Player {
             ClientFact::Marked { cell, stale } if Some(cell) == self.stream.cell() => self.mark(at, stale, desk),
             ClientFact::Marked { .. } => {}
             ClientFact::Waiting => self.mark(at, true, desk),
+            ClientFact::ToldTooOld => {
+                self.told_too_old(at, desk.tally);
+                self.mark(at, true, desk);
+                self.end_visit(at, CellNews::Stops, desk);
+            }
         }
     }
 

@@ -24,6 +24,7 @@ struct Picture {
     has_satchel: bool,
     /// How many avatars it shows.
     present: u32,
+    rules: u16,
 }
 
 /// What a client was shown, and when.
@@ -105,7 +106,9 @@ impl Player {
         let crossed =
             self.stream.crossed.take_if(|_| self.stream.picture.is_some_and(|p| p.position.cell != scene.cell));
         let asked = crossed.unwrap_or_default().max(self.stream.subscribed);
-        self.stream.picture = Some(Picture { position, slot, has_satchel, present: scene.view.present });
+        self.stream.picture =
+            Some(Picture { position, slot, has_satchel, present: scene.view.present, rules: scene.view.rules });
+        self.check_rules(at, scene.cell, scene.view.rules, desk.tally);
         self.stream.newest.insert(scene.cell, (scene.version, at));
         let stale = scene.stale.is_some();
         desk.post.tell(scene.cell, self.who, at, CellNews::Scene { scene, asked, subscribed: true });
@@ -141,7 +144,7 @@ impl Player {
             let position = Position { cell, version: committed.version };
             if !self.check_next(at, position, "events went on", desk) {
                 // What is known of slot and satchel no longer holds.
-                self.stream.picture = Some(Picture { position, slot: None, has_satchel: false, present: 0 });
+                self.stream.picture = Some(Picture { position, slot: None, has_satchel: false, present: 0, rules: 0 });
             }
             self.follow(at, position, committed, desk);
         }
@@ -152,11 +155,15 @@ impl Player {
     }
 
     fn follow(&mut self, at: At, position: Position, committed: &Committed, desk: &mut Desk) {
+        if let Event::Upgraded { rules } = committed.event {
+            self.check_rules(at, position.cell, rules, desk.tally);
+        }
         let Some(picture) = &mut self.stream.picture else { return };
         let (who, event) = (self.who, &committed.event);
         picture.position = position;
         match event {
             Event::Arrived { .. } | Event::Returned { .. } => picture.present += 1,
+            Event::Upgraded { rules } => picture.rules = *rules,
             Event::Left { .. } | Event::Departed { .. } => picture.present = picture.present.saturating_sub(1),
             _ => {}
         }
@@ -176,6 +183,7 @@ impl Player {
         }
         if let Some(id) = committed.action.filter(|_| event.actor() == Some(me)) {
             self.actions.witness(&Sighted { at, who, id, position, event }, Witness::Actor, desk.tally);
+            super::releases::count_rules(at, picture.rules, desk.tally);
         }
         match event {
             Event::Left { .. } => picture.slot = None,

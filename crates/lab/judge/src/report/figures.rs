@@ -74,6 +74,7 @@ impl<'a> Sheet<'a> {
             "fragile_s": self.of_measure(Measure::Fragile),
             "saved_within_1s": ratio(self.count(Count::Prompt), judged),
             "saved_per_s": self.rate(Count::Acknowledged),
+            "old_rules_share": ratio(self.count(Count::UnderOldRules), self.count(Count::AfterOrder)),
             "stalled_players": ratio(self.count(Count::StalledPlayers), self.count(Count::Players)),
             "actions": {
                 "sent": judged + excused,

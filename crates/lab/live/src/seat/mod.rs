@@ -5,7 +5,7 @@ mod hearsay;
 mod output;
 mod shelves;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::PipeReader;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
@@ -36,6 +36,9 @@ pub struct Venue {
     pub network: Network,
     pub runtime: Handle,
     pub binary: PathBuf,
+    pub next_binary: PathBuf,
+    /// The peers that run that one from their next start on.
+    pub upgraded: RwLock<BTreeSet<PeerNo>>,
     pub log: PeerLog,
     /// The peers of this machine that are here or may come back.
     pub seats: RwLock<BTreeMap<PeerNo, Arc<Seat>>>,
@@ -123,7 +126,8 @@ impl Seat {
     pub fn start(&self, venue: &Arc<Venue>, invite: Option<&Invite>) -> Result<()> {
         self.strike(Life::Stopped);
         let always_on = venue.population.is_always_on(self.no);
-        let output = launch(&mut self.process.lock().computer, &venue.binary, invite, always_on, Stdio::null())?;
+        let binary = if venue.upgraded.read().contains(&self.no) { &venue.next_binary } else { &venue.binary };
+        let output = launch(&mut self.process.lock().computer, binary, invite, always_on, Stdio::null())?;
         self.welcome(venue, output)
     }
 

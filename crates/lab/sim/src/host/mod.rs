@@ -88,11 +88,15 @@ pub struct Host {
     pub recorder: Recorder,
     pub transcript: Option<Box<Transcript>>,
     pub diary: Option<Box<Diary>>,
+    /// The release that its next start runs.
+    pub game: &'static dyn game::Game,
     pub guest: Option<Box<Guest>>,
     /// The one that it joined with, which is kept beside its key.
     pub invite: Option<Invite>,
     /// The latest that it made.
     made_invite: Option<String>,
+    /// From this action on, its player speaks by the next release's new action.
+    shouts_from: Option<wire::ActionId>,
     rng: Rng,
 }
 
@@ -111,9 +115,11 @@ impl Host {
             recorder: stage::judging::recorder(population, no, id),
             transcript: None,
             diary: None,
+            game: &rules::Driftmoor,
             guest: None,
             invite: None,
             made_invite: None,
+            shouts_from: None,
             rng: population.rng("host", no),
         }
     }
@@ -298,7 +304,17 @@ impl Host {
     fn make_moves(&mut self, now: Time) {
         for request in self.moves.drain(..).filter_map(|play| play.record(now, &mut self.recorder)) {
             trace::request(&request, self.player.sight().map(|sight| sight.position.cell));
-            self.inputs.extend(self.process.is_some().then_some(Input::Request(CLIENT, request.encode())));
+            let mut request = request.encode();
+            if let protocol::Request::Act { id, action, retry, .. } = &mut request {
+                // A retry must have the bytes of its first try.
+                if !*retry && self.player.sight().is_some_and(|sight| sight.view.rules == next::RULES.version) {
+                    self.shouts_from.get_or_insert(*id);
+                }
+                if self.shouts_from.is_some_and(|first| *id >= first) {
+                    *action = next::shout_for(std::mem::take(action));
+                }
+            }
+            self.inputs.extend(self.process.is_some().then_some(Input::Request(CLIENT, request)));
         }
     }
 
@@ -334,7 +350,7 @@ impl Host {
         if let Some(guest) = &mut self.guest {
             return guest.replies.push(reply);
         }
-        let reply = reply.decode::<api::Driftmoor>();
+        let reply = reply.decode::<next::Next>();
         self.recorder.got(now, &reply);
         self.player.hear(now, &reply, &mut self.moves);
         trace::reply(&reply, self.player.sight().map(|sight| sight.position.cell));

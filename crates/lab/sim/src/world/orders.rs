@@ -28,6 +28,10 @@ impl Sim {
                 self.probe_cells_of(peer);
                 self.engine.with(peer, |host, _| host.kill(now, disk));
             }
+            Order::Install(peer) => self.engine.with(peer, |host, _| host.game = &next::Next),
+            Order::Switch(peer) => {
+                self.engine.with(peer, |host, context| host.tell(context, self.population.order(0).encode()))
+            }
             Order::Move(peer) => self.engine.with(peer, |host, _| host.renumber()),
             Order::Pause(peer) => {
                 self.probe_cells_of(peer);

@@ -426,6 +426,8 @@ fn tag_of(reply: &Reply) -> Option<Tag> {
         | Reply::Status { tag, .. }
         | Reply::Invitations { tag, .. }
         | Reply::Forecast { tag, .. }
+        | Reply::Ordered { tag, .. }
+        | Reply::Releases { tag, .. }
         | Reply::Vouched { tag, .. }
         | Reply::Invite { tag, .. } => Some(*tag),
         Reply::Error { tag, .. } => *tag,

@@ -100,6 +100,7 @@ impl Director {
             .or_else(|| self.roster.draw(rng, running))
             .or_else(|| self.roster.draw(rng, |_| true));
         self.roster[peer].process = Process::Running;
+        self.install_on_arrival(peer, arrival);
         self.orders.push(Order::Start { peer, arrival, inviter: inviter.unwrap_or_default() });
     }
 

@@ -49,6 +49,14 @@ impl Director {
                 }
             }
             Kind::Scatter { over, .. } => self.scatter(&who, over.0, event, occasion),
+            Kind::Upgrade { over, .. } => {
+                self.is_released = true;
+                let away = event.lasts.map_or(scenario.duration.0, |lasts| lasts.0);
+                for (at, peer) in spread(self.now, over.0, who.len()).zip(who) {
+                    self.plan_unless_settled(at, Task::Upgrade(peer, away));
+                }
+            }
+            Kind::Order => self.give_order(),
             Kind::Crash { disk, .. } => who.into_iter().for_each(|peer| self.crash(peer, disk, end)),
             Kind::Pause { .. } => who.into_iter().for_each(|peer| self.pause(peer, end)),
             Kind::Partition { direction, links, .. } => {
@@ -88,7 +96,7 @@ impl Director {
         who.iter().for_each(|peer| self.leave_crowd(*peer));
     }
 
-    fn crash(&mut self, peer: PeerNo, disk: DiskFate, end: Time) {
+    pub(super) fn crash(&mut self, peer: PeerNo, disk: DiskFate, end: Time) {
         self.roster[peer].process = match self.roster[peer].process {
             Process::Crashed { since, until } => Process::Crashed { since, until: until.max(end) },
             _ => Process::Crashed { since: self.now, until: end },

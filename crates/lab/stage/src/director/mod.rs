@@ -7,6 +7,7 @@
 mod churn;
 mod events;
 mod order;
+mod releases;
 mod roster;
 #[cfg(test)]
 mod tests;
@@ -33,6 +34,8 @@ pub struct Director {
     latest_crowd: Option<CellId>,
     /// Whether a friend has come back with an old disk.
     has_restored: bool,
+    /// Whether arrivals run the next release.
+    is_released: bool,
     orders: Vec<Order>,
 }
 
@@ -74,6 +77,11 @@ enum Task {
     /// A scattered peer comes back, but not into the roster: churn and other events leave it alone.
     Reappear(PeerNo),
     Restart(PeerNo),
+    /// With how long the peer is away.
+    Upgrade(PeerNo, std::time::Duration),
+    /// Ends a goodbye after which the peer starts again.
+    Kill(PeerNo),
+    GiveOrder,
     Resume(PeerNo),
     Heal(PeerNo, Occasion),
     Mend(CutId),
@@ -98,6 +106,7 @@ impl Director {
             crowds: Vec::new(),
             latest_crowd: None,
             has_restored: false,
+            is_released: false,
             orders: Vec::new(),
         };
         director.populate();
@@ -144,6 +153,9 @@ impl Director {
             Task::Event { index, round } => self.begin(index, round, groups),
             Task::Reappear(peer) => self.start(peer, Arrival::Returning),
             Task::Restart(peer) => self.restart(peer),
+            Task::Upgrade(peer, away) => self.upgrade(peer, away),
+            Task::Kill(peer) => self.orders.push(Order::Crash { peer, disk: crate::scenario::DiskFate::Kept }),
+            Task::GiveOrder => self.give_order(),
             Task::Resume(peer) => self.resume(peer),
             Task::Heal(peer, occasion) => self.heal(peer, occasion),
             Task::Mend(cut) => self.orders.push(Order::Mend(cut)),

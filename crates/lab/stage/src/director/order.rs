@@ -29,6 +29,10 @@ pub enum Order {
         peer: PeerNo,
         disk: DiskFate,
     },
+    /// From its next start on, the peer runs the next release.
+    Install(PeerNo),
+    /// Give the peer the founder's order to switch to the next release's rules.
+    Switch(PeerNo),
     /// The peer, which is not running, gets another address. Only `sim` can do that.
     Move(PeerNo),
     Pause(PeerNo),
@@ -64,6 +68,8 @@ impl Order {
             | Self::Terminate(peer)
             | Self::Vanish(peer)
             | Self::Crash { peer, .. }
+            | Self::Install(peer)
+            | Self::Switch(peer)
             | Self::Move(peer)
             | Self::Pause(peer)
             | Self::Resume(peer)

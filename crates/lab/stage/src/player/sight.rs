@@ -30,7 +30,7 @@ impl Sight {
             self.position.version = *version;
             self.view.apply(*tick, event);
             if let Some(slot) = self.slot {
-                self.satchel.apply(slot, *tick, event);
+                self.satchel.apply(&self.view.catalog, slot, *tick, event);
             }
             if let Event::Arrived { player, .. }
             | Event::Returned { player, .. }

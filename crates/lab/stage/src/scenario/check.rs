@@ -126,6 +126,8 @@ impl Scenario {
             }
             Kind::Clock { rate, .. } => within("rate", [rate], 0.001..=1000.0),
             Kind::Scatter { .. }
+            | Kind::Upgrade { .. }
+            | Kind::Order
             | Kind::Crash { .. }
             | Kind::Pause { .. }
             | Kind::Upload { .. }

@@ -32,6 +32,8 @@ pub enum Kind {
     Stall { who: Who },
     DiskFull { who: Who },
     Clock { who: Who, offset: Offset, rate: f64 },
+    Upgrade { who: Who, over: Span },
+    Order,
 }
 
 /// What a crashed peer finds when it starts again. All but `Kept` are reboots too.
@@ -109,10 +111,11 @@ pub enum Amount {
 macro_rules! who_of {
     ($kind:expr) => {
         match $kind {
-            Kind::Login { .. } | Kind::Crowd { .. } => None,
+            Kind::Login { .. } | Kind::Crowd { .. } | Kind::Order => None,
             Kind::Logoff { who, .. }
             | Kind::Scatter { who, .. }
             | Kind::Crash { who, .. }
+            | Kind::Upgrade { who, .. }
             | Kind::Pause { who }
             | Kind::Partition { who, .. }
             | Kind::Flaky { who, .. }
@@ -142,6 +145,8 @@ impl Kind {
             Self::Stall { .. } => "stall",
             Self::DiskFull { .. } => "disk_full",
             Self::Clock { .. } => "clock",
+            Self::Upgrade { .. } => "upgrade",
+            Self::Order => "order",
         }
     }
 

@@ -93,15 +93,13 @@ impl EventTable {
                 offset: self.offset.take().unwrap_or_default(),
                 rate: self.rate.take().unwrap_or(1.0),
             },
-            reserved @ ("upgrade" | "order" | "lie") => {
-                let needed =
-                    if reserved == "lie" { "peers that run altered code" } else { "a next release to switch to" };
-                return Err(format!("the lab cannot play the event `{reserved}` yet: it needs {needed}"));
-            }
+            "upgrade" => Kind::Upgrade { who: who()?, over: over() },
+            "order" => Kind::Order,
+            "lie" => return Err("the lab cannot play the event `lie` yet: it needs peers that run altered code".into()),
             other => {
                 return Err(format!(
                     "unknown kind `{other}`, expected logoff, login, crowd, scatter, crash, pause, partition, flaky, \
-                     degrade, upload, stall, disk_full or clock"
+                     degrade, upload, stall, disk_full, clock, upgrade or order"
                 ));
             }
         })
@@ -132,9 +130,11 @@ impl From<Event> for EventTable {
             Kind::Crowd { players, over, actions_per_s, host_uplink_mbit } => {
                 Self { players: Some(players), over: Some(over), actions_per_s, host_uplink_mbit, ..common }
             }
-            Kind::Scatter { over, .. } => Self { over: Some(over), ..common },
+            Kind::Scatter { over, .. } | Kind::Upgrade { over, .. } => Self { over: Some(over), ..common },
             Kind::Crash { disk, .. } => Self { disk: Some(disk), ..common },
-            Kind::Pause { .. } | Kind::Upload { .. } | Kind::Stall { .. } | Kind::DiskFull { .. } => common,
+            Kind::Pause { .. } | Kind::Upload { .. } | Kind::Stall { .. } | Kind::DiskFull { .. } | Kind::Order => {
+                common
+            }
             Kind::Partition { direction, links, .. } => {
                 Self { direction: Some(direction), links: Some(links), ..common }
             }

@@ -11,12 +11,7 @@ fn every_example_parses_and_survives_being_written_out() {
     let files: Vec<_> = files.filter(|path| path.is_file()).collect();
     assert!(files.len() >= 25);
     for path in files {
-        let scenario = parse(&std::fs::read_to_string(&path).unwrap());
-        if path.ends_with("patch-day.toml") {
-            assert!(scenario.unwrap_err().0.contains("cannot play the event `upgrade` yet"));
-            continue;
-        }
-        let scenario = scenario.unwrap();
+        let scenario = parse(&std::fs::read_to_string(&path).unwrap()).unwrap();
         assert_eq!(parse(&scenario.to_toml()), Ok(scenario));
     }
 }
@@ -35,7 +30,7 @@ fn a_bad_file_is_refused_by_the_name_of_its_key() {
         ("[[event]]\nkind = 'pause'\nwho = { count = 'minority' }", "count"),
         ("[[event]]\nkind = 'pause'\nwho = { of = 'region:mars' }", "mars"),
         ("[[event]]\nkind = 'pause'\nwho = { of = 'continent:atlantis' }", "atlantis"),
-        ("[[event]]\nkind = 'order'", "cannot play the event `order`"),
+        ("[[event]]\nkind = 'order'\nwho = { count = 1 }", "no key `who`"),
         ("[[event]]\nkind = 'lie'\nwho = { count = 1 }", "cannot play the event `lie`"),
         ("[players]\naffinity = 1.5", "players.affinity"),
         ("[expect]\n'seen_ms.p99' = { most = 1 }", "most"),

@@ -180,6 +180,10 @@ enum Unsent {
 
 pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
     let outcome = match attempt(dir, verb).await {
+        Ok(Some(Outcome::AgainstRules { why: why @ Breach::NotInCatalog })) => {
+            complain(&why.to_string());
+            return 2.into();
+        }
         Ok(Some(outcome)) => outcome,
         Ok(None) => {
             print(if json { r#"{"outcome":"posted"}"# } else { "Saved, in their mailbox." });

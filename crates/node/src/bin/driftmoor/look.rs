@@ -141,7 +141,7 @@ fn describe(scene: &Scene, player: PlayerId, awaited: Option<String>) -> String 
 
     let nodes = view.nodes.iter().enumerate().map(|(id, node)| format!("{id} {}", node.kind)).collect::<Vec<_>>();
     sheet.section("Nodes", [list(nodes)]);
-    let buildings = view.buildings.iter().filter(|building| !building.design.is_chest());
+    let buildings = view.buildings.iter().filter(|building| !view.catalog.design(building.design).is_chest());
     match view.homestead.is_some() || view.remains.is_some() {
         true => sheet.section("Built", buildings.map(|building| at_home(view, building, *tick))),
         false => sheet.section("Built", tally(buildings.map(|building| building.design))),

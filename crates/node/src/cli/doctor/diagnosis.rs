@@ -309,6 +309,7 @@ mod tests {
             alarms: Vec::new(),
             waiting: Vec::new(),
             unsettled: false,
+            in_force: Default::default(),
             dominated: Vec::new(),
             successors: Vec::new(),
         }

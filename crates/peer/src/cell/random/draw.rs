@@ -102,7 +102,8 @@ pub fn action(
                 .collect(),
         },
         41..=43 => Action::Plant {
-            garden: pick(view.buildings.iter().filter(|it| it.design.is_garden()), rng).map_or(building, |it| it.id),
+            garden: pick(view.buildings.iter().filter(|it| it.design.info().is_garden()), rng)
+                .map_or(building, |it| it.id),
             item: own_id,
         },
         44..=46 => Action::Harvest {

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use game::{Arrival, Effects};
 use protocol::Refusal;
 use rules::{Avatar, Event, ItemId, Ledger, LedgerEntry, Private, View};
-use wire::{ActionId, ChunkRef, Identity, MemberId, Rng, Tick, encode};
+use wire::{ActionId, ChunkRef, Identity, MemberId, Rng, Tick, decode, encode};
 
 use self::draw::pick;
 use super::*;
@@ -164,7 +164,10 @@ impl Play {
         draw::fill(&mut avatar.satchel, next_id, &mut self.rng);
         let avatar = avatar.pack();
         for (state, effects) in [(&mut cell.state, &mut effects), (&mut cell.twin, &mut ignored)] {
-            state.game.arrive(Arrival { player, avatar: &avatar, from: ELSEWHERE, beside: None }, effects).unwrap();
+            state
+                .game
+                .arrive(Arrival { player, avatar: &avatar, rules: 0, from: ELSEWHERE, beside: None }, effects)
+                .unwrap();
         }
         effects.events.iter().for_each(|(tick, event)| cell.view.apply(*tick, &decode(event).unwrap()));
         cell.privates.remove(&player);

@@ -18,7 +18,7 @@ use super::votes::{self, loss};
 use crate::coordinator::Coordinator;
 use crate::env::Env;
 use crate::message::OfferTalk;
-use crate::net::{EXPELLED_COST, Net, Peers};
+use crate::net::{Net, Peers, UNFIT_COST};
 use crate::sizes::{CROWD, GROUP_SIZE, LARGE_CROWD};
 
 /// A better placed voter takes over if it would save this many milliseconds, which is more than its figures waver by,
@@ -159,8 +159,8 @@ impl MembershipController {
             return self.retire(net, group, tick, crowd);
         }
         votes::ask_lineages(net, group);
-        if net.lineages.is_expelled(net.me.id) && !group.is_handing_over() {
-            self.hand_over(net, group, crowd, |cost| cost < EXPELLED_COST);
+        if net.is_unfit(net.me.id) && !group.is_handing_over() {
+            self.hand_over(net, group, crowd, |cost| cost < UNFIT_COST);
         }
         let is_small =
             (1..=SMALL_CELL).contains(&watchers) && coordinator.is_some_and(|it| it.stream_kbit() <= SMALL_KBIT);
@@ -315,7 +315,7 @@ impl MembershipController {
         let config = group.config();
         let voters = config.voters().count();
         let serving = config.voters().filter(|voter| loss(net, group, voter).is_none()).count();
-        if let Some(change) = votes::shed(net, group).or_else(|| votes::replace_expelled(net, group)) {
+        if let Some(change) = votes::shed(net, group).or_else(|| votes::replace_unfit(net, group)) {
             return Some(change);
         }
         if let Some(change) = votes::share_out(net, group) {

@@ -26,6 +26,9 @@ impl Host {
             env.net.condition() == Condition::Well && self.has_place_for(env, cell) && env.net.world.contains(cell);
         let is_in = from.id == env.net.me.id || env.net.lineage(env.net.me.id).is_some();
         match talk {
+            SeatTalk::PollCandidate { .. } | SeatTalk::Invite { .. } if env.net.is_too_old(env.net.me.id) => {
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling))
+            }
             SeatTalk::PollCandidate { .. } | SeatTalk::Invite { .. }
                 if willing && self.may_be_of_a_given_up_birth(env, cell) =>
             {

@@ -404,7 +404,7 @@ impl Recruiter {
         let members = group.config().members.iter().map(|member| net.freshen(member.contact));
         let recruits = self.recruits.iter().map(|recruit| recruit.contact);
         self.is_outsider(group, contact.id)
-            && !net.lineages.is_expelled(contact.id)
+            && !net.is_unfit(contact.id)
             && net.world.admission.has_room(net.freshen(contact), members.chain(recruits))
     }
 
@@ -437,7 +437,7 @@ impl Recruiter {
                 (recruit.since, recruit.heard, recruit.invite_at) = (now, now, now + NEXT_TURN);
             }
             let lost = net.standing(recruit.contact.id) == Standing::Down
-                || net.lineages.is_expelled(recruit.contact.id)
+                || net.is_unfit(recruit.contact.id)
                 || net.vitals(recruit.contact.id).condition == Condition::Leaving
                 || now - recruit.heard >= RECRUIT_SILENCE + net.slowness_of(recruit.contact.id)
                 || now - recruit.since >= RECRUIT_PATIENCE;
@@ -483,7 +483,7 @@ fn gains_by(net: &Net, group: &Group, spread: &Spread, candidate: &Candidate<Con
 
 /// How many members are staying. Just after a start the absent are not yet lost, but only a voter's seat is held for it.
 fn serving(net: &Net, group: &Group) -> usize {
-    let staying = group.config().members.iter().filter(|member| !net.lineages.is_expelled(member.contact.id));
+    let staying = group.config().members.iter().filter(|member| !net.is_unfit(member.contact.id));
     let holds_seat = |member: &&Member| member.voter || net.standing(member.contact.id) != Standing::Down;
     staying.filter(holds_seat).filter(|member| loss(net, group, member).is_none()).count()
 }

@@ -123,19 +123,21 @@ pub(super) fn ask_lineages(net: &mut Net, group: &Group) {
     }
 }
 
-/// Removes a member that has been expelled, as soon as the others can do without it. Until then its vote counts, since a
-/// group cannot change without its majority.
-pub(super) fn replace_expelled(net: &Net, group: &Group) -> Option<Change> {
-    net.lineages.expulsions.digest()?;
-    let is_expelled = |member: &Member| net.lineages.is_expelled(member.contact.id);
+/// Removes a member that is expelled or too old, as soon as the others can do without it. Until then its vote counts,
+/// since a group cannot change without its majority.
+pub(super) fn replace_unfit(net: &Net, group: &Group) -> Option<Change> {
+    if net.lineages.expulsions.digest().is_none() && net.orders.latest().is_none() {
+        return None;
+    }
+    let is_unfit = |member: &Member| net.is_unfit(member.contact.id);
     let is_up = |member: &Member| net.standing(member.contact.id) == Standing::Up && loss(net, group, member).is_none();
     let voters = || group.config().voters();
     let (all, up) = (voters().count(), voters().filter(|it| is_up(it)).count());
-    let remaining = voters().filter(|it| is_up(it) && !is_expelled(it)).count();
+    let remaining = voters().filter(|it| is_up(it) && !is_unfit(it)).count();
     let are_enough = remaining >= if net.is_small_world() { 1 } else { FEWEST_VOTERS };
     let can_go = |it: &&Member| !it.voter || are_enough && up - usize::from(is_up(it)) > (all - 1) / 2;
-    let expelled = group.config().members.iter().filter(|it| is_expelled(it) && it.id != group.me());
-    expelled.filter(can_go).min_by_key(|it| is_up(it)).map(|member| removal(group, member))
+    let unfit = group.config().members.iter().filter(|it| is_unfit(it) && it.id != group.me());
+    unfit.filter(can_go).min_by_key(|it| is_up(it)).map(|member| removal(group, member))
 }
 
 /// A third voter that still runs, as with a full disk, if the other two are equals. They could spare neither as a pair.
@@ -192,6 +194,6 @@ pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
 
 /// How its stay compares with ours, once it has said. Whoever has been expelled is about to go, whatever its habits.
 fn outstays(net: &Net, peer: PeerId) -> Option<Ordering> {
-    let stay = |peer, vitals: link::Vitals| (!net.lineages.is_expelled(peer), vitals.stay);
+    let stay = |peer, vitals: link::Vitals| (!net.is_unfit(peer), vitals.stay);
     Some(stay(peer, net.links.vitals(peer)?).cmp(&stay(net.me.id, net.links.own_vitals())))
 }

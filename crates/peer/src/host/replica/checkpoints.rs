@@ -8,7 +8,7 @@ use wire::{Index, Time};
 
 use super::sleep::DOZE;
 use super::{Replica, log_bytes};
-use crate::cell::{Applied, State};
+use crate::cell::{Applied, State, orders_in};
 use crate::env::Env;
 
 /// Entries kept in memory from before the checkpoint while a cell has players, so that after an election nobody needs a
@@ -89,6 +89,12 @@ impl Replica {
         self.group.halt(env.net.now);
         self.unload(env);
         self.drop_controller(env);
-        env.raise(self.cell, trouble, None);
+        // The log may be the first to tell this peer that it is too old, and that is no cause for alarm.
+        for order in orders_in(self.group.checkpoint(), self.group.history()) {
+            env.take_order(order);
+        }
+        if trouble != Trouble::Unreadable || !env.net.is_too_old(env.net.me.id) {
+            env.raise(self.cell, trouble, None);
+        }
     }
 }

@@ -1,0 +1,163 @@
+//! A world takes a patch or a release while it runs.
+
+use api::{Amendment, Cause, Outcome, Refusal, ReleaseCount, Reply, Request, Wait};
+use driftmoor_sim::Sim;
+use rules::Action;
+use stage::scenario::DiskFate;
+use stage::{Order, PeerNo};
+use wire::{CellId, Data, OrderTerms, encode};
+
+use crate::telling::{Telling, secs};
+
+const FOUNDER: PeerNo = PeerNo(0);
+const OLD: u16 = rules::limits::RULES_VERSION;
+const NEW: u16 = next::RULES.version;
+
+fn planks_in(ticks: u32) -> Amendment {
+    let tables =
+        include_str!("../../../../rules/data/catalog.toml").replacen("ticks = 15", &format!("ticks = {ticks}"), 1);
+    Amendment { tables: Some(tables), ..Amendment::default() }
+}
+
+fn ticks_of_a_plank(sim: &mut Sim, player: PeerNo) -> u32 {
+    sim.look(player).view.catalog.recipe("plank".parse().unwrap()).unwrap().ticks
+}
+
+fn orders(sim: &mut Sim, peer: PeerNo, amendment: Amendment) -> bool {
+    matches!(sim.ask(peer, |tag| Request::Order { tag, amendment, dry_run: false }), Reply::Ordered { .. })
+}
+
+fn update(sim: &mut Sim, peer: PeerNo) {
+    sim.obey(Order::Install(peer));
+    sim.crash(peer, DiskFate::Kept);
+    sim.restart(peer);
+    sim.within(30, "it plays again", |sim| sim.is_in_play(peer));
+}
+
+fn empty_cell(sim: &Sim) -> CellId {
+    let is_empty = |cell: &CellId| sim.peers().all(|peer| sim.cell_of(peer) != Some(*cell));
+    (0..sim.population().world().cells).map(CellId).rfind(is_empty).unwrap()
+}
+
+#[track_caller]
+fn assert_told_too_old(sim: &mut Sim, peer: PeerNo) {
+    assert!(sim.was_told(peer, wire::Time(0), |reply| *reply == Reply::Waiting { why: Wait::TooOld }));
+    assert_eq!(sim.say(peer, "hello?"), Outcome::Refused { why: Refusal::TooOld });
+    let status = sim.status(peer);
+    assert_eq!((status.waiting[0].cause, status.alarms), (Cause::TooOld, Vec::new()));
+}
+
+#[test]
+fn a_patch_reaches_every_player_and_a_cell_that_slept_or_is_born_later_takes_the_last_at_once() {
+    for keys in ["", "world.start = 'founded'"] {
+        let mut sim = Sim::story(keys);
+        sim.crash(PeerNo(5), DiskFate::Kept);
+        assert!([16, 17, 18].into_iter().all(|ticks| orders(&mut sim, FOUNDER, planks_in(ticks))));
+        sim.run_for(secs(15));
+        sim.restart(PeerNo(5));
+        sim.run_for(secs(5));
+        for player in sim.players() {
+            assert_eq!((sim.status(player).in_force.order, ticks_of_a_plank(&mut sim, player)), (3, 18));
+        }
+        sim.travel(PeerNo(3), empty_cell(&sim));
+        assert_ne!(sim.sight(PeerNo(3)).unwrap().view.catalog, *rules::Overrides::NONE);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_forged_replayed_or_earlier_order_changes_nothing_and_nor_does_a_dismissed_deputy() {
+    let (mut sim, deputy) = (Sim::story(""), PeerNo(4));
+    let naming = |deputies| Amendment { deputies: Some(deputies), ..Amendment::default() };
+    assert!(!orders(&mut sim, deputy, planks_in(1)));
+    let key = sim.id(deputy);
+    assert!(orders(&mut sim, FOUNDER, naming(vec![key])));
+    sim.run_for(secs(15));
+    assert!(orders(&mut sim, deputy, planks_in(16)));
+    sim.run_for(secs(15));
+    assert!(orders(&mut sim, FOUNDER, naming(Vec::new())));
+    sim.run_for(secs(15));
+    assert!(!orders(&mut sim, deputy, planks_in(1)));
+
+    let (world, [founder, forger]) =
+        (*sim.population().world(), [FOUNDER, deputy].map(|it| sim.population().identity(it)));
+    let earlier = wire::Order::sign(&founder, &world, None, OrderTerms::first(rules::id()));
+    let forged = wire::Order::sign(&forger, &world.founded_by(key), None, OrderTerms::first(next::RULES));
+    for order in [earlier, forged].map(|order| Data(encode(&order.unwrap()))) {
+        assert!(matches!(sim.ask(PeerNo(7), |tag| Request::Publish { tag, order }), Reply::Error { .. }));
+    }
+    sim.run_for(secs(5));
+    sim.players().for_each(|player| assert_eq!(ticks_of_a_plank(&mut sim, player), 16));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn those_who_are_too_old_are_told_so_and_replaced_and_have_lost_nothing_once_they_update() {
+    let mut sim = Sim::story("peers.online = 16\nworld.cells_per_peer = 2");
+    let (updated, laggards): (Vec<_>, Vec<_>) = sim.peers().partition(|peer| peer.0 < 12);
+    updated.iter().for_each(|peer| update(&mut sim, *peer));
+    sim.saves(laggards[0], Action::Gather { node: None });
+    let before = sim.look(laggards[0]);
+    assert_eq!((before.view.rules, sim.look(FOUNDER).view.rules), (OLD, OLD));
+    let Reply::Releases { counts, .. } = sim.ask(FOUNDER, |tag| Request::Releases { tag }) else { panic!() };
+    assert_eq!(counts, [(NEW, 12), (OLD, 4)].map(|(rules, peers)| ReleaseCount { rules: Some(rules), peers }));
+
+    // Even a peer that cannot obey it passes it on.
+    sim.crash(laggards[1], DiskFate::Kept);
+    sim.obey(Order::Switch(laggards[0]));
+    sim.run_for(secs(40));
+    sim.restart(laggards[1]);
+    sim.run_for(secs(10));
+    laggards.iter().for_each(|peer| assert_told_too_old(&mut sim, *peer));
+    updated
+        .iter()
+        .for_each(|peer| assert_eq!((sim.look(*peer).view.rules, ticks_of_a_plank(&mut sim, *peer)), (NEW, 16)));
+    for voters in (0..sim.population().world().cells).map(|cell| sim.voters(CellId(cell))) {
+        assert!(voters.len() >= 5 && voters.iter().all(|voter| updated.contains(voter)), "{voters:?}");
+    }
+    update(&mut sim, laggards[0]);
+    assert_eq!(sim.look(laggards[0]).satchel, before.satchel);
+    sim.travel(laggards[0], empty_cell(&sim));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn an_action_of_the_next_release_is_refused_before_the_order_and_halts_nobody() {
+    let mut sim = Sim::story("");
+    let (player, _, coordinator) = sim.guest();
+    for (peer, id) in [(player, 1 << 40), (coordinator, 1 << 41)] {
+        update(&mut sim, peer);
+        sim.run_for(secs(10));
+        let (id, shout) = (wire::ActionId(id), encode(&next::Action::Shout("too soon".into())));
+        sim.tell(player, protocol::Request::act(id, shout, false));
+        sim.run_for(secs(3));
+        assert_eq!(sim.outcome(player, id), Some(Outcome::Refused { why: Refusal::TooNew }));
+    }
+    sim.peers().for_each(|peer| assert_eq!(sim.status(peer).alarms, []));
+}
+
+#[test]
+fn three_friends_update_on_different_evenings() {
+    let (mut sim, [ann, bo, cy]) = (Sim::story("peers.online = 3"), [0, 1, 2].map(PeerNo));
+    let evening = |sim: &mut Sim, updater| {
+        sim.peers().for_each(|friend| sim.leave(friend));
+        sim.obey(Order::Install(updater));
+        sim.peers().for_each(|friend| sim.restart(friend));
+        sim.run_for(secs(30));
+    };
+    evening(&mut sim, ann);
+    sim.players().for_each(|friend| sim.saves(friend, Action::Gather { node: None }));
+    let satchels = [bo, cy].map(|friend| sim.look(friend).satchel);
+    sim.obey(Order::Switch(ann));
+    sim.run_for(secs(20));
+    sim.travel(ann, empty_cell(&sim));
+    assert_eq!(sim.look(ann).view.rules, NEW);
+    for (friend, satchel) in [bo, cy].into_iter().zip(satchels) {
+        assert_told_too_old(&mut sim, friend);
+        evening(&mut sim, friend);
+        assert_eq!(sim.look(friend).satchel, satchel);
+        sim.travel(friend, empty_cell(&sim));
+    }
+    assert_eq!(sim.voters(CellId(0)).len(), 3);
+    sim.assert_promises_kept();
+}

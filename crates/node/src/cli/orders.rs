@@ -1,0 +1,124 @@
+//! `patch`, `tables` and `releases`: changing a world while it runs. See `docs/PATCHES.md`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{ArgGroup, Args, Subcommand};
+use protocol::{Amendment, InForce, ReleaseCount};
+use wire::PeerId;
+
+use super::Client;
+use super::text::plain;
+
+/// Those who are too old lose their seats at once. A fifth is well within what a world takes when peers log off together.
+const READY_PERCENT: u32 = 80;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// As the founder, change the world's tables or rules while everybody plays
+    Patch(Patch),
+    /// Print the game's tables as this world has them. Edit that, and give it to `patch`
+    Tables,
+    /// Show which share of the world's peers runs which release
+    Releases,
+}
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("change").required(true).multiple(true))]
+pub struct Patch {
+    /// The tables, whole
+    #[arg(group = "change")]
+    file: Option<PathBuf>,
+    /// Switch to the rules of this peer's release. That cannot be undone, and whoever has an earlier one must update
+    #[arg(long, group = "change")]
+    release: bool,
+    /// Where players get the release
+    #[arg(long, value_name = "URL", group = "change")]
+    download: Option<String>,
+    /// Let this key patch the tables too. It is the `peer` of their `status --json`
+    #[arg(long, value_name = "KEY", group = "change", value_parser = key)]
+    deputy: Vec<PeerId>,
+    /// Take that back
+    #[arg(long, value_name = "KEY", group = "change", value_parser = key)]
+    dismiss: Vec<PeerId>,
+    /// Only check it, and show what would change
+    #[arg(long)]
+    dry_run: bool,
+    /// Switch though fewer than four in five of those online have the release
+    #[arg(long, requires = "release")]
+    anyway: bool,
+}
+
+fn key(text: &str) -> Result<PeerId, &'static str> {
+    let digits = text.trim_matches(|letter: char| !letter.is_alphanumeric());
+    digits.to_lowercase().parse().map_err(|_| "a key is 64 hex digits, and all are needed")
+}
+
+impl Command {
+    /// Returns what to print.
+    pub async fn run(self, dir: &Path) -> Result<String> {
+        let client = &Client::in_folder(dir).await?;
+        let in_force = client.status().await?.in_force;
+        match self {
+            Self::Patch(patch) => patch.run(client, in_force).await,
+            Self::Tables => Ok(client.tables().await?),
+            Self::Releases => Ok(describe(&in_force, &client.releases().await?)),
+        }
+    }
+}
+
+impl Patch {
+    async fn run(self, client: &Client, in_force: InForce) -> Result<String> {
+        let Self { file, release, download, deputy, dismiss, dry_run, anyway } = self;
+        let read =
+            |file: PathBuf| crate::text_file::read(&file).with_context(|| format!("cannot read {}", file.display()));
+        let mut deputies = std::collections::BTreeSet::from_iter(in_force.deputies.iter().copied().chain(deputy));
+        for key in dismiss {
+            ensure!(deputies.remove(&key), "nothing was ordered: {key:.8} is no deputy");
+        }
+        let (tables, deputies) = (file.map(read).transpose()?, Some(Vec::from_iter(deputies)));
+        let amendment = Amendment { tables, release: Some(release), download, deputies };
+
+        let (_, changes) = client.order(amendment.clone(), true).await?;
+        if changes.is_empty() {
+            return Ok("The world has all that already, so nothing was ordered.".into());
+        }
+        let mut words = String::from_iter(changes.iter().map(|change| plain(change) + "\n"));
+        if release && in_force.own_rules > in_force.rules {
+            let counts = client.releases().await?;
+            let ready = percent(&counts, |rules| rules >= in_force.own_rules);
+            ensure!(
+                dry_run || anyway || ready >= READY_PERCENT,
+                "nothing was ordered: only {ready}% of the peers that are online have this release, and the rest could \
+                 neither play nor host. Wait for {READY_PERCENT}%, or add --anyway"
+            );
+            words += &describe(&in_force, &counts);
+        }
+        if dry_run {
+            return Ok(words + "This was a dry run, and nothing was ordered.");
+        }
+        let (order, _) = client.order(amendment, false).await?;
+        Ok(format!("{words}That is order {order}. Each cell takes it up as soon as somebody is there."))
+    }
+}
+
+/// Of those that answered.
+fn percent(counts: &[ReleaseCount], is_meant: impl Fn(u16) -> bool) -> u32 {
+    let answered = || counts.iter().filter_map(|count| Some((count.rules?, count.peers)));
+    let meant: u32 = answered().filter(|(rules, _)| is_meant(*rules)).map(|(_, peers)| peers).sum();
+    100 * meant / answered().map(|(_, peers)| peers).sum::<u32>().max(1)
+}
+
+fn describe(InForce { order, rules, own_rules, deputies, .. }: &InForce, counts: &[ReleaseCount]) -> String {
+    let line = |&ReleaseCount { rules, peers }: &ReleaseCount| match rules {
+        Some(rules) => {
+            format!("  rules {rules}: {peers} of the peers asked ({}%)\n", percent(counts, |it| it == rules))
+        }
+        None => format!("  no answer: {peers}\n"),
+    };
+    let deputies = String::from_iter(deputies.iter().map(|key| format!("Deputy: {key}\n")));
+    let lines = String::from_iter(counts.iter().map(line));
+    format!(
+        "Orders so far: {order}. The world is under rules {rules}, and this peer has rules {own_rules}.\n{lines}{deputies}"
+    )
+}

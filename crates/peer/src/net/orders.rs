@@ -1,0 +1,93 @@
+//! The world's latest [`Order`], and how it spreads.
+//!
+//! Peers tell each other only its rank, and whoever is ahead then sends the order. News is told to a few contacts, who
+//! tell it on. Whoever misses that is told by each peer to which it shows its lineage, and by its partners in time. In a
+//! world that has had no order, nothing is sent.
+
+use std::time::Duration;
+
+use wire::{Bytes, Contact, Order, PeerId, Rank, Time, World, decode};
+
+use super::Net;
+use crate::message::{Message, OrderTalk};
+
+/// News misses about one peer in four hundred, which then has it at the next comparison.
+const FANOUT: usize = 6;
+const COMPARE_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct Orders {
+    latest: Option<Box<Order>>,
+    rank: Rank,
+    compare_at: Time,
+}
+
+impl Orders {
+    pub fn load(world: &World, record: Option<&Bytes>) -> Self {
+        let mut orders = Self::default();
+        record.and_then(|record| decode(record).ok()).map(|order| orders.take(world, order));
+        orders
+    }
+
+    pub fn latest(&self) -> Option<&Order> {
+        self.latest.as_deref()
+    }
+
+    pub fn rank(&self) -> Rank {
+        self.rank
+    }
+
+    /// Returns whether it is the latest now, and was not before.
+    pub fn take(&mut self, world: &World, order: Order) -> bool {
+        let is_news = order.supersedes(self.rank, world);
+        if is_news {
+            (self.rank, self.latest) = (order.rank(), Some(Box::new(order)));
+        }
+        is_news
+    }
+}
+
+impl Net {
+    /// Whether the peer is known to lack the rules that have been ordered.
+    pub fn is_too_old(&self, peer: PeerId) -> bool {
+        self.orders.latest().is_some_and(|order| (1..order.rules().version).contains(&self.vitals(peer).rules))
+    }
+
+    /// Whether it is to be given no seat, and is to lose those that it has as soon as its groups can do without it.
+    pub fn is_unfit(&self, peer: PeerId) -> bool {
+        self.lineages.is_expelled(peer) || self.is_too_old(peer)
+    }
+
+    pub fn tell_rank(&mut self, to: &Contact) {
+        if self.orders.latest.is_some() {
+            self.send(to, Message::Order(OrderTalk::Rank(self.orders.rank)));
+        }
+    }
+
+    pub fn on_rank(&mut self, from: &Contact, theirs: Rank) {
+        if theirs > self.orders.rank {
+            self.send(from, Message::Order(OrderTalk::Rank(self.orders.rank)));
+        } else if let Some(order) = self.orders.latest.as_ref().filter(|_| theirs < self.orders.rank) {
+            self.send(from, Message::Order(OrderTalk::Latest(order.clone())));
+        }
+    }
+
+    pub fn spread_order(&mut self) {
+        let contacts = self.overlay.contacts().into_iter().take(self.overlay.len());
+        self.rng.choose_multiple(contacts, FANOUT).iter().for_each(|contact| self.tell_rank(contact));
+    }
+
+    pub fn compare_orders(&mut self) {
+        if self.orders.latest.is_some() && self.now >= self.orders.compare_at {
+            self.orders.compare_at = self.now + COMPARE_EVERY;
+            self.any_warm_acquaintance().inspect(|contact| self.tell_rank(contact));
+        }
+    }
+
+    /// One that has shown its lineage, and to which a connection is open anyway.
+    pub fn any_warm_acquaintance(&mut self) -> Option<Contact> {
+        let known = self.lineages.known().map(|lineage| lineage.peer());
+        let warm: Vec<_> = known.filter(|&peer| self.links.is_warm(self.now, peer)).collect();
+        self.rng.choice(warm).and_then(|peer| self.links.contact(peer))
+    }
+}

@@ -1,0 +1,40 @@
+//! Changing a running world's rules and tables. `docs/PATCHES.md` tells it for founders.
+
+use serde::{Deserialize, Serialize};
+use ts_rs::TS;
+use wire::PeerId;
+
+/// What an order is to change. Whatever is left out stays as it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(default)]
+#[ts(optional_fields)]
+pub struct Amendment {
+    /// The game's tables, whole, as a person writes them.
+    pub tables: Option<String>,
+    /// Switch to the latest rules of this peer's program.
+    pub release: Option<bool>,
+    pub download: Option<String>,
+    pub deputies: Option<Vec<PeerId>>,
+}
+
+/// What the latest order that a peer knows of says.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct InForce {
+    /// Zero if there has been none.
+    pub order: u32,
+    pub rules: u16,
+    /// The latest that this peer's program has. If that is less, the peer is too old to play.
+    pub own_rules: u16,
+    /// Where to get a program that has the rules, if the founder has said.
+    pub download: String,
+    /// Who may change the tables, beside the founder.
+    pub deputies: Vec<PeerId>,
+}
+
+/// How many of the peers that were asked run a program with these latest rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct ReleaseCount {
+    /// Null for those that did not answer.
+    pub rules: Option<u16>,
+    pub peers: u32,
+}
