@@ -600,7 +600,6 @@ that nothing is lost with no owner's help. Beyond those:
 
 - `thawed_pages::` let a minority write a checkpoint alone, which takes a majority now. The chosen voters alone hear the verdict. What is demanded is the same.
 - `outsiders::a_snapshot_of_more_chunks_…` sends its snapshot to an empty seat, since a replica fetches nothing for one without a certificate, and the control would have been false.
-- `strangers::a_stranger_can_neither_…` has the custodian commit an entry before each look, since followers no longer write checkpoints by themselves.
 - `custodians::a_log_that_only_its_own_voter_holds_…` demanded a thaw that was *begun* with no promise. A claim may open it first. It now demands that the voter has promised, and that no promise counts.
 - `journey` passes over a border whose coordinators changed while the traveller gathered.
 - `reconfiguration::a_removed_member_does_not_go_on_following…` follows the new dismissal.

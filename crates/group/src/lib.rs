@@ -42,6 +42,7 @@ mod log;
 mod message;
 mod node;
 mod ready;
+mod receipt;
 mod reclaim;
 pub mod records;
 mod renunciation;
@@ -60,6 +61,7 @@ pub use history::{EpochHistory, LogHash, Position};
 pub use lack::{Lack, Presence};
 pub use log::{Entry, LogSnapshot, Payload};
 pub use message::Message;
+pub use receipt::Receipt;
 pub use restart::Doubt;
 pub use succession::Rank;
 #[cfg(doc)]

@@ -123,7 +123,7 @@ impl Group {
     }
 
     /// Whether it may commit an entry that none of those has who would confirm it after a reboot.
-    fn may_be_sole_witness(&self) -> bool {
+    pub(crate) fn may_be_sole_witness(&self) -> bool {
         let has_too_few = |config: &Configuration| config.voters().count() == 1 || config.unsettled;
         self.node.is_leader() && self.config().voters().count() <= 3 && self.configs().iter().any(has_too_few)
     }

@@ -18,6 +18,8 @@ const MAX_MONOLOGUE: Duration = Duration::from_secs(10);
 /// How much trouble is taken to get a message there soon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Care {
+    /// It is worth nothing if it is late, so it is never repeated.
+    IfEasy,
     /// It can be spared. Unless the way is lossy it is sent only once, which saves the packet that would acknowledge it. It
     /// keeps no order with other messages.
     Once,
@@ -44,7 +46,8 @@ impl Links {
         let link = &self.table[slot];
         let is_sure = link.is_calm() && !link.is_silent_for(now, MAX_MONOLOGUE);
         let is_short = len + MAX_WRAPPING <= Packet::MAX_PROBE && body.is_empty() && !class.is_paced();
-        let is_spared = care == Care::Once && is_short && is_sure && !self.is_lossy(now, slot);
+        let is_spared =
+            is_short && (care == Care::IfEasy || care == Care::Once && is_sure && !self.is_lossy(now, slot));
         let packet = Frame::Message.carrying(if is_spared { Lane::Probe } else { class.lane() }, &head, body);
         // Through a forwarder a loss is twice as likely, and its repeat takes twice as long. Somebody else's upload is worse.
         let is_urgent = care == Care::Twice

@@ -5,6 +5,7 @@
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
 //! - [`restart::lost`]: it has no disk at all, or another member has an old one too.
 //! - [`restart::marked`]: its original catches up from another member, and is not confirmed.
+//! - [`restart::receipts`]: a watcher counts that group's acknowledgments itself, and shows only what is kept.
 //! - [`restart::thaw`]: a custodian gives that group a successor, and nothing is lost or forked.
 //! - [`ring`]: custodians that are in each other's care never wait for each other.
 //! - [`certificates`]: signatures show only committed changes of a group, and every commit yields them.
@@ -34,6 +35,7 @@ impl Checkable for certificates::Certificates {}
 impl Checkable for restart::Restarts {}
 impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::marked::CatchingUp {}
+impl Checkable for restart::receipts::Receipts {}
 impl Checkable for restart::thaw::Thaws {}
 impl Checkable for ring::Ring {}
 impl Checkable for switch::Switches {}

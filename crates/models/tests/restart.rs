@@ -2,6 +2,7 @@
 
 use driftmoor_models::restart::lost::{self, LostDisks};
 use driftmoor_models::restart::marked::{self, CatchingUp};
+use driftmoor_models::restart::receipts::{self, Receipts, SHOWN_IS_KEPT};
 use driftmoor_models::restart::{
     Appends, Guard, Members, NOTHING_LOST, ONE_COORDINATOR, ONE_HISTORY, ProcessId, Restarts, Step,
 };
@@ -296,5 +297,33 @@ fn a_member_that_catches_up_with_its_mark_keeps_one_history_though_its_copy_runs
     }
     for guard in [marked::Guard::BetterLog, marked::Guard::SameLife] {
         refute(guard, CatchingUp { group: THREE_VOTERS, without: Some(guard) }, NOTHING_LOST);
+    }
+}
+
+const FIVE_IN_PLAY: Restarts = Restarts {
+    appends: Appends::Whole,
+    ..scene(&[FIVE], &[vote(1, 2, 1), vote(1, 3, 1), append(0, 1), append(2, 1), append(3, 1), append(4, 1), commit(1)])
+};
+const THREE_IN_PLAY: &[Step] = &[vote(1, 2, 1), append(0, 1), append(2, 1), commit(1)];
+const ONE_IS_PROMOTED: Restarts = Restarts { opening: THREE_IN_PLAY, ..small_world(&[THREE, FOUR]) };
+const TWO_ARE_DEMOTED: Restarts = Restarts { opening: THREE_IN_PLAY, ..DOWN_TO_ANOTHER };
+
+#[test]
+fn what_a_watcher_shows_on_a_majoritys_receipts_is_kept() {
+    for group in [FIVE_IN_PLAY, ONE_IS_PROMOTED, TWO_ARE_DEMOTED] {
+        verify(Receipts { group, without: None });
+    }
+}
+
+#[test]
+fn counting_receipts_needs_each_of_its_guards() {
+    use receipts::Guard::*;
+    for (guard, group) in [
+        (Majority, FIVE_IN_PLAY),
+        (SameEpoch, FIVE_IN_PLAY),
+        (SameIncarnations, FIVE_IN_PLAY),
+        (OnlyVoters, ONE_IS_PROMOTED),
+    ] {
+        refute(guard, Receipts { group, without: Some(guard) }, SHOWN_IS_KEPT);
     }
 }

@@ -52,6 +52,12 @@ impl Env {
         }
     }
 
+    pub fn on_receipt(&mut self, from: Contact, cell: CellId, receipt: group::Receipt, draft: Option<wire::Bytes>) {
+        if let Some(hint) = self.routes.vouched(self.net.now, cell) {
+            self.feeds.on_receipt(&mut self.net, (cell, hint), from, (receipt, draft), self.planted);
+        }
+    }
+
     /// Whether `teller` may have these holders dialled for a cell's chunks. It is charged for the strangers among them.
     pub fn may_fetch_from(&mut self, teller: PeerId, cell: CellId, chunks: &[ChunkRef], holders: &[Contact]) -> bool {
         let new = holders.iter().filter(|holder| !self.chunks.copies_from(cell, holder));

@@ -5,9 +5,10 @@ use group::records::{CONFIGURATION, Stored, read_config};
 use group::{Configuration, Doubt, Payload};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index, MemberId, PeerId, Planted, PlayerId, World};
 
+use crate::backup::Snapshot;
 use crate::cell::{Applied, Bond, State, Whereabouts};
 use crate::disk::{Record, Stamp};
-use crate::host::bond_key;
+use crate::host::{bond_key, superseded_log};
 use crate::io::PEER_SHELF;
 use crate::{Key, Mark};
 
@@ -18,6 +19,13 @@ pub struct Group {
     pub index: Index,
     pub voters: Vec<(MemberId, PeerId)>,
     pub learners: Vec<(MemberId, PeerId)>,
+}
+
+/// A copy of each cell that a folder has a replica of, or else a sleeping log.
+pub fn copies(records: &[(Key, Bytes)]) -> impl Iterator<Item = Snapshot> {
+    let asleep = |shelf| Snapshot::all_in(&superseded_log(shelf)?).next();
+    let shelves = records.chunk_by(|(a, _), (b, _)| a.shelf == b.shelf);
+    shelves.filter_map(move |shelf| Snapshot::all_in(shelf).next().or_else(|| asleep(shelf)))
 }
 
 /// How many of a folder's cells have no majority without it. None counts in a world that it has shared with nobody.

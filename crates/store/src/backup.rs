@@ -127,7 +127,7 @@ impl Source {
 
     fn open_folder(path: &Path, world: World, records: Records) -> Result<Self, Error> {
         let (records, copies) = (Vec::from_iter(records.0), Copies::of(path));
-        let snapshots = Snapshot::all_in(&records).chain(copies.snapshots().at(path)?).collect();
+        let snapshots = peer::stored::copies(&records).chain(copies.snapshots().at(path)?).collect();
         let own_records = records.into_iter().filter(|(key, _)| Inheritance::includes(*key)).collect();
         Ok(Self { world, snapshots, own_records, damage: Vec::new(), path: path.to_owned(), chunks: Shelf::of(path) })
     }

@@ -5,6 +5,8 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
     AckBeforeMajority,
+    /// A watcher shows a draft with one receipt too few.
+    ShowBeforeMajority,
     SkipFsync,
     AcceptDeposedCoordinator,
     AbortAfterDeparture,

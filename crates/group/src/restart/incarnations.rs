@@ -69,6 +69,14 @@ impl Incarnations {
         known.for_each(|known| known.2 = known.2.max(stage));
     }
 
+    /// The same for all who know the same, in whatever order they have learnt it.
+    pub fn digest(&self) -> Option<[u8; 8]> {
+        let mut known =
+            Vec::from_iter(self.0.iter().map(|&(member, incarnation, _, times)| (member, incarnation, times)));
+        known.sort_unstable();
+        (!known.is_empty()).then(|| wire::Hash::of(&wire::encode(&known)).0.first_chunk().copied())?
+    }
+
     pub fn forget(&mut self, gone: impl Fn(MemberId) -> bool) {
         self.0.retain(|&(id, ..)| !gone(id));
     }

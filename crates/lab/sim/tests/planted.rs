@@ -63,6 +63,18 @@ fn acknowledging_before_a_majority_is_caught() {
 }
 
 #[test]
+fn showing_a_draft_before_a_majority_is_caught() {
+    is_caught(Bug::ShowBeforeMajority, &[Kind::MinorityWrite, Kind::LostAck], ONE_CELL, |sim| {
+        let [coordinator, watcher, other, ..] = cast(sim);
+        let cut = sim.partition(&[coordinator, watcher], Direction::Both);
+        sim.run_for(Duration::from_millis(200));
+        sim.send(watcher, say("two of five"));
+        say_until_saved(sim, other, "meanwhile");
+        sim.mend(cut);
+    });
+}
+
+#[test]
 fn skipping_the_fsync_is_caught() {
     is_caught(Bug::SkipFsync, &[Kind::LostAck, Kind::ForkedHistory], ONE_CELL, |sim| {
         let everyone = cast(sim);

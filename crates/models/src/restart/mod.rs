@@ -17,6 +17,7 @@
 mod log;
 pub mod lost;
 pub mod marked;
+pub mod receipts;
 mod steps;
 mod symmetry;
 pub mod thaw;

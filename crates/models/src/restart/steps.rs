@@ -3,7 +3,7 @@
 use super::log::{Entry, MEMBERS};
 use super::{Guard, MemberId, Members, NEW, Process, ProcessId, Restarts, Role, State, Step, X};
 
-fn member(process: ProcessId) -> MemberId {
+pub(super) fn member(process: ProcessId) -> MemberId {
     if process == NEW { X } else { process }
 }
 

@@ -3,13 +3,14 @@
 //!
 //! Nothing here needs to survive. A new coordinator rebuilds its outbox from the cell's state, and everybody who was
 //! waiting for the old one asks again. Nothing is ever said on the strength of a proposal, only of an applied entry, so
-//! a coordinator that has been deposed without knowing it can be slow but not wrong.
+//! a coordinator that has been deposed without knowing it can be slow but not wrong. Even its [`drafts`] count only on a majority's word.
 
 mod actions;
 mod applied;
 mod audience;
 mod births;
 mod budget;
+mod drafts;
 mod invites;
 mod outbox;
 mod proposals;
@@ -31,6 +32,7 @@ use wire::{CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Tick, Time
 use self::audience::Audience;
 use self::births::Birth;
 use self::budget::Budget;
+use self::drafts::Drafts;
 use self::outbox::CellOutbox;
 use self::thaw::Custodian;
 pub(crate) use self::thaw::VISIT_EVERY;
@@ -88,6 +90,7 @@ pub(crate) struct Coordinator {
     /// When the queue must be proposed, even if it is empty. Commands that nobody waits for do not bring this forward.
     propose_by: Time,
     budget: Budget,
+    drafts: Drafts,
     /// The tick of the last proposal.
     stamped: Tick,
     proposed_order: wire::Rank,
@@ -116,6 +119,7 @@ impl Coordinator {
             queue: VecDeque::new(),
             propose_by: Time::NEVER,
             budget: Budget::new(now),
+            drafts: Drafts::default(),
             stamped: desk.state.game.tick(),
             proposed_order: Default::default(),
             under_way: Set::default(),
@@ -258,6 +262,7 @@ impl Coordinator {
 
     /// Does what is due, and returns when more will be.
     pub fn tend(&mut self, desk: &mut Desk) -> Time {
+        self.send_drafts(desk);
         if let Some(lapsed) = self.audience.review(&mut desk.env.net, desk.group.config()) {
             lapsed.into_iter().for_each(|player| self.log_out(desk, player));
             let crew = self.audience.crew();

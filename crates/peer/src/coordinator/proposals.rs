@@ -83,10 +83,12 @@ impl Coordinator {
         self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 
+        self.draft(desk, &data);
         let index = desk.group.propose(data);
         if let (Some(_), Some(Command::Switch(order))) = (index, proposal.commands.first()) {
             self.proposed_order = order.rank();
         }
+        index.is_none().then(|| self.drop_drafts());
         for (.., awaited) in &mut self.questions {
             if let Awaited::Commands(ahead) = *awaited {
                 let left = ahead.saturating_sub(count);

@@ -8,6 +8,7 @@ use group::Era;
 use link::Class;
 use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Signature, Tick, Time, Version, decode, encode};
 
+use super::drafts::Drafts;
 use super::replicated_view::Reach;
 use super::{EventBatch, ReplicatedView};
 use crate::message::{FeedTalk, Message, SealedBatch};
@@ -61,6 +62,7 @@ pub(super) struct Feed {
     /// Relays first, since their children wait on them.
     pub children: Vec<Child>,
     early: Vec<(EventBatch, SealedBatch)>,
+    pub drafts: Drafts,
     /// Batches of a coordinator that has yet to call us, and who passed each on.
     unvouched: Vec<(Contact, SealedBatch)>,
     pub subscribed: Time,
@@ -113,6 +115,7 @@ impl Feed {
             signers: VecDeque::new(),
             children: Vec::new(),
             early: Vec::new(),
+            drafts: Drafts::default(),
             unvouched: Vec::new(),
             subscribed: now,
             pour_at: Time::NEVER,
@@ -387,6 +390,19 @@ impl Feed {
         }
         self.take(net, batch, sealed);
         self.take_early(net);
+    }
+
+    /// One that follows a gap is dropped, since the parent sends both.
+    pub fn take_committed_draft(&mut self, net: &mut Net, batch: Bytes) {
+        let Some(parent) = self.parent.filter(|parent| self.is_signer(parent.id)) else { return };
+        let sealed = SealedBatch { batch, signature: None };
+        if let Some(batch) = self.open(net, parent.id, &sealed)
+            && self.replicated.as_ref().is_some_and(|replicated| replicated.is_next(&batch))
+        {
+            self.hear(net, parent.id);
+            self.take(net, batch, sealed);
+            self.take_early(net);
+        }
     }
 
     fn hear(&mut self, net: &mut Net, from: PeerId) {

@@ -10,19 +10,22 @@
 //! uplink.
 
 mod cell_feed;
+mod drafts;
 mod replicated_view;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use game::Game;
-use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, PeerId, Time};
+use group::Receipt;
+use wire::{Blob, Bug, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, PeerId, Planted, Time};
 
 pub(crate) use self::cell_feed::sign_pass;
 use self::cell_feed::{Feed, LEASE, seal};
+pub(crate) use self::drafts::MAX_DRAFT_BYTES;
 use self::replicated_view::Reach;
 pub(crate) use self::replicated_view::{EventBatch, PARENT_TICKS, ReplicatedView};
 use crate::chunks::{Chunks, Reader};
-use crate::message::{CellRequest, FeedTalk, Message};
+use crate::message::{CellRequest, FeedTalk, Hint, Message, RouteTalk};
 use crate::net::Net;
 use crate::routes::Routes;
 
@@ -213,12 +216,39 @@ impl Feeds {
             FeedTalk::Attachment if feed.is_fed_by(from.id) && body.len() <= ChunkRef::MAX_LEN as usize => {
                 self.keep_attachment(cell, body)
             }
-            FeedTalk::Attachment => {}
+            FeedTalk::Attachment | FeedTalk::Draft(..) | FeedTalk::Notify(..) | FeedTalk::Receipt(_) => {}
         }
         self.pass_on_attachment(net, cell);
         self.stirred = true;
         let due = self.feeds.get(&cell).map_or(Time::NEVER, Feed::due);
         self.wake = Some(self.wake().min(due));
+    }
+
+    /// A coordinator's receipt comes with its `draft`.
+    pub fn on_receipt(
+        &mut self,
+        net: &mut Net,
+        (cell, hint): (CellId, &Hint),
+        from: Contact,
+        (receipt, draft): (Receipt, Option<Bytes>),
+        planted: Planted,
+    ) {
+        // A relay's children need signed batches.
+        let Some(feed) = self.feeds.get_mut(&cell).filter(|it| it.parent.is_some() && it.children.is_empty()) else {
+            return;
+        };
+        let draft = draft.filter(|_| feed.has_latest_signer(receipt.epoch, from.id));
+        if receipt.config > hint.config && draft.is_some() {
+            net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, config: hint.config }));
+        }
+        if receipt.config == hint.config && hint.voters.iter().any(|voter| voter.id == from.id) {
+            draft.into_iter().for_each(|draft| feed.drafts.hold(receipt, draft));
+            let majority = hint.voters.len() / 2 + usize::from(!planted.has(Bug::ShowBeforeMajority));
+            for batch in feed.drafts.count(from.id, receipt, majority) {
+                feed.take_committed_draft(net, batch);
+                self.stirred = true;
+            }
+        }
     }
 
     pub fn on_attachment_read(&mut self, net: &mut Net, cell: CellId, contents: Blob) {

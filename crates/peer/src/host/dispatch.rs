@@ -108,6 +108,12 @@ impl Host {
         }
     }
 
+    pub fn on_notify(&mut self, env: &mut Env, from: Contact, cell: CellId, index: Index, watchers: Vec<Contact>) {
+        if let Some(replica) = self.replicas.get_mut(&cell) {
+            replica.on_notify(env, from, index, watchers);
+        }
+    }
+
     pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, request: CellRequest) {
         if let CellRequest::Act { key, .. } = request
             && self.has_no_room_for_request(env, cell, &request)

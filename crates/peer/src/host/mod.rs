@@ -25,9 +25,9 @@ use self::recovery::lost_seats::CalledSeats;
 pub(crate) use self::recovery::poll::FormerCells;
 use self::recovery::poll::Polling;
 use self::recovery::sleeping::SleepingLogs;
-pub(crate) use self::recovery::sleeping::sleeping_seats;
 #[cfg(test)]
 pub(crate) use self::recovery::sleeping::{SetAside, SleepingRecord};
+pub(crate) use self::recovery::sleeping::{sleeping_seats, superseded_log};
 use self::replica::{Fate, Replica};
 use self::storage::limits::Allowance;
 use self::storage::snapshots::PendingSnapshots;

@@ -1,7 +1,8 @@
 //! Subscribing to a cell's events, and passing them on.
 
+use group::Receipt;
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, Contact, Epoch, Hash, Signature, Tick, Version};
+use wire::{Bytes, Contact, Epoch, Hash, Index, Signature, Tick, Version};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FeedTalk {
@@ -32,6 +33,12 @@ pub(crate) enum FeedTalk {
     },
     /// In the body.
     Attachment,
+    /// From the coordinator: the events of an entry that is on its own disk. They count once a majority has sent receipts.
+    Draft(Receipt, Bytes),
+    /// From the coordinator to a voter: send these watchers your receipt, once your disk has this entry.
+    Notify(Index, Vec<Contact>),
+    /// From a voter to a watcher.
+    Receipt(Receipt),
 }
 
 /// An encoded batch of events, signed by its coordinator if it may pass through other hands.

@@ -112,7 +112,9 @@ impl Message {
                 }
             },
             Self::Feed(_, talk) => match talk {
-                FeedTalk::Assign { .. } => Needs::Seat,
+                FeedTalk::Assign { .. } | FeedTalk::Draft(..) | FeedTalk::Notify(..) | FeedTalk::Receipt(_) => {
+                    Needs::Seat
+                }
                 FeedTalk::Subscribe { .. } | FeedTalk::Renew => Needs::Admission,
                 FeedTalk::Unsubscribe | FeedTalk::Batch(_) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
                     Needs::Nothing

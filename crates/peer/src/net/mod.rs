@@ -188,6 +188,14 @@ impl Net {
         self.links.send_with(self.now, to, class_of(&message), Care::Once, head, Blob::default());
     }
 
+    /// For a message that only saves time, and is worth nothing if it is late.
+    pub fn send_if_easy(&mut self, to: &Contact, message: Message) {
+        if to.id == self.me.id {
+            return self.send(to, message);
+        }
+        self.links.send_with(self.now, to, Class::Commit, Care::IfEasy, encode(&message), Blob::default());
+    }
+
     /// Sends one message of events to many, none of whom is this peer.
     pub fn spread<'a>(&mut self, to: impl Iterator<Item = &'a Contact>, message: &Message, twice: bool) {
         let head = encode(message);

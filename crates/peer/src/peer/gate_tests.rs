@@ -18,12 +18,16 @@ const OPEN: [(&str, &str); 6] = [
         "Overlay, Request Apply, Route Where, Route Here, Route NotHere, Route WhereAreYou, Answer Beside, \
         Admission Who, Admission Lineage",
     ),
-    ("signed or hashed", "Admission Digest, Admission Expulsions, Chunk Have, Providers, Order Latest, Order Rank"),
+    (
+        "signed or hashed",
+        "Admission Digest, Admission Expulsions, Chunk Have, Providers, Order Latest, Order Rank, Successor Notice",
+    ),
     (
         "only from one whom we asked",
-        "Chunk Lack, Chunk Busy, Feed Unsubscribe, Feed Batch, Feed Snapshot, Feed Attachment",
+        "Chunk Lack, Chunk Busy, Feed Unsubscribe, Feed Batch, Feed Snapshot, Feed Attachment, Feed Draft, \
+        Successor Heard",
     ),
-    ("only from a member of the configuration", "Group, Offer Retiring, Offer Room"),
+    ("only from a member of the configuration", "Group, Offer Retiring, Offer Room, Feed Notify, Feed Receipt"),
     ("silence would mislead", "Poll Ask"),
     ("only from a founder", "Offer Woken"),
 ];

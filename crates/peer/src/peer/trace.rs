@@ -38,6 +38,8 @@ pub enum Gist {
     Entries(Box<[(Index, ActionKey)]>),
     /// The sender has the log on disk up to here.
     Acknowledgment(Index),
+    /// The same from a coordinator, with the events of that entry.
+    Draft { index: Index, after: Version, last: Version },
     /// The events after one version and up to another, or a view that includes them.
     Events { after: Version, last: Version },
 }
@@ -52,6 +54,11 @@ impl Gist {
                 let batch: EventBatch = decode(&sealed.batch).ok()?;
                 let (after, last) = (batch.after, batch.version());
                 (after < last).then_some((cell, Self::Events { after, last }))
+            }
+            Message::Feed(cell, FeedTalk::Receipt(receipt)) => Some((cell, Self::Acknowledgment(receipt.index))),
+            Message::Feed(cell, FeedTalk::Draft(receipt, batch)) => {
+                let batch: EventBatch = decode(&batch).ok()?;
+                Some((cell, Self::Draft { index: receipt.index, after: batch.after, last: batch.version() }))
             }
             Message::Feed(cell, FeedTalk::Snapshot { version, .. }) => {
                 Some((cell, Self::Events { after: Version(0), last: version }))

@@ -144,7 +144,9 @@ impl<'a> Walk<'a> {
             Gist::Action(key) => self.is_ours(*key).then_some(Trip::Request),
             _ if cell != self.sighted.event.cell => None,
             Gist::Entries(actions) => self.index_among(actions).map(|_| Trip::Replication),
-            Gist::Acknowledgment(index) => (self.index? <= *index).then_some(Trip::Acknowledgment),
+            Gist::Acknowledgment(index) | Gist::Draft { index, .. } => {
+                (self.index? <= *index).then_some(Trip::Acknowledgment)
+            }
             Gist::Events { after, last } => (*after < version && version <= *last).then_some(Trip::Events),
         }
     }
@@ -164,6 +166,9 @@ impl<'a> Walk<'a> {
         self.index = self.index.or_else(|| {
             all.find_map(|message| match message {
                 (cell, Gist::Entries(actions)) if cell == self.sighted.event.cell => self.index_among(actions),
+                (cell, &Gist::Draft { index, after, last }) if cell == self.sighted.event.cell => {
+                    (after < self.sighted.event.version && self.sighted.event.version <= last).then_some(index)
+                }
                 _ => None,
             })
         });

@@ -98,6 +98,8 @@ fn otherwise_they_sleep_for_a_few_days_and_do_not_pile_up_in_a_month() {
 #[test]
 fn those_of_frozen_cells_never_go() {
     let mut returned = Returned::after(BEYOND_EVERY_CHAIN);
+    let has_copy = |&(cell, _): &(CellId, _)| peer::stored::copies(&returned.sim.shelf(AWAY, cell)).count() == 1;
+    assert!(returned.old.iter().all(has_copy), "a successor world could not be founded from them");
     (0..10).for_each(|_| returned.next_evening(3));
     assert_eq!(returned.kept(), returned.old.len());
 }

@@ -77,17 +77,15 @@ fn a_stranger_can_neither_begin_a_thaw_nor_prepare_a_successor_though_a_voter_co
     let mut sim = Sim::story(&format!("{WORLD}\nworld.thaws = true"));
     let (root, ward) = (CellId(0), CellId(1));
     let (liar, hosts) = (stranger_to(&sim, &[root, ward]), sim.voters(root));
-    let is_thawing = |sim: &mut Sim| {
-        // A disk shows an entry as committed only once there is a later one.
-        sim.audit_of(hosts[0], root);
+    let is_thawing = |sim: &Sim| {
         let wards = |host| peer::stored::wards(&rules::Driftmoor, sim.population().world(), &sim.shelf(host, root));
         sim.voters(root).into_iter().filter_map(wards).any(|wards| wards.contains(&(ward, 0)))
     };
     insist(&mut sim, 15, liar, &hosts, ward, &Lie::Frozen(root));
-    assert!(!is_thawing(&mut sim));
+    assert!(!is_thawing(&sim));
     let voter = sim.voters(ward).into_iter().find(|voter| !hosts.contains(voter)).unwrap();
     insist(&mut sim, 8, voter, &hosts, ward, &Lie::Frozen(root));
-    assert!(is_thawing(&mut sim));
+    assert!(is_thawing(&sim));
 
     let victim = sim.peers().find(|&it| it != liar && !hosts.contains(&it) && sim.shelf(it, ward).is_empty()).unwrap();
     insist(&mut sim, 15, liar, &[victim], root, &Lie::Succeed(ward));

@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod outputs;
+mod receipts;
 mod sleep;
 mod stale_read;
 mod stalls;
@@ -64,6 +65,8 @@ pub(super) struct Replica {
     partners: Vec<PeerId>,
     pinned: ChunkList,
     probe_at: Time,
+    /// Who is to be sent a receipt for which entry.
+    owed: Vec<(Index, Vec<Contact>)>,
     /// The last epoch in which the players were called ahead of an election.
     called_in: Epoch,
     ousting: Ousting,
@@ -120,6 +123,7 @@ impl Replica {
             ousting: Ousting::default(),
             probe_at: now + PROBE_EVERY + PROBE_EVERY * env.net.rng.u32(..100) / 100,
             called_in: Epoch(0),
+            owed: Vec::new(),
             wake: Time::NEVER,
             dirty: false,
         };

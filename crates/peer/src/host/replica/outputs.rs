@@ -27,6 +27,9 @@ impl Replica {
             }
         }
         for output in outputs.drain(..) {
+            if let Output::Send(to, message) = &output {
+                self.accompany(&mut env.net, to, message);
+            }
             match output {
                 Output::Send(to, message)
                     if message.is_routine() && self.group.config().voters().count() >= VOTERS_TO_SPARE =>

@@ -74,7 +74,8 @@ impl Replica {
             let most = MIN_LOG_BYTES.max(last.state.len() + last.epoch_history.size())
                 / if awaits_relief { SOONER_FOR_RELIEF } else { 1 };
             let is_long = awake.log_bytes >= most || awake.sealed.want_a_checkpoint(now);
-            let is_idle = now >= awake.active + DOZE && self.group.can_change() && !env.net.is_backed_up();
+            let is_idle =
+                now >= awake.active.min(self.changed) + DOZE && self.group.can_change() && !env.net.is_backed_up();
             let is_due = is_idle || is_long || !self.group.has_certified_checkpoint();
             if is_due
                 && awake.sealed.draft().is_none_or(|it| it.verdict.is_none())

@@ -34,15 +34,13 @@ impl Host {
 
     /// Where each log ends, committed or not.
     pub fn tips(&self) -> Vec<(CellId, Tip)> {
-        self.replicas.values().filter(|it| !it.group.is_halted()).map(|it| (it.cell, it.group.end())).collect()
+        let asleep = self.sleeping.keys().filter(|cell| !self.replicas.contains_key(cell));
+        self.replicas.keys().chain(asleep).filter_map(|&cell| Some((cell, self.best_log(cell)?.end()))).collect()
     }
 
     /// Even an unconfirmed replica is a true copy of its cell, and may be the best that is left.
     pub fn serve_collector(&self, net: &mut Net, to: Contact, serial: Tag, cell: Option<CellId>) {
-        let log = |cell| {
-            let group = &self.replicas.get(&cell).filter(|it| !it.group.is_halted())?.group;
-            Snapshot::of_whole_log(cell, group).map(|it| encode(&it))
-        };
+        let log = |cell| Snapshot::of_whole_log(cell, self.best_log(cell)?).map(|it| encode(&it));
         if has_room(net)
             && let Some(data) = cell.map_or_else(|| Some(encode(&self.tips())), log)
         {

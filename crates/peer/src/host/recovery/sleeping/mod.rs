@@ -81,6 +81,14 @@ pub(crate) fn sleeping_seats(shelf: &[(Key, Bytes)]) -> Vec<MemberId> {
     records.filter_map(|(_, record)| Some(read(&decode::<SleepingRecord>(record).ok()?.slots)?.me)).collect()
 }
 
+/// The last log on a cell's shelf that was only superseded, as the records that a replica would have.
+pub(crate) fn superseded_log(shelf: &[(Key, Bytes)]) -> Option<Vec<(Key, Bytes)>> {
+    shelf.iter().rev().filter(|(key, _)| BEYOND.contains(&key.slot)).find_map(|(key, record)| {
+        let log = decode::<SleepingRecord>(record).ok().filter(|it| it.about.reason == Reason::Superseded)?;
+        Some(log.slots.into_iter().map(|(slot, value)| (Key { slot, ..*key }, value)).collect())
+    })
+}
+
 impl SleepingLog {
     fn write(&self, env: &mut Env) {
         let record = SleepingRecord { about: self.about, slots: self.group.stored().slots() };
@@ -230,6 +238,13 @@ impl Host {
             it.about.reason != Reason::Void && !it.group.doubt().is_some_and(Doubt::suspects_later_copy)
         };
         self.sleeping_in(cell).iter().any(|it| it.group.me() == seat && is_current(it))
+    }
+
+    /// For a successor world: the cell's replica, or else the last log of it that was only superseded.
+    pub(in crate::host) fn best_log(&self, cell: CellId) -> Option<&Group> {
+        let asleep = || self.sleeping_in(cell).iter().rfind(|it| it.about.reason == Reason::Superseded);
+        let awake = self.replicas.get(&cell).map(|it| &it.group).filter(|it| !it.is_halted());
+        awake.or_else(|| asleep().map(|it| &it.group))
     }
 
     /// A chunk that no member has may come of a sleeping log.

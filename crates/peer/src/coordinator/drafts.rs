@@ -1,0 +1,87 @@
+//! Sending an entry's events ahead of its commit, to watchers who count the voters' receipts themselves (`feed/drafts.rs`).
+//!
+//! The events come from a second state, to which each entry is applied as it is proposed. Nothing else looks at that state.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use group::{Entry, Payload};
+use wire::{Bytes, Contact, Index, Time, encode};
+
+use super::{Coordinator, Desk};
+use crate::cell::{Applied, State};
+use crate::feed::{EventBatch, MAX_DRAFT_BYTES};
+use crate::message::{FeedTalk, Message};
+
+/// Each voter sends each watcher a packet for each entry, and has to shake hands with each.
+const MAX_WATCHERS: usize = 8;
+/// So a voter sends a hundred receipts a second at most, which is 70 kbit/s, or fifty at once.
+const A_RECEIPT: Duration = Duration::from_millis(10);
+const BURST: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Drafts {
+    /// With every entry that has been proposed.
+    ahead: Option<Box<State>>,
+    /// Of entries that are not yet applied. A batch waits here until our own disk has its entry.
+    open: VecDeque<(Index, Option<Bytes>)>,
+    paid_at: Time,
+}
+
+impl Coordinator {
+    fn drafted_to(&self, me: Contact) -> impl Iterator<Item = Contact> {
+        let is_small = self.audience.len() <= MAX_WATCHERS && !self.audience.has_relays();
+        is_small
+            .then(|| self.audience.candidates().map(|(it, _)| it).filter(move |it| it.id != me.id))
+            .into_iter()
+            .flatten()
+    }
+
+    /// `data` is about to be proposed.
+    pub(super) fn draft(&mut self, desk: &Desk, data: &Bytes) -> Option<()> {
+        let (env, ahead) = (&*desk.env, self.drafts.ahead.take());
+        let (now, world, watchers) = (env.net.now, &env.net.world, self.drafted_to(env.net.me).count() as u32);
+        let mut ahead = match ahead {
+            _ if watchers == 0 => return None,
+            Some(ahead) => ahead,
+            None => {
+                let (log, out) = (desk.group.snapshot(), &mut Applied::default());
+                Box::new(State::replay(env.game, world, env.planted, &log.checkpoint, log.entries.iter(), out)?)
+            }
+        };
+        let (before, mut applied) = (ahead.version, Applied::default());
+        let entry = Entry { epoch: self.epoch, payload: Payload::Data(data.clone()) };
+        ahead.apply(world, env.planted, &entry, &mut applied).ok()?;
+        let tick = self.drafts.ahead.insert(ahead).game.tick();
+        if !applied.events.is_empty() && self.drafts.paid_at - now <= BURST && !env.net.is_backed_up() {
+            let batch = encode(&EventBatch::new(self.epoch, before, tick, applied.events));
+            if batch.len() <= MAX_DRAFT_BYTES {
+                self.drafts.paid_at = self.drafts.paid_at.max(now) + A_RECEIPT * watchers;
+                self.drafts.open.push_back((desk.group.last_index().next(), Some(batch)));
+            }
+        }
+        Some(())
+    }
+
+    /// The group has turned down what was drafted last.
+    pub(super) fn drop_drafts(&mut self) {
+        self.drafts = Drafts::default();
+    }
+
+    pub(super) fn send_drafts(&mut self, desk: &mut Desk) {
+        self.drafts.open.retain(|&(index, _)| index > desk.group.applied());
+        let Some(own) = self.drafts.open.front().and_then(|_| desk.group.own_receipt()) else { return };
+        let written = self.drafts.open.iter_mut().take_while(|(index, _)| *index <= own.index);
+        for (index, batch) in Vec::from_iter(written.filter_map(|(index, batch)| Some((*index, batch.take()?)))) {
+            let draft = Message::Feed(self.cell, FeedTalk::Draft(own.up_to(index), batch));
+            self.drafted_to(desk.env.net.me).for_each(|watcher| desk.env.net.send_if_easy(&watcher, draft.clone()));
+        }
+    }
+
+    /// What is to go to a voter with this message, if it has an entry whose draft waits for receipts.
+    pub fn notice_with(&self, me: Contact, message: &group::Message) -> Option<Message> {
+        let is_open = |index: &Index| self.drafts.open.iter().any(|(open, _)| open == index);
+        let index = message.numbered_entries().map(|(index, _)| index).filter(is_open).last()?;
+        Some(Message::Feed(self.cell, FeedTalk::Notify(index, self.drafted_to(me).collect())))
+    }
+}
