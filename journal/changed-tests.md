@@ -626,3 +626,8 @@ that nothing is lost with no owner's help. Beyond those:
 - Two tests of the scenario format and one of the gate wanted `upgrade` and `order` refused. `patch-day` must now parse like the rest, `order` is refused a `who`, and the gate's test uses `lie`.
 - **The swarm** draws a release into a third of the seeds from 1,000 on, with dice of its own, so their other faults are the same. Before the recovery the laggards update, except in odd seeds with nine updated players.
   There the laggards are not expected to play, and the groups must be whole without them.
+
+### Shorter crossings
+
+- `transfers::ended_in` needs an avatar that has not just acted, and its bot repeats an old action on every other landing, by chance. It now keeps the bot from that.
+  It also holds the delivery for the judge's two seconds and not three: in the third, one peer came to coordinate both cells, and the transfer ended before the test looked. Its demands are the same.

@@ -8,6 +8,8 @@
 //!                 commit Forget(n) <------------- Delivered(n)
 //! ```
 //!
+//! A destination may also answer from memory, with no reservation, and the player may ask it before the source has.
+//!
 //! A cell is its applied state, and a step is one entry being applied. A message, once sent, stays in the network for
 //! ever, and may take effect at any time, any number of times or never. That one rule covers loss, reordering, replay,
 //! a client's retries, and a deposed coordinator whose proposal commits late or who speaks from an old state.
@@ -117,6 +119,7 @@ pub enum Step {
     Receive(Message),
     Abort { source: CellId, action: ActionId },
     ExpireReservation(CellId),
+    AnswerFromMemory { source: CellId, action: ActionId },
 }
 
 impl Transfers {
@@ -253,9 +256,11 @@ impl Model for Transfers {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for (source, cell) in state.cells.iter().enumerate() {
             for (action, cross) in self.actions.iter().enumerate() {
+                let may_cross = cross.to != source && cell.avatars.iter().any(|avatar| avatar.player == cross.player);
+                steps.extend(may_cross.then_some(Step::AnswerFromMemory { source, action }));
                 if state.network.contains(&Message::Offer { source, action }) {
                     steps.push(Step::Abort { source, action });
-                } else if cross.to != source && cell.avatars.iter().any(|avatar| avatar.player == cross.player) {
+                } else if may_cross {
                     steps.push(Step::Cross { source, action });
                 }
             }
@@ -268,6 +273,9 @@ impl Model for Transfers {
         let mut state = before.clone();
         match step {
             Step::Cross { source, action } => _ = state.network.insert(Message::Offer { source, action }),
+            Step::AnswerFromMemory { source, action } => {
+                state.network.extend([Message::Offer { source, action }, Message::Reserved { source, action }])
+            }
             Step::Receive(message) => {
                 let answer = self.receive(&mut state, message);
                 state.network.extend(answer);

@@ -3,7 +3,7 @@
 //! ```text
 //!      source                          destination
 //!         |  Offer ------------------------> |
-//!         |                               [Reserve]   holds a place, and shows that the cell can commit
+//!         |                               [Reserve]   holds a place, and shows that the cell can commit, unless it just has
 //!         | <------------------------ Reserved
 //!  [Depart] or [Abort]                       |        ownership changes at Depart, which gives the number
 //!         |  Deliver(number) --------------> |        repeated by any later coordinator

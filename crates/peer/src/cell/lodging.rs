@@ -7,7 +7,7 @@
 use super::{Setting, State, tree};
 
 /// Players present or on their way, beyond which a cell turns travellers away: four times the largest crowd planned for.
-pub(super) const MAX_PRESENT: usize = 4096;
+pub(crate) const MAX_PRESENT: usize = 4096;
 /// Avatars that a cell keeps, present or not: well over the largest crowd that it lets in.
 const MAX_LODGED: usize = 6_000;
 /// Avatars whose home it is. It cannot send these away, so it may hold both kinds in full, and that must fit a

@@ -15,6 +15,7 @@ use crate::message::{Answer, CellMessage};
 impl Coordinator {
     /// Passes on what has just been applied. The cell's version was `before` until then.
     pub fn on_applied(&mut self, desk: &mut Desk, before: Version, Applied { events, facts, .. }: Applied) {
+        self.committed_at = Some(desk.env.net.now);
         if !self.audience.is_empty() {
             let batch = EventBatch::new(self.epoch, before, desk.state.game.tick(), events);
             let Env { net, chunks, feeds, .. } = &mut *desk.env;
@@ -88,7 +89,7 @@ impl Coordinator {
             }
             Fact::Reserved { player, from, id, room } => {
                 self.under_way.remove(&Repeatable::Reservation(player));
-                self.send_to_cell(desk, from, CellMessage::Reserved { player, id, room });
+                self.answer_crossing(desk, player, from, id, room);
             }
             Fact::Dated(player) => self.outbox.add(now, OutboxItem::TellHome(player)),
             Fact::Aborted => desk.env.net.rare(self.cell, Rare::TransferAborted),

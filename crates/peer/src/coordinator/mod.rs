@@ -12,8 +12,10 @@ mod births;
 mod budget;
 mod drafts;
 mod invites;
+mod neighbours;
 mod outbox;
 mod proposals;
+mod reservations;
 mod sessions;
 mod switch;
 mod thaw;
@@ -23,7 +25,6 @@ mod tree;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use game::{Direction, Grid};
 use group::Group;
 use link::Vitals;
 use protocol::Tag;
@@ -33,6 +34,7 @@ use self::audience::Audience;
 use self::births::Birth;
 use self::budget::Budget;
 use self::drafts::Drafts;
+use self::neighbours::Neighbours;
 use self::outbox::CellOutbox;
 use self::thaw::Custodian;
 pub(crate) use self::thaw::VISIT_EVERY;
@@ -46,8 +48,6 @@ use crate::message::{CellMessage, CellRequest, Hint, ThawTalk};
 const CROWDED_QUEUE: usize = 512;
 const FULL_QUEUE: usize = 4096;
 const MAX_AUDITS: usize = 16;
-/// Routes to the neighbours are checked this often, which is also often enough to keep their connections open.
-const WARM_NEIGHBOURS: Duration = Duration::from_secs(12);
 
 /// What a coordinator works with.
 pub(crate) struct Desk<'a> {
@@ -103,7 +103,8 @@ pub(crate) struct Coordinator {
     births: Map<CellId, Birth>,
     pub custodian: Custodian,
     questions: Vec<(Contact, Question, Awaited)>,
-    warm_at: Time,
+    neighbours: Neighbours,
+    committed_at: Option<Time>,
     /// A much stronger peer is on its way into the group.
     pub awaits_relief: bool,
 }
@@ -129,7 +130,8 @@ impl Coordinator {
             births: Map::default(),
             custodian: Custodian::left_in(desk),
             questions: Vec::new(),
-            warm_at: now,
+            neighbours: Neighbours::new(now),
+            committed_at: None,
             awaits_relief: false,
         };
         if !recent.is_empty() {
@@ -239,6 +241,7 @@ impl Coordinator {
             CellRequest::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
             CellRequest::Apply(application) => self.on_application(desk, from, *application),
             CellRequest::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),
+            CellRequest::Approach { from: source, id } => self.on_approach(desk, from.id, source, id),
             CellRequest::IsBorn(child) => births::tell_if_born(desk, from, self.cell, child),
             CellRequest::CreateChild(child) => self.on_create_child(desk, from, child),
             CellRequest::FromCell { from: cell, hint, body } if desk.env.net.world.contains(cell) => {
@@ -252,7 +255,7 @@ impl Coordinator {
     fn send_to_cell(&self, desk: &mut Desk, to: CellId, body: CellMessage) -> bool {
         let net = &desk.env.net;
         let hint = match &body {
-            CellMessage::Offer { .. } | CellMessage::Moved(..) => net.hint_of(desk.group),
+            CellMessage::Offer { .. } | CellMessage::Moved(..) | CellMessage::Hello => net.hint_of(desk.group),
             // A new avatar comes without an offer.
             CellMessage::Deliver(delivery) if delivery.traveller.session.crossings == 0 => net.hint_of(desk.group),
             _ => Hint::of_coordinator(self.epoch, net.me),
@@ -276,13 +279,7 @@ impl Coordinator {
         let births = self.tend_births(desk);
         let thaws = self.custodian.tend(desk);
         std::mem::take(&mut self.custodian.commands).into_iter().for_each(|it| self.submit(desk.env.net.now, it));
-        if !self.audience.is_empty() && desk.env.net.now >= self.warm_at {
-            self.warm_at = desk.env.net.now + WARM_NEIGHBOURS;
-            let grid = Grid::of(&desk.env.net.world);
-            for neighbour in Direction::ALL.into_iter().filter_map(|side| grid.neighbour(self.cell, side)) {
-                desk.env.routes.warm(&mut desk.env.net, neighbour);
-            }
-        }
+        self.tend_neighbours(desk);
         self.propose(desk).min(self.audience.wake()).min(roll).min(crossings).min(outbox).min(births).min(thaws)
     }
 }

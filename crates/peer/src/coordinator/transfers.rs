@@ -148,18 +148,16 @@ impl Coordinator {
             }
             // The source can still abort, which is better than an avatar that waits between two cells.
             CellMessage::Offer { rules, .. } if !self.will_have(desk, rules) => {}
-            CellMessage::Offer { player, id, vitals, .. } => {
+            CellMessage::Offer { player, id, vitals, rules } => {
                 // The view, the attachment and both handshakes then overlap the commits that follow.
                 if !self.audience.is_enrolled(player.id) {
                     self.enrol(desk, player, vitals, None);
                 }
-                self.submit_once(
-                    now,
-                    Repeatable::Reservation(player.id),
-                    Command::Reserve { player: player.id, from, id },
-                );
+                self.reserve(desk, player.id, from, id, rules);
             }
-            CellMessage::Reserved { player, id, room } => {
+            CellMessage::Hello => {}
+            CellMessage::Reserved { rules, .. } if rules < desk.state.ordered_rules() => {}
+            CellMessage::Reserved { player, id, room, .. } => {
                 if self.crossings.get(&player).is_some_and(|crossing| crossing.key.id == id && crossing.to == from) {
                     self.conclude(now, player, (!room).then_some(Refusal::DestinationFull));
                 }
@@ -215,7 +213,7 @@ impl Coordinator {
         put_off
     }
 
-    fn is_swamped(&self, desk: &Desk) -> bool {
+    pub(super) fn is_swamped(&self, desk: &Desk) -> bool {
         let net = &desk.env.net;
         let bearable = (net.links.own_vitals().uplink_kbit / KBIT_EACH_UNTIL_RELIEVED) as usize;
         let holds_out = self.awaits_relief && self.audience.len() >= bearable;

@@ -120,6 +120,10 @@ impl Host {
         {
             return env.net.answer(&from, cell, Answer::Overloaded(key));
         }
+        // It is no reason to wake the cell.
+        if let CellRequest::FromCell { from: neighbour, hint, body: CellMessage::Hello } = request {
+            return env.routes.learn(&mut env.net, neighbour, from, hint);
+        }
         let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
         if replica
             .and_then(|replica| {

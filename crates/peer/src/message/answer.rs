@@ -56,6 +56,8 @@ pub(crate) enum Answer {
     NotYet(RequestKey),
     /// This child of mine has not been born.
     Unborn(CellId),
+    /// These coordinate the cells next to this one.
+    Neighbours(Vec<(CellId, wire::Contact)>),
 }
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.

@@ -152,7 +152,21 @@ impl Message {
     pub fn calls_for_lineage(&self) -> bool {
         !matches!(self.needs(), Needs::Nothing | Needs::Seat)
             || matches!(self, Self::Overlay(overlay::Message::Answer { value: Some(_), .. }))
-            || matches!(self, Self::Request(_, CellRequest::FromCell { body: CellMessage::Offer { .. }, .. }))
+            || matches!(
+                self,
+                Self::Request(_, CellRequest::FromCell { body: CellMessage::Offer { .. } | CellMessage::Hello, .. })
+            )
+    }
+
+    /// Whether a traveller waits for it, and nothing follows it that would show its loss.
+    pub fn is_step_of_a_crossing(&self) -> bool {
+        match self {
+            Self::Request(_, CellRequest::FromCell { body, .. }) => {
+                matches!(body, CellMessage::Offer { .. } | CellMessage::Reserved { .. } | CellMessage::Deliver(_))
+            }
+            Self::Answer(_, Answer::SessionReply(reply)) => reply.asked == 0,
+            _ => false,
+        }
     }
 
     /// The cell whose voter the sender must be, if the message is to count. A group checks its own messages, and a feed

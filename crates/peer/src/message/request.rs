@@ -59,6 +59,11 @@ pub(crate) enum CellRequest {
     Thaw(CellId, ThawTalk),
     /// The same question as `CreateChild`, from one who does not want that child born.
     IsBorn(CellId),
+    /// From a player: I have asked that cell to let me cross to you, so answer it without waiting for its offer.
+    Approach {
+        from: CellId,
+        id: ActionId,
+    },
 }
 
 impl CellRequest {
@@ -67,6 +72,7 @@ impl CellRequest {
         match self {
             Self::Apply(_) => Needs::Nothing,
             Self::FromCell { .. } => Needs::Seat,
+            Self::Approach { .. } => Needs::Admission,
             Self::Thaw(_, talk) => match talk {
                 ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,
                 ThawTalk::Cede(..) => Needs::Seat,
@@ -96,7 +102,7 @@ pub(crate) struct Entrance {
     pub seen: Option<Position>,
 }
 
-/// Between cells. Each but `Offer` and `Later` reports something committed, and each may be repeated at any time.
+/// Between cells. Each may be repeated at any time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CellMessage {
     Offer {
@@ -110,6 +116,8 @@ pub(crate) enum CellMessage {
         player: PlayerId,
         id: ActionId,
         room: bool,
+        /// The latest under which an avatar could land.
+        rules: u16,
     },
     /// The offer was heard, but too many are arriving: make it again.
     Later {
@@ -122,4 +130,6 @@ pub(crate) enum CellMessage {
     Moved(PlayerId, Whereabouts),
     /// From it: it knows of this many crossings.
     Noted(PlayerId, u64),
+    /// From a neighbour, only so that its sender is believed by the time that it has a traveller.
+    Hello,
 }

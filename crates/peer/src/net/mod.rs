@@ -133,6 +133,7 @@ impl Net {
         }
         let care = match &message {
             Message::Request(_, CellRequest::Act { .. }) => Care::Twice,
+            message if message.is_step_of_a_crossing() => Care::Twice,
             Message::Group(_, message) if message.is_handover() => Care::Twice,
             _ => Care::Reliable,
         };

@@ -111,7 +111,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         // A lineage to send or to check, which for the most part has been checked before.
         Message::Admission(AdmissionTalk::Who | AdmissionTalk::Lineage(..) | AdmissionTalk::Digest(_)) => 20,
         Message::Admission(_) | Message::Request(_, CellRequest::Invites(..)) => 100,
-        Message::Request(_, CellRequest::Apply(_)) => 250,
+        Message::Request(_, CellRequest::Apply(_) | CellRequest::Approach { .. }) => 250,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
         // A look at every cell that it names.

@@ -271,7 +271,9 @@ impl Peer {
                 )
             }
             Lie::Delivered { to } => from_cell(to, CellMessage::Delivered(number)),
-            Lie::Reserved { to, player, id } => from_cell(to, CellMessage::Reserved { player, id, room: true }),
+            Lie::Reserved { to, player, id } => {
+                from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX })
+            }
             Lie::Moved(player) => from_cell(tree::home_of(&world, player), CellMessage::Moved(player, far(cell))),
             Lie::Saved(key) => {
                 Message::Answer(cell, Answer::Outcome(key, Outcome::Saved { cell, version: Version(1) }))

@@ -11,6 +11,7 @@ use game::{Game, Grid, Way};
 use protocol::{ID_LIMIT, Outcome, Refusal, Reply};
 use wire::{ActionId, Bytes, CellId, Signature, Time, World};
 
+use super::crossing::Surroundings;
 use super::ids::Ids;
 use crate::ClientId;
 use crate::cell::{RECORDED_ACTIONS, RequestKey, SIGNED_ACTION, signed_form};
@@ -44,6 +45,7 @@ pub(crate) struct Asked {
 pub(super) struct Actions {
     open: BTreeMap<RequestKey, Open>,
     pub ids: Ids,
+    pub surroundings: Surroundings,
     /// Since when there has been a way to send them.
     way_since: Option<Time>,
     /// From when to when every one has come to nothing all the same.
@@ -102,6 +104,7 @@ impl Actions {
         Self {
             open: BTreeMap::new(),
             ids: Ids::new(seed),
+            surroundings: Surroundings::default(),
             way_since: None,
             failing: None,
             unreached: None,
@@ -335,6 +338,13 @@ impl Actions {
                 let (action, is_astray) = (open.action.clone(), open.meant_for.is_some_and(|it| it != cell));
                 let act = CellRequest::Act { login, key, action, is_astray, signature: open.signature, waited_ms, way };
                 let left = env.request(cell, act);
+                if let Some(to) = open.way.and_then(|way| way.end(Grid::of(&env.net.world), cell))
+                    && open.sent.is_none()
+                    && left
+                    && !is_astray
+                {
+                    self.surroundings.approach(env, cell, to, key.id);
+                }
                 open.patience = if left && open.sent.is_some() && !crossing { open.patience * 2 } else { SEND_AGAIN };
                 (open.sent, open.doubted, open.at_large) = (Some(now), crossing, open.at_large + u32::from(left));
                 if open.put_to[0] != Some(cell) {

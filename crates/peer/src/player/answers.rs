@@ -38,6 +38,9 @@ impl Player {
             {
                 env.routes.vouch(&mut env.net, to, from.id, hint)
             }
+            Answer::Neighbours(coordinators) if self.cell() == Some(cell) => {
+                self.actions.surroundings.learn(env, from.id, coordinators)
+            }
             Answer::Lead(epoch) if self.cell() == Some(cell) => {
                 env.routes.learn_coordinator(&mut env.net, cell, epoch, from);
                 env.feeds.recognise(&mut env.net, cell, epoch, from.id);

@@ -48,6 +48,38 @@ fn a_player_whose_destination_cannot_answer_is_back_in_play_within_five_seconds_
     sim.assert_promises_kept();
 }
 
+/// The traveller has just come back from the destination, which has therefore just committed.
+fn back_from_the_destination() -> (Sim, Journey) {
+    let mut sim = Sim::story("peers.online = 40\nworld.cells_per_peer = 1");
+    sim.run_for(secs(30));
+    let journey = sim.journey();
+    [journey.to, journey.from].into_iter().for_each(|cell| sim.travel(journey.traveller, cell));
+    (sim, journey)
+}
+
+#[test]
+fn a_destination_that_has_just_committed_answers_without_another_write() {
+    let (mut sim, journey) = back_from_the_destination();
+    let hosts = sim.destinations_majority(&journey);
+    hosts.iter().for_each(|host| sim.condition(*host, |disk| disk.fsync = secs(2)));
+    let crossing = sim.send(journey.traveller, journey.crossing.clone());
+    sim.within(1, "the departure", |sim| sim.outcome(journey.traveller, crossing).is_some_and(is_saved));
+    hosts.iter().for_each(|host| sim.condition(*host, |_| ()));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn but_not_once_its_coordinator_misses_the_other_voters() {
+    let (mut sim, journey) = back_from_the_destination();
+    let spared = [journey.from, journey.to].map(|cell| sim.coordinator(cell).unwrap());
+    let hosts = sim.majority_of(journey.to, &[journey.traveller, spared[0], spared[1]]);
+    hosts.iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
+    sim.run_for(Duration::from_millis(600));
+    let refused = Outcome::Refused { why: Refusal::DestinationUnavailable };
+    assert_eq!(sim.act(journey.traveller, journey.crossing.clone()), refused);
+    sim.gets_through(1, journey.traveller);
+}
+
 #[test]
 fn the_five_seconds_do_not_begin_again_behind_an_older_crossing_that_is_sent_later() {
     let mut sim = Sim::story("peers.online = 40\nworld.cells_per_peer = 1");
@@ -180,7 +212,9 @@ fn ended_in(logs: usize) -> (Sim, Journey) {
         |it: &wire::Packet| if peer::hostile::delivers_an_avatar(&it.head) { Verdict::Drop } else { Verdict::Pass };
     sim.intercept(move |_, _, _, packet| held_up(packet));
     sim.saves(journey.traveller, journey.crossing.clone());
-    sim.run_for(secs(3));
+    sim.run_for(secs(2));
+    // Or its player might repeat an old action on landing.
+    sim.forget_what_was_seen(journey.traveller);
     sim.intercept(|_, _, _, _| Verdict::Pass);
     let shelves = |sim: &Sim| Vec::from_iter(sim.peers().map(|peer| sim.shelf(peer, journey.from)));
     let has_ended = |shelf: &&Vec<_>| judging::logged_audit(&world, shelf).unwrap().1.outbound.is_empty();

@@ -1,0 +1,47 @@
+//! A destination's answer to a crossing: whether it can commit, and has room.
+//!
+//! The player asks, if it has a connection open, and so does the source, whose offer comes a trip later. No avatar's safety
+//! rests on the answer. It only keeps a player from departing for a cell that is frozen or full.
+
+use std::time::Duration;
+
+use group::Standing;
+use wire::{ActionId, CellId, PlayerId};
+
+use super::{Coordinator, Desk, Repeatable};
+use crate::cell::{Command, MAX_PRESENT};
+use crate::message::CellMessage;
+
+/// Pings show that the voters run, and only a commit shows that their replicas work. One is believed for this long.
+const PROVEN_FOR: Duration = Duration::from_secs(5);
+
+impl Coordinator {
+    /// The player's own word that it has asked `source` to let it cross.
+    pub(super) fn on_approach(&mut self, desk: &mut Desk, player: PlayerId, source: CellId, id: ActionId) {
+        if desk.env.routes.coordinator(source).is_some() && !self.is_swamped(desk) {
+            self.reserve(desk, player, source, id, 0);
+        }
+    }
+
+    pub(super) fn reserve(&mut self, desk: &mut Desk, player: PlayerId, from: CellId, id: ActionId, rules: u16) {
+        if rules <= desk.state.ordered_rules() && self.can_answer_from_memory(desk) {
+            self.answer_crossing(desk, player, from, id, true);
+        } else {
+            self.submit_once(desk.env.net.now, Repeatable::Reservation(player), Command::Reserve { player, from, id });
+        }
+    }
+
+    pub(super) fn answer_crossing(&self, desk: &mut Desk, player: PlayerId, from: CellId, id: ActionId, room: bool) {
+        self.send_to_cell(desk, from, CellMessage::Reserved { player, id, room, rules: desk.state.ordered_rules() });
+    }
+
+    fn can_answer_from_memory(&self, desk: &Desk) -> bool {
+        let (net, group) = (&desk.env.net, &*desk.group);
+        self.committed_at.is_some_and(|at| net.now - at < PROVEN_FOR)
+            && group.is_open()
+            && group.config().voters().all(|it| net.standing(it.contact.id) == Standing::Up)
+            && group.config().voters().filter(|it| group.keeps_up(net.now, it.id)).count() >= group.config().majority()
+            // Those who have been answered so are watchers already.
+            && self.audience.len() < MAX_PRESENT / 2
+    }
+}
