@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Code, Contact, Identity, Invite, Lineage, Permit, Rng, Secrets, Terms, World};
 
-use crate::scenario::{Invites, Nat, Shares, Start};
+use crate::scenario::{Invites, LineClass, Nat, Shares, Start};
 use crate::{Addresses, Continent, Continents, Popularity, Scenario, dice};
 
 /// The lab's name for a peer. Those online at the start come first, then newcomers in order of arrival.
@@ -48,6 +48,10 @@ pub struct Traits {
     pub region: usize,
     pub uplink_mbit: f64,
     pub downlink_mbit: f64,
+    pub queue_ms: f64,
+    pub jitter_ms: f64,
+    /// On top of the network's.
+    pub loss: f64,
     pub fsync: Duration,
     pub nat: Nat,
 }
@@ -219,12 +223,19 @@ impl Population {
         self.popularity.draw(stays_home.then(|| self.continent_index(peer)), &mut self.rng("haunt", peer))
     }
 
+    pub fn line(&self, peer: PeerNo) -> Option<&LineClass> {
+        let lines = Some(&self.scenario.peers.lines).filter(|lines| !lines.is_empty())?;
+        Some(&lines[dice::weighted(&mut self.rng("line", peer), lines.iter().map(|line| line.share))])
+    }
+
     pub fn traits(&self, peer: PeerNo) -> Traits {
         let Scenario { peers, network, .. } = &*self.scenario;
         let (region, ref mut rng) = self.addresses.draw_region(peer);
         let disc = &network.regions[region];
         let (radius, angle) = (disc.radius_ms * rng.f64().sqrt(), TAU * rng.f64());
-        let (least, most) = network.last_mile_ms;
+        let ordinary = LineClass::default();
+        let line = self.line(peer).unwrap_or(&ordinary);
+        let (least, most) = line.last_mile_ms.unwrap_or(network.last_mile_ms);
         Traits {
             place: Place {
                 x_ms: disc.x_ms + radius * angle.cos(),
@@ -232,10 +243,13 @@ impl Population {
                 last_mile_ms: least + (most - least) * rng.f64(),
             },
             region,
-            uplink_mbit: one_of(rng, &peers.uplink_mbit),
-            downlink_mbit: one_of(rng, &peers.downlink_mbit),
+            uplink_mbit: one_of(rng, line.uplink_mbit.as_ref().unwrap_or(&peers.uplink_mbit)),
+            downlink_mbit: one_of(rng, line.downlink_mbit.as_ref().unwrap_or(&peers.downlink_mbit)),
+            queue_ms: line.queue_ms.unwrap_or(peers.queue_ms),
+            jitter_ms: line.jitter_ms.unwrap_or(network.jitter_ms),
+            loss: line.loss,
             fsync: dice::seconds(one_of(rng, &peers.fsync_ms) / 1e3),
-            nat: one_of(rng, &peers.nat),
+            nat: one_of(rng, line.nat.as_ref().unwrap_or(&peers.nat)),
         }
     }
 }
@@ -264,5 +278,17 @@ mod tests {
         };
         assert!((share(|traits| traits.uplink_mbit == 3.0) - 0.10).abs() < 0.01);
         assert!((share(|traits| traits.place.x_ms.hypot(traits.place.y_ms) < 10.0) - 0.25).abs() < 0.01);
+    }
+
+    #[test]
+    fn the_troubles_of_a_class_of_line_come_together() {
+        let text = "[peers]\nlines = [{ name = 'cable', share = 3 }, \
+            { name = 'mobile', share = 1, uplink_mbit = [[1, 0.5]], nat = [[1, 'symmetric']], loss = 0.02 }]";
+        let population = Population::new(&Scenario::parse(text, Default::default()).unwrap());
+        let all = population.first().map(|peer| population.traits(peer));
+        let (mobile, cable): (Vec<_>, Vec<_>) = all.partition(|it| it.nat == Nat::Symmetric);
+        assert!(mobile.len().abs_diff(10_000) < 400);
+        assert!(mobile.iter().all(|it| (it.uplink_mbit, it.loss) == (0.5, 0.02)));
+        assert!(cable.iter().all(|it| it.uplink_mbit >= 3.0 && it.loss == 0.0));
     }
 }

@@ -19,6 +19,9 @@ impl Director {
             Pool::Continent(name) => {
                 self.running().filter(|peer| self.population.continent(*peer).name == *name).collect()
             }
+            Pool::Line(name) => {
+                self.running().filter(|peer| self.population.line(*peer).is_some_and(|it| it.name == *name)).collect()
+            }
             Pool::Coordinators => groups.iter().filter_map(|group| group.coordinator).collect(),
             Pool::Hosts => groups.iter().flat_map(|group| group.voters.clone()).collect(),
             Pool::Followers => (groups.iter())
@@ -54,7 +57,7 @@ impl Director {
 
     fn groups_of(&self, who: &Who, groups: &dyn Groups) -> Vec<Group> {
         let cells = match (&who.of, who.cell) {
-            (Pool::Peers | Pool::Oldest | Pool::Region(_) | Pool::Continent(_), _) => Vec::new(),
+            (Pool::Peers | Pool::Oldest | Pool::Region(_) | Pool::Continent(_) | Pool::Line(_), _) => Vec::new(),
             (_, None) => groups.occupied(),
             (_, Some(CellChoice::Popular(rank))) => vec![self.population.popularity().ranked()[rank as usize - 1]],
             (_, Some(CellChoice::Crowd)) => self.latest_crowd.into_iter().collect(),

@@ -43,7 +43,7 @@ impl Conditions {
         Self {
             uplink_mbit: traits.uplink_mbit,
             delay: Duration::ZERO,
-            loss: 0.0,
+            loss: traits.loss,
             duplicate: 0.0,
             reorder: 0.0,
             fsync: traits.fsync,
@@ -102,7 +102,9 @@ impl Path {
 
     /// No path in this population is shorter.
     pub fn least_delay(population: &Population) -> Duration {
-        Self::of(2.0 * population.scenario().network.last_mile_ms.0).delay()
+        let scenario = population.scenario();
+        let of_classes = scenario.peers.lines.iter().filter_map(|line| Some(line.last_mile_ms?.0));
+        Self::of(2.0 * of_classes.fold(scenario.network.last_mile_ms.0, f64::min)).delay()
     }
 
     fn of(delay_ms: f64) -> Self {
@@ -164,12 +166,12 @@ impl HomeLink {
     pub fn new(population: &Population, peer: PeerNo) -> Self {
         let (scenario, traits) = (population.scenario(), population.traits(peer));
         Self {
-            up: Queue::new(traits.uplink_mbit, scenario.peers.queue_ms),
-            down: Queue::new(traits.downlink_mbit, scenario.peers.queue_ms),
+            up: Queue::new(traits.uplink_mbit, traits.queue_ms),
+            down: Queue::new(traits.downlink_mbit, traits.queue_ms),
             wifi_up: Wifi::default(),
             wifi_down: Wifi::default(),
             upload: None,
-            jitter_us: scenario.network.jitter_ms * 1e3,
+            jitter_us: traits.jitter_ms * 1e3,
             loss: scenario.network.loss,
             rng: population.rng("link", peer),
             conditions: Conditions::sound(&traits),

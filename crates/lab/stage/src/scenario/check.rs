@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Amount, BadScenario, CellChoice, Event, Kind, Pool, Scenario, Session};
+use super::{Amount, BadScenario, CellChoice, Event, Kind, LineClass, Pool, Scenario, Session};
 use crate::addresses::MAX_REGIONS;
 
 type Checked = Result<(), String>;
@@ -15,6 +15,9 @@ const RATE: RangeInclusive<f64> = 0.0..=1e4;
 impl Scenario {
     pub fn check(&self) -> Result<(), BadScenario> {
         self.check_population().map_err(BadScenario)?;
+        for line in &self.peers.lines {
+            line.check().map_err(|why| BadScenario(format!("the line \"{}\": {why}", line.name)))?;
+        }
         for (index, event) in self.events.iter().enumerate() {
             self.check_event(event).map_err(|why| BadScenario(format!("event {}: {why}", index + 1)))?;
         }
@@ -43,6 +46,9 @@ impl Scenario {
         }
         within("peers.queue_ms", [peers.queue_ms], AMOUNT)?;
         shares("peers.nat", peers.nat.iter().map(|pair| pair.0))?;
+        if !peers.lines.is_empty() {
+            shares("peers.lines", peers.lines.iter().map(|line| line.share))?;
+        }
         shares("network.regions", network.regions.iter().map(|region| region.share))?;
         if network.regions.len() > MAX_REGIONS {
             return Err(format!(
@@ -98,6 +104,9 @@ impl Scenario {
                 Pool::Continent(name) if !regions().any(|it| it.continent() == name) => {
                     return lacks("continent", name);
                 }
+                Pool::Line(name) if !self.peers.lines.iter().any(|it| it.name == *name) => {
+                    return Err(format!("`who.of` names the line \"{name}\", which `peers.lines` lacks"));
+                }
                 _ => {}
             }
             match who.cell {
@@ -134,6 +143,21 @@ impl Scenario {
             | Kind::Stall { .. }
             | Kind::DiskFull { .. } => Ok(()),
         }
+    }
+}
+
+impl LineClass {
+    fn check(&self) -> Checked {
+        for (key, pairs) in [("uplink_mbit", &self.uplink_mbit), ("downlink_mbit", &self.downlink_mbit)] {
+            let Some(pairs) = pairs else { continue };
+            shares(key, pairs.iter().map(|pair| pair.0))?;
+            within(key, pairs.iter().map(|pair| pair.1), MBIT)?;
+        }
+        self.nat.iter().try_for_each(|nat| shares("nat", nat.iter().map(|pair| pair.0)))?;
+        within("last_mile_ms", self.last_mile_ms.into_iter().flat_map(|(least, most)| [least, most - least]), AMOUNT)?;
+        within("queue_ms", self.queue_ms, AMOUNT)?;
+        within("jitter_ms", self.jitter_ms, AMOUNT)?;
+        within("loss", [self.loss], SHARE)
     }
 }
 

@@ -87,6 +87,7 @@ pub enum Pool {
     Oldest,
     Region(String),
     Continent(String),
+    Line(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -86,6 +86,26 @@ pub struct Peers {
     pub queue_ms: f64,
     pub fsync_ms: Shares<f64>,
     pub nat: Shares<Nat>,
+    /// If there are any, each peer is on one of them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lines: Vec<LineClass>,
+}
+
+/// A kind of line, whose troubles come together. What it leaves out is as in [`Peers`] and [`Network`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LineClass {
+    pub name: String,
+    pub share: f64,
+    pub uplink_mbit: Option<Shares<f64>>,
+    pub downlink_mbit: Option<Shares<f64>>,
+    pub queue_ms: Option<f64>,
+    pub nat: Option<Shares<Nat>>,
+    pub last_mile_ms: Option<(f64, f64)>,
+    pub jitter_ms: Option<f64>,
+    /// Both in and out, on top of the network's.
+    #[serde(default)]
+    pub loss: f64,
 }
 
 /// Who is invited by whom.
@@ -328,6 +348,7 @@ impl Default for Peers {
             queue_ms: 200.0,
             fsync_ms: vec![(0.85, 3.0), (0.15, 25.0)],
             nat: vec![(1.0, Nat::Open)],
+            lines: Vec::new(),
         }
     }
 }

@@ -160,10 +160,11 @@ impl TryFrom<WhoTable> for Who {
             other => match other.split_once(':') {
                 Some(("region", name)) => Pool::Region(name.into()),
                 Some(("continent", name)) => Pool::Continent(name.into()),
+                Some(("line", name)) => Pool::Line(name.into()),
                 _ => {
                     return Err(format!(
-                        "unknown `of` \"{other}\", expected peers, coordinators, hosts, followers, oldest, region:NAME \
-                         or continent:NAME"
+                        "unknown `of` \"{other}\", expected peers, coordinators, hosts, followers, oldest, region:NAME, \
+                         continent:NAME or line:NAME"
                     ));
                 }
             },
@@ -199,6 +200,7 @@ impl From<&Who> for WhoTable {
             Pool::Oldest => "oldest".into(),
             Pool::Region(name) => format!("region:{name}"),
             Pool::Continent(name) => format!("continent:{name}"),
+            Pool::Line(name) => format!("line:{name}"),
         };
         let cell = who.cell.map(|cell| match cell {
             CellChoice::Popular(rank) => Number(rank),
