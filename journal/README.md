@@ -22,6 +22,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Duties follow the line](duties.md)
 - [Beside etcd](etcd.md)
 - [Finding a world whose addresses have all changed](finding-a-world.md)
+- [Forwarders that lie on the way](forwarders.md)
 - [Fuzzing](fuzzing.md)
 - [Rules that are cheap to broadcast and hard to break by accident](game-rules.md)
 - [Coordinators that are alive and useless](gray-failures.md)

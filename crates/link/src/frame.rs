@@ -40,6 +40,8 @@ pub enum Frame {
     Trial(Trial),
     /// The sender's own. See `families`.
     Addresses(SocketAddr, Option<SocketAddr>),
+    /// "Dial this open peer, so that I can try it as our forwarder." See `forwarders`.
+    Meet(RendezvousPeer),
 }
 
 /// How a peer learns where it is. See `reach`.

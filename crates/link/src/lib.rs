@@ -6,7 +6,7 @@
 //! - **Who is alive?** Peers that the core [holds](Links::hold) are *partners*. A partner is pinged now and then
 //!   (`liveness`), and one that misses a ping gets an `inquiry`, which ends in [`Health::Up`] or [`Health::Down`]. The
 //!   first to notice raises an [alarm](Links::alarm), and the others check for themselves.
-//! - **Which way?** Where a pair cannot talk, a third peer forwards their datagrams unread (`paths`), so a peer that only
+//! - **Which way?** Where a pair cannot talk, a third peer forwards their datagrams unread (`paths`, `forwarders`), so a peer that only
 //!   we cannot reach is not down. A peer behind a home router finds that out (`reach`), and is called through a rendezvous peer
 //!   while a hole is punched.
 //! - **When?** Every byte passes one scheduler, which keeps the home router's queue short and does the waiting here, by
@@ -22,6 +22,7 @@
 mod api;
 mod bucket;
 mod families;
+mod forwarders;
 mod frame;
 mod inquiry;
 mod lateness;

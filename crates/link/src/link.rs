@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use wire::{Contact, PeerId, Reach, Time};
 
+use crate::forwarders::ForwarderSearch;
 use crate::frame::Card;
 use crate::inquiry::Inquiry;
 use crate::paths::Retry;
@@ -57,6 +58,7 @@ pub struct Link {
     pub path_at: Time,
     /// Present while the direct path is given up.
     pub retry: Option<Retry>,
+    pub search: Option<Box<ForwarderSearch>>,
     pub timing: Timing,
     /// When its bandwidth probe began to arrive, and how many packets of padding have.
     pub probed: Option<(Time, u8)>,
@@ -86,6 +88,7 @@ impl Link {
             forwarder: None,
             path_at: Time::default(),
             retry: None,
+            search: None,
             timing: Timing::default(),
             probed: None,
         }

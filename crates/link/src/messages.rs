@@ -62,6 +62,7 @@ impl Links {
             if !is_sure {
                 self.inquire(now, slot, Cause::Doubt);
             } else if link.retry.is_some() {
+                self.seek_better_forwarder(now, slot);
                 self.rearm(now, slot);
             }
         }
@@ -178,6 +179,7 @@ impl Links {
                 Frame::Trial(trial) if matches!(path, Path::Direct(_)) => self.take_trial(now, slot, trial),
                 Frame::Trial(_) => {}
                 Frame::Addresses(addr, alt) => self.take_addresses(slot, addr, alt),
+                Frame::Meet(forwarder) => _ = self.transport.dial_for(now, from.id, &forwarder.contact()),
             }
         }
     }

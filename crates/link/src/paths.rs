@@ -76,7 +76,9 @@ impl Links {
         let is_better = match (frame, came) {
             (Frame::Pong(_), Path::Direct(_)) => true,
             (Frame::Pong(_), Path::Via(other)) => {
-                link.is_doubted() || self.has_strained_forwarder(link) && !self.is_strained(other)
+                link.is_doubted()
+                    || self.has_strained_forwarder(link) && !self.is_strained(other)
+                    || self.has_proved_better(now, link, other)
             }
             (Frame::Ping { is_off_path: true, .. }, _) => false,
             // The far side has chosen it. If both have just chosen, the lesser id prevails.
@@ -92,7 +94,7 @@ impl Links {
     pub(crate) fn take_path(&mut self, now: Time, slot: Slot, path: Path) {
         let link = &mut self.table[slot];
         if link.path() != path {
-            (link.timing, link.unanswered) = (Timing::default(), 0);
+            (link.timing, link.unanswered, link.search) = (Timing::default(), 0, None);
         }
         (link.forwarder, link.retry) = match path {
             Path::Direct(addr) => {

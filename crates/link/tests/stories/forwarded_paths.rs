@@ -256,3 +256,60 @@ fn a_session_survives_each_change_of_path_with_all_its_messages_in_order() {
     assert!(net.inbox(1).into_iter().map(|(_, head, _)| head).eq((0..1000_u32).map(|n| n.to_le_bytes().to_vec())));
     assert_eq!((handshakes(&net), net.nodes[1].links.contact(net.id(0))), (before, Some(net.nodes[0].contact)));
 }
+
+/// The hidden peers 0 and 1 have met through 2, and 0 knows the open peer 3 too. Returns the round trip between the two, and who
+/// carries their messages, once they have been talking for a few seconds.
+fn after_talking(arrange: impl FnOnce(&mut Net)) -> (std::time::Duration, usize) {
+    let mut net = Net::strangers(8, 13);
+    net.nodes.iter_mut().for_each(|node| (node.place, node.last_mile) = ((0.0, 0.0), 5.0));
+    arrange(&mut net);
+    net.hidden.extend([0, 1]);
+    net.cut(0, 1);
+    // Each open peer has a partner whose acquaintance can show it that it is open.
+    for group in [[2, 4], [4, 5], [3, 6], [6, 7], [0, 2], [1, 2], [0, 3]] {
+        net.form(group.into());
+    }
+    for open in [2, 3] {
+        let addr = net.nodes[open].contact.addr;
+        net.with(open, |links, now| links.listen_at(now, addr));
+    }
+    net.nodes[1].contact.via = Some(net.nodes[2].contact.into());
+    net.run(ms(15_000));
+    let talk = |net: &mut Net| {
+        for _ in 0..20 {
+            [(0, 1), (1, 0)].into_iter().for_each(|(from, to)| net.send(from, to, Class::Commit, "", stand_in(500)));
+            net.run(ms(250));
+        }
+        [2, 3].map(|n| net.nodes[n].links.usage().forwarded)
+    };
+    let (before, after) = (talk(&mut net), talk(&mut net));
+    net.run(ms(1000));
+    assert_eq!([net.inbox(0).len(), net.inbox(1).len()], [40, 40]);
+    let carrier = if after[0] - before[0] > after[1] - before[1] { 2 } else { 3 };
+    (net.nodes[0].links.rtt(net.id(1)).unwrap(), carrier)
+}
+
+#[test]
+fn a_pair_that_met_through_a_forwarder_overseas_moves_to_one_on_the_way() {
+    let (round_trip, carrier) = after_talking(|net| net.nodes[2].place = (60.0, 0.0));
+    assert!(round_trip < ms(70) && carrier == 3, "{round_trip:?} through {carrier}");
+}
+
+#[test]
+fn a_pair_leaves_a_forwarder_on_a_thin_line_for_one_with_room() {
+    assert_eq!(after_talking(|net| net.nodes[2].kbit = 1000).1, 3);
+}
+
+#[test]
+fn a_pair_keeps_a_forwarder_that_is_about_as_good_as_any() {
+    assert_eq!(after_talking(|net| net.nodes[2].last_mile = 5.5).1, 2);
+}
+
+#[test]
+fn a_pair_does_not_move_to_a_forwarder_that_only_seems_to_be_on_the_way() {
+    let (_, carrier) = after_talking(|net| {
+        net.nodes[2].place = (60.0, 0.0);
+        net.cut(1, 3);
+    });
+    assert_eq!(carrier, 2);
+}

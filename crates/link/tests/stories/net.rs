@@ -37,7 +37,7 @@ pub struct Node {
     /// For each datagram: when it was sent, its size on the wire, and how long it waited in the router.
     pub sent: Vec<(Time, usize, Duration)>,
     identity: Identity,
-    place: (f64, f64),
+    pub place: (f64, f64),
     /// In milliseconds, each way.
     pub last_mile: f64,
     router_free: Time,
