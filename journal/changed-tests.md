@@ -631,3 +631,12 @@ that nothing is lost with no owner's help. Beyond those:
 
 - `transfers::ended_in` needs an avatar that has not just acted, and its bot repeats an old action on every other landing, by chance. It now keeps the bot from that.
   It also holds the delivery for the judge's two seconds and not three: in the third, one peer came to coordinate both cells, and the transfer ended before the test looked. Its demands are the same.
+### The queue at the door
+
+`Admission::Applying` has a new field. One assertion each in `invitations::` and `expulsions::` now also demands that it is `None`.
+
+`invitations::the_worlds_secret_with_a_forged_…` passed by luck twice over.
+
+- It counted any answer as showing a cell, even the rejection that the intruder's repeated application gets. `shows_a_cell` now leaves out that one answer.
+- It counted a guest's contacts 30 s after two peers had left, but a peer that shares no group with a leaver finds out only when upkeep comes round, at one contact in 7 s.
+  It now counts them exactly before they leave, and again once upkeep has had time for all.

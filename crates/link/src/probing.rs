@@ -32,6 +32,7 @@ const LONGEST_GAP: Duration = Duration::from_secs(60);
 
 pub struct Probing {
     pub wake: Time,
+    not_before: Time,
     /// The capacity that the next burst is sized for, unless it is the estimate.
     aim_kbit: Option<u32>,
     burst: Option<Burst>,
@@ -60,6 +61,7 @@ impl Probing {
     pub fn new() -> Self {
         Self {
             wake: Time::NEVER,
+            not_before: Time(0),
             aim_kbit: None,
             burst: None,
             spread: Duration::ZERO,
@@ -84,7 +86,14 @@ impl Links {
         }
     }
 
-    /// The same at once, and with a burst that will fit even if the line is only as fast as is suspected.
+    /// The first few probes take a third of the uplink's time, and a player who is logging in would wait behind each.
+    pub fn put_off_probes(&mut self, until: Time) {
+        if std::mem::replace(&mut self.probing.not_before, until) == self.probing.wake {
+            self.probing.wake = until;
+        }
+    }
+
+    /// The same as `probe_soon` at once, and with a burst that will fit even if the line is only as fast as is suspected.
     pub(crate) fn probe_now(&mut self, now: Time) {
         if self.probing.burst.is_none() {
             (self.probing.aim_kbit, self.probing.wake) = (Some(self.uplink.cautious_kbit() / 2 * 3), now);
@@ -95,6 +104,9 @@ impl Links {
         if let Some(burst) = self.probing.burst.take() {
             self.conclude_probe(now, burst);
             return self.review_uplink(now);
+        }
+        if now < self.probing.not_before {
+            return self.probing.wake = self.probing.not_before;
         }
         let rank = |link: &Link| (!link.is_partner(), link.is_strained());
         let fit = self.table.iter().filter(|(_, link)| link.is_at_hand(now));

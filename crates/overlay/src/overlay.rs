@@ -33,6 +33,14 @@ pub enum Output<V> {
     Refused { lookup: LookupId },
 }
 
+/// A newcomer's lookup of its own key, if that has been put off.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FirstJoin {
+    PutOff,
+    Resumed,
+    Over,
+}
+
 /// One peer's part in the overlay. `V` is what a host tells about a cell.
 pub struct Overlay<V> {
     pub(crate) table: Table,
@@ -45,6 +53,7 @@ pub struct Overlay<V> {
     silent: Vec<(Contact, Time)>,
     /// A lookup for a cell has ended without a host, and none has been found since.
     finds_no_host: bool,
+    first_join: FirstJoin,
     outputs: VecDeque<Output<V>>,
 }
 
@@ -70,6 +79,7 @@ impl<V: Serialize> Overlay<V> {
             last_lookup: LookupId(0),
             silent: Vec::new(),
             finds_no_host: false,
+            first_join: FirstJoin::Over,
             outputs: VecDeque::new(),
         };
         overlay.join(now);
@@ -262,6 +272,28 @@ impl<V: Serialize> Overlay<V> {
         }
     }
 
+    /// Joining a large world takes some seventy handshakes, which would hold up a newcomer's other lookups. So it stops as
+    /// soon as the world turns out to be large, until it is [resumed](Self::resume_join).
+    pub fn put_off_join(&mut self) {
+        self.first_join = FirstJoin::PutOff;
+    }
+
+    pub fn resume_join(&mut self, now: Time) {
+        if self.first_join == FirstJoin::PutOff {
+            self.first_join = FirstJoin::Resumed;
+            self.lookups.iter().position(|it| it.goal == Goal::Join).inspect(|&place| self.advance(now, place));
+        }
+    }
+
+    /// Whether it has heard of many peers, and has yet to meet them.
+    pub fn is_new_among_many(&self) -> bool {
+        self.first_join != FirstJoin::Over && self.lookups.iter().any(|it| it.goal == Goal::Join && !it.is_starved())
+    }
+
+    pub(crate) fn is_holding_back(&self) -> bool {
+        self.first_join == FirstJoin::PutOff && self.is_new_among_many()
+    }
+
     fn start(&mut self, now: Time, key: Key, goal: Goal) -> LookupId {
         self.last_lookup.0 += 1;
         let id = self.last_lookup;
@@ -324,6 +356,9 @@ impl<V: Serialize> Overlay<V> {
     }
 
     fn advance(&mut self, now: Time, place: usize) {
+        if self.lookups[place].goal == Goal::Join && self.is_holding_back() {
+            return;
+        }
         let lookup = &mut self.lookups[place];
         let (id, key, goal) = (lookup.id, lookup.key, lookup.goal);
         if lookup.is_starved() {
@@ -346,7 +381,10 @@ impl<V: Serialize> Overlay<V> {
             self.finds_no_host |= cell.is_some() && !lookup.has_found_a_host();
             let closest = lookup.closest();
             match goal {
-                Goal::Join => self.settle_in(now, closest.len()),
+                Goal::Join => {
+                    self.first_join = FirstJoin::Over;
+                    self.settle_in(now, closest.len())
+                }
                 _ => self.outputs.push_back(Output::Done { lookup: id, closest }),
             }
         }

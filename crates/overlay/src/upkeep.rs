@@ -143,6 +143,7 @@ impl<V: Serialize> Overlay<V> {
         for &contact in named {
             let distance = self.table.distance_to(contact.id);
             if met < MAX_MET
+                && !self.is_holding_back()
                 && (self.table.wants(distance)
                     || contact.via.is_none() && self.table.hidden_in_slot_of(distance).is_some())
                 && !self.table.absent().contains(&contact)

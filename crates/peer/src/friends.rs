@@ -19,6 +19,8 @@ use crate::sizes::SMALL_WORLD;
 const MAX_FRIENDS: usize = 2 * SMALL_WORLD;
 /// In characters.
 const MAX_NAME: usize = 40;
+/// Until then a newcomer cannot tell whether the world is small.
+const FIRST_ANSWERS: std::time::Duration = std::time::Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Friends {
@@ -86,7 +88,10 @@ impl Friends {
     /// A round of chores. `name` is that of this peer's avatar, if it is in sight.
     pub fn tend(&mut self, env: &mut Env, name: Option<String>) {
         let net = &mut env.net;
-        if net.overlay.len() >= SMALL_WORLD {
+        if net.overlay.len() >= SMALL_WORLD
+            || net.overlay.is_new_among_many()
+            || net.lineages.own.is_none() && net.now - net.booted < FIRST_ANSWERS
+        {
             return;
         }
         let is_renamed = name.is_some_and(|name| self.rename(net.me.id, &name));

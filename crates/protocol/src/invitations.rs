@@ -83,14 +83,34 @@ pub struct Forecast {
 pub enum Admission {
     #[error("this peer has been admitted")]
     Admitted,
-    #[error("waiting for cell {cell}, which keeps your invite, to let you in")]
-    Applying { cell: CellId },
+    #[error("{}", applying(*cell, *queued))]
+    Applying { cell: CellId, queued: Option<Queued> },
     #[error("{why}. Ask for a new invite, and join with that")]
     Rejected { why: Rejection },
     #[error(
         "player {by:.8} has expelled you, or somebody through whom you were invited. Ask for a new invite to come back"
     )]
     Expelled { by: PeerId },
+}
+
+impl Admission {
+    pub fn is_queued(self) -> bool {
+        matches!(self, Self::Applying { queued: Some(_), .. })
+    }
+}
+
+fn applying(cell: CellId, queued: Option<Queued>) -> String {
+    match queued {
+        Some(Queued { ahead, seconds }) => format!("many are joining: {ahead} ahead of you, for about {seconds} s"),
+        None => format!("waiting for cell {cell}, which keeps your invite, to let you in"),
+    }
+}
+
+/// A place in the queue that forms when newcomers come faster than the world can take them in, as it was last told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Queued {
+    pub ahead: u32,
+    pub seconds: u32,
 }
 
 /// Why an invite admits no new key.

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
-pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOptions, Rejection};
+pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOptions, Queued, Rejection};
 pub use orders::{Amendment, InForce, ReleaseCount};
 pub use outcome::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};

@@ -40,6 +40,11 @@ export function notAdmitted(admission: Admission): string {
     return "You have been expelled from this world, or somebody through whom you came has. Ask for a new invite to come back.";
   if (admission.state === "rejected")
     return `Your invite is ${CLOSED[admission.why]}. Ask for a new one, and join with that.`;
+  if (admission.state === "applying" && admission.queued) {
+    const { ahead, seconds } = admission.queued;
+    const wait = seconds < 10 ? "a few seconds" : seconds < 90 ? `about ${seconds} seconds` : `about ${Math.round(seconds / 60)} minutes`;
+    return `Many are arriving at once. You are number ${(ahead + 1).toLocaleString("en-GB")} in the queue, which should take ${wait}.`;
+  }
   return "Waiting for your invite to be accepted…";
 }
 

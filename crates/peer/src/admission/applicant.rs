@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use protocol::Rejection;
+use protocol::{Queued, Rejection};
 use wire::{CellId, Chain, Code, Invite, Lineage, PeerId, Stub, Time};
 
 use crate::cell::{MAX_LABEL, tree};
 use crate::env::Env;
-use crate::message::{Application, CellRequest};
+use crate::message::{Application, CellRequest, Ticket, Turn};
 use crate::net::Net;
 
 /// Longer than a handshake and a commit take.
@@ -19,6 +19,9 @@ const ASK_AGAIN: Duration = Duration::from_millis(800);
 const ASK_AFTER_REJECTION: Duration = Duration::from_secs(10);
 /// Longer than it takes to find a cell that has to elect a coordinator.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// In a queue it asks again when half its wait should be over, since the queue speeds up as the world grows. A short wait
+/// is sat out at once.
+const STAY_AWAY: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(60));
 
 pub(crate) struct Applicant {
     pub cell: CellId,
@@ -26,6 +29,8 @@ pub(crate) struct Applicant {
     application: Application,
     pub rejection: Option<Rejection>,
     is_unanswered: bool,
+    /// Since when it has asked in vain.
+    asking_since: Time,
     pub has_gone_ahead: bool,
     pub wake: Time,
 }
@@ -34,13 +39,15 @@ impl Applicant {
     pub fn new(net: &Net, invite: &Invite, name: &str) -> Option<Self> {
         let (maker, code, name) = (invite.maker()?, invite.code, name.chars().take(MAX_LABEL).collect());
         let (proof, permit) = (code.prove(net.me.id), invite.permit.clone());
-        let application = Application { maker, code: code.id(), proof, name, permit, pardoned: invite.expelled };
+        let application =
+            Application { maker, code: code.id(), proof, name, permit, pardoned: invite.expelled, ticket: None };
         Some(Self {
             cell: tree::home_of(&net.world, maker),
             code,
             application,
             rejection: None,
             is_unanswered: false,
+            asking_since: net.now,
             has_gone_ahead: false,
             wake: net.now,
         })
@@ -64,6 +71,18 @@ impl Applicant {
         (self.rejection, self.is_unanswered, self.wake) = (Some(why), false, now + ASK_AFTER_REJECTION);
     }
 
+    pub fn on_queued(&mut self, now: Time, ticket: Ticket) {
+        let (_, wait) = outlook(ticket.turn);
+        (self.application.ticket, self.rejection, self.is_unanswered) = (Some(ticket), None, false);
+        self.wake = now + (wait / 2).clamp(STAY_AWAY.0, STAY_AWAY.1).min(wait);
+        self.asking_since = self.wake;
+    }
+
+    pub fn queued(&self) -> Option<Queued> {
+        let (ahead, wait) = outlook(self.application.ticket?.turn);
+        Some(Queued { ahead, seconds: wait.as_secs_f32().ceil() as u32 })
+    }
+
     /// Who has expelled this key since the invite was made, if that bars it from the invite.
     pub fn expeller(&self, net: &Net) -> Option<PeerId> {
         let barring = |maker| net.lineages.expulsions.unpardoned(net.me.id, self.application.pardoned, maker);
@@ -83,8 +102,14 @@ impl Applicant {
 
     /// A lineage from a long invite, once it is plain that the cell does not answer.
     pub fn go_ahead(&mut self, net: &Net) -> Option<Lineage> {
-        let is_due = net.now >= net.booted + PATIENCE && self.rejection.is_none() && !self.has_gone_ahead;
+        let is_due = net.now >= self.asking_since + PATIENCE && self.rejection.is_none() && !self.has_gone_ahead;
         let permit = self.application.permit.as_ref().filter(|_| is_due && self.expeller(net).is_none())?;
         self.sign(net, &permit.maker, &permit.stub).inspect(|_| self.has_gone_ahead = true)
     }
+}
+
+/// How many are ahead, and how long they should take.
+fn outlook(Turn { number, called, rate, .. }: Turn) -> (u32, Duration) {
+    let ahead = number.saturating_sub(called);
+    (ahead, Duration::from_secs(u64::from(ahead) + 1) / rate.max(1))
 }

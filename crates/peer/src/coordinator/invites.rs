@@ -5,11 +5,11 @@
 //! A public link has no limit to keep. Its guest waits only for an entry that shows the link not to have been withdrawn.
 
 use protocol::Rejection;
-use wire::{Chain, CodeId, Contact, PeerId, Permit, Stub};
+use wire::{CodeId, Contact, PeerId, Permit};
 
 use super::{Coordinator, Desk, Question};
 use crate::cell::{Command, InviteChange, MAX_LABEL, tree};
-use crate::message::{AdmissionTalk, Answer, Application, InviteRequest, Message};
+use crate::message::{AdmissionTalk, Admittance, Answer, Application, InviteRequest, Message};
 
 impl Coordinator {
     pub(super) fn on_invite_request(&mut self, desk: &mut Desk, from: Contact, serial: u32, request: InviteRequest) {
@@ -62,7 +62,7 @@ impl Coordinator {
     }
 
     pub(super) fn on_application(&mut self, desk: &mut Desk, from: Contact, application: Application) {
-        let Application { maker, code, proof, name, permit, pardoned } = application;
+        let Application { maker, code, proof, name, permit, pardoned, ticket } = application;
         let is_waiting =
             |(asker, it, _): &(Contact, _, _)| asker.id == from.id && matches!(it, Question::Admission(..));
         if self.questions.iter().any(is_waiting) || !code.is_held_by(from.id, &proof) {
@@ -92,6 +92,13 @@ impl Coordinator {
             let why = if lineage.is_some() { Rejection::Outdated } else { Rejection::Unknown };
             return net.answer(&from, self.cell, Answer::Admission(Err(why)));
         }
+        let ticket = ticket.filter(|it| desk.group.config().on_peer(it.by).is_some());
+        // Whoever has no invite takes no place from those who have.
+        if lineage.is_some()
+            && let Some(ticket) = self.applicants.join(net, self.cell, from.id, ticket)
+        {
+            return net.answer(&from, self.cell, Answer::Queued(Box::new(ticket)));
+        }
         let (now, date, name) = (desk.env.net.now, desk.env.net.date(), name.chars().take(MAX_LABEL).collect());
         let change = InviteChange::Use { maker, code, guest: from.id, name, date: date.as_secs() };
         if public_link(desk, maker, code).is_none() {
@@ -109,18 +116,15 @@ impl Coordinator {
     }
 }
 
-fn public_link(desk: &Desk, maker: PeerId, code: CodeId) -> Option<Box<(Chain, Stub)>> {
+fn public_link(desk: &Desk, maker: PeerId, code: CodeId) -> Option<Box<Admittance>> {
     let (chain, invite) = desk.state.invites.find(maker, code)?;
-    invite.is_public().then(|| Box::new((chain.clone(), invite.stub.clone())))
+    invite
+        .is_public()
+        .then(|| Box::new(Admittance { maker: chain.clone(), stub: invite.stub.clone(), is_stranger: true }))
 }
 
 /// `None` if the invite would admit this key, and has yet to.
-fn verdict(
-    desk: &Desk,
-    applicant: PeerId,
-    maker: PeerId,
-    code: CodeId,
-) -> Option<Result<Box<(Chain, Stub)>, Rejection>> {
+fn verdict(desk: &Desk, applicant: PeerId, maker: PeerId, code: CodeId) -> Option<Result<Box<Admittance>, Rejection>> {
     let (net, invites) = (&desk.env.net, &desk.state.invites);
     let found = invites.find(maker, code).and_then(|(chain, invite)| Some((chain.verify(&net.world)?, invite)));
     let Some((lineage, invite)) = found else { return Some(Err(Rejection::Unknown)) };
@@ -131,7 +135,7 @@ fn verdict(
         return Some(if is_expelled {
             Err(Rejection::Expelled)
         } else {
-            Ok(Box::new((lineage.chain(), invite.stub.clone())))
+            Ok(Box::new(Admittance { maker: lineage.chain(), stub: invite.stub.clone(), is_stranger: false }))
         });
     }
     let is_closed = above.is_some() || expulsions.closes(branch);

@@ -15,6 +15,7 @@ mod invites;
 mod neighbours;
 mod outbox;
 mod proposals;
+mod queue;
 mod reservations;
 mod sessions;
 mod switch;
@@ -36,6 +37,7 @@ use self::budget::Budget;
 use self::drafts::Drafts;
 use self::neighbours::Neighbours;
 use self::outbox::CellOutbox;
+use self::queue::Queue;
 use self::thaw::Custodian;
 pub(crate) use self::thaw::VISIT_EVERY;
 use self::transfers::Crossing;
@@ -105,6 +107,7 @@ pub(crate) struct Coordinator {
     questions: Vec<(Contact, Question, Awaited)>,
     neighbours: Neighbours,
     committed_at: Option<Time>,
+    applicants: Queue,
     /// A much stronger peer is on its way into the group.
     pub awaits_relief: bool,
 }
@@ -132,6 +135,7 @@ impl Coordinator {
             questions: Vec::new(),
             neighbours: Neighbours::new(now),
             committed_at: None,
+            applicants: Queue::new(now),
             awaits_relief: false,
         };
         if !recent.is_empty() {
@@ -178,6 +182,7 @@ impl Coordinator {
             && self.births.is_empty()
             && self.custodian.is_idle()
             && self.questions.is_empty()
+            && self.applicants.is_idle()
     }
 
     pub fn on_request(&mut self, desk: &mut Desk, from: Contact, request: CellRequest) {
@@ -214,6 +219,7 @@ impl Coordinator {
             CellRequest::Gauged(vitals) => self.audience.on_gauged(from.id, vitals),
             // All the rest are repeated by those who need them.
             _ if self.queue.len() + self.questions.len() >= 2 * FULL_QUEUE => {}
+            CellRequest::Expect { from: home, hint, vitals } => self.on_expect(desk, from, vitals, (home, hint)),
             CellRequest::Enter(entrance) => self.on_enter(desk, from, *entrance),
             CellRequest::Audit(_) | CellRequest::Snapshot(_)
                 if self
@@ -278,8 +284,16 @@ impl Coordinator {
         let outbox = self.send_outbox(desk);
         let births = self.tend_births(desk);
         let thaws = self.custodian.tend(desk);
+        let applicants = self.applicants.tend(&desk.env.net);
         std::mem::take(&mut self.custodian.commands).into_iter().for_each(|it| self.submit(desk.env.net.now, it));
         self.tend_neighbours(desk);
-        self.propose(desk).min(self.audience.wake()).min(roll).min(crossings).min(outbox).min(births).min(thaws)
+        self.propose(desk)
+            .min(self.audience.wake())
+            .min(roll)
+            .min(crossings)
+            .min(outbox)
+            .min(births)
+            .min(thaws)
+            .min(applicants)
     }
 }

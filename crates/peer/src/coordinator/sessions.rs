@@ -1,16 +1,18 @@
 //! Opening and closing players' sessions with the cell.
 
 use link::Vitals;
-use wire::{Bug, Contact, Index, PeerId, PlayerId};
+use wire::{Bug, CellId, Contact, Index, PeerId, PlayerId};
 
 use super::budget::{ARRIVAL_BYTES, SESSION_BYTES};
 use super::{Coordinator, Desk, Question, Repeatable};
 use crate::cell::{Command, Login, tree as family};
 use crate::env::Env;
-use crate::message::{Answer, Entrance, SessionReply};
+use crate::message::{Answer, Entrance, Hint, SessionReply};
 
 /// About how big a view is: in itself, and for each avatar in it.
 const VIEW_BYTES: (usize, usize) = (4_000, 75);
+/// Watchers without an avatar here. They may never come, and must not make the cell a crowd.
+const MAX_EXPECTED: usize = 8;
 
 impl Coordinator {
     pub(super) fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
@@ -43,11 +45,25 @@ impl Coordinator {
             family::home_of(&desk.env.net.world, player.id) == self.cell && desk.state.lead_to(player.id).is_none();
         match start.filter(|start| unborn && desk.env.net.world.contains(start.0.cell)).map(|start| *start) {
             Some((start, hint)) => {
-                desk.env.routes.learn(&mut desk.env.net, start.cell, player, hint.into_hearsay());
-                desk.env.routes.warm(&mut desk.env.net, start.cell);
+                desk.env.routes.follow(&mut desk.env.net, start.cell, player, hint);
                 self.submit(now, Command::Register { player, login, start });
             }
             None => self.redirect(desk, player),
+        }
+    }
+
+    /// The view, and the proof that the home's coordinator speaks for it, then overlap the commit that makes the avatar.
+    pub(super) fn on_expect(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals, (home, hint): (CellId, Hint)) {
+        let net = &mut desk.env.net;
+        if home != family::home_of(&net.world, player.id) || self.budget.is_swamped(net) {
+            return;
+        }
+        if !hint.voters.is_empty() {
+            desk.env.routes.follow(net, home, player, hint);
+        }
+        let has_room = self.audience.len() < desk.state.game.present_count() + MAX_EXPECTED;
+        if has_room && !self.audience.is_swamped(net) && !self.audience.is_enrolled(player.id) {
+            self.enrol(desk, player, vitals, None);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Invites, lineages and expulsions.
 
 use serde::{Deserialize, Serialize};
-use wire::{Chain, CodeId, Hash, PeerId, Permit, Signature};
+use wire::{Chain, CodeId, Hash, PeerId, Permit, Signature, Stub};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Application {
@@ -13,6 +13,37 @@ pub(crate) struct Application {
     pub permit: Option<Box<Permit>>,
     /// The invite's filter of the expulsions that its maker knew of.
     pub pardoned: u64,
+    pub ticket: Option<Ticket>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Admittance {
+    pub maker: Chain,
+    /// With the half of the invite's key that the applicant lacks.
+    pub stub: Stub,
+    /// The invite is a public link, which does not list this guest.
+    pub is_stranger: bool,
+}
+
+/// An applicant's place in a cell's queue, which the applicant keeps so that the cell need not.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    pub turn: Turn,
+    /// The coordinator.
+    pub by: PeerId,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Turn {
+    pub number: u32,
+    /// The first number that had not been called, and the first that had not been given out.
+    pub called: u32,
+    pub issued: u32,
+    /// Numbers that were being called in a second.
+    pub rate: u32,
+    /// In seconds since 1970.
+    pub date: u64,
 }
 
 /// Each is answered with all of one maker's invites.

@@ -3,9 +3,9 @@
 use group::Position;
 use protocol::{Outcome, Rejection, Tag};
 use serde::{Deserialize, Serialize};
-use wire::{ActionId, Bytes, CellId, Chain, Epoch, Tick, Version};
+use wire::{ActionId, Bytes, CellId, Epoch, Tick, Version};
 
-use super::{Hint, Wants};
+use super::{Admittance, Hint, Ticket, Wants};
 use crate::backup::{Patch, Snapshot};
 use crate::cell::{Listing, Login, Report, RequestKey, Whereabouts};
 
@@ -31,8 +31,8 @@ pub(crate) enum Answer {
         scene: Box<protocol::Scene>,
     },
     Audit(Tag, Epoch, Box<protocol::Audit>),
-    /// To a newcomer, from its inviter: I am in this cell.
-    Beside(Hint),
+    /// To a newcomer: I am in this cell.
+    Beside(Greeting),
     /// What you have seen of this cell is not in my history of it.
     Forked,
     Snapshot(Tag, Box<Snapshot>),
@@ -46,8 +46,7 @@ pub(crate) enum Answer {
         report: Report,
         wants: Wants,
     },
-    /// The maker's lineage, and the half of the invite's key that the applicant lacks.
-    Admission(Result<Box<(Chain, wire::Stub)>, Rejection>),
+    Admission(Result<Box<Admittance>, Rejection>),
     /// With the request's number.
     Invites(u32, Listing),
     /// One member's committed log, as a snapshot.
@@ -58,6 +57,16 @@ pub(crate) enum Answer {
     Unborn(CellId),
     /// These coordinate the cells next to this one.
     Neighbours(Vec<(CellId, wire::Contact)>),
+    /// Too many are joining. Apply again with this.
+    Queued(Box<Ticket>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Greeting {
+    pub hint: Hint,
+    /// How many are there. Zero if the sender is not in play.
+    pub players: u32,
+    pub has_met_the_unborn: bool,
 }
 
 /// An avatar's private state at a version that was committed after it was asked for, or after it arrived.

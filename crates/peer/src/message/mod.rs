@@ -20,9 +20,9 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Hash};
 
 pub(crate) use self::admission::{
-    AdmissionTalk, Application, Expulsion, ExpulsionId, InviteRequest, MAX_EXPULSION_BYTES,
+    AdmissionTalk, Admittance, Application, Expulsion, ExpulsionId, InviteRequest, MAX_EXPULSION_BYTES, Ticket, Turn,
 };
-pub(crate) use self::answer::{Answer, SessionReply};
+pub(crate) use self::answer::{Answer, Greeting, SessionReply};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
@@ -104,7 +104,7 @@ impl Message {
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
             Self::Request(_, request) => request.needs(),
             Self::Route(_, talk) => match talk {
-                RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou => {
+                RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou { .. } => {
                     Needs::Nothing
                 }
                 RouteTalk::Peek | RouteTalk::Afar(_) | RouteTalk::Stalled(_) | RouteTalk::WhyStalled => {

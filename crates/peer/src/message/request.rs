@@ -64,6 +64,12 @@ pub(crate) enum CellRequest {
         from: CellId,
         id: ActionId,
     },
+    /// From a player whose new avatar is about to come from that cell.
+    Expect {
+        from: CellId,
+        hint: Hint,
+        vitals: Vitals,
+    },
 }
 
 impl CellRequest {
@@ -83,7 +89,7 @@ impl CellRequest {
             Self::Audit(_) | Self::CreateChild(_) | Self::IsBorn(_) | Self::Gauged(_) | Self::Snapshot(_) => {
                 Needs::Admission
             }
-            Self::Mail(..) | Self::Invites(..) => Needs::Admission,
+            Self::Mail(..) | Self::Invites(..) | Self::Expect { .. } => Needs::Admission,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use protocol::{Cause, Tag};
 use serde::{Deserialize, Serialize};
-use wire::{Contact, Epoch, Index, PeerId};
+use wire::{CellId, Contact, Epoch, Index, PeerId};
 
 /// What somebody says of a cell's group. `routes` decides whether to believe it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,8 +70,10 @@ pub(crate) enum RouteTalk {
     NotHere,
     /// To any member: show me your last committed state.
     Peek,
-    /// To an inviter. The cell is the invite's.
-    WhereAreYou,
+    /// From a newcomer, who also wants the way to the `sought` cell. A peer that has no player answers with this cell.
+    WhereAreYou {
+        sought: Option<CellId>,
+    },
     /// To any member: show me what a stranger may see of your last committed state.
     Afar(Tag),
     /// Follows `Here` if the asker has doubts, and the cell saves nothing.

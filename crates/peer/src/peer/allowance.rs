@@ -100,7 +100,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         ) => 2,
         // A datagram, or a small command in the log.
         Message::Overlay(overlay::Message::Query { .. } | overlay::Message::Addresses { .. })
-        | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou | RouteTalk::WhyStalled)
+        | Message::Route(_, RouteTalk::Where { .. } | RouteTalk::WhereAreYou { .. } | RouteTalk::WhyStalled)
         | Message::Seat(_, SeatTalk::PollCandidate { .. })
         | Message::Request(_, CellRequest::Thaw(..) | CellRequest::IsBorn(_))
         | Message::Request(
@@ -111,7 +111,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         // A lineage to send or to check, which for the most part has been checked before.
         Message::Admission(AdmissionTalk::Who | AdmissionTalk::Lineage(..) | AdmissionTalk::Digest(_)) => 20,
         Message::Admission(_) | Message::Request(_, CellRequest::Invites(..)) => 100,
-        Message::Request(_, CellRequest::Apply(_) | CellRequest::Approach { .. }) => 250,
+        Message::Request(_, CellRequest::Apply(_) | CellRequest::Approach { .. } | CellRequest::Expect { .. }) => 250,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
         // A look at every cell that it names.

@@ -23,8 +23,9 @@ use crate::inquiries::Inquiries;
 use crate::io::{PEER_SHELF, Unreadable};
 use crate::lineages::Lineages;
 use crate::net::{Net, Orders, Providers, RendezvousPeers};
-use crate::player::Player;
+use crate::player::{ARRIVING, Player};
 use crate::routes::Routes;
+use crate::sizes::SMALL_WORLD;
 use crate::succession::{Announcer, Heard};
 use crate::{Boot, Origin};
 
@@ -124,6 +125,12 @@ impl Peer {
         let friends = Friends::load(record(Record::Friends), me.id, &name);
         let applicant = invite.filter(|_| !env.net.lineages.is_admitted(me.id));
         let applicant = applicant.and_then(|invite| Applicant::new(&env.net, invite, &name)).map(Box::new);
+        if applicant.is_some() && !env.net.has_returned {
+            env.net.overlay.put_off_join();
+        }
+        if applicant.is_some() || env.net.overlay.len() >= SMALL_WORLD {
+            env.net.links.put_off_probes(now + ARRIVING);
+        }
         let mut player = Player::new(&mut env, name, invite, remembered);
         // What a folder saw before it was restored may be older than what its player has seen since.
         let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
@@ -143,6 +150,7 @@ impl Peer {
             allowances: Allowances::default(),
             applicant,
             gate: Gate::default(),
+            greeter: Default::default(),
             gossip: Gossip::default(),
             requests: Requests::load(record(Record::Spared)),
             censuses: Vec::new(),

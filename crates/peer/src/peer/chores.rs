@@ -24,6 +24,10 @@ impl Peer {
         self.end_censuses();
         let Env { net, disk, chunks, feeds, routes, .. } = &mut self.env;
         self.allowances.forget_the_paid(net.now);
+        if !self.player.is_arriving(net.now) {
+            net.overlay.resume_join(net.now);
+            net.links.put_off_probes(net.now);
+        }
         let condition = if net.now >= disk.stalls_at() { Condition::Sick } else { Condition::Well };
         if self.course == Course::Running && condition != net.condition() {
             net.links.set_condition(net.now, condition);

@@ -22,6 +22,7 @@ impl Peer {
                     env.routes.on_routed(&mut env.net, cell);
                     self.host.on_routed(env, cell);
                     self.player.on_routed(env, cell);
+                    self.greeter.on_routed(env, cell);
                     self.inquiries.on_routed(env.net.now, cell);
                     self.requests.hurry(&env.net, Some(cell));
                     self.applicant.iter_mut().for_each(|applicant| applicant.on_routed(env.net.now, cell));
@@ -141,12 +142,15 @@ impl Peer {
             _ if host.gainsays(&env.net, from.id, &message) => {}
             Message::Overlay(message) => {
                 let hint = message.cell().and_then(|cell| host.hint(&env.net, cell));
+                let elsewhere = message.cell().filter(|_| hint.is_none());
                 let is_trusted = admission::is_trusted(&mut env.net, from);
                 env.net.overlay.receive_from(env.net.now, from, is_trusted, message, |_| hint);
                 self.host_names.tell(&mut env.net, &from);
+                elsewhere.inspect(|&cell| self.direct_newcomer(from, cell));
             }
             Message::Successor(talk) => self.successors.on_talk(env, host, from, talk),
             Message::Admission(talk) => self.on_admission_talk(from, talk),
+            Message::Answer(cell, Answer::Queued(ticket)) => self.on_queued(cell, *ticket),
             Message::Answer(cell, Answer::Admission(verdict)) => self.on_verdict(cell, verdict),
             Message::Answer(cell, Answer::Invites(serial, listing)) => self.on_invites(cell, serial, &listing),
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
@@ -186,16 +190,19 @@ impl Peer {
             Message::Copies(talk) => self.on_copy_talk(from, talk),
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
             Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
-            Message::Route(cell, RouteTalk::Here(hint)) => host.on_hint(env, from, cell, hint),
+            Message::Route(cell, RouteTalk::Here(hint)) => {
+                let is_hearsay = hint.config == wire::Index(0);
+                host.on_hint(env, from, cell, hint);
+                is_hearsay.then(|| env.routes.on_directions(&mut env.net, cell));
+            }
             Message::Route(cell, RouteTalk::NotHere) => env.routes.on_not_here(&mut env.net, cell, from.id),
             Message::Route(cell, RouteTalk::WhyStalled) => host.explain_stall(&mut env.net, from, cell),
             Message::Route(cell, RouteTalk::Stalled(stall)) => {
                 host.on_stalled(&env.net, from.id, cell, &stall);
                 env.routes.on_stalled(env.net.now, cell, from.id, *stall)
             }
-            Message::Route(invited_to, RouteTalk::WhereAreYou) => {
-                let cell = self.player.cell().unwrap_or(invited_to);
-                env.net.answer(&from, cell, Answer::Beside(env.routes.hint(cell).cloned().unwrap_or_default()));
+            Message::Route(invited_to, RouteTalk::WhereAreYou { sought }) => {
+                self.greet_newcomer(from, invited_to, sought)
             }
             Message::Feed(cell, FeedTalk::Subscribe { pass, .. })
                 if !host

@@ -157,7 +157,11 @@ pub fn kinds_of(bytes: &[u8]) -> Option<(Vec<String>, usize)> {
 
 /// Whether a packet lets its receiver into a cell, or shows it any of the contents.
 pub fn shows_a_cell(head: &[u8]) -> bool {
-    matches!(message_in(head), Some(Message::Answer(..) | Message::Feed(..) | Message::Chunk(..)))
+    match message_in(head) {
+        // A peer that has been rejected applies again every few seconds.
+        Some(Message::Answer(_, Answer::Admission(Err(_)))) => false,
+        other => matches!(other, Some(Message::Answer(..) | Message::Feed(..) | Message::Chunk(..))),
+    }
 }
 
 /// The nonce of a poll's question.
@@ -177,7 +181,7 @@ pub fn audit_in(head: &[u8]) -> Option<protocol::Tag> {
 
 /// What an applicant is given.
 pub fn stub_in(head: &[u8]) -> Option<wire::Stub> {
-    if let Message::Answer(_, Answer::Admission(Ok(granted))) = message_in(head)? { Some(granted.1) } else { None }
+    if let Message::Answer(_, Answer::Admission(Ok(granted))) = message_in(head)? { Some(granted.stub) } else { None }
 }
 
 pub fn is_a_permit(head: &[u8]) -> bool {

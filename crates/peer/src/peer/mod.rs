@@ -7,6 +7,7 @@ mod clients;
 mod dispatch;
 #[cfg(test)]
 mod gate_tests;
+mod greeter;
 pub(crate) mod habit;
 pub mod hostile;
 mod invites;
@@ -26,6 +27,7 @@ use link::Condition;
 use wire::{Bug, Time, encode};
 
 use self::allowance::Allowances;
+use self::greeter::Greeter;
 use self::habit::Habit;
 use self::invites::Requests;
 #[cfg(test)]
@@ -61,6 +63,7 @@ pub struct Peer {
     allowances: Allowances,
     applicant: Option<Box<Applicant>>,
     gate: Gate,
+    greeter: Greeter,
     gossip: Gossip,
     requests: Requests,
     censuses: Vec<orders::ReleaseCensus>,
@@ -285,7 +288,10 @@ impl Peer {
                 }
             }
             self.host.drive(&mut self.env);
-            if std::mem::take(&mut self.env.feeds.stirred) || self.env.net.now >= self.player.wake {
+            if std::mem::take(&mut self.env.feeds.stirred)
+                || self.env.net.now >= self.player.wake
+                || self.player.is_checking_a_start()
+            {
                 self.player.tend(&mut self.env);
             }
             if self.env.net.now >= self.inquiries.wake() {

@@ -1,14 +1,14 @@
 //! Passes news of admissions and expulsions to the parts of the peer that it concerns.
 
 use protocol::{Admission, Friend, Rejection};
-use wire::{Blob, Chain, Contact, Hash, Invite, Lineage, encode};
+use wire::{Blob, Contact, Hash, Invite, Lineage, encode};
 
 use crate::Peer;
 use crate::admission::{self, Applicant};
 use crate::cell::tree;
 use crate::disk::Record;
 use crate::lineages::Expulsions;
-use crate::message::{AdmissionTalk, Expulsion};
+use crate::message::{AdmissionTalk, Admittance, Expulsion, Ticket};
 
 impl Peer {
     pub(super) fn on_admission_talk(&mut self, from: Contact, talk: AdmissionTalk) {
@@ -97,11 +97,11 @@ impl Peer {
     }
 
     /// The answer of the cell to which this peer has applied.
-    pub(super) fn on_verdict(&mut self, cell: wire::CellId, verdict: Result<Box<(Chain, wire::Stub)>, Rejection>) {
+    pub(super) fn on_verdict(&mut self, cell: wire::CellId, verdict: Result<Box<Admittance>, Rejection>) {
         let (net, Some(applicant)) = (&mut self.env.net, self.applicant.as_mut().filter(|it| it.cell == cell)) else {
             return;
         };
-        let (maker, stub) = match verdict {
+        let Admittance { maker, stub, is_stranger } = match verdict {
             Ok(granted) => *granted,
             Err(why) => {
                 applicant.on_rejected(net.now, why);
@@ -115,11 +115,21 @@ impl Peer {
         self.env.disk.hurry();
         self.applicant = None;
         self.adopt(lineage);
+        if is_stranger {
+            self.player.start_among_strangers(&mut self.env);
+        }
+    }
+
+    pub(super) fn on_queued(&mut self, cell: wire::CellId, ticket: Ticket) {
+        if let Some(applicant) = self.applicant.as_mut().filter(|it| it.cell == cell) {
+            applicant.on_queued(self.env.net.now, ticket);
+            self.mind_own_standing();
+        }
     }
 
     pub(super) fn mind_own_standing(&mut self) {
         let admission = self.admission();
-        self.player.on_admission(self.env.net.now, admission);
+        self.player.on_admission(&mut self.env, admission);
         self.requests.begin_reviews(&mut self.env.net);
     }
 
@@ -134,11 +144,11 @@ impl Peer {
             (_, Some(None)) => Admission::Admitted,
             (Some(applicant), _) if let Some(by) = applicant.expeller(net) => Admission::Expelled { by },
             (Some(applicant), _) if applicant.rejection.is_none() && !applicant.has_gone_ahead => {
-                Admission::Applying { cell: applicant.cell }
+                Admission::Applying { cell: applicant.cell, queued: applicant.queued() }
             }
             (Some(applicant), None) if let Some(why) = applicant.rejection => Admission::Rejected { why },
             (_, Some(Some(by))) => match self.lineage().and_then(|own| lineages.expulsions.suspended_under(own)) {
-                Some(maker) => Admission::Applying { cell: tree::home_of(&net.world, maker) },
+                Some(maker) => Admission::Applying { cell: tree::home_of(&net.world, maker), queued: None },
                 None => Admission::Expelled { by },
             },
             _ => Admission::Rejected { why: Rejection::Unknown },

@@ -18,12 +18,7 @@ impl Player {
             self.mind_era(env, from, cell, &answer);
         }
         match answer {
-            Answer::Beside(hint) if self.inviter.take_if(|(inviter, _)| inviter.id == from.id).is_some() => {
-                env.routes.learn(&mut env.net, cell, from, hint.clone().into_hearsay());
-                env.routes.warm(&mut env.net, cell);
-                (self.start.0.cell, self.start.1) = (cell, hint);
-                self.request_session_at(now);
-            }
+            Answer::Beside(greeting) => self.beginning.on_greeting(env, from, cell, greeting),
             Answer::Outcome(key, outcome) if self.actions.was_put_to(key, cell) => {
                 self.actions.on_outcome(&mut env.net, key, outcome)
             }
@@ -61,10 +56,12 @@ impl Player {
                 env.report_fork(cell, from);
                 self.stop_at_fork(env, cell, from);
             }
-            Answer::SessionReply(reply)
+            Answer::SessionReply(mut reply)
                 if reply.login == self.login && self.lead.is_none_or(|lead| reply.crossings >= lead.crossings) =>
             {
-                self.logged_in = true;
+                if !std::mem::replace(&mut self.logged_in, true) {
+                    reply.asked = reply.asked.max(self.first_sent.unwrap_or(0));
+                }
                 self.seen.on_session_reply(cell, &reply);
                 if reply.asked == self.asked {
                     let seen = match &self.place {
@@ -91,7 +88,9 @@ impl Player {
                 env.routes.learn(&mut env.net, lead.cell, from, hint.into_hearsay());
                 // In a cell that still sends events, the departure is among those to come.
                 if !matches!(&self.place, Place::In(visit) if now - visit.heard < TRIMMINGS) {
-                    self.follow_lead(env, lead, now);
+                    // An avatar that has just been made is still on its way, and its session reply comes unasked.
+                    let is_new = lead == Whereabouts { cell: self.beginning.start.cell, crossings: 0 };
+                    self.follow_lead(env, lead, if is_new { now + REQUEST_AGAIN } else { now });
                 }
             }
             // The cell that was remembered has forgotten the avatar, which it does once the home knows better.

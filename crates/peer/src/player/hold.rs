@@ -48,7 +48,9 @@ impl Player {
         let hold = Hold { cell, barred: None, is_unanswered: true, is_overdue, ways: Vec::new(), remembered: &[] };
         let barred = match (self.admission, &self.place) {
             (_, Place::Out(_, Wait::TooOld)) => Some(Cause::TooOld),
-            (Admission::Applying { cell }, _) => return Some(Hold { cell, ..hold }),
+            (Admission::Applying { cell, queued }, _) => {
+                return Some(Hold { cell, is_overdue: is_overdue && queued.is_none(), ..hold });
+            }
             (Admission::Rejected { .. } | Admission::Expelled { .. }, _) => Some(Cause::NotAdmitted),
             (_, Place::Out(_, Wait::PlayingElsewhere)) => Some(Cause::PlayingElsewhere),
             (_, Place::Out(_, Wait::TwoHistories)) => Some(Cause::TwoHistories),
@@ -69,7 +71,7 @@ impl Player {
         let last = self.last_seen.as_ref().map(|last| &last.scene);
         let ways = match self.place {
             Place::Seeking { landed: false, .. } => {
-                let start = (!self.logged_in && self.lead.is_none()).then_some(self.start.0.cell);
+                let start = (!self.logged_in && self.lead.is_none()).then_some(self.beginning.start.cell);
                 [last.map(|scene| scene.cell), Some(home), start].into_iter().flatten().collect()
             }
             _ => Vec::new(),

@@ -106,11 +106,15 @@ impl Player {
 
     pub(super) fn tend_session_request(&mut self, env: &mut Env) -> Time {
         let now = env.net.now;
+        if self.is_wanted
+            && self.lead.is_none()
+            && self.session_request.is_some()
+            && let Some(until) = self.beginning.tend(env)
+        {
+            return until;
+        }
         if !self.is_wanted || self.admission != Admission::Admitted {
             return Time::NEVER;
-        }
-        if let Some((_, until)) = self.inviter.filter(|&(_, until)| now < until) {
-            return until;
         }
         let Some(request) = self.session_request.as_mut().filter(|request| now >= request.at) else {
             return self.session_request.as_ref().map_or(Time::NEVER, |request| request.at);
@@ -145,7 +149,7 @@ impl Player {
     }
 
     pub(super) fn enter(&mut self, env: &mut Env, cell: CellId) {
-        let start = (!self.logged_in && cell == self.home(env)).then(|| Box::new(self.start.clone()));
+        let start = (!self.logged_in && cell == self.home(env)).then(|| self.beginning.order(env));
         let vitals = env.net.links.own_vitals();
         let (perch, config) =
             (env.feeds.perch(cell), env.routes.vouched(env.net.now, cell).map_or(Index(0), |hint| hint.config));
@@ -156,6 +160,7 @@ impl Player {
         if env.request(cell, CellRequest::Enter(Box::new(entrance)))
             && let Some(coordinator) = env.routes.coordinator(cell)
         {
+            self.first_sent.get_or_insert(self.asked);
             env.feeds.subscribe_ahead(&mut env.net, cell, coordinator);
         }
         self.spoke = env.net.now;

@@ -11,6 +11,7 @@
 
 mod claims;
 mod crowd;
+mod directions;
 mod eras;
 mod parents;
 mod search;
@@ -57,6 +58,8 @@ pub(crate) struct Routes {
     pub eras: Eras,
     wake: Option<Time>,
     crowd: Option<Crowd>,
+    /// In this run a lookup has met peers, and none that hosted its cell.
+    pub has_missed_any: bool,
 }
 
 #[derive(Default)]

@@ -45,6 +45,7 @@ impl Routes {
             && self.eras.latest_hosted() > Era::default();
         if search.answered == 0 || has_vanished {
             route.missed = Some(net.now);
+            self.has_missed_any |= met;
             if search.needed || search.is_check { self.ask_parent(net, cell) } else { self.end_search(net, cell) }
         }
     }

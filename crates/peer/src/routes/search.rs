@@ -9,7 +9,7 @@ use crate::message::{Message, RouteTalk};
 use crate::net::{Net, Quest};
 
 /// Between rounds of asking, at first. An election takes about this long.
-const ROUND: Duration = Duration::from_millis(300);
+pub(super) const ROUND: Duration = Duration::from_millis(300);
 /// Rounds slow down to this for a cell that stays silent.
 const SLOWEST_ROUND: Duration = Duration::from_secs(2);
 pub(super) const ASKED_A_ROUND: usize = 3;

@@ -5,9 +5,10 @@ use std::time::Duration;
 use group::Standing;
 use wire::{CellId, Contact, Epoch, Index, PeerId, Time};
 
-use super::search::ASKED_A_ROUND;
+use super::search::{ASKED_A_ROUND, ROUND};
 use super::witnesses::{self, Testimony};
 use super::{INTEREST, Routes, claims};
+use crate::cell::tree;
 use crate::message::{CellMessage, CellRequest, Hint, Message, RouteTalk, SeatTalk};
 use crate::net::{Net, Signal};
 
@@ -84,10 +85,14 @@ impl Routes {
         passed
     }
 
-    /// Whether its word is good enough for hearsay: it has been admitted, or somebody who was heeded has named it.
+    /// Whether its word is good enough for hearsay: it has been admitted, or somebody who was heeded has named it, or it
+    /// votes in the cell that gives birth to this one.
     pub(super) fn heeds(&self, net: &Net, cell: CellId, peer: PeerId) -> bool {
         let is_named = || self.hint(cell).is_some_and(|hint| hint.names(peer)) && !net.lineages.is_expelled(peer);
-        net.lineages.is_admitted(peer) || self.is_voter(net, cell, peer) || is_named()
+        net.lineages.is_admitted(peer)
+            || self.is_voter(net, cell, peer)
+            || is_named()
+            || tree::parent(cell).is_some_and(|parent| self.is_voter(net, parent, peer))
     }
 
     pub(super) fn may_hand_on(&self, now: Time, cell: CellId, peer: PeerId) -> bool {
@@ -231,12 +236,13 @@ impl Routes {
     }
 
     /// Asks some of those whom a doubtful hint names, once a round. The coordinator is needed in any case.
-    fn seek_second(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: &Hint) {
+    pub(super) fn seek_second(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: &Hint) {
         let search = self.route(net, cell).search.as_mut();
         let Some(search) = search.filter(|search| search.seconded < search.round && !hint.voters.is_empty()) else {
             return;
         };
-        search.seconded = search.round;
+        // The next round would call three more before these could have answered.
+        (search.seconded, search.next) = (search.round, search.next.max(net.now + ROUND));
         let start = net.rng.usize(..hint.voters.len());
         let voters = hint.voters.iter().cycle().skip(start).take(hint.voters.len());
         let others =

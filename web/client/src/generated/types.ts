@@ -18,7 +18,7 @@ nonce?: number, } } | { "forget": { friend: PeerId, } };
  */
 export type ActionId = number;
 
-export type Admission = { "state": "admitted" } | { "state": "applying", cell: CellId, } | { "state": "rejected", why: Rejection, } | { "state": "expelled", by: PeerId, };
+export type Admission = { "state": "admitted" } | { "state": "applying", cell: CellId, queued: Queued | null, } | { "state": "rejected", why: Rejection, } | { "state": "expelled", by: PeerId, };
 
 /**
  * A sign that a cell's replicas are not all the same.
@@ -586,6 +586,11 @@ export type Position = { cell: CellId, version: Version, };
  * Each item in the stall costs one of `kind`. Those of that kind are its takings.
  */
 export type Price = { stall: BuildingId, kind: Kind, };
+
+/**
+ * A place in the queue that forms when newcomers come faster than the world can take them in, as it was last told.
+ */
+export type Queued = { ahead: number, seconds: number, };
 
 /**
  * Whether a stranger can call a peer.

@@ -221,7 +221,7 @@ fn one_who_came_while_the_signer_was_cut_off_waits_for_the_makers_home_helps_it_
     let absent = sim.majority_of(home, &[FOUNDER, fellow, rogue]);
     absent.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
     sim.mend(cut);
-    sim.within(60, "it waits", |sim| sim.admission(fellow) == api::Admission::Applying { cell: home });
+    sim.within(60, "it waits", |sim| sim.admission(fellow) == api::Admission::Applying { cell: home, queued: None });
     sim.run_for(secs(20));
 
     // With these, a majority needs the fellow's vote.
