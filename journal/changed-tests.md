@@ -640,3 +640,9 @@ that nothing is lost with no owner's help. Beyond those:
 - It counted any answer as showing a cell, even the rejection that the intruder's repeated application gets. `shows_a_cell` now leaves out that one answer.
 - It counted a guest's contacts 30 s after two peers had left, but a peer that shares no group with a leaver finds out only when upkeep comes round, at one contact in 7 s.
   It now counts them exactly before they leave, and again once upkeep has had time for all.
+### Coordinators follow their players
+
+A player's own peer now takes over its cell if it is a voter there, so a story can no longer count on the two being apart.
+
+- `disks::where_every_sync_takes_seconds_…` crashed the coordinator and then had its player speak. A companion who has no vote now sails in, and speaks if the player was the victim. Its limits are the same.
+- `costs::nor_for_those_of_a_newcomer_…` demanded that a line be saved within a second, and a long writing refused by then. The line can now overtake the writing, which is paced. Both are still due within that second.

@@ -250,7 +250,9 @@ impl Group {
     }
 
     fn place_in_line(&self, peers: &impl Liveness) -> u32 {
-        let order = |it: &Member| (peers.standing(it.contact.id) != Standing::Up, peers.cost(it.contact.id), it.id);
+        let order = |it: &Member| {
+            (peers.standing(it.contact.id) != Standing::Up, peers.cost(it.contact.id, self.config()), it.id)
+        };
         let mine = self.config().get(self.me).map(order);
         let ahead = |voter: &&Member| peers.standing(voter.contact.id) != Standing::Down && Some(order(voter)) < mine;
         self.config().voters().filter(|voter| Some(voter.id) != self.node.leader()).filter(ahead).count() as u32

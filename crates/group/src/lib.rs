@@ -71,8 +71,8 @@ use wire::{Bytes, Contact, Epoch, Index, PeerId};
 /// What the owner knows of other peers.
 pub trait Liveness {
     fn standing(&self, peer: PeerId) -> Standing;
-    /// Lower is a better coordinator. Peers need not agree exactly.
-    fn cost(&self, peer: PeerId) -> u32;
+    /// Lower is a better coordinator for these voters. Peers need not agree exactly.
+    fn cost(&self, peer: PeerId, config: &Configuration) -> u32;
     /// How much longer than usual an exchange with it may take, because either end is short of processor time.
     fn lateness(&self, _peer: PeerId) -> std::time::Duration {
         std::time::Duration::ZERO

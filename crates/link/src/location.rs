@@ -87,6 +87,8 @@ impl Estimate {
                 *self = rival;
             }
         }
+        // A few measurements can always be explained, and by many points.
+        self.error_ms += 4.0 * CLOSE_MS / (measurements.len() * measurements.len() * measurements.len()) as f32;
     }
 
     /// A measurement counts for less the more it is missed by than the median one, so a minority of liars or of odd routes

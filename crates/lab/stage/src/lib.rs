@@ -17,6 +17,7 @@ mod player;
 mod popularity;
 mod population;
 pub mod scenario;
+mod seating;
 mod start;
 
 pub use addresses::Addresses;

@@ -3,15 +3,15 @@
 use std::net::SocketAddr;
 
 use overlay::{Directory, Key, ideal_table};
-use peer::genesis::{self, GROUP_SIZE, SeededCell};
-use peer::placement::{Candidate, Domains, MOST_PEERS_BORNE, Spread, WIDER_NEIGHBOURHOOD, branches_of, pervasive};
+use peer::genesis::{self, SeededCell};
 use peer::{Mark, stored};
 use rayon::prelude::*;
 use rules::limits::PAGE_BYTES;
 use rules::{Avatar, Cell, Effects, Ledger, PATCH_BYTES, PatchId, Shape};
-use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Hash, Lineage, Map, MemberId, PlayerId};
+use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Hash, Lineage, MemberId, PlayerId};
 
 use crate::scenario::Nat;
+use crate::seating::place;
 use crate::{PeerNo, Population, dice};
 
 /// One chunk of a cell's starting contents: a page of its logbook, its mural, or a patch of its ground.
@@ -233,43 +233,6 @@ fn name_go_betweens(population: &Population, contacts: &mut [Contact]) {
         let contact = &mut contacts[peer.index()];
         contact.via = open.closest(Key::of_peer(contact.id), 1).pop().map(Into::into);
     }
-}
-
-type Voters = Vec<(MemberId, PeerNo)>;
-type Seats = Vec<(CellId, MemberId)>;
-
-/// Gives each cell the best of the peers closest to its key, as the peers themselves would.
-fn place(
-    population: &Population,
-    contacts: &[Contact],
-    lineages: &[Lineage],
-    directory: &Directory,
-) -> (Vec<Voters>, Vec<Seats>) {
-    let world = population.world();
-    let numbers: Map<_, _> = contacts.iter().map(|contact| contact.id).zip(population.first()).collect();
-    let near = |cell| -> Vec<PeerNo> {
-        let closest = directory.closest(Key::of_cell(world, CellId(cell)), WIDER_NEIGHBOURHOOD);
-        closest.iter().map(|contact| numbers[&contact.id]).collect()
-    };
-    let neighbourhoods: Vec<_> = (0..world.cells).into_par_iter().map(near).collect();
-    let mut seats = vec![Seats::new(); contacts.len()];
-    let mut rng = dice::rng(population.scenario().seed, "members", &[]);
-    let table = population.addresses().table();
-    let is_large = contacts.len() as u64 > MOST_PEERS_BORNE;
-    let pervasive = if is_large { pervasive(lineages.iter().map(branches_of)) } else { Vec::new() };
-    let domains = |peer: PeerNo| Domains {
-        provider: table.provider_of(contacts[peer.index()].addr.ip()),
-        branches: branches_of(&lineages[peer.index()]).into_iter().filter(|it| !pervasive.contains(it)).collect(),
-    };
-    let groups = (0..).map(CellId).zip(neighbourhoods).map(|(cell, near)| {
-        let load = |peer: PeerNo| seats[peer.index()].len() as u32;
-        let candidate = |(rank, peer)| Candidate { peer, domains: domains(peer), rank, load: load(peer) };
-        let chosen = Spread::default().choose(near.into_iter().enumerate().map(candidate).collect(), GROUP_SIZE);
-        let voters: Voters = chosen.into_iter().map(|peer| (MemberId(rng.u64(1..)), peer)).collect();
-        voters.iter().for_each(|(member, peer)| seats[peer.index()].push((cell, *member)));
-        voters
-    });
-    (groups.collect(), seats)
 }
 
 #[cfg(test)]

@@ -88,6 +88,7 @@ impl Audience {
             stream_kbit: 0,
         };
         audience.roll.sort_by_key(|&player| net.links.is_warm(now, player));
+        audience.tree.root = net.links.own_vitals();
         audience.tree.rebalance(now, net.links.own_vitals().uplink_kbit, least_stream_kbit(audience.len()));
         for post in state.crew.iter().filter(|post| post.relay.id != net.me.id && !audience.roll.is_empty()) {
             let parent = post.under.and_then(|at| state.crew.get(usize::from(at))).map(|above| above.relay.id);
@@ -269,6 +270,7 @@ impl Audience {
             config.members.iter().for_each(|member| self.tree.excuse(member.contact.id));
             // One quiet second moves nobody.
             let stream_kbit = self.stream_kbit.max(mean).max(least_stream_kbit(self.len()));
+            self.tree.root = net.links.own_vitals();
             self.tree.rebalance(net.now, net.links.own_vitals().uplink_kbit, stream_kbit);
         }
         if self.reviews.is_multiple_of(REMIND_RELAYS) {

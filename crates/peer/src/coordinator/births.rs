@@ -18,7 +18,6 @@ use super::{Coordinator, Desk};
 use crate::cell::{Child, Command, tree};
 use crate::message::{Answer, Hint, Message, RouteTalk, SeatTalk};
 use crate::net::{Net, Peers, Quest};
-use crate::placement::Spread;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
 /// For the lookup, and again for the founders and for the commit.
@@ -85,7 +84,7 @@ fn may_host(net: &Net, peer: PeerId) -> bool {
 
 /// Those who could found the cell, the best first, given who has answered its lookup. `None` if that cannot be the whole
 /// truth, as when we are cut off or overloaded.
-fn candidates(desk: &Desk, child: CellId, mut found: Vec<Contact>) -> Option<Vec<Contact>> {
+fn candidates(desk: &Desk, child: CellId, mut found: Vec<Contact>, askers: &[Contact]) -> Option<Vec<Contact>> {
     let net = &desk.env.net;
     let known = net.overlay.closest(net.key(child), overlay::CLOSEST);
     let is_few = known.len() < overlay::CLOSEST;
@@ -110,7 +109,7 @@ fn candidates(desk: &Desk, child: CellId, mut found: Vec<Contact>) -> Option<Vec
         found.contains(&it.peer)
             || may_host(net, it.peer.id) && net.world.admission.has_room(it.peer, found.iter().copied())
     });
-    Some(Spread::default().choose(candidates, overlay::CLOSEST))
+    Some(net.founders(child, candidates, askers))
 }
 
 impl Coordinator {
@@ -142,7 +141,7 @@ impl Coordinator {
         else {
             return;
         };
-        let (net, Some(mut best)) = (&desk.env.net, candidates(desk, child, closest)) else { return };
+        let (net, Some(mut best)) = (&desk.env.net, candidates(desk, child, closest, &birth.askers)) else { return };
         // Of two, the one who stays longer votes alone. The other is recruited.
         let spares = match best[..] {
             [one, other] => {

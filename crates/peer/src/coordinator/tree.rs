@@ -1,6 +1,6 @@
 //! Who feeds whom in one cell: a tree under the coordinator, as shallow as the uplinks allow.
 //!
-//! Every watcher hangs from the root while the root has room. Beyond that, central watchers with strong uplinks become
+//! Every watcher hangs from the root while the root has room. Beyond that, watchers near it with strong uplinks become
 //! relays. A relay stays one after its player has moved on: in a crowd somebody leaves every few milliseconds, and the
 //! tree would never rest.
 //!
@@ -32,6 +32,8 @@ const MAX_CHILDREN: u32 = 36;
 const UNKNOWN_KBIT: u32 = 2_000;
 /// Relays that one rebalancing lifts, and leaves that it brings back to the root, so that a tree unfolds gently.
 const LIFTS: usize = 4;
+/// A round trip that is this much longer than another has crossed an ocean, or passed a forwarder far from the way.
+const LONG_WAY_MS: u32 = 100;
 
 /// `None` is the root.
 pub(super) type Parent = Option<PeerId>;
@@ -41,6 +43,8 @@ pub(super) struct Tree {
     relays: Vec<PeerId>,
     root_children: u32,
     root_kbit: u32,
+    /// For where it is.
+    pub root: Vitals,
     root_busy_until: Time,
     now: Time,
     /// What one child costs its parent.
@@ -84,6 +88,7 @@ impl Tree {
             relays: Vec::new(),
             root_children: 0,
             root_kbit: 0,
+            root: Vitals::default(),
             root_busy_until: Time(0),
             now: Time(0),
             stream_kbit: 1,
@@ -162,6 +167,7 @@ impl Tree {
     pub fn regauge(&mut self, peer: PeerId, vitals: Vitals) {
         let Some(node) = self.nodes.get_mut(&peer).filter(|_| vitals.uplink_kbit > 0) else { return };
         let Vitals { uplink_kbit, spare_kbit, .. } = node.vitals;
+        node.vitals.location = vitals.location;
         if node.duty != Duty::Relay {
             node.vitals = vitals;
         } else if vitals.has_another_uplink_than(uplink_kbit) {
@@ -218,7 +224,7 @@ impl Tree {
             // A little over is borne, so that a wavering rate moves nobody.
             if self.load(parent) > self.slots(parent) + self.slots(parent) / 8 {
                 let mut children = self.children_of(parent);
-                children.sort_by_key(|child| (self.nodes[child].children, self.nodes[child].vitals.remoteness_ms));
+                children.sort_by_key(|child| (self.nodes[child].children, self.remoteness_ms(&self.nodes[child])));
                 children.truncate((self.load(parent) - self.slots(parent)) as usize);
                 children.into_iter().for_each(|child| self.place(child, Some(parent)));
             }
@@ -237,6 +243,9 @@ impl Tree {
         }
         // While newcomers keep it busy, the tree is not too big.
         let calm = self.parents().all(|parent| self.busy_until(parent) <= now);
+        if calm {
+            self.lift_the_farthest();
+        }
         for _ in 0..if calm { LIFTS } else { 0 } {
             let Some(&relay) = self.relays.iter().min_by_key(|relay| self.nodes[relay].children) else { return };
             let roomy = self.root_children + self.root_children / 4 < self.slots(None);
@@ -248,6 +257,33 @@ impl Tree {
                 None if roomy || spare > 2 * self.slots(Some(relay)) => self.retire(relay),
                 None => return,
             }
+        }
+    }
+
+    /// The round trip from the root. A relay that was inherited has no location.
+    fn remoteness_ms(&self, node: &Node) -> u32 {
+        self.root.round_trip_ms(&node.vitals).unwrap_or(node.vitals.remoteness_ms.into())
+    }
+
+    /// What this parent would add to a node's round trip from the root.
+    fn detour_ms(&self, parent: Parent, peer: PeerId) -> u32 {
+        let (Some(relay), node) = (parent.map(|relay| &self.nodes[&relay]), &self.nodes[&peer]) else { return 0 };
+        let way_ms = relay.vitals.round_trip_ms(&node.vitals).map_or(0, |ms| ms + self.remoteness_ms(relay));
+        way_ms.saturating_sub(self.remoteness_ms(node))
+    }
+
+    /// A watcher overseas is the last to see an event anyway, so one near the root makes the second hop in its place.
+    fn lift_the_farthest(&mut self) {
+        let leaves = |is_relayed: bool| {
+            let leaves =
+                self.nodes.iter().filter(move |(_, it)| it.duty != Duty::Relay && it.parent.is_some() == is_relayed);
+            leaves.map(|(&peer, node)| (self.remoteness_ms(node), peer, node.parent))
+        };
+        if let Some(((far_ms, far, relay), (near_ms, near, _))) = leaves(true).max().zip(leaves(false).min())
+            && near_ms + LONG_WAY_MS.max(self.detour_ms(relay, near)) < far_ms
+        {
+            self.hang(far, None);
+            self.hang(near, relay);
         }
     }
 
@@ -294,7 +330,9 @@ impl Tree {
         let backlog = |parent| if newcomer { self.busy_until(parent) - self.now } else { Duration::ZERO };
         let fullness = |parent: Parent| self.load(parent) * 100 / self.slots(parent).max(1);
         let ready = self.parents().filter(free).filter(|&parent| backlog(parent) < BUSY);
-        let best = ready.min_by_key(|&parent| (self.depth(parent), backlog(parent), fullness(parent)));
+        let best = ready.min_by_key(|&parent| {
+            (self.depth(parent), self.detour_ms(parent, peer) / LONG_WAY_MS, backlog(parent), fullness(parent))
+        });
         let others = self.parents().filter(|&parent| Some(parent) != avoid);
         let least_bad = others.min_by_key(|parent| (fullness(*parent).max(99), backlog(*parent)));
         let parent = best.or_else(|| self.promote(peer).map(Some)).or(least_bad);
@@ -305,7 +343,7 @@ impl Tree {
     fn best_leaf(&self, now: Time, except: Option<PeerId>) -> Option<PeerId> {
         // A relay is chosen for good, so for the strength that a bigger crowd would need: a megabit is worth 2 ms.
         let merit =
-            |node: &Node| i64::from(node.vitals.remoteness_ms) - i64::from(node.vitals.spare_kbit.min(20_000)) / 500;
+            |node: &Node| i64::from(self.remoteness_ms(node)) - i64::from(node.vitals.spare_kbit.min(20_000)) / 500;
         let fit = |&(&peer, node): &(&PeerId, &Node)| {
             Some(peer) != except && node.duty == Duty::Leaf && now >= node.settled && self.relay_slots(node) >= 3
         };
@@ -342,9 +380,9 @@ impl Tree {
             }
         }
         if self.load(parent) > self.slots(parent) {
-            // The most central leaf loses least by another hop.
+            // The nearest leaf loses least by another hop.
             let leaves = self.children_of(parent).into_iter().filter(|child| self.nodes[child].duty != Duty::Relay);
-            match leaves.min_by_key(|leaf| self.nodes[leaf].vitals.remoteness_ms) {
+            match leaves.min_by_key(|leaf| self.remoteness_ms(&self.nodes[leaf])) {
                 Some(leaf) if self.load(Some(relay)) < self.slots(Some(relay)) => self.hang(leaf, Some(relay)),
                 Some(leaf) => self.place(leaf, Some(parent)),
                 None => {}
@@ -464,6 +502,30 @@ mod tests {
         assert_eq!(deepest_within_budget(&crowd(30)), 1);
         assert_eq!(deepest_within_budget(&crowd(900)), 2);
         assert_eq!(deepest_within_budget(&crowd(2000)), 3);
+    }
+
+    #[test]
+    fn relays_are_near_the_root_and_the_few_watchers_overseas_come_to_need_none() {
+        let at = |x| {
+            let location = Some(link::Location { x, height: 15, ..Default::default() });
+            // By its own account, each is the more central the farther it is from this root.
+            Vitals {
+                location,
+                remoteness_ms: 300 - x as u16,
+                uplink_kbit: 10_000,
+                spare_kbit: 9_000,
+                ..Vitals::default()
+            }
+        };
+        let mut tree = Tree { root: at(0), ..Tree::new() };
+        let is_overseas = |n: &u32| n.is_multiple_of(8);
+        for n in 0..140 {
+            let now = Time(u64::from(n) * 1_000_000);
+            tree.rebalance(now, 17_000, 40);
+            (n < 120).then(|| tree.join(now, peer(n), at(if is_overseas(&n) { 200 } else { 20 }), 0, None));
+        }
+        assert_eq!(deepest_within_budget(&tree), 2);
+        assert!((0..120).filter(is_overseas).all(|n| tree.place_of(peer(n)) == Some((None, false))));
     }
 
     #[test]

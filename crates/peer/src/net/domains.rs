@@ -10,6 +10,8 @@ use crate::placement::{Candidate, Domains, MOST_PEERS_BORNE, WIDER_NEIGHBOURHOOD
 
 /// Among fewer voters somebody always has half, which is no news.
 const FEWEST_TO_WARN_OF: usize = 3;
+/// Peers that all start together agree on their locations in about this time.
+const LOCATING: std::time::Duration = std::time::Duration::from_secs(45);
 /// Judged by distance, which is rough, the last of the wider neighbourhood seldom seems farther than this.
 const FARTHEST_RANK: u64 = 2 * WIDER_NEIGHBOURHOOD as u64;
 
@@ -23,7 +25,12 @@ impl Net {
         let provider = self.providers.table.provider_of(self.freshen(contact).addr.ip());
         let mut branches = self.branches(contact.id);
         branches.retain(|branch| !self.census.pervasive.contains(branch));
-        Domains { provider, branches }
+        Domains { provider, branches, location: self.vitals(contact.id).location.filter(|_| self.is_located()) }
+    }
+
+    /// Whether locations are good enough to copy a cell for.
+    pub fn is_located(&self) -> bool {
+        self.now - self.booted >= LOCATING
     }
 
     /// The routing table is its sample of the world.
@@ -51,8 +58,29 @@ impl Net {
             peers.extend(self.outsiders_beside(&peers));
             peers.sort_by_cached_key(distance);
         }
-        let candidate = |(rank, peer)| Candidate { peer, domains: self.domains(peer), rank, load: 0 };
-        peers.into_iter().enumerate().map(candidate).collect()
+        self.ranked(peers)
+    }
+
+    /// The same without a lookup, for one of the cell's own `members`. It shares some group with nearly all the rest.
+    pub fn known_candidates(&self, cell: CellId, members: impl Iterator<Item = Contact>) -> Vec<Candidate<Contact>> {
+        let key = self.key(cell);
+        let in_order = |mut peers: Vec<Contact>| {
+            peers.sort_by_cached_key(|it| key.distance(Key::of_peer(it.id)));
+            peers.dedup_by_key(|it| it.id);
+            peers
+        };
+        let known = in_order(self.links.partners().chain(self.overlay.closest(key, WIDER_NEIGHBOURHOOD)).collect());
+        let near = known.into_iter().take(WIDER_NEIGHBOURHOOD).filter(|it| !self.is_outlying(cell, it.id));
+        self.ranked(in_order(near.chain(members).collect()))
+    }
+
+    /// Whether a peer is plainly beyond the cell's wider neighbourhood.
+    pub fn is_outlying(&self, cell: CellId, peer: PeerId) -> bool {
+        self.overlay.radius().is_some_and(|radius| self.key(cell).distance(Key::of_peer(peer)).0 / 2 > radius.0)
+    }
+
+    fn ranked(&self, peers: Vec<Contact>) -> Vec<Candidate<Contact>> {
+        peers.into_iter().enumerate().map(|(rank, peer)| Candidate::new(peer, self.domains(peer), rank)).collect()
     }
 
     /// Whether most of these are in one branch, and this peer is outside it.

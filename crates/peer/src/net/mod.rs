@@ -2,6 +2,7 @@
 
 mod backlog;
 mod census;
+mod costs;
 mod domains;
 mod goodbye;
 mod orders;
@@ -20,6 +21,7 @@ use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, R
 
 pub(crate) use self::backlog::Backlog;
 pub(crate) use self::census::Census;
+pub(crate) use self::costs::Costs;
 pub(crate) use self::goodbye::Goodbye;
 pub(crate) use self::orders::Orders;
 pub(crate) use self::providers::Providers;
@@ -27,7 +29,7 @@ pub(crate) use self::rendezvous::RendezvousPeers;
 pub(crate) use self::slowness::STALL;
 use crate::lineages::Lineages;
 use crate::message::{AdmissionTalk, Answer, CellRequest, ChunkTalk, Footing, Hint, Message, OfferTalk, SeatTalk};
-use crate::sizes::{CROWD, GROUP_SIZE};
+use crate::sizes::GROUP_SIZE;
 use crate::{ClientId, Effect, Note, Rare};
 
 /// A message longer than this would hold up others on a slow uplink, so it is paced.
@@ -374,30 +376,6 @@ pub(crate) struct Peers<'a> {
     pub crowd: usize,
 }
 
-impl Peers<'_> {
-    /// Taken for a peer that has not measured itself yet, so that it is chosen only for want of others.
-    const UNKNOWN_MS: u32 = 400;
-    const UNKNOWN_KBIT: u32 = 2_000;
-
-    /// Milliseconds that an action would lose to this coordinator: to its distance from everybody, and to its uplink.
-    pub fn cost_of(&self, vitals: Vitals) -> u32 {
-        // A crowd is itself the load, so whoever has it would always look worse than its equals.
-        let delay_ms = vitals.delay_ms.saturating_sub(if self.crowd >= CROWD { vitals.load_ms } else { 0 });
-        // An action passes its coordinator's uplink twice.
-        u32::from(vitals.remoteness_ms).min(Self::UNKNOWN_MS) + 2 * u32::from(delay_ms) + self.sending_ms(vitals)
-    }
-
-    /// How long this coordinator's line takes to send one entry and its events.
-    fn sending_ms(&self, vitals: Vitals) -> u32 {
-        /// Bits that a coordinator sends in one round, for each player or member.
-        const BITS_EACH: u32 = 500;
-        /// What a message to each member costs whatever it says.
-        const GROUP_BITS: u32 = 16_000;
-        let uplink_kbit = if vitals.uplink_kbit == 0 { Self::UNKNOWN_KBIT } else { vitals.uplink_kbit };
-        (GROUP_BITS + self.crowd as u32 * BITS_EACH) / uplink_kbit
-    }
-}
-
 impl Liveness for Peers<'_> {
     fn standing(&self, peer: PeerId) -> Standing {
         self.net.standing(peer)
@@ -423,8 +401,8 @@ impl Liveness for Peers<'_> {
         [Class::Rescue, Class::Repair].into_iter().any(|class| self.net.links.backlog(class) > 0)
     }
 
-    fn cost(&self, peer: PeerId) -> u32 {
-        if self.net.is_unfit(peer) { UNFIT_COST } else { self.cost_of(self.net.vitals(peer)) }
+    fn cost(&self, peer: PeerId, config: &group::Configuration) -> u32 {
+        Costs::new(self.net, config, self.crowd, None).of(peer)
     }
 }
 

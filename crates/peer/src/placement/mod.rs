@@ -1,22 +1,30 @@
 //! Which peers should share a group, so that no one failure takes a majority of it.
 //!
-//! A peer lies in several *failure domains*: its provider, and every branch of the invitation tree that it is in. Each
+//! A peer lies in several *failure domains*: its provider, its continent, and every branch of the invitation tree that it is in. Each
 //! domain has a quota of seats. A candidate is judged first by how far it would take its domains over their quotas, tier by
 //! tier, and only then by its place and its load. So quotas cost nothing while they are met, and a domain that holds
 //! everybody counts against all candidates alike.
 //!
 //! Births, recruiting and the lab's seeded worlds all choose by this module. It is policy: a wrong choice breaks no promise.
 
+pub mod aim;
 pub(crate) mod minority;
+pub mod nearness;
 
-use wire::{Branch, Lineage, Provider};
+use link::Location;
+use wire::{Branch, CellId, Lineage, Provider, World};
 
+use self::nearness::{OCEAN_MS, apart_ms, centre, is_overseas};
 use crate::sizes::{GROUP_SIZE, NEIGHBOURHOOD};
 
 /// A group that loses a third of its seats can still lose one more.
 pub const PROVIDER_QUOTA: usize = GROUP_SIZE / 3;
 /// The largest minority.
 const BRANCH_QUOTA: usize = (GROUP_SIZE - 1) / 2;
+/// A cell waits while its continent is dark, but two copies elsewhere keep it from being lost.
+const CONTINENT_QUOTA: usize = GROUP_SIZE - 2;
+/// One who has a seat counts as overseas from this distance, so that a wavering location costs no copy.
+const STILL_OVERSEAS_MS: u32 = OCEAN_MS * 4 / 5;
 /// How many of the peers closest to a cell's key may be turned to when its neighbourhood cannot meet a quota. A routing
 /// table has about so many. It also bounds the load on a scarce provider's peers, at 32/9 of the mean.
 pub const WIDER_NEIGHBOURHOOD: usize = 2 * NEIGHBOURHOOD;
@@ -47,17 +55,20 @@ pub struct Domains {
     pub provider: Provider,
     /// The widest first.
     pub branches: Vec<Branch>,
+    /// Nothing tells a peer its continent. Those who are less than an ocean apart share one.
+    pub location: Option<Location>,
 }
 
-/// By how many seats one peer's domains are over their quotas. The first tier outweighs the second.
+/// By how many seats one peer's domains are over their quotas. Each tier outweighs the next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Excess {
     branches: usize,
     provider: usize,
+    continent: usize,
 }
 
 impl Excess {
-    pub const NONE: Self = Self { branches: 0, provider: 0 };
+    pub const NONE: Self = Self { branches: 0, provider: 0, continent: 0 };
 }
 
 /// A peer that could take a seat.
@@ -69,19 +80,43 @@ pub struct Candidate<T> {
     pub rank: usize,
     /// Lower is more willing.
     pub load: u32,
+    /// What its rank and its location add to that: see [`aim::Aim::weigh`].
+    pub handicap: u32,
+}
+
+/// A handicap that no load outweighs.
+const BEYOND: u32 = 1 << 24;
+
+impl<T> Candidate<T> {
+    pub fn new(peer: T, domains: Domains, rank: usize) -> Self {
+        Self { peer, domains, rank, load: 0, handicap: BEYOND * u32::from(rank >= NEIGHBOURHOOD) }
+    }
+
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Candidate<U> {
+        let Self { peer, domains, rank, load, handicap } = self;
+        Candidate { peer: convert(peer), domains, rank, load, handicap }
+    }
 }
 
 /// The domains of those who hold a group's seats.
 #[derive(Clone, Debug, Default)]
-pub struct Spread(Vec<Domains>);
-
-impl FromIterator<Domains> for Spread {
-    fn from_iter<I: IntoIterator<Item = Domains>>(seats: I) -> Self {
-        Self(seats.into_iter().collect())
-    }
+pub struct Spread {
+    seats: Vec<Domains>,
+    /// Births and thaws all over the world need this cell, so no continent should have its majority.
+    is_worldwide: bool,
 }
 
 impl Spread {
+    /// With no seats yet.
+    pub fn of(world: &World, cell: CellId) -> Self {
+        Self { seats: Vec::new(), is_worldwide: cell == CellId(0) || cell == game::Grid::of(world).middle() }
+    }
+
+    pub fn with(mut self, seats: impl IntoIterator<Item = Domains>) -> Self {
+        self.seats.extend(seats);
+        self
+    }
+
     /// Of a peer that has a seat.
     pub fn excess_of(&self, member: &Domains) -> Excess {
         self.excess(member, 0)
@@ -93,30 +128,45 @@ impl Spread {
     }
 
     fn excess(&self, peer: &Domains, added: usize) -> Excess {
-        let in_branch = |(depth, branch)| self.0.iter().filter(|seat| seat.branches.get(depth) == Some(branch)).count();
+        let in_branch =
+            |(depth, branch)| self.seats.iter().filter(|seat| seat.branches.get(depth) == Some(branch)).count();
         let branches = peer.branches.iter().enumerate().map(in_branch);
-        let provider = self.0.iter().filter(|seat| seat.provider == peer.provider).count();
+        let provider = self.seats.iter().filter(|seat| seat.provider == peer.provider).count();
         Excess {
             branches: branches.map(|seats| (seats + added).saturating_sub(BRANCH_QUOTA)).sum(),
             provider: (provider + added).saturating_sub(PROVIDER_QUOTA),
+            continent: self.excess_on_continent(peer.location, added),
         }
     }
 
+    fn excess_on_continent(&self, peer: Option<Location>, added: usize) -> usize {
+        let seats = || self.seats.iter().map(|seat| seat.location);
+        if self.is_worldwide {
+            return (seats().filter(|&seat| !is_overseas(seat, peer)).count() + added).saturating_sub(BRANCH_QUOTA);
+        }
+        if self.seats.len() + added <= CONTINENT_QUOTA {
+            return 0;
+        }
+        let home = centre(seats().flatten());
+        let is_at_home = apart_ms(home, peer) < if added > 0 { OCEAN_MS } else { STILL_OVERSEAS_MS };
+        let at_home = seats().filter(|&seat| apart_ms(home, seat) < STILL_OVERSEAS_MS).count();
+        if is_at_home { (at_home + added).saturating_sub(CONTINENT_QUOTA) } else { 0 }
+    }
+
     pub fn worst(&self) -> Excess {
-        self.0.iter().map(|member| self.excess_of(member)).max().unwrap_or(Excess::NONE)
+        self.seats.iter().map(|member| self.excess_of(member)).max().unwrap_or(Excess::NONE)
     }
 
     /// Whether the group would be better spread with this candidate in the place of some member.
     pub fn gains_by(&self, candidate: &Domains) -> bool {
-        let larger: Self = self.0.iter().chain([candidate]).cloned().collect();
-        larger.excess_of(candidate) < larger.worst()
+        self.excess_with(candidate) < self.clone().with([candidate.clone()]).worst()
     }
 
     /// Takes the best of the candidates, and gives it a seat.
     pub fn seat_best<T>(&mut self, candidates: &mut Vec<Candidate<T>>) -> Option<Candidate<T>> {
-        let merit = |it: &Candidate<T>| (self.excess_with(&it.domains), it.rank >= NEIGHBOURHOOD, it.load);
+        let merit = |it: &Candidate<T>| (self.excess_with(&it.domains), it.handicap.saturating_add(it.load));
         let best = candidates.remove((0..candidates.len()).min_by_key(|&at| merit(&candidates[at]))?);
-        self.0.push(best.domains.clone());
+        self.seats.push(best.domains.clone());
         Some(best)
     }
 
@@ -125,8 +175,8 @@ impl Spread {
         std::iter::from_fn(|| self.seat_best(&mut candidates)).take(seats).map(|chosen| chosen.peer).collect()
     }
 
-    /// Those who are worth asking for so many more seats: the `nearest`, and whoever farther out would spread the group better
-    /// than the last of them that would be needed.
+    /// Those who are worth asking for so many more seats: the `nearest`, and whoever farther out would spread the group better,
+    /// or is nearer the players, than the last of them that would be needed.
     pub fn shortlist<T: Clone>(
         &self,
         candidates: Vec<Candidate<T>>,
@@ -136,9 +186,12 @@ impl Spread {
         let (mut near, far): (Vec<_>, Vec<_>) = candidates.into_iter().partition(|it| it.rank < nearest);
         let (mut filled, mut left) = (self.clone(), near.clone());
         let last = std::iter::from_fn(|| filled.seat_best(&mut left)).take(seats).last();
-        let to_beat = last.map(|last| filled.excess_of(&last.domains));
-        filled.0.truncate(filled.0.len() - usize::from(to_beat.is_some()));
-        near.extend(far.into_iter().filter(|it| to_beat.is_some_and(|worst| filled.excess_with(&it.domains) < worst)));
+        let to_beat = last.map(|last| (filled.excess_of(&last.domains), last.handicap));
+        filled.seats.truncate(filled.seats.len() - usize::from(to_beat.is_some()));
+        near.extend(
+            far.into_iter()
+                .filter(|it| to_beat.is_some_and(|worst| (filled.excess_with(&it.domains), it.handicap) < worst)),
+        );
         near
     }
 }
@@ -150,16 +203,20 @@ mod tests {
     /// A letter is a provider, and the digits after it are branches.
     fn domains(peer: &str) -> Domains {
         let provider = Provider::Listed(peer.as_bytes()[0].into());
-        Domains { provider, branches: peer.bytes().skip(1).map(|it| Branch(wire::Hash([it; 32]))).collect() }
+        Domains {
+            provider,
+            branches: peer.bytes().skip(1).map(|it| Branch(wire::Hash([it; 32]))).collect(),
+            location: None,
+        }
     }
 
     fn group(peers: &str) -> Spread {
-        peers.split(' ').map(domains).collect()
+        Spread::default().with(peers.split(' ').map(domains))
     }
 
     /// Closest first, and the closer the less loaded.
     fn candidates(peers: &str) -> Vec<Candidate<&str>> {
-        let candidate = |(rank, peer)| Candidate { peer, domains: domains(peer), rank, load: rank as u32 };
+        let candidate = |(rank, peer)| Candidate { load: rank as u32, ..Candidate::new(peer, domains(peer), rank) };
         peers.split(' ').enumerate().map(candidate).collect()
     }
 

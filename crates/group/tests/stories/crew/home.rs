@@ -83,7 +83,7 @@ impl Liveness for Peers {
     }
 
     /// The alphabet is the order of succession.
-    fn cost(&self, peer: PeerId) -> u32 {
+    fn cost(&self, peer: PeerId, _: &driftmoor_group::Configuration) -> u32 {
         name(peer).into()
     }
 

@@ -208,7 +208,9 @@ fn nor_for_those_of_a_newcomer_to_a_cell_that_slept_on_full_hosts() {
         sim.run_for(secs(20) + Duration::from_millis(delay_ms));
         sim.travel(full[0], cell);
         let writing = sim.send(full[0], Action::Write { data: Data(vec![1; 16_000].into()) });
+        let due = sim.now() + secs(1);
         sim.gets_through(1, full[0]);
+        sim.run_for(due - sim.now());
         assert_eq!(sim.outcome(full[0], writing), Some(OVERLOADED));
     }
 }

@@ -58,7 +58,12 @@ fn where_every_sync_takes_seconds_all_is_still_saved_and_one_election_follows_a_
         (0..5).for_each(|_| assert!(is_saved(sim.say(player, "slowly"))));
         assert_eq!(sim.elections(cell, since), 0);
 
+        // By now the player's own peer may coordinate, so a companion comes along.
+        let companion = sim.all_but(&[&sim.voters(cell)[..], &[player]].concat())[0];
+        sim.send(companion, rules::Action::Sail { cell });
+        sim.within(12 * sync, "the companion is across", |sim| sim.cell_of(companion) == Some(cell));
         let victim = sim.coordinator(cell).unwrap();
+        let player = if victim == player { companion } else { player };
         sim.crash(victim, DiskFate::Empty);
         sim.within(10 * sync, "a successor", |sim| sim.coordinator(cell).is_some_and(|it| it != victim));
         sim.run_for(secs(10 * sync));

@@ -53,6 +53,7 @@ pub struct World {
     pub cell_kb_sigma: f64,
     pub view_kb: f64,
     pub start: Start,
+    pub placement: Placement,
     // Off, as in a real world, which thaws by itself from 200 online. Turn it on to have thaws among fewer.
     // See journal/thaws-by-default.md.
     /// As `driftmoor new --thaws`.
@@ -67,6 +68,16 @@ pub enum Start {
     Seeded,
     /// Peer 0 founds an empty world, and the others are invited during the first half of the warm-up.
     Founded,
+}
+
+/// Where a seeded world's groups are at first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// Near their players, as after a day of play.
+    Settled,
+    /// By key, load, provider and branch alone.
+    Blind,
 }
 
 /// `[share, value]` pairs.
@@ -331,6 +342,7 @@ impl Default for World {
             cell_kb_sigma: 0.3,
             view_kb: 16.0,
             start: Start::Seeded,
+            placement: Placement::Settled,
             thaws: false,
         }
     }

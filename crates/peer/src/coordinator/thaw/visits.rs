@@ -184,7 +184,7 @@ impl Visit {
         let closest = Vec::from_iter(closest.iter().copied().chain(is_needed.then_some(net.me)));
         let mut candidates = net.candidates(cell, &closest);
         candidates.retain(|it| closest.contains(&it.peer) || has_room(it.peer));
-        self.near = Spread::default().choose(candidates, overlay::CLOSEST);
+        self.near = Spread::of(&net.world, cell).choose(candidates, overlay::CLOSEST);
         self.next = net.now;
     }
 

@@ -7,18 +7,20 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use group::{Change, Group, Liveness, Member, Standing};
+use group::{Change, Group, Member, Standing};
 use link::Condition;
 use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
 
 use super::leaving;
 use super::recruiting::{RECRUIT_SILENCE, Recruiter};
 use super::strained::{STRAINED_COST, Strained};
+use super::visitors::Visitors;
 use super::votes::{self, loss};
 use crate::coordinator::Coordinator;
 use crate::env::Env;
 use crate::message::OfferTalk;
-use crate::net::{Net, Peers, UNFIT_COST};
+use crate::net::{Costs, Net, Peers, UNFIT_COST};
+use crate::placement::nearness::Site;
 use crate::sizes::{CROWD, GROUP_SIZE, LARGE_CROWD};
 
 /// A better placed voter takes over if it would save this many milliseconds, which is more than its figures waver by,
@@ -90,6 +92,14 @@ impl MembershipController {
         }
     }
 
+    fn costs<'a>(&self, net: &'a Net, group: &Group, crowd: usize) -> Costs<'a> {
+        Costs::new(net, group.config(), crowd, self.visitors().focus(net.now))
+    }
+
+    fn visitors(&self) -> &Visitors {
+        &self.recruiter.moving.visitors
+    }
+
     pub fn compare_now(&mut self) {
         self.compare = true;
     }
@@ -122,27 +132,38 @@ impl MembershipController {
         if group.config().members.len() + self.recruiter.count() > GROUP_SIZE || !group.can_change() {
             return;
         }
-        let peers = Peers { net, crowd: coordinator.forecast() };
+        let costs = self.costs(net, group, coordinator.forecast());
         let voters = group.config().voters().map(|voter| voter.contact.id);
         let trusted = voters.filter(|&voter| voter == net.me.id || net.now >= self.handover_at);
-        let mut rivals: Vec<_> =
-            trusted.chain(self.recruiter.coming(net, group)).map(|peer| peers.cost(peer)).collect();
+        let mut rivals: Vec<_> = trusted.chain(self.recruiter.coming(net, group)).map(|peer| costs.of(peer)).collect();
         rivals.sort_unstable();
         // Finding a standby is for whoever will stay.
-        let stays = rivals.first().is_some_and(|best| peers.cost(net.me.id) <= best + margin(coordinator.crowd()));
+        let stays = rivals.first().is_some_and(|best| costs.of(net.me.id) <= best + margin(coordinator.crowd()));
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
         let to_beat = rivals.last().copied().unwrap_or(0);
         let outsiders =
             coordinator.candidates().filter(|(contact, _)| self.recruiter.is_eligible(net, group, *contact));
         // What it said on entering may be out of date, and it will keep or lose its seat by what the links say.
         let measured = outsiders.map(|(it, vitals)| (net.links.vitals(it.id).unwrap_or(vitals), it));
-        let costed =
-            measured.filter(|(vitals, _)| vitals.uplink_kbit > 0).map(|(vitals, it)| (peers.cost_of(vitals), it));
+        let costed = measured
+            .filter(|(vitals, _)| vitals.uplink_kbit > 0)
+            .map(|(vitals, it)| (costs.of_site(&Site { id: it.id, vitals }), it));
         let best = costed.min_by_key(|(cost, contact)| (*cost, contact.id));
         if let Some((_, contact)) = best.filter(|(cost, _)| cost + margin(coordinator.crowd()) + WORTH_A_SEAT < to_beat)
         {
             self.recruiter.recruit_for_crowd(net, contact);
         }
+    }
+
+    fn follow_players(&mut self, net: &mut Net, group: &Group, coordinator: Option<&Coordinator>) {
+        let moving = &mut self.recruiter.moving;
+        let news = coordinator.map(|it| moving.visitors.count(net, it)).unwrap_or_default();
+        if news.settles && coordinator.is_some_and(|it| it.crowd() < CROWD) {
+            moving.review_at = net.now;
+        }
+        // A crowd that is forming needs the spare seat for a stronger coordinator.
+        let is_forming = coordinator.is_some_and(|it| it.forecast() >= CROWD.max(it.crowd() * 3 / 2));
+        self.compare |= !is_forming && self.recruiter.move_nearer(net, group) || news.lingers;
     }
 
     pub fn on_offer(&mut self, env: &mut Env, group: &Group, from: Contact, offer: OfferTalk) {
@@ -158,6 +179,7 @@ impl MembershipController {
         if net.condition() != Condition::Well {
             return self.retire(net, group, tick, crowd);
         }
+        self.follow_players(net, group, coordinator);
         votes::ask_lineages(net, group);
         if net.is_unfit(net.me.id) && !group.is_handing_over() {
             self.hand_over(net, group, crowd, |cost| cost < UNFIT_COST);
@@ -165,7 +187,7 @@ impl MembershipController {
         let is_small =
             (1..=SMALL_CELL).contains(&watchers) && coordinator.is_some_and(|it| it.stream_kbit() <= SMALL_KBIT);
         let is_busy = is_small && net.links.own_vitals().busy_kbit() > BUSY_KBIT * 3 / 2;
-        let own_cost = Peers { net, crowd }.cost(net.me.id) + BUSY_COST * u32::from(is_busy);
+        let own_cost = |costs: &Costs, me| costs.of(me) + BUSY_COST * u32::from(is_busy);
         // A strained line is a reason not to wait, but sleeping cells go only as fast as the uplink allows. A crowd strains
         // any line when it moves, and is reviewed every second anyway.
         let is_strained =
@@ -183,6 +205,7 @@ impl MembershipController {
             && !group.is_handing_over()
         {
             // Before any change of the configuration, which would have to pass the same queue.
+            let own_cost = own_cost(&self.costs(net, group, crowd), net.me.id);
             self.seek_relief(net, group, (watchers, crowd), own_cost);
         }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
@@ -207,12 +230,11 @@ impl MembershipController {
                 None if (is_strained || self.compare && net.now >= self.handover_at)
                     && (crowd >= CROWD || is_strained || self.recruiter.coming(net, group).next().is_none()) =>
                 {
+                    let costs = self.costs(net, group, crowd);
+                    let doubt = if is_strained || crowd >= CROWD { 0 } else { self.visitors().doubt_ms(net.now) };
+                    let own_cost = own_cost(&costs, net.me.id).saturating_sub(doubt);
                     // A handover would only put off the coming of a recruit that is better still, so it must halve the cost.
-                    let awaited = self
-                        .recruiter
-                        .coming(net, group)
-                        .filter(|_| !is_strained)
-                        .map(|it| Peers { net, crowd }.cost(it));
+                    let awaited = self.recruiter.coming(net, group).filter(|_| !is_strained).map(|it| costs.of(it));
                     let to_beat = awaited.fold(own_cost, u32::min).max(own_cost / 2);
                     if crowd < CROWD || !self.had_better_hold_out(net, group) {
                         self.seek_relief(net, group, (watchers, crowd), to_beat);
@@ -281,7 +303,7 @@ impl MembershipController {
     }
 
     pub fn hand_over(&self, net: &mut Net, group: &mut Group, crowd: usize, good_enough: impl Fn(u32) -> bool) {
-        let peers = Peers { net, crowd };
+        let costs = self.costs(net, group, crowd);
         // Behind a full queue of our own, everybody seems to lag.
         let must_go = net.condition() != Condition::Well || net.links.own_vitals().is_strained();
         let lag = |voter: &Member| match group.keeps_up(net.now, voter.id) {
@@ -295,7 +317,7 @@ impl MembershipController {
             if self.strained.has(net.now, peer) {
                 STRAINED_COST
             } else {
-                peers.cost(peer) + BUSY_COST * u32::from(is_busy(peer))
+                costs.of(peer) + BUSY_COST * u32::from(is_busy(peer))
             }
         };
         let best = group
@@ -331,10 +353,12 @@ impl MembershipController {
             return Some(Change::Remove(retiring));
         }
         if voters > GROUP_SIZE {
-            let peers = Peers { net, crowd };
+            let costs = self.costs(net, group, crowd);
             let mut voters: Vec<_> = config.voters().collect();
-            voters.sort_by_key(|voter| peers.cost(voter.contact.id));
-            let spare = voters.drain(strong_seats(crowd)..).filter(|voter| crowd < CROWD || voter.id != group.me());
+            voters.sort_by_key(|voter| costs.of(voter.contact.id));
+            // A successor would not know whom a move is for.
+            let may_go = crowd < CROWD && !self.recruiter.moving.is_under_way;
+            let spare = voters.drain(strong_seats(crowd)..).filter(|voter| may_go || voter.id != group.me());
             return self.recruiter.least_needed(net, group, spare).map(Change::Remove);
         }
         if let Some(change) = self.recruiter.drop_bystander(net, group) {

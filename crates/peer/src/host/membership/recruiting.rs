@@ -2,7 +2,7 @@
 //! it has the cell's chunks.
 //!
 //! A recruit copies before it is admitted, so one that dies while copying costs the group nothing. [`crate::placement`] says who
-//! is best. A whole group that has drifted from its key, or could be better spread, takes a tenth member and then drops one.
+//! is best. A whole group that has drifted from its key, or could be better spread or nearer its players, takes a tenth member and then drops one.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use link::Condition;
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, MemberId, PeerId, Tick, Time};
 
+use super::moving::Moving;
 use super::offers::WITHOUT_CHUNKS;
 use super::votes::{electorate, loss};
 use crate::message::{Message, OfferTalk, SeatTalk};
@@ -55,6 +56,9 @@ pub(in crate::host) struct Recruiter {
     may_spread: bool,
     /// An outsider has just been taken in. If votes are still withheld, the next is sought without waiting for the slow round.
     has_spread: bool,
+    /// How far from the key the last lookup ended.
+    edge: Option<overlay::Distance>,
+    pub(super) moving: Moving,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -99,6 +103,8 @@ impl Recruiter {
             rounds: 0,
             may_spread: false,
             has_spread: false,
+            edge: None,
+            moving: Moving::new(now),
         }
     }
 
@@ -146,11 +152,7 @@ impl Recruiter {
     /// `strong_seats` are so many that they alone may be over a quota, or while repairs wait.
     pub fn look_in(&mut self, net: &mut Net, group: &Group, strong_seats: usize) {
         self.rounds += 1;
-        if !self.recruits.is_empty()
-            || !matches!(self.search, Search::NotBefore(_))
-            || serving(net, group) != GROUP_SIZE
-            || !may_look(net, group)
-        {
+        if !self.is_at_ease(net, group) {
             return;
         }
         let closest = net.overlay.closest(net.key(self.cell), overlay::CLOSEST);
@@ -165,6 +167,31 @@ impl Recruiter {
         } else if self.may_spread && net.needs_outsiders(group.config().members.iter().map(|it| it.contact.id)) {
             net.take_census();
         }
+    }
+
+    fn is_at_ease(&self, net: &Net, group: &Group) -> bool {
+        self.recruits.is_empty()
+            && matches!(self.search, Search::NotBefore(_))
+            && serving(net, group) == GROUP_SIZE
+            && may_look(net, group)
+    }
+
+    /// Recruits those who are nearer the cell's players, if that is due and no repair waits. Returns whether a move has just ended.
+    pub fn move_nearer(&mut self, net: &mut Net, group: &Group) -> bool {
+        let was_under_way = self.moving.is_under_way;
+        if !self.moving.is_due(net.now) || !group.can_change() || self.coming(net, group).next().is_some() {
+            return false;
+        }
+        let voters = group.config().voters().count();
+        let is_free = net.is_located() && !net.backlog.exists(net.now) && !net.links.own_vitals().is_strained();
+        if is_free && voters == GROUP_SIZE && self.is_at_ease(net, group) && !group.is_handing_over() {
+            for recruit in self.moving.review(net, self.cell, group) {
+                self.is_eligible(net, group, recruit).then(|| self.recruit(net, recruit));
+            }
+        } else if voters <= GROUP_SIZE {
+            self.moving.is_under_way = false;
+        }
+        was_under_way && !self.moving.is_under_way
     }
 
     /// Peers lie about as densely round the cell's key as round our own, which we know well. It is only a guess, so it
@@ -184,11 +211,15 @@ impl Recruiter {
 
     /// Whether too many of `closest`, which are in order and do not include us, are nearer than our members.
     fn has_drifted(&self, net: &Net, group: &Group, closest: &[Contact]) -> bool {
-        let Some(edge) = closest.get(overlay::CLOSEST - 1).map(|contact| self.distance(net, contact.id)) else {
-            return false;
-        };
+        self.edge_of(net, closest).is_some_and(|edge| self.members_within(net, group, edge) < MEMBERS_NEAR_KEY)
+    }
+
+    fn edge_of(&self, net: &Net, closest: &[Contact]) -> Option<overlay::Distance> {
+        closest.get(overlay::CLOSEST - 1).map(|contact| self.distance(net, contact.id))
+    }
+
+    fn members_within(&self, net: &Net, group: &Group, edge: overlay::Distance) -> usize {
         group.config().members.iter().filter(|member| self.distance(net, member.contact.id) <= edge).count()
-            < MEMBERS_NEAR_KEY
     }
 
     /// Whether somebody near the key would lessen the excess of a group that is whole.
@@ -203,7 +234,8 @@ impl Recruiter {
     fn spread(&self, net: &Net, group: &Group) -> Spread {
         let stays = |member: &&Member| loss(net, group, member).is_none() && Some(member.id) != self.retiring;
         let members = group.config().members.iter().filter(stays).map(|member| member.contact);
-        members.chain(self.recruits.iter().map(|recruit| recruit.contact)).map(|it| net.domains(it)).collect()
+        let seats = members.chain(self.recruits.iter().map(|recruit| recruit.contact));
+        Spread::of(&net.world, self.cell).with(seats.map(|it| net.domains(it)))
     }
 
     fn distance(&self, net: &Net, peer: PeerId) -> overlay::Distance {
@@ -218,6 +250,7 @@ impl Recruiter {
 
     fn poll_candidates(&mut self, net: &mut Net, group: &Group, closest: &[Contact]) {
         (self.search, self.swap) = (Search::NotBefore(net.now), None);
+        self.edge = self.edge_of(net, closest);
         let is_whole = self.vacancies(net, group) == 0 && self.recruits.is_empty();
         if self.has_drifted(net, group, closest) {
             self.swap = Some(Swap::Drift);
@@ -230,6 +263,7 @@ impl Recruiter {
         }
         let mut candidates = net.candidates(self.cell, closest);
         candidates.retain(|it| self.is_eligible(net, group, it.peer));
+        self.weigh(net, group, &mut candidates);
         // The neighbourhood widens if nobody in it will serve.
         let nearest = if self.fruitless > 0 { closest.len() } else { NEIGHBOURHOOD.min(closest.len()) };
         match self.swap {
@@ -244,6 +278,11 @@ impl Recruiter {
             net.send(&candidate.peer, Message::Seat(self.cell, SeatTalk::PollCandidate { sample, ahead }));
         }
         self.search = Search::Polling { until: net.now + CANDIDATE_POLL, unanswered: candidates, willing: Vec::new() };
+    }
+
+    fn weigh(&self, net: &Net, group: &Group, candidates: &mut [Candidate<Contact>]) {
+        let aim = self.moving.aim(net, group, candidates);
+        candidates.iter_mut().for_each(|it| aim.weigh(it, &net.site(it.peer.id)));
     }
 
     pub fn on_offer(&mut self, net: &mut Net, group: &Group, from: Contact, offer: OfferTalk) {
@@ -305,7 +344,16 @@ impl Recruiter {
         among: impl Iterator<Item = &'a Member>,
     ) -> Option<MemberId> {
         let spread = self.spread(net, group);
-        let need = |it: &&Member| (spread.excess_of(&net.domains(it.contact)), self.distance(net, it.contact.id));
+        let aim = self.moving.standing_aim(net, self.cell, group);
+        let known_edge = self.edge_of(net, &net.overlay.closest(net.key(self.cell), overlay::CLOSEST));
+        // Lookups need these few, wherever the players are.
+        let edge = known_edge.into_iter().chain(self.edge).min();
+        let kept_within = edge.filter(|&edge| self.members_within(net, group, edge) <= MEMBERS_NEAR_KEY);
+        let need = |Member { contact, .. }: &&Member| {
+            let distance = self.distance(net, contact.id);
+            let by_key = (net.is_outlying(self.cell, contact.id), Some(distance) > kept_within);
+            (spread.excess_of(&net.domains(*contact)), by_key, aim.handicap(&net.site(contact.id)), distance)
+        };
         among.max_by_key(need).map(|voter| voter.id)
     }
 
@@ -377,6 +425,7 @@ impl Recruiter {
                 if let Some(best) = self.worth_waiting_for(net, group, &spread) {
                     willing.retain(|it| spread.excess_with(&it.domains) <= best);
                 }
+                self.weigh(net, group, &mut willing);
                 willing.sort_by_key(|candidate| candidate.peer.id);
                 let wanted = self.recruits.len() + vacancies;
                 while self.recruits.len() < wanted {
