@@ -71,7 +71,7 @@ impl Swarm {
     }
 
     fn tell(&self, findings: &Findings, wall_s: f64) -> bool {
-        let Findings { runs, waivers, lacked_an_open_peer, rare, failures } = findings;
+        let Findings { runs, waivers, lacked_an_open_peer, successors, rare, failures } = findings;
         println!("{:28} runs that reached it", "rare path");
         for path in Rare::ALL.into_iter().chain(Rare::OF_THAWS) {
             println!("{:28} {}", format!("{path:?}"), rare.get(&path).unwrap_or(&0));
@@ -94,7 +94,7 @@ impl Swarm {
         let unrecovered = list("Failed to recover", |failure| matches!(failure, Failure::NoRecovery(_)));
         let panicked = list("Panicked", |failure| matches!(failure, Failure::Panic(_)));
         let broken = list("Broke a promise", |failure| {
-            matches!(failure, Failure::Violation(_) | Failure::Untruth(_) | Failure::Leap(_))
+            matches!(failure, Failure::Violation(_) | Failure::Untruth(_) | Failure::Leap(_) | Failure::Successor(_))
         });
         println!(
             "\n{runs} runs in {wall_s:.0} s: {broken} broke a promise, {panicked} panicked, {unrecovered} failed to recover."
@@ -102,6 +102,7 @@ impl Swarm {
         let share = |count: usize| format!("{count} ({:.1}%)", 100.0 * count as f64 / (*runs).max(1) as f64);
         println!("In {}, some cell was excused from recovering.", share(waivers.len()));
         findings.excuses().into_iter().for_each(|(excuse, count)| println!("  In {}, {excuse}.", share(count)));
+        successors.iter().for_each(|(verdict, &count)| println!("In {}, play went on in {verdict}.", share(count)));
         if !lacked_an_open_peer.is_empty() {
             let (share, seeds) = (share(lacked_an_open_peer.len()), lacked_an_open_peer);
             println!(

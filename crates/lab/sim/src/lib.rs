@@ -23,10 +23,12 @@ mod disk;
 mod engine;
 mod gang;
 mod host;
+mod loopback;
 mod quic;
 mod shard;
 pub mod trace;
 mod world;
 
 pub use host::{Intercept, Transcript, Verdict};
+pub use loopback::{Folder, Loopback};
 pub use world::{Options, Sim};

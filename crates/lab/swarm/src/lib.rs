@@ -13,6 +13,7 @@ mod laggards;
 mod open_peer;
 mod shrink;
 mod shut_out;
+mod successor;
 mod trial;
 mod truth;
 mod waiver;
@@ -24,6 +25,7 @@ use std::sync::Mutex;
 pub use draw::{HABITS, SMALL_WORLDS, THAWS, draw};
 use peer::Rare;
 pub use shrink::shrink;
+pub use successor::Verdict;
 pub use trial::{Failure, Trial, trial};
 pub use truth::follow_advice;
 pub use waiver::{Excuse, Waiver};
@@ -37,6 +39,8 @@ pub struct Findings {
     pub waivers: BTreeMap<u64, Waiver>,
     /// The seeds whose faults left voters that could not meet until an open peer was started.
     pub lacked_an_open_peer: BTreeSet<u64>,
+    /// How many of the worlds with a waiver went on in a successor, by what that kept.
+    pub successors: BTreeMap<Verdict, usize>,
     /// How many runs reached each path.
     pub rare: BTreeMap<Rare, u64>,
     /// By seed.
@@ -58,6 +62,7 @@ impl Findings {
 
     fn add(&mut self, seed: u64, trial: Trial) {
         self.runs += 1;
+        trial.successor.into_iter().for_each(|verdict| *self.successors.entry(verdict).or_default() += 1);
         self.lacked_an_open_peer.extend(trial.waiver.open_peer.map(|_| seed));
         self.waivers.extend((!trial.waiver.cells.is_empty()).then_some((seed, trial.waiver)));
         trial.rare.into_iter().for_each(|path| *self.rare.entry(path).or_default() += 1);

@@ -19,7 +19,7 @@ use wire::{CellId, Planted};
 use crate::blows::Blows;
 use crate::truth::{self, Watch};
 use crate::waiver::{Excuse, Waiver, cells, serving};
-use crate::{laggards, open_peer};
+use crate::{laggards, open_peer, successor};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// After the scenario's own settling, every group must be whole and every player in play within this many seconds.
@@ -42,6 +42,8 @@ pub enum Failure {
     Untruth(String),
     /// A cell gives out the numbers of a later era, though nobody in the swarm accepts a loss.
     Leap(String),
+    /// A world with excused cells could not go on in a successor, or that has the wrong contents.
+    Successor(String),
     Panic(String),
 }
 
@@ -53,6 +55,7 @@ impl Failure {
             Self::NoRecovery(_) => "no_recovery".into(),
             Self::Untruth(_) => "untruth".into(),
             Self::Leap(_) => "leap".into(),
+            Self::Successor(_) => "successor".into(),
             Self::Panic(_) => "panic".into(),
         }
     }
@@ -62,7 +65,7 @@ impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Violation(violation) => violation.fmt(f),
-            Self::NoRecovery(why) | Self::Untruth(why) | Self::Leap(why) | Self::Panic(why) => {
+            Self::NoRecovery(why) | Self::Untruth(why) | Self::Leap(why) | Self::Successor(why) | Self::Panic(why) => {
                 write!(f, "{}: {why}", self.name())
             }
         }
@@ -73,6 +76,7 @@ impl fmt::Display for Failure {
 pub struct Trial {
     pub failure: Option<Failure>,
     pub waiver: Waiver,
+    pub successor: Option<successor::Verdict>,
     pub rare: Vec<Rare>,
 }
 
@@ -122,14 +126,21 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
     let sound: Vec<_> = welcome(&sim).filter(|_| waiver.cells.is_empty() && recovered.is_ok()).collect();
     let is_tidy = truth::complaint(&sim, &sound).is_none();
     let leap = leap(&sim);
+    let successor = (!waiver.cells.is_empty()).then(|| successor::go_on(&sim)).flatten();
     let report = sim.finish().expect("nothing is recorded");
     // The audit is not put off for a complaint to pass, so that is waited for in a second run.
     let lasting = || truth::lasting_complaint(&mut live_through(scenario, planted).0, &sound);
     let untruth = lie.or_else(|| (!is_tidy).then(lasting)?).map(Failure::Untruth);
     let violation = report.violations().first().cloned().map(Failure::Violation);
     let failure = violation.or(leap).or(recovered.err().map(Failure::NoRecovery)).or(untruth);
+    let failure = failure.or(successor.clone().and_then(Result::err).map(Failure::Successor));
     let paths = Rare::ALL.into_iter().chain(Rare::OF_THAWS);
-    Trial { failure, waiver, rare: paths.filter(|path| was_reached(&report, *path)).collect() }
+    Trial {
+        failure,
+        waiver,
+        successor: successor.and_then(Result::ok),
+        rare: paths.filter(|path| was_reached(&report, *path)).collect(),
+    }
 }
 
 /// The judge knows no eras, so it lets any cell's numbers leap to those of one.
@@ -184,7 +195,7 @@ pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), Strin
 }
 
 /// The running peers, but for those that were turned away or are too old.
-fn welcome(sim: &Sim) -> impl Iterator<Item = PeerNo> {
+pub(crate) fn welcome(sim: &Sim) -> impl Iterator<Item = PeerNo> {
     sim.peers().filter(|peer| {
         sim.is_running(*peer) && !sim.population().is_turned_away(*peer) && !laggards::is_too_old(sim, *peer)
     })

@@ -24,7 +24,7 @@ use stage::{
 use wire::{ActionId, Bytes, CellId, Contact, Hash, Invite, MemberId, Packet, PeerId, Planted, Time};
 
 use super::{Options, Rendezvous, Sim};
-use crate::{Transcript, Verdict, address};
+use crate::{Folder, Loopback, Transcript, Verdict, address};
 
 /// How often a condition is looked at.
 const GLANCE: Duration = Duration::from_millis(5);
@@ -413,6 +413,24 @@ impl Sim {
     /// What is durable of this cell on this peer's disk, for [`peer::stored`] to read.
     pub fn shelf(&self, peer: PeerNo, cell: CellId) -> Vec<(Key, Bytes)> {
         self.engine.host(peer).disk.contents.shelf(stored::group_key(cell).shelf)
+    }
+
+    /// Copies of these peers' disks, on machines that have yet to start. The world itself goes on unchanged.
+    pub fn copy_to_loopback(&self, peers: &[PeerNo]) -> Loopback {
+        let folder = |&peer| {
+            let host = self.engine.host(peer);
+            let mut contents = host.disk.contents.clone();
+            Folder {
+                identity: self.population.identity(peer),
+                world: *self.population.world(),
+                addr: self.contact(peer).addr,
+                invite: host.invite.clone(),
+                records: contents.records.iter().collect(),
+                chunks: contents.chunks().iter().filter_map(|it| Some((it.hash, contents.read(it.hash)?))).collect(),
+                guard: host.disk.guard,
+            }
+        };
+        Loopback::new(crate::clock::date(self.now(), 0), peers.iter().map(folder))
     }
 }
 

@@ -5,7 +5,8 @@ mod world;
 
 use std::time::Duration;
 
-use api::{Reply, Request};
+use api::{AvatarFate, Reply, Request};
+use peer::backup::Losses;
 use rules::{Action, Event, Spot};
 use wire::{CellId, Hash};
 use world::World;
@@ -185,13 +186,20 @@ fn a_world_that_once_accepted_a_loss_goes_on() {
     }
 }
 
-/// The release found that a loss had taken Bo's avatar, and made him another.
+/// The release searched the cells for Bo's avatar, and made him another. Only a successor can now tell that there is none.
 #[test]
-#[should_panic(expected = "cell 4 has changed")] // Known issue: he gets none.
-fn a_player_who_has_not_been_back_since_a_loss_took_his_avatar_plays_again() {
-    let mut world = World::reopened("loss-dated");
-    world.assert_whole(ANN);
-    world.assert_plays_on(&[ANN, BO]);
+fn a_player_who_has_not_been_back_since_a_loss_took_his_avatar_plays_again_in_a_successor() {
+    for (founder, follower) in [(BO, ANN), (ANN, BO)] {
+        let mut world = World::reopened("loss-dated");
+        eprintln!("{:?} {:?}", world.status(BO).waiting, world.replies(BO).last());
+        let losses = world.refound(founder, &[follower]).unwrap();
+        assert_eq!(losses, Losses { missing_avatars: [world.id(BO)].into(), ..Losses::default() });
+        let told = world.follow(follower).unwrap().loss.unwrap();
+        assert_eq!(told.avatar, if follower == BO { AvatarFate::Missing } else { AvatarFate::Kept });
+        world.run_for(A_MINUTE);
+        world.assert_whole(ANN);
+        world.assert_plays_on(&[ANN, BO]);
+    }
 }
 
 #[test]

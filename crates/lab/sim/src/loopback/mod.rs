@@ -1,0 +1,250 @@
+//! Runs a few peers from any disks, in virtual time, on a perfect network.
+//!
+//! A [`Sim`](crate::Sim) draws its own keys and addresses, has one world, and its judge must see that from the beginning. This is
+//! for what it cannot run: worlds that an earlier release stored, and successors.
+
+mod succession;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use api::{Outcome, Reply, Request, Scene, Status};
+use peer::{Boot, ClientId, Edit, Effect, Guard, Input, Key, Origin, Peer};
+use rules::Action;
+use wire::{ActionId, Blob, Bytes, Contact, Hash, Identity, Invite, Planted, PlayerId, Time, World};
+
+const CLIENT: ClientId = ClientId(1);
+/// Of a datagram, and of anything that a disk does.
+const DELAY: Duration = Duration::from_millis(10);
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Loopback {
+    /// At the beginning.
+    date: Duration,
+    machines: Vec<Machine>,
+    now: Time,
+    under_way: VecDeque<(Time, usize, Delivery)>,
+    tag: api::Tag,
+}
+
+enum Delivery {
+    Datagram(SocketAddr, Vec<u8>),
+    Input(Input),
+}
+
+/// All that one peer keeps.
+#[derive(Clone)]
+pub struct Folder {
+    pub identity: Identity,
+    pub world: World,
+    pub addr: SocketAddr,
+    pub invite: Option<Invite>,
+    pub records: BTreeMap<Key, Bytes>,
+    pub chunks: BTreeMap<Hash, Blob>,
+    pub guard: Guard,
+}
+
+impl Folder {
+    /// For [`peer::stored`] to read.
+    pub fn shelf(&self, cell: wire::CellId) -> Vec<(Key, Bytes)> {
+        let key = |slot| Key { slot, ..peer::stored::group_key(cell) };
+        self.records.range(key(0)..=key(u64::MAX)).map(|(key, value)| (*key, value.clone())).collect()
+    }
+
+    fn contact(&self) -> Contact {
+        Contact::new(self.identity.id(), self.addr)
+    }
+}
+
+struct Machine {
+    folder: Folder,
+    process: Option<Peer>,
+    wake: Time,
+    replies: Vec<Reply>,
+}
+
+impl Machine {
+    /// Gives what the disk answers.
+    fn carry_out(&mut self, effect: Effect) -> Option<Input> {
+        match effect {
+            Effect::Write(batch) => {
+                self.folder.guard.keep(&batch);
+                for edit in batch.edits {
+                    match edit {
+                        Edit::Put(key, value) => _ = self.folder.records.insert(key, value),
+                        Edit::Erase { shelf, slots } => {
+                            self.folder.records.retain(|key, _| key.shelf != shelf || !slots.contains(&key.slot))
+                        }
+                    }
+                }
+                return Some(Input::Written { seq: batch.seq });
+            }
+            Effect::StoreChunk(name, blob) => {
+                self.folder.chunks.insert(name.hash, blob);
+                return Some(Input::ChunkStored(name.hash));
+            }
+            Effect::ReadChunk(hash) => return Some(Input::ChunkRead(hash, self.folder.chunks.get(&hash).cloned())),
+            Effect::EraseChunk(hash) => _ = self.folder.chunks.remove(&hash),
+            Effect::Reply(_, reply) => self.replies.push(reply.decode::<api::Driftmoor>()),
+            _ => {}
+        }
+        None
+    }
+}
+
+impl Loopback {
+    /// Nobody runs yet.
+    pub fn new(date: Duration, folders: impl IntoIterator<Item = Folder>) -> Self {
+        let machine = |folder| Machine { folder, process: None, wake: Time::NEVER, replies: Vec::new() };
+        Self {
+            date,
+            machines: folders.into_iter().map(machine).collect(),
+            now: Time(0),
+            under_way: VecDeque::new(),
+            tag: 0,
+        }
+    }
+
+    pub fn folder(&self, peer: usize) -> &Folder {
+        &self.machines[peer].folder
+    }
+
+    fn date(&self) -> Duration {
+        self.date + (self.now - Time(0))
+    }
+
+    pub fn everybody(&self) -> Vec<usize> {
+        (0..self.machines.len()).collect()
+    }
+
+    pub fn id(&self, peer: usize) -> PlayerId {
+        self.folder(peer).identity.id()
+    }
+
+    pub fn start(&mut self, peers: &[usize]) {
+        for &peer in peers {
+            let Folder { identity, world, addr, invite, records, chunks, guard } = self.folder(peer).clone();
+            let boot = Boot {
+                game: &rules::Driftmoor,
+                identity,
+                world,
+                addr,
+                name: format!("p{peer}"),
+                origin: invite.map_or(Origin::Return, Origin::Invited),
+                date: self.date(),
+                entropy: u128::from(self.now.0) << 64 | peer as u128,
+                records: records.into_iter().collect(),
+                chunks: chunks.values().map(Blob::name).collect(),
+                guard,
+                planted: Planted::default(),
+            };
+            let process = self.machines[peer].process.insert(Peer::boot(self.now, boot).expect("the folder opens"));
+            process.allow_stand_ins();
+            self.step(peer, Some(Delivery::Input(Input::ClientCame(CLIENT))));
+            self.request(peer, Request::Subscribe { resume: None, seen: Vec::new() });
+        }
+    }
+
+    pub fn kill(&mut self, peers: &[usize]) {
+        for &peer in peers {
+            (self.machines[peer].process, self.machines[peer].wake) = (None, Time::NEVER);
+        }
+        self.under_way.retain(|(_, to, _)| !peers.contains(to));
+    }
+
+    pub fn cut_the_power(&mut self, peers: &[usize]) {
+        self.kill(peers);
+        peers.iter().for_each(|&peer| self.machines[peer].folder.guard.mark = None);
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        loop {
+            let (wake, sleeper) = self.machines.iter().map(|machine| machine.wake).zip(0..).min().unwrap();
+            if let Some((at, peer, delivery)) = self.under_way.pop_front_if(|(at, ..)| *at <= wake.min(end)) {
+                self.now = self.now.max(at);
+                self.step(peer, Some(delivery));
+            } else if wake <= end {
+                self.now = self.now.max(wake);
+                self.step(sleeper, None);
+            } else {
+                return self.now = end;
+            }
+        }
+    }
+
+    fn step(&mut self, peer: usize, delivery: Option<Delivery>) {
+        let (machine, mut effects) = (&mut self.machines[peer], Vec::new());
+        let Some(process) = &mut machine.process else { return };
+        match delivery {
+            Some(Delivery::Datagram(from, datagram)) => process.receive(self.now, from, &datagram),
+            Some(Delivery::Input(input)) => process.handle(self.now, input),
+            None => {}
+        }
+        process.flush(self.now, &mut effects);
+        machine.wake = process.next_wake().max(Time(self.now.0 + 1));
+        let from = machine.folder.addr;
+        for effect in effects {
+            let delivery = match effect {
+                Effect::Transmit { to, datagram } => self
+                    .machines
+                    .iter()
+                    .position(|it| it.folder.addr == to)
+                    .zip(Some(Delivery::Datagram(from, datagram))),
+                effect => self.machines[peer].carry_out(effect).map(|input| (peer, Delivery::Input(input))),
+            };
+            self.under_way.extend(delivery.map(|(to, delivery)| (self.now + DELAY, to, delivery)));
+        }
+    }
+}
+
+/// As a client.
+impl Loopback {
+    /// All that it has been told.
+    pub fn replies(&self, peer: usize) -> &[Reply] {
+        &self.machines[peer].replies
+    }
+
+    pub fn request(&mut self, peer: usize, request: Request) {
+        self.step(peer, Some(Delivery::Input(Input::Request(CLIENT, request.encode()))));
+    }
+
+    /// Asks every few seconds, until a reply is `wanted`.
+    pub fn ask<T>(
+        &mut self,
+        peer: usize,
+        request: impl Fn(api::Tag) -> Request,
+        wanted: impl Fn(Reply) -> Option<T>,
+    ) -> Result<T, String> {
+        let (from, end) = (self.replies(peer).len(), self.now + PATIENCE);
+        while self.now < end {
+            self.tag += 1;
+            self.request(peer, request(self.tag));
+            for _ in 0..500 {
+                if let Some(answer) = self.replies(peer)[from..].iter().cloned().find_map(&wanted) {
+                    return Ok(answer);
+                }
+                self.run_for(DELAY);
+            }
+        }
+        Err(format!("p{peer} asked {:?}, and was last told {:?}", request(0), self.replies(peer).last()))
+    }
+
+    pub fn look(&mut self, peer: usize) -> Result<Scene, String> {
+        let wanted = |reply| {
+            if let Reply::Look { scene, .. } = reply { Some(*scene).filter(|it| it.stale.is_none()) } else { None }
+        };
+        self.ask(peer, |tag| Request::Look { tag }, wanted)
+    }
+
+    pub fn status(&self, peer: usize) -> Status {
+        self.machines[peer].process.as_ref().expect("it runs").status()
+    }
+
+    pub fn save(&mut self, peer: usize, action: Action) -> Result<(), String> {
+        let next = ActionId(self.look(peer)?.last_action.0 + 1);
+        let is_saved = |reply| matches!(reply, Reply::Outcome { id, outcome: Outcome::Saved { .. } } if id == next);
+        self.ask(peer, |_| Request::act(next, action.clone(), false), |reply| is_saved(reply).then_some(()))
+    }
+}
