@@ -94,10 +94,9 @@ async def vouch(world, rng):
     with outage(world, survivors + [rebooted, crashed], voteless=rebooted, cells=unchanged):
         start([rebooted, crashed])
         await sleep(2)
-        await rebooted.command("vouch")  # Without --not-a-copy, this gives no word.
         await sleep(WAIT_S)
         await is_listed_unconfirmed(rebooted, cell)
-    await rebooted.command("vouch", "--not-a-copy", exits=[0])
+    await rebooted.command("vouch", exits=[0])
     await resumes(world, cell, "the owner vouched")
     start(rest)
 

@@ -67,6 +67,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Spread: peers that fail together](spread.md)
 - [Why players stalled in ordinary homes](stalls.md)
 - [Knowing who speaks for a cell](strangers.md)
+- [A successor world, in place of rollback](successor-worlds.md)
 - [Suspects that are no bugs](suspects.md)
 - [The swarm: routers, crowds, and what a lost cell excuses](swarm.md)
 - [Thawing a cell whose voters are never online together](thaw.md)

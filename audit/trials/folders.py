@@ -11,6 +11,13 @@ SILENT_S = 12  # Twice as long as the rollback guard asks around.
 OPENS_S = 6 + 3  # Its six seconds, and the audit's allowance for an election and the first action.
 
 
+def hide_the_copy(original, copy):
+    """As if the whole disk had been cloned: the files by which a folder knows itself are the same ones."""
+    for anchor in original.glob("anchor-*"):
+        (copy / anchor.name).unlink()
+        (copy / anchor.name).hardlink_to(anchor)
+
+
 @trial
 async def lone_voter_on_a_copy(stage):
     ada, bo = await stage.world(2, always_on=True)
@@ -21,6 +28,7 @@ async def lone_voter_on_a_copy(stage):
     began = time.monotonic()
     plays = await ada.plays()
     stage.expect("G26", "a rebooted lone voter opens in time", plays and time.monotonic() - began < OPENS_S, time.monotonic() - began)
+    saved = await ada.write("<before the move>")
     await ada.leave()
     moved = Friend(stage, "Moved")
     ada.copy_to(moved.folder)
@@ -29,9 +37,10 @@ async def lone_voter_on_a_copy(stage):
     stage.expect("G11", "`doctor` exits 1", (await moved.run("doctor"))[0] == 1)
     await moved.run("vouch")
     await moved.end()
-    stage.expect("G26", "neither `vouch` alone nor a restart opens it", not await moved.start().plays(SILENT_S))
-    await moved.run("vouch", "--not-a-copy")
-    stage.expect("G23", "its owner's word opens it", await moved.plays())
+    stage.expect("G26", "neither `vouch` nor a restart opens it", not await moved.start().plays(SILENT_S))
+    said = await moved.run("refound", f"--marks={moved.marks}")
+    stage.expect("G18", "it goes on in a successor", await moved.plays(), said)
+    stage.expect("B12", "with all that it had", "<before the move>" in await moved.logbook(saved["cell"]))
 
 
 @trial
@@ -52,7 +61,7 @@ async def no_word_against_a_later_copy(stage):
             shutil.rmtree(ada.state)
             await bo.start().status()
         await ada.start().status()
-        await ada.run("vouch", "--not-a-copy")
+        await ada.run("vouch")
         is_sound = not await ada.plays(SILENT_S) or "<later>" in await ada.logbook(saved["cell"])
         stage.expect("G23", f"no word opens a folder without catching up, if {witness} knows of a later one", is_sound)
         await ada.end()
@@ -60,14 +69,15 @@ async def no_word_against_a_later_copy(stage):
 
 @trial
 async def original_after_a_move(stage):
-    """A folder is moved and played in. The original is then started by mistake, with a friend online who knows better."""
+    """A disk is cloned and played on. The original is then started by mistake, with a friend online who knows better."""
     ada, bo = await stage.world(2, always_on=True)
     await ada.end()
     moved = Friend(stage, "Moved")
     moved.options = ada.options
     ada.copy_to(moved.folder)
+    hide_the_copy(ada.folder, moved.folder)
     await moved.start().status()
-    await moved.run("vouch", "--not-a-copy")
+    await moved.run("vouch")
     await moved.plays()
     saved = await bo.write("<after the move>")
     await sleep(2)
@@ -135,11 +145,12 @@ async def founding_is_cut_short(stage):
 
 @trial
 async def two_histories_raise_an_alarm(stage):
-    """`vouch --accept-loss` goes on from an old copy, and then a friend comes who holds the later one."""
+    """A whole disk is rolled back with nobody in reach and played on, and then a friend comes who holds the later history."""
     ada, bo = await stage.world(2, always_on=True)
     cell = (await ada.scene())["cell"]
     await ada.end()
     old = ada.copy_to(stage.root / "old")
+    hide_the_copy(ada.folder, old)
     ada.start()
     for number in range(5):
         await ada.write(f"<first {number}>")
@@ -147,8 +158,10 @@ async def two_histories_raise_an_alarm(stage):
     await sleep(2)
     await asyncio.gather(ada.end(), bo.end())
     ada.restore(old)
-    await ada.start().status()
-    await ada.run("vouch", "--accept-loss")
+    hide_the_copy(old, ada.folder)
+    ada.reboot()
+    shutil.rmtree(ada.state)
+    await ada.start().plays()
     for number in range(stage.rng.choice((2, 20))):
         await ada.write(f"<second {number}>")
     bo.start()

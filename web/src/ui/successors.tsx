@@ -13,11 +13,11 @@ const FATES: Record<AvatarFate, string> = {
 const islands = (count: number) => (count === 1 ? "1 island" : `${count} islands`);
 
 function describe({ founder, founder_name, last_played, loss }: Successor): string {
-  const played = last_played === null ? "" : `, last played in ${ago(last_played)}`;
+  const played = last_played === null ? "" : `, last played ${ago(last_played)}`;
   const sentences = [`${founder_name} (${shortKey(founder)}) has made a new world from copies of this one${played}.`];
   if (loss) sentences.push(FATES[loss.avatar]);
   if (loss?.events)
-    sentences.push(`It lacks the latest events on ${islands(loss.cells_ahead.length)}: ${loss.events}.`);
+    sentences.push(`It lacks ${loss.events} of the latest events, on ${islands(loss.cells_ahead.length)}.`);
   if (loss?.cells_emptied.length)
     sentences.push(`All loose things are gone from ${islands(loss.cells_emptied.length)}.`);
   return sentences.join(" ");

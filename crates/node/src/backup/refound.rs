@@ -19,6 +19,8 @@ use crate::random;
 pub(super) const EXPELLED: &str = "this key has been expelled, so nobody would hear of its successor. `driftmoor new --from` makes a world of your own";
 const NEWCOMER: &str = "This folder's key has no avatar in these copies, so you play as a newcomer. A backup holds nobody's \
     key. If you have played, your avatar waits here for the key that you had then.";
+const SINCE: &str = "Whatever was played after that. A later copy of this folder has run, and only that or an absent \
+    friend can show how much it was.";
 const FOLLOW: &str = "They are told when their peers next meet this one, and each may follow with their own avatar. Old \
     invites admit nobody new.";
 const NO_EXPULSIONS: &str = "This backup does not say who was expelled. The first friend to follow brings that.";
@@ -41,6 +43,8 @@ pub struct Refounding {
     inherited: Option<Vec<(Key, Bytes)>>,
     /// Since the copies were last played in.
     age: Option<Duration>,
+    /// The founder's folder is known to be an old copy.
+    pub(super) is_outdated: bool,
 }
 
 /// Reads and checks everything.
@@ -106,7 +110,7 @@ impl Refounding {
                 (None, providers)
             }
         };
-        Ok(Self { new, sources, providers, inherited, age })
+        Ok(Self { new, sources, providers, inherited, age, is_outdated: false })
     }
 
     pub fn world(&self) -> World {
@@ -150,13 +154,14 @@ impl Refounding {
 
         let (mut sheet, new, old) = (Sheet::default(), &self.new, self.sources[0].world.id());
         let size = format!("{} cells and {} avatars", new.cells(), new.avatars.len());
-        let size = self.age.map_or(size.clone(), |age| format!("{size}, last played in {}", ago(age.as_secs())));
+        let size = self.age.map_or(size.clone(), |age| format!("{size}, last played {}", ago(age.as_secs())));
         sheet.section("Founded", [format!("world {:.8} from the copies of world {old:.8}", new.world.id()), size]);
         describe(&new.losses, &mut sheet);
         let damage = self.sources.iter().flat_map(|source| &source.damage);
         let snapshots = self.sources.iter().flat_map(|source| &source.snapshots);
         let is_whole = describe_damage(damage, snapshots, &mut sheet) && new.losses == Losses::default();
-        sheet.section("Lost", is_whole.then(|| "nothing that the copies show".into()));
+        let lost = self.is_outdated.then_some(SINCE).or(is_whole.then_some("nothing that the copies show"));
+        sheet.section("Lost", lost.into_iter().flat_map(wrap));
         let words = "The old world had accepted a loss. If only some cells went back, an item that was used up may be \
                      there again, beside what was made of it. The copies cannot show that.";
         sheet.section("Note", wrap(words).into_iter().filter(|_| new.follows_a_loss));

@@ -192,14 +192,16 @@ impl<'a> Old<'a> {
                     reader.either(or, "")
                 );
             }
-            Ok((collect::collect(game, &client, &friends, &sources[0], file).await?, status.restored))
+            let is_outdated = status.restored == Some(Restored::Outdated);
+            Ok((collect::collect(game, &client, &friends, &sources[0], file).await?, is_outdated))
         };
-        let (collected, restored) = self.ask_its_peer(gather).await?;
+        let (collected, is_outdated) = self.ask_its_peer(gather).await?;
 
         let (_loan, folder, profile) = self.borrow().await?;
         paths.push(file.to_owned());
         let members = Members::Kept(&self.identity, &profile.name);
         let mut refounding = Refounding::of(game, read_sources(game, &paths)?, members)?;
+        refounding.is_outdated = is_outdated;
         let world = refounding.world_of(self.identity.id());
         let profile = Profile { rules: game.id(), world, invite: None, ..profile };
         let addr = profile.advertise.or(sockets::reachable_at(profile.listen, &[])).unwrap_or(profile.listen);
@@ -209,7 +211,7 @@ impl<'a> Old<'a> {
             sheet.0 = refounding.write(folder.path(), &self.identity, &profile, founder, &self.marks)?;
             anyhow::Ok(())
         })?;
-        sheet.section("Copies", wrap(&describe_copies(collected, restored)));
+        sheet.section("Copies", wrap(&describe_copies(collected, is_outdated)));
         say_where(&kept, &mut sheet);
         Ok(sheet.0)
     }
@@ -286,19 +288,14 @@ impl<'a> Old<'a> {
     }
 }
 
-fn describe_copies(Collected { asked, answered }: Collected, restored: Option<Restored>) -> String {
-    let friends = match asked {
+fn describe_copies(Collected { asked, answered }: Collected, is_outdated: bool) -> String {
+    let friends: String = match asked {
         0 => "No friend was in reach.".into(),
         _ if answered == asked => format!("It has the later copies of every friend in reach: {asked}."),
         _ => format!("Of {asked} friends in reach, only {answered} gave all that they have."),
     };
-    let later = match restored {
-        Some(Restored::Outdated) => {
-            "A later copy of this folder has run. What only that or an absent friend has is lost."
-        }
-        _ => "If the world was played in since, what only absent friends or a later copy have is lost.",
-    };
-    format!("{friends} {later}")
+    let later = " If absent friends have played on without you, that is lost.";
+    friends + if is_outdated { "" } else { later }
 }
 
 fn say_where(kept: &Path, sheet: &mut Sheet) {

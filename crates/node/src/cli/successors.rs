@@ -13,7 +13,7 @@ pub fn describe(successor: &Successor) -> String {
     let founder = player(*founder, Some(founder_name.as_str()).filter(|name| !name.is_empty()));
     let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let when = |then: u64| ago(now.saturating_sub(then));
-    let copies = last_played.map(|then| format!(" that were last played in {}", when(then))).unwrap_or_default();
+    let copies = last_played.map(|then| format!(", last played {}", when(then))).unwrap_or_default();
     let loss = loss.as_ref().map_or("The world is too large to say what they lack.".into(), describe_loss);
     format!(
         "{founder} founded a successor {}, world {world:.8}, from copies of this one{copies}. {loss}",
@@ -32,12 +32,13 @@ fn describe_loss(SuccessorLoss { cells_ahead, events, cells_emptied, avatar }: &
         AvatarFate::EmptyHanded => "Your avatar is there, but has lost all that it carried.",
         AvatarFate::Missing => "Your avatar is not there, so you would begin again.",
     };
-    let cells = some_of(cells_ahead.iter());
+    let name = |cells: &[_]| format!("cell{} {}", if cells.len() == 1 { "" } else { "s" }, some_of(cells.iter()));
+    let cells = name(cells_ahead);
     let history = match events {
         0 => "It lacks no event that your copies have.".into(),
-        1 => format!("It lacks the last event that you have of cell {cells}."),
-        _ => format!("It lacks the last {events} events that you have of cells {cells}."),
+        1 => format!("It lacks the last event that you have of {cells}."),
+        _ => format!("It lacks the last {events} events that you have of {cells}."),
     };
-    let emptied = format!(" Cells {} have lost all that can be carried away.", some_of(cells_emptied.iter()));
+    let emptied = format!(" All that can be carried away is gone from {}.", name(cells_emptied));
     format!("{avatar} {history}{}", if cells_emptied.is_empty() { "" } else { &emptied })
 }

@@ -95,8 +95,9 @@ fn explain(cause: Cause, status: &Status, reader: &Reader) -> Option<String> {
         }
         Cause::TwoHistories => format!(
             "the island's history has forked. To play on, {restart}. If that does not help, this folder holds the other \
-             history: {}.",
-            reader.join_afresh()
+             history: {}. If your avatar is in neither, {}.",
+            reader.join_afresh(),
+            reader.refound()
         ),
         Cause::Unknown => format!(
             "the reason is unknown. Ask your friends to come online, and what their {check} says. If that finds nothing, \

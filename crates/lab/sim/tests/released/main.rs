@@ -191,7 +191,7 @@ fn a_world_that_once_accepted_a_loss_goes_on() {
 fn a_player_who_has_not_been_back_since_a_loss_took_his_avatar_plays_again_in_a_successor() {
     for (founder, follower) in [(BO, ANN), (ANN, BO)] {
         let mut world = World::reopened("loss-dated");
-        eprintln!("{:?} {:?}", world.status(BO).waiting, world.replies(BO).last());
+        assert!(world.status(BO).waiting.iter().any(|it| it.stops_play));
         let losses = world.refound(founder, &[follower]).unwrap();
         assert_eq!(losses, Losses { missing_avatars: [world.id(BO)].into(), ..Losses::default() });
         let told = world.follow(follower).unwrap().loss.unwrap();
