@@ -21,7 +21,7 @@ test("a moved folder goes on with one click, and a friend is told in the game an
   rmSync(ada.folder(), { recursive: true });
   await ada.page.reload();
   await ada.play("Skyhaven", []);
-  await button(ada.page, "Found a successor").waitFor();
+  await ada.card("Skyhaven").getByText("has been moved, copied or restored").waitFor();
   await ada.screenshot("successor-offer");
   await ada.press("Skyhaven", "Found a successor");
   await closeReport(ada, "nothing that the copies show");
@@ -35,6 +35,7 @@ test("a moved folder goes on with one click, and a friend is told in the game an
   await bo.screenshot("successor-news");
   await bo.press("Ada's", "Follow");
   await closeReport(bo, "Nothing of it was erased");
+  expect(await button(bo.page, "Remove").count()).toBe(0);
   await bo.play("Ada's", ["Ada", "--Bo"]);
   expect(await bo.say("again")).toEqual({ player: players[1], chat: ["mine", "ours", "again"] });
   expect((await ada.say("welcome", "-7")).player).toBe(players[0]);

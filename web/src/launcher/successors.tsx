@@ -7,6 +7,13 @@ import { Copyable, Dialog, Failure, useWork } from "./parts";
 const ABOUT = `A successor is a new world with this one’s islands, avatars and members, made from your copy and those of
   friends who are online. Friends are told, and can follow. Nothing is erased.`;
 
+const WHY = {
+  copied: `This folder has been moved, copied or restored, so it waits for friends to confirm it. If you were the last
+    to leave, nobody can.`,
+  outdated: `This folder is an old copy. Put the newest one back, or ask your friends to come online. If it still waits
+    then, it can go on only in a successor.`,
+};
+
 export function Successors({ world, refresh }: { world: api.World; refresh: () => Promise<void> }) {
   const { number, hosting } = world;
   const { busy, error, attempt } = useWork();
@@ -25,6 +32,7 @@ export function Successors({ world, refresh }: { world: api.World; refresh: () =
   );
   const successors = hosting?.successors ?? [];
   const mayFound = hosting && !hosting.turned_away && successors.length === 0;
+  const why = hosting?.restored && hosting.restored !== "contested" && WHY[hosting.restored];
   if (busy) return <p class="note">Moving to the successor…</p>;
   return (
     <>
@@ -34,9 +42,14 @@ export function Successors({ world, refresh }: { world: api.World; refresh: () =
           {button("Follow", { follow: id })}
         </div>
       ))}
-      {mayFound && hosting.restored && <div class="note successor">{offer}</div>}
+      {mayFound && why && (
+        <div class="note successor">
+          <p>{why}</p>
+          {offer}
+        </div>
+      )}
       {/* Most waits end when a friend comes online, so the offer is not pressed on those. */}
-      {mayFound && !hosting.restored && hosting.waiting.length > 0 && (
+      {mayFound && !why && hosting.waiting.length > 0 && (
         <details class="successor">
           <summary>If they are gone for good</summary>
           {offer}

@@ -28,8 +28,8 @@ export function SuccessorNotice({ status }: { status: Status | undefined }) {
   const successor = status?.successors.find(({ world }) => !dismissed.includes(world));
   return successor ? (
     <p class="glass warning alarm">
-      <strong>A successor</strong> {describe(successor)} To go on there, press Follow in the launcher, or run “driftmoor
-      follow”.
+      <strong>A successor.</strong> {describe(successor)} To go on there, press Follow in the launcher, or run
+      “driftmoor follow”.{" "}
       <button class="plain" onClick={() => setDismissed([...dismissed, successor.world])}>
         Later
       </button>

@@ -70,6 +70,7 @@ impl Launcher {
 
 pub fn is_unused(dir: &Path) -> bool {
     store::left_of_a_world(dir).is_none()
+        && !dir.join(store::ANCESTORS_DIR).exists()
         && dir.join(store::LOG_FILE).metadata().is_ok_and(|log| log.len() <= LONGEST_UNUSED_LOG)
         && store::read_whole(dir).is_ok_and(|records| peer::stored::is_unused(&Vec::from_iter(records.0)))
 }

@@ -36,6 +36,8 @@ enum Delivery {
 /// All that one peer keeps.
 #[derive(Clone)]
 pub struct Folder {
+    /// That of the program which is installed.
+    pub game: &'static dyn game::Game,
     pub identity: Identity,
     pub world: World,
     pub addr: SocketAddr,
@@ -124,9 +126,9 @@ impl Loopback {
 
     pub fn start(&mut self, peers: &[usize]) {
         for &peer in peers {
-            let Folder { identity, world, addr, invite, records, chunks, guard } = self.folder(peer).clone();
+            let Folder { game, identity, world, addr, invite, records, chunks, guard } = self.folder(peer).clone();
             let boot = Boot {
-                game: &rules::Driftmoor,
+                game,
                 identity,
                 world,
                 addr,

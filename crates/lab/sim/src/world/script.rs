@@ -421,6 +421,7 @@ impl Sim {
             let host = self.engine.host(peer);
             let mut contents = host.disk.contents.clone();
             Folder {
+                game: host.game,
                 identity: self.population.identity(peer),
                 world: *self.population.world(),
                 addr: self.contact(peer).addr,
