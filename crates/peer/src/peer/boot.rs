@@ -137,7 +137,7 @@ impl Peer {
         player.recall(last_seen, record(Record::Shown));
         let inquiries = Inquiries::new(&mut env.net);
         let chores_at = now + CHORES * rng.u32(..100) / 100;
-        let announcer = Announcer::load(&env.net, game.id(), record(Record::Announcements));
+        let announcer = Announcer::load(&env.net, game.base(), record(Record::Announcements));
         let mut peer = Self {
             env,
             host,
