@@ -646,3 +646,12 @@ A player's own peer now takes over its cell if it is a voter there, so a story c
 
 - `disks::where_every_sync_takes_seconds_…` crashed the coordinator and then had its player speak. A companion who has no vote now sails in, and speaks if the player was the victim. Its limits are the same.
 - `costs::nor_for_those_of_a_newcomer_…` demanded that a line be saved within a second, and a long writing refused by then. The line can now overtake the writing, which is paced. Both are still due within that second.
+### Successors, in place of rollback
+
+- **`released::a_player_who_has_not_been_back_…`** expected to fail, since Bo gets no avatar in the old world. It now demands the same contents and the same play in a successor, founded by either friend.
+  [That he gets none in the old world stays so](successor-worlds.md#an-avatar-that-an-old-rollback-took). The runner of these tests moved to `sim::Loopback`, unchanged but that `status` is read directly.
+- **`audit/trials/folders.py`** used the two deleted options. `lone_voter_on_a_copy` now demands that no word opens the copy, and that `refound` does, with its last writing. `original_after_a_move` and
+  `two_histories_raise_an_alarm` set their scenes by a cloned disk, and demand what they did. `no_word_against_a_later_copy` gives the plain word.
+- **`audit/owners.py`** no longer tries a `vouch` that gives no word, since there is none. It still demands the wait, and that the word ends it.
+- **The swarm's check of successors** is new. As first written it let anybody found one, even from a wiped disk, and demanded that every follower get in. The founder must now have a lineage on disk, and a guest who has none, and
+  is told that the invite was withdrawn, gets another and must then play (seeds 1007701082 and 1007701272).

@@ -240,6 +240,16 @@ impl Loopback {
         self.ask(peer, |tag| Request::Look { tag }, wanted)
     }
 
+    /// Starts the peer again with a new invite.
+    pub fn rejoin(&mut self, peer: usize, inviter: usize) -> Result<(), String> {
+        let wanted = |reply| if let Reply::Invite { invite, .. } = reply { invite.parse().ok() } else { None };
+        let invite = self.ask(inviter, |tag| Request::Invite { tag, options: Default::default() }, wanted)?;
+        self.machines[peer].folder.invite = Some(invite);
+        self.kill(&[peer]);
+        self.start(&[peer]);
+        Ok(())
+    }
+
     pub fn status(&self, peer: usize) -> Status {
         self.machines[peer].process.as_ref().expect("it runs").status()
     }
