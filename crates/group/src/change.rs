@@ -253,7 +253,13 @@ impl Group {
                 }
             }
             // It may have coordinated, and has stepped down if it knows.
-            Change::Demote(member) => self.on_disclaimer(member, self.epoch()),
+            Change::Demote(member) => {
+                self.on_disclaimer(member, self.epoch());
+                // If it is saying goodbye, it stays until it hears that we know.
+                if !coordinating && config.has_only(self.me) {
+                    self.tell(member, Body::NotCoordinating);
+                }
+            }
             _ => {}
         }
     }
