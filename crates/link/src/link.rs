@@ -33,8 +33,8 @@ pub struct Link {
     pub is_admitted: bool,
     pub card: Option<Card>,
     pub card_at: Time,
-    /// How much farther it is than its card says, if that is plain.
-    pub understated_ms: u16,
+    /// How much farther or nearer it is than its card says, if that is plain.
+    pub misstated_ms: i16,
     pub twins: crate::twins::Twins,
 
     pub watch: Watch,
@@ -74,7 +74,7 @@ impl Link {
             is_admitted: false,
             card: None,
             card_at: now,
-            understated_ms: 0,
+            misstated_ms: 0,
             twins: Default::default(),
             watch: Watch::Calm,
             health: Health::Up,

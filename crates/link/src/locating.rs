@@ -48,18 +48,29 @@ impl Link {
     }
 
     /// What it says of itself. If it is plainly farther from us than it claims, it is taken to be that much farther from all.
+    /// Either way it may then be anywhere, so it cannot pass for the voter overseas that each group wants.
     pub fn checked_vitals(&self) -> Option<Vitals> {
         let mut vitals = self.card?.vitals;
-        vitals.location.iter_mut().for_each(|it| it.height = it.height.saturating_add(self.understated_ms));
+        vitals.location.iter_mut().for_each(|it| *it = corrected(*it, self.misstated_ms));
         Some(vitals)
     }
 
-    fn understatement_ms(&self, own: Location) -> Option<u16> {
+    fn misstatement_ms(&self, own: Location) -> Option<i16> {
         let measured = millis(self.timing.floor().filter(|_| self.timing.is_settled() && self.is_direct())?);
-        let claimed = own.round_trip_ms(self.card?.vitals.location?);
-        let excess = u32::from(measured).checked_sub(claimed)?;
-        (excess > claimed / 4 + 3 * u32::from(own.error_ms) + 10).then_some(excess as u16)
+        Some(misstatement_ms(own, self.card?.vitals.location?, measured))
     }
+}
+
+/// How much longer the round trip is than a `claim` would make it, or zero if that is within what routes and errors explain.
+fn misstatement_ms(own: Location, claim: Location, measured_ms: u16) -> i16 {
+    let (claimed, measured) = (i64::from(own.round_trip_ms(claim)), i64::from(measured_ms));
+    let is_plain = (measured - claimed).abs() > claimed.min(measured) / 4 + 3 * i64::from(own.error_ms) + 10;
+    if is_plain { (measured - claimed).clamp(i16::MIN.into(), i16::MAX.into()) as i16 } else { 0 }
+}
+
+fn corrected(claim: Location, misstated_ms: i16) -> Location {
+    let height = claim.height.saturating_add(misstated_ms.max(0).unsigned_abs());
+    Location { height, error_ms: if misstated_ms == 0 { claim.error_ms } else { u8::MAX }, ..claim }
 }
 
 impl Links {
@@ -75,9 +86,9 @@ impl Links {
         estimate.fit(&measurements);
         let own = estimate.rounded();
         self.publish(now, own);
-        let understated = |link: &Link| link.understatement_ms(own).unwrap_or(0);
-        for slot in self.table.select(|link| link.understated_ms != understated(link)) {
-            self.table[slot].understated_ms = understated(&self.table[slot]);
+        let misstated = |link: &Link| link.misstatement_ms(own).unwrap_or(0);
+        for slot in self.table.select(|link| link.misstated_ms != misstated(link)) {
+            self.table[slot].misstated_ms = misstated(&self.table[slot]);
         }
         if now - self.locating.since < STARTING.0 && own.error_ms > 2 && !self.line.vitals.is_strained() {
             self.ask_strangers(now);
@@ -103,4 +114,13 @@ impl Links {
         strangers.sort_by_key(|&slot| self.table[slot].card_at.max(self.table[slot].pinged_at));
         strangers.into_iter().take(STARTING.1).for_each(|slot| self.ping(now, slot));
     }
+}
+
+#[test]
+fn a_peer_cannot_pass_for_nearer_than_it_is_nor_for_one_overseas() {
+    let at = |x| Location { x, y: 0, height: 10, error_ms: 2 };
+    let believed = |claim, measured_ms| corrected(claim, misstatement_ms(at(0), claim, measured_ms));
+    assert_eq!(believed(at(200), 235), at(200));
+    assert_eq!(at(0).round_trip_ms(believed(at(5), 220)), 220);
+    assert_eq!(believed(at(200), 40).error_ms, u8::MAX);
 }
