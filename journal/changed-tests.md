@@ -655,3 +655,7 @@ A player's own peer now takes over its cell if it is a voter there, so a story c
 - **`audit/owners.py`** no longer tries a `vouch` that gives no word, since there is none. It still demands the wait, and that the word ends it.
 - **The swarm's check of successors** is new. As first written it let anybody found one, even from a wiped disk, and demanded that every follower get in. The founder must now have a lineage on disk, and a guest who has none, and
   is told that the invite was withdrawn, gets another and must then play (seeds 1007701082 and 1007701272).
+
+### Bans
+
+`gate_tests` lists five more kinds that get through. Pages and the list of moderators are signed. The three that compare bans also count from an expelled or banned peer, which must be able to learn that a ban was lifted.

@@ -24,3 +24,9 @@ An invite with a limit lists every key, or one that applied twice would count tw
 
 The first plan changed how `Use` is applied. But a wave that meets the old wall leaves entries that were refused as they were applied. One replica would have them behind its checkpoint,
 and another would apply them anew under the new rule, to a different state. So the old command keeps the old rule, and new entries have a command of their own.
+
+## Hosting
+
+With one link, only the founder and a spare machine are outside its branch. So every birth in reach chose them, and no group ever dropped them. Now a branch that has over nine peers in ten has no quota
+beyond 90 online, and a candidate from the routing table must be near the key. Simulated, with 500 joining 20 in 30 s, the busiest peer went from 513 of 875 cells to 192, where the median has 12.
+Those are the first peers, who founded the early cells.

@@ -93,3 +93,26 @@ test("the page says that a key plays on, though its peer has met it only before 
   await page.getByRole("alert").getByText("plays on by").waitFor();
   expect(faults).toEqual([]);
 });
+
+test("the founder bans a player on the page, and lifts the ban there", async () => {
+  const [world, browser, faults] = [await World.start(3), await launch(), []];
+  onTestFinished(async () => {
+    await browser.close();
+    await world.stop();
+  });
+  const [ada, bo] = [await newPage(browser, faults), await newPage(browser, faults)];
+  await Promise.all([ada.goto(world.page(0)), bo.goto(world.page(2))]);
+  await button(bo, "Help & invite").waitFor();
+  for (const step of ["Help & invite", "Invite a friend"]) await button(ada, step).click();
+  const status = execFileSync(built("driftmoor"), ["status", "--json", "--dir", world.folder(2)]).toString();
+  const key = (JSON.parse(status) as { peer: string }).peer.slice(0, 6);
+  await ada.getByRole("button", { name: new RegExp(`${key}.* for a day`) }).click();
+  await button(ada, "Until tomorrow?").click();
+  await bo.getByText("You are banned from this world until").waitFor();
+  for (const [name, page] of Object.entries({ moderation: ada, banned: bo }))
+    if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+
+  await button(ada, "Lift the ban").click();
+  await bo.getByText("You are banned").waitFor({ state: "hidden" });
+  expect(faults).toEqual([]);
+});

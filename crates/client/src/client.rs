@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, SystemTime};
 
 use protocol::{
-    Dialect, Expellee, FREE_IDS, Forecast, Invitation, InviteOptions, Outcome, Progress, Refusal, Reply, ReplyIn,
-    Request, RequestIn, Status, Tag, WorldInfo,
+    BanList, Dialect, Expellee, FREE_IDS, Forecast, Invitation, InviteOptions, Moderation, Outcome, Progress, Refusal,
+    Reply, ReplyIn, Request, RequestIn, Status, Tag, WorldInfo,
 };
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -242,6 +242,13 @@ impl<D: Dialect> Client<D> {
     pub async fn expel(&self, invitation: &Invitation, guest: Option<PlayerId>) -> Result<(), Error> {
         let Invitation { maker, id: invite, .. } = *invitation;
         self.question(|tag| Request::Expel { tag, maker, invite, guest }).await.map(drop)
+    }
+
+    /// Makes the change, if there is one, and lists the bans.
+    pub async fn moderate(&self, change: Option<Moderation>) -> Result<BanList, Error> {
+        let reply = self.question(|tag| Request::Moderate { tag, change }).await?;
+        let Reply::Bans { list, .. } = reply else { return Err(amiss()) };
+        Ok(list)
     }
 
     /// Who is out of the world once these are expelled, and who plays on by another invite.

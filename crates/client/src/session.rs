@@ -62,6 +62,7 @@ impl Ticket {
             | Reply::Invite { tag, .. }
             | Reply::Invitations { tag, .. }
             | Reply::Forecast { tag, .. }
+            | Reply::Bans { tag, .. }
             | Reply::Ordered { tag, .. }
             | Reply::Releases { tag, .. }
             | Reply::Vouched { tag, .. }

@@ -86,6 +86,7 @@ pub fn anchor_key() -> Key {
 pub fn outlives_the_log(key: Key) -> bool {
     use Record::{AddressBook, Contacts, Expulsions, Friends, HostNames, Lineage, Order, Providers};
     [Contacts, AddressBook, Friends, HostNames, Providers, Lineage, Expulsions, Order].iter().any(|it| it.key() == key)
+        || crate::lineages::Bans::is_record(key)
 }
 
 /// The mark that goes with these records, if `kept` proves them. A crash may have come between a write and its mark.

@@ -121,6 +121,7 @@ impl<A: Serialize> Request<A> {
             Self::Tables { tag } => Request::Tables { tag },
             Self::Releases { tag } => Request::Releases { tag },
             Self::Forecast { tag, targets } => Request::Forecast { tag, targets },
+            Self::Moderate { tag, change } => Request::Moderate { tag, change },
         }
     }
 }
@@ -164,6 +165,7 @@ impl Reply {
             Self::Ordered { tag, order, changes } => Reply::Ordered { tag, order, changes },
             Self::Releases { tag, counts } => Reply::Releases { tag, counts },
             Self::Forecast { tag, forecast } => Reply::Forecast { tag, forecast },
+            Self::Bans { tag, list } => Reply::Bans { tag, list },
         })
     }
 }

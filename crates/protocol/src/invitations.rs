@@ -91,9 +91,16 @@ pub enum Admission {
         "player {by:.8} has expelled you, or somebody through whom you were invited. Ask for a new invite to come back"
     )]
     Expelled { by: PeerId },
+    /// `until` is in seconds since 1970.
+    #[error("player {by:.8} has banned you, or somebody through whom you were invited, {}", if until.is_some() { "for a time" } else { "for good" })]
+    Banned { by: PeerId, until: Option<u32> },
 }
 
 impl Admission {
+    pub fn is_turned_away(self) -> bool {
+        !matches!(self, Self::Admitted | Self::Applying { .. })
+    }
+
     pub fn is_queued(self) -> bool {
         matches!(self, Self::Applying { queued: Some(_), .. })
     }

@@ -8,6 +8,7 @@
 
 mod dialect;
 mod invitations;
+mod moderation;
 mod orders;
 mod outcome;
 mod status;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
 pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOptions, Queued, Rejection};
+pub use moderation::{Ban, BanList, Moderation};
 pub use orders::{Amendment, InForce, ReleaseCount};
 pub use outcome::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
@@ -171,6 +173,11 @@ pub enum Request<A = Bytes> {
         tag: Tag,
         targets: Vec<Expellee>,
     },
+    /// Makes the change, if there is one, and lists the bans.
+    Moderate {
+        tag: Tag,
+        change: Option<Moderation>,
+    },
     /// Signs an order with this peer's key, and publishes it. With `dry_run` it is only checked.
     Order {
         tag: Tag,
@@ -296,6 +303,11 @@ pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
     Forecast {
         tag: Tag,
         forecast: Forecast,
+    },
+    /// Any change is on this peer's disk, and on its way to the others.
+    Bans {
+        tag: Tag,
+        list: BanList,
     },
     /// Unless it was a dry run, the order is on this peer's disk, and on its way to the others.
     Ordered {

@@ -204,6 +204,11 @@ export class Client {
     await this.question({ type: "expel", tag: ++this.lastTag, maker, invite, guest }, "invitations");
   }
 
+  /** Makes the change, if there is one, and lists the bans. */
+  async moderate(change: Api.Moderation | null = null): Promise<Api.BanList> {
+    return (await this.question({ type: "moderate", tag: ++this.lastTag, change }, "bans")).list;
+  }
+
   /** Who is out of the world once these are expelled, and who plays on by another invite. */
   async forecast(targets: Api.Expellee[]): Promise<Api.Forecast> {
     return (await this.question({ type: "forecast", tag: ++this.lastTag, targets })).forecast;

@@ -113,7 +113,11 @@ export class Attempts {
   fail(attempt: Attempt, outcome: Outcome): void {
     const { waiting } = this.client.sight;
     const isBarred = outcome !== "unknown" && waiting && typeof waiting !== "string" && "not_admitted" in waiting;
-    const why = isBarred ? "you have no place in this world. Only another invite lets you in" : explain(outcome);
+    const why = isBarred
+      ? waiting.not_admitted.admission.state === "banned"
+        ? "you are banned from this world"
+        : "you have no place in this world. Only another invite lets you in"
+      : explain(outcome);
     this.end(attempt, outcome === "unknown" ? "unknown" : "undone", sentence(why));
   }
 

@@ -6,6 +6,7 @@ import { launcher } from "../connect";
 import { sentence } from "../game/names";
 import { shortKey, withKey } from "../game/people";
 import "../style/invitations.css";
+import { Bans, term } from "./moderation";
 import { type Props, Twice, Window } from "./parts";
 import { Who } from "./people";
 import { portrait } from "./pictures";
@@ -38,11 +39,18 @@ const CLOSED: Record<Rejection, string> = {
 export function notAdmitted(admission: Admission): string {
   if (admission.state === "expelled")
     return "You have been expelled from this world, or somebody through whom you came has. Ask for a new invite to come back.";
+  if (admission.state === "banned")
+    return `You are banned from this world ${term(admission.until)}, or somebody through whom you came is.`;
   if (admission.state === "rejected")
     return `Your invite is ${CLOSED[admission.why]}. Ask for a new one, and join with that.`;
   if (admission.state === "applying" && admission.queued) {
     const { ahead, seconds } = admission.queued;
-    const wait = seconds < 10 ? "a few seconds" : seconds < 90 ? `about ${seconds} seconds` : `about ${Math.round(seconds / 60)} minutes`;
+    const wait =
+      seconds < 10
+        ? "a few seconds"
+        : seconds < 90
+          ? `about ${seconds} seconds`
+          : `about ${Math.round(seconds / 60)} minutes`;
     return `Many are arriving at once. You are number ${(ahead + 1).toLocaleString("en-GB")} in the queue, which should take ${wait}.`;
   }
   return "Waiting for your invite to be accepted…";
@@ -67,6 +75,7 @@ export function Invitations({ game }: Props) {
         </nav>
         <Invites key={top} client={client} above={lineage.map((it) => it.peer)} maker={top} edition={made} />
       </section>
+      <Bans game={game} isFounder={lineage[0]?.peer === player} />
     </Window>
   );
 }
@@ -243,8 +252,7 @@ function nameOf(peer: PeerId, name: string | null): string {
 }
 
 function terms({ uses, expires, closed, is_public, guests }: Invitation): string {
-  const date = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
-  const state = closed ? CLOSED[closed] : expires ? `open until ${date.format(expires * 1000)}` : "open";
+  const state = closed ? CLOSED[closed] : expires ? `open ${term(expires)}` : "open";
   if (is_public) return `${state}, a public link that lists only some guests`;
   return uses && !closed ? `${state}, ${guests.length} of ${uses} used` : state;
 }

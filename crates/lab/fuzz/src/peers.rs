@@ -292,6 +292,14 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
         ask(company, 0, &Request::Expel { tag: 1, maker, invite: branch(), guest });
         company.run_for(2000);
     });
+    // It names a moderator, who bans another.
+    story.scene(&[0, 1, 2], |company| {
+        let ban = api::Moderation::Ban { players: vec![contact(2).id], seconds: None };
+        for (peer, change) in [(0, api::Moderation::Appoint { player: contact(1).id }), (1, ban)] {
+            ask(company, peer, &Request::Moderate { tag: 1, change: Some(change) });
+            company.run_for(2500);
+        }
+    });
     story.disks = before;
     // Most are away.
     story.scene(&[1], |company| {

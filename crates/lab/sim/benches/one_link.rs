@@ -5,11 +5,16 @@
 use std::time::Duration;
 
 use api::{Admission, InviteOptions, Reply, Request};
-use driftmoor_sim::Sim;
-use stage::FOUNDER;
+use driftmoor_sim::{Options, Sim};
+use stage::{FOUNDER, GRACE, Order, Overrides, Scenario, judging};
 use wire::Invite;
 
-const GAP: Duration = Duration::from_millis(60);
+const GAP: Duration = Duration::from_millis(50);
+const WORLD: &str = "duration = '24h'
+peers.online = 100
+world = { cells_per_peer = 2, cell_kb = 20 }
+churn.median_session = 'never'
+players.actions_per_s = 0";
 const ROWS: usize = 10;
 
 fn invite(sim: &mut Sim, uses: Option<u32>) -> Invite {
@@ -21,10 +26,14 @@ fn invite(sim: &mut Sim, uses: Option<u32>) -> Invite {
 
 fn main() {
     let players = std::env::args().find_map(|it| it.parse().ok()).unwrap_or(50_000);
-    let mut sim = Sim::story("peers.online = 200\nworld.cells_per_peer = 1\nworld.cell_kb = 10");
+    let scenario = Scenario::default().with(WORLD, Overrides::default()).expect("these are a scenario's keys");
+    let setup = judging::setup(&scenario, "one link", judge::Mode::Sim, String::new());
+    let options = Options { model_quic: Some(true), scripted: true, ..Options::default() };
+    let mut sim = Sim::new(&scenario, setup, options).expect("nothing is recorded");
     sim.run_for(Duration::from_secs(5));
     let link = invite(&mut sim, None);
     let (mut started, mut admitted, mut applying, mut waits) = (0, 0, Vec::new(), Vec::new());
+    let mut leaving = Vec::new();
     println!("admitted  wait p50  wait p99");
     while admitted < players {
         if started < players {
@@ -32,10 +41,13 @@ fn main() {
             started += 1;
         }
         sim.run_for(GAP);
+        let now = sim.now();
+        leaving.extract_if(.., |(_, until)| now >= *until).for_each(|(peer, _)| sim.obey(Order::Vanish(peer)));
         let answered = applying.extract_if(.., |(peer, _)| !matches!(sim.admission(*peer), Admission::Applying { .. }));
         for (peer, since) in Vec::from_iter(answered) {
             assert_eq!(sim.admission(peer), Admission::Admitted, "after {admitted}");
-            sim.leave(peer);
+            sim.obey(Order::Terminate(peer));
+            leaving.push((peer, sim.now() + GRACE));
             waits.push((sim.now() - since).as_millis());
             admitted += 1;
             if waits.len() * ROWS >= players {

@@ -229,7 +229,9 @@ impl Tree {
             ));
         }
         if invite.is_public {
-            return Some(format!("The other guests of invite {id:.8} stay."));
+            return Some(format!(
+                "The other guests of invite {id:.8} stay. It is a public link, which `ban` would leave open."
+            ));
         }
         let is_spared = |it: &&Guest| it.expelled_by.is_none() && gone.iter().all(|gone| gone.peer != it.peer);
         let spared = Vec::from_iter(invite.guests.iter().filter(is_spared).map(named));

@@ -3,6 +3,7 @@
 mod doctor;
 mod invitations;
 pub mod key;
+mod moderation;
 mod names;
 mod orders;
 mod plain;
@@ -135,6 +136,8 @@ enum Command<P: Play> {
     #[command(flatten)]
     Invitations(invitations::Command),
     #[command(flatten)]
+    Moderation(moderation::Command),
+    #[command(flatten)]
     Orders(orders::Command),
     /// Show how this peer is doing, and what it hosts
     Status {
@@ -227,6 +230,7 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         Command::Refound { from, anyway, options } => succession::refound(app, &dir, &from, anyway, options).await?,
         Command::Follow { world, options } => succession::follow(app, &dir, world.as_deref(), options).await?,
         Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
+        Command::Moderation(command) => print(&command.run(&dir).await?),
         Command::Invitations(command) => print(&command.run::<P>(&dir).await?),
         Command::Orders(command) => print(&command.run(&dir).await?),
         Command::Status { json } => {

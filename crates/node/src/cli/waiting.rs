@@ -82,6 +82,9 @@ fn explain(cause: Cause, status: &Status, reader: &Reader) -> Option<String> {
             "most voters have lost their copies. Ask all your friends to come online. If that does not help, {}.",
             reader.refound()
         ),
+        Cause::NotAdmitted if let protocol::Admission::Banned { until, .. } = status.admission => {
+            format!("this player is banned {}.", super::moderation::term(until))
+        }
         Cause::NotAdmitted => format!("this player has no place in the world. To get one, {}.", reader.rejoin()),
         Cause::TooOld => {
             let source = match status.in_force.download.as_str() {

@@ -129,7 +129,7 @@ impl Launcher {
     async fn hosting(&self, number: Number) -> Result<Hosting> {
         let dir = self.folders.path(number);
         let (status, output): (Status, _) = (Client::in_folder(&dir).await?.status().await?, self.peers.output(number));
-        let is_turned_away = matches!(status.admission, Admission::Rejected { .. } | Admission::Expelled { .. });
+        let is_turned_away = status.admission.is_turned_away();
         let silence = Silence::of(&status, &dir, self.app.game);
         let mut waiting = waiting::sentences(&status, silence, &Reader::Launcher);
         // Nothing waits until a player asks for their avatar, unless the peer has yet to be let in.

@@ -401,3 +401,28 @@ async fn a_founder_who_joins_with_a_friends_invite_may_still_be_alone() {
     save(world.client(0), Action::Say { text: "alone".into() }).await;
     assert!(store::read_profile(&world.folder(0), &rules::Driftmoor).unwrap().unwrap().invite.is_none());
 }
+
+#[tokio::test]
+async fn a_moderators_ban_outlasts_restarts_leaves_the_invite_open_and_can_be_lifted() {
+    let mut world = World::of(3).await;
+    let link = invite(&world, 0, &[]).await;
+    let rogue = world.add(&["join", &link]).await;
+    let [moderator, key] = [1, rogue].map(|peer| world.client(peer).player().to_string());
+    assert_fails(world.cli(1, &["ban", &key]).await, 1, "only the founder and its moderators");
+    assert_eq!(world.cli(0, &["appoint", &moderator]).await.code, 0);
+    eventually("the ban", async || (world.cli(1, &["ban", &key, "--for", "7d"]).await.code == 0).then_some(())).await;
+    let is_banned =
+        async || matches!(world.client(rogue).status().await.ok()?.admission, Admission::Banned { .. }).then_some(());
+    eventually("the news", is_banned).await;
+    world.add(&["join", &link]).await;
+
+    world.stop(1, Signal::TERM).await;
+    world.start(1, &["run"]);
+    eventually("the list", async || world.cli(1, &["bans"]).await.out.contains(&key[..16]).then_some(())).await;
+    assert_eq!(world.cli(1, &["unban", &key[..8]]).await.code, 0);
+    eventually("the pardon", async || {
+        (world.client(rogue).status().await.ok()?.admission == Admission::Admitted).then_some(())
+    })
+    .await;
+    save(world.client(rogue), Action::Say { text: "back".into() }).await;
+}

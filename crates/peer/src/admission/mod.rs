@@ -12,6 +12,7 @@
 //! | module | what it does |
 //! | --- | --- |
 //! | [`applicant`] | Gets this peer its lineage. |
+//! | [`ban_sync`] | Spreads bans. |
 //! | [`forecast`] | Tells a client whom an expulsion puts out, and who plays on. |
 //! | [`gate`] | Holds other peers' messages until they have shown theirs. |
 //! | [`gossip`] | Spreads expulsions. |
@@ -21,11 +22,13 @@
 //! `journal/invitations.md` has the alternatives.
 
 mod applicant;
+mod ban_sync;
 mod forecast;
 mod gate;
 mod gossip;
 
 pub(crate) use self::applicant::Applicant;
+pub(crate) use self::ban_sync::{BanSync, offer as offer_bans};
 pub(crate) use self::forecast::Walk;
 pub(crate) use self::gate::{Gate, has_standing, heard, is_trusted, read, shut_out};
 pub(crate) use self::gossip::Gossip;

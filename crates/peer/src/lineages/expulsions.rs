@@ -321,32 +321,10 @@ impl Expulsions {
 
 #[cfg(test)]
 mod tests {
-    use wire::Admission;
-
+    use super::super::family::{Family, identity};
     use super::*;
 
-    struct Family(World);
-
-    fn identity(number: u32) -> Identity {
-        Identity::from_secret(Hash::of(&number.to_le_bytes()).0)
-    }
-
     impl Family {
-        fn new() -> Self {
-            Self(World { admission: Admission::Relaxed, ..World::new([7; 32], 0, 1) }.founded_by(identity(0).id()))
-        }
-
-        /// The founder invites the first, who invites the next. Each peer has made one invite.
-        fn line(&self, peers: &[u32]) -> Lineage {
-            let founder = (0, Lineage::of_founder(&self.0, identity(0).id()).unwrap());
-            let invite = |(maker, lineage): (u32, Lineage), &guest: &u32| {
-                let key = identity(1000 + maker);
-                let grant = lineage.grant(&identity(maker), key.id());
-                (guest, lineage.admit(&self.0, grant, &key, identity(guest).id()).unwrap())
-            };
-            peers.iter().fold(founder, invite).1
-        }
-
         fn expel(&self, by: u32, peers: &[u32]) -> Expulsion {
             self.expel_with(Scope::Named, by, peers)
         }

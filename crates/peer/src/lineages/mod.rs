@@ -1,16 +1,20 @@
-//! What a peer knows of who has been admitted: its own lineage, those that others have shown it, and the expulsions.
+//! What a peer knows of who has been admitted: its own lineage, those that others have shown it, expulsions and bans.
 //!
 //! A lineage is some 200 bytes for each invite between its peer and the founder, so it is no part of the handshake. Most
 //! connections carry one lookup, and a crowd's coordinator answers hundreds at once. A peer shows its lineage just ahead of
 //! the first message that needs it, and again whenever it is asked.
 
+pub(crate) mod bans;
 mod expulsions;
+#[cfg(test)]
+mod family;
 mod tree;
 
 use std::time::Duration;
 
 use wire::{Bytes, Chain, Lineage, Map, PeerId, Time, World, decode};
 
+pub(crate) use self::bans::Bans;
 #[cfg(test)]
 pub(crate) use self::expulsions::StoredExpulsions;
 pub(crate) use self::expulsions::{Expulsions, Scope};
@@ -28,6 +32,7 @@ const WITHHELD: Duration = Duration::from_secs(15);
 pub(crate) struct Lineages {
     pub own: Option<Lineage>,
     pub expulsions: Expulsions,
+    pub bans: Bans,
     others: Map<PeerId, Acquaintance>,
 }
 
@@ -48,7 +53,7 @@ impl Lineages {
     pub fn load(world: &World, me: PeerId, chain: Option<&Bytes>, expulsions: Option<&Bytes>) -> Self {
         let recorded = || decode::<Chain>(chain?).ok()?.verify(world).filter(|own| own.peer() == me);
         let expulsions = Expulsions::load(world, expulsions.and_then(|all| decode(all).ok()).unwrap_or_default());
-        Self { own: Lineage::of_founder(world, me).or_else(recorded), expulsions, others: Map::default() }
+        Self { own: Lineage::of_founder(world, me).or_else(recorded), expulsions, ..Self::default() }
     }
 
     pub fn of(&self, peer: PeerId) -> Option<&Lineage> {
@@ -61,7 +66,16 @@ impl Lineages {
     }
 
     pub fn is_admitted(&self, peer: PeerId) -> bool {
-        self.of(peer).is_some_and(|lineage| self.expulsions.expeller(lineage).is_none())
+        self.of(peer).is_some_and(|lineage| !self.is_out(lineage))
+    }
+
+    /// Expelled or banned. While a ban lasts, the rest of the peer treats the two alike.
+    pub fn is_out(&self, lineage: &Lineage) -> bool {
+        self.expulsions.expeller(lineage).is_some() || self.bans.ban_of(lineage).is_some()
+    }
+
+    pub fn may_anybody_be_out(&self) -> bool {
+        self.expulsions.digest().is_some() || !self.bans.is_empty()
     }
 
     /// False of a peer that has yet to show its lineage, unless it has long been asked to. Or an expelled member could keep
@@ -69,8 +83,7 @@ impl Lineages {
     pub fn is_expelled(&self, peer: PeerId) -> bool {
         let withholds =
             || self.others.get(&peer).and_then(|it| it.asked).is_some_and(|(from, to)| to - from >= WITHHELD);
-        self.expulsions.digest().is_some()
-            && self.of(peer).map_or_else(withholds, |lineage| self.expulsions.expeller(lineage).is_some())
+        self.may_anybody_be_out() && self.of(peer).map_or_else(withholds, |lineage| self.is_out(lineage))
     }
 
     pub fn set_own(&mut self, lineage: Lineage) {

@@ -3,6 +3,7 @@
 
 mod admission;
 mod answer;
+mod bans;
 mod chunk;
 mod comparison;
 mod copies;
@@ -23,6 +24,7 @@ pub(crate) use self::admission::{
     AdmissionTalk, Admittance, Application, Expulsion, ExpulsionId, InviteRequest, MAX_EXPULSION_BYTES, Ticket, Turn,
 };
 pub(crate) use self::answer::{Answer, Greeting, SessionReply};
+pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, Moderators, Ruling};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
@@ -67,6 +69,7 @@ pub(crate) enum Message {
     },
     Admission(AdmissionTalk),
     Copies(CopyTalk),
+    Bans(BanTalk),
     Successor(SuccessorTalk),
     Order(OrderTalk),
 }
@@ -140,6 +143,11 @@ impl Message {
                 Comparison::History(..) | Comparison::Forked => Needs::Fellowship(*cell),
                 Comparison::Later { .. } | Comparison::RollCall { .. } | Comparison::Present { .. } => Needs::Admission,
             },
+            Self::Bans(talk) => match talk {
+                BanTalk::Pages { .. } | BanTalk::Moderators(_) => Needs::Nothing,
+                // A banned peer must be able to learn that its ban has been lifted.
+                BanTalk::Digest(_) | BanTalk::Compare { .. } | BanTalk::Want { .. } => Needs::Lineage,
+            },
             Self::Admission(talk) => match talk {
                 AdmissionTalk::Who | AdmissionTalk::Lineage(..) => Needs::Nothing,
                 AdmissionTalk::Digest(_) | AdmissionTalk::Expulsions { .. } => Needs::Nothing,
@@ -187,7 +195,12 @@ impl Message {
             Self::Request(..) | Self::Seat(_, SeatTalk::PollCandidate { .. }) | Self::Offer(..) | Self::Compare(..) => {
                 None
             }
-            Self::Poll(..) | Self::Friends { .. } | Self::HostName(_) | Self::Providers(_) | Self::Admission(_) => None,
+            Self::Poll(..)
+            | Self::Friends { .. }
+            | Self::HostName(_)
+            | Self::Providers(_)
+            | Self::Admission(_)
+            | Self::Bans(_) => None,
             Self::Copies(_) | Self::Successor(_) | Self::Order(_) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }

@@ -28,7 +28,9 @@ pub(crate) use self::providers::Providers;
 pub(crate) use self::rendezvous::RendezvousPeers;
 pub(crate) use self::slowness::STALL;
 use crate::lineages::Lineages;
-use crate::message::{AdmissionTalk, Answer, CellRequest, ChunkTalk, Footing, Hint, Message, OfferTalk, SeatTalk};
+use crate::message::{
+    AdmissionTalk, Answer, BanTalk, CellRequest, ChunkTalk, Footing, Hint, Message, OfferTalk, SeatTalk,
+};
 use crate::sizes::GROUP_SIZE;
 use crate::{ClientId, Effect, Note, Rare};
 
@@ -362,6 +364,8 @@ fn class_of(message: &Message) -> Class {
         Message::Overlay(_) | Message::HostName(_) | Message::Seat(_, SeatTalk::PollCandidate { .. }) => Class::Lookup,
         // Recruiting is how a coordinator that is overloaded gets relief.
         Message::Seat(..) | Message::Offer(..) => Class::Commit,
+        Message::Bans(BanTalk::Pages { is_news: false, .. }) => Class::Repair,
+        Message::Bans(_) => Class::Lookup,
         Message::Admission(AdmissionTalk::Who) => Class::Event,
         Message::Friends { .. } | Message::Admission(_) | Message::Providers(None) | Message::Deposit { .. } => {
             Class::Lookup

@@ -9,8 +9,8 @@ use std::time::Duration;
 use wire::{Map, PeerId, Time};
 
 use crate::message::{
-    AdmissionTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, PollTalk, RouteTalk, SeatTalk,
-    ThawTalk,
+    AdmissionTalk, BanTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, PollTalk, RouteTalk,
+    SeatTalk, ThawTalk,
 };
 
 /// Enough for a peer that begins every lookup that it may at once.
@@ -41,6 +41,7 @@ impl Allowances {
             Message::Request(_, CellRequest::Thaw(_, ThawTalk::Promise(_) | ThawTalk::Cede(..))) => MAX_PROMISE,
             Message::Admission(AdmissionTalk::Have { .. }) => 2 * MAX_REQUEST,
             Message::Request(..) | Message::Admission(_) => MAX_REQUEST,
+            Message::Bans(_) => 2 * MAX_REQUEST,
             Message::Successor(_) => crate::message::Notice::MAX_LEN,
             _ => link::MAX_MESSAGE,
         };
@@ -112,6 +113,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Admission(AdmissionTalk::Who | AdmissionTalk::Lineage(..) | AdmissionTalk::Digest(_)) => 20,
         Message::Admission(_) | Message::Request(_, CellRequest::Invites(..)) => 100,
         Message::Request(_, CellRequest::Apply(_) | CellRequest::Approach { .. } | CellRequest::Expect { .. }) => 250,
+        Message::Bans(BanTalk::Want { .. }) => 400,
+        Message::Bans(_) => 100,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
         // A look at every cell that it names.

@@ -21,7 +21,7 @@ use crate::friends::Friends;
 use crate::host::Host;
 use crate::inquiries::Inquiries;
 use crate::io::{PEER_SHELF, Unreadable};
-use crate::lineages::Lineages;
+use crate::lineages::{Bans, Lineages};
 use crate::net::{Net, Orders, Providers, RendezvousPeers};
 use crate::player::{ARRIVING, Player};
 use crate::routes::Routes;
@@ -88,6 +88,9 @@ impl Peer {
             signals: Default::default(),
             effects: Vec::new(),
         };
+        net.lineages.bans = Bans::load(&world, own);
+        // They are on the disk already.
+        net.lineages.bans.take_records();
         let habit = record(Record::Habit).and_then(|habit| decode::<Habit>(habit).ok()).unwrap_or_default().next_run();
         net.links.set_latest_rules(game.id().version);
         net.links.set_stay(habit.stay());
@@ -152,6 +155,7 @@ impl Peer {
             gate: Gate::default(),
             greeter: Default::default(),
             gossip: Gossip::default(),
+            ban_sync: Default::default(),
             requests: Requests::load(record(Record::Spared)),
             censuses: Vec::new(),
             listening: addr,
@@ -166,6 +170,7 @@ impl Peer {
             course: Course::Running,
             unsynced: Vec::new(),
         };
+        peer.date_bans();
         peer.mind_own_standing();
         Ok(peer)
     }

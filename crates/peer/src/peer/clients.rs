@@ -114,6 +114,7 @@ impl Peer {
             Request::Expel { tag, maker, invite, guest } => {
                 self.requests.begin(&mut env.net, (client, tag), maker, Task::Expel(invite, guest))
             }
+            Request::Moderate { tag, change } => self.moderate(client, tag, change),
             Request::Forecast { tag, targets } => {
                 let (me, walk) = (env.net.me.id, Walk::new(&env.net.lineages, targets));
                 self.requests.begin(&mut env.net, (client, tag), me, Task::Forecast(Box::new(walk)))

@@ -149,6 +149,7 @@ impl Peer {
                 elsewhere.inspect(|&cell| self.direct_newcomer(from, cell));
             }
             Message::Successor(talk) => self.successors.on_talk(env, host, from, talk),
+            Message::Bans(talk) => self.on_ban_talk(from, talk),
             Message::Admission(talk) => self.on_admission_talk(from, talk),
             Message::Answer(cell, Answer::Queued(ticket)) => self.on_queued(cell, *ticket),
             Message::Answer(cell, Answer::Admission(verdict)) => self.on_verdict(cell, verdict),

@@ -20,7 +20,7 @@ const OPEN: [(&str, &str); 6] = [
     ),
     (
         "signed or hashed",
-        "Admission Digest, Admission Expulsions, Chunk Have, Providers, Order Latest, Order Rank, Successor Notice",
+        "Admission Digest, Admission Expulsions, Bans Pages, Bans Moderators, Chunk Have, Providers, Order Latest, Order Rank, Successor Notice",
     ),
     (
         "only from one whom we asked",
@@ -124,7 +124,10 @@ fn named(list: &str) -> BTreeSet<String> {
 fn no_kind_of_message_gets_through_without_the_standing_or_the_seat_that_it_needs() {
     let (kinds, open) = (every_kind(), OPEN.iter().flat_map(|(_, kinds)| named(kinds)).collect());
     assert_eq!(let_through(&kinds, Sender::NeverAdmitted), open);
-    assert_eq!(&let_through(&kinds, Sender::Expelled) - &open, named("Admission Have, Seat PollCandidate"));
+    assert_eq!(
+        &let_through(&kinds, Sender::Expelled) - &open,
+        named("Admission Have, Bans Compare, Bans Digest, Bans Want, Seat PollCandidate")
+    );
 
     // Everybody is offered every seat in so small a world, and an offer of a player commits nobody to anything.
     let claims: Vec<_> = kinds.into_iter().filter(|(_, message)| message.speaks_for().is_some()).collect();

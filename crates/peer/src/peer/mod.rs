@@ -12,6 +12,7 @@ pub(crate) mod habit;
 pub mod hostile;
 mod invites;
 mod lookups;
+mod moderation;
 mod orders;
 mod outlook;
 mod standing;
@@ -32,7 +33,7 @@ use self::habit::Habit;
 use self::invites::Requests;
 #[cfg(test)]
 pub(crate) use self::invites::Spared;
-use crate::admission::{Applicant, Gate, Gossip};
+use crate::admission::{Applicant, BanSync, Gate, Gossip};
 use crate::discovery::{self, DhtUse, HostNames};
 use crate::disk::Waiter;
 use crate::env::Env;
@@ -65,6 +66,7 @@ pub struct Peer {
     gate: Gate,
     greeter: Greeter,
     gossip: Gossip,
+    ban_sync: BanSync,
     requests: Requests,
     censuses: Vec<orders::ReleaseCensus>,
     listening: SocketAddr,

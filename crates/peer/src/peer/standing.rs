@@ -32,6 +32,7 @@ impl Peer {
                     net.links.set_admitted(from.id, true);
                     self.env.routes.on_admitted(net, from.id);
                 }
+                is_news.then(|| admission::offer_bans(net, &from));
                 is_news.then(|| self.host.on_peer(from.id, false));
                 for (from, message) in self.gate.release(from.id) {
                     if admission::has_standing(&self.env.net, &self.host, from.id, &message) {
@@ -129,6 +130,10 @@ impl Peer {
 
     pub(super) fn mind_own_standing(&mut self) {
         let admission = self.admission();
+        // Its neighbours have dropped it from their tables.
+        if matches!((self.player.admission(), admission), (Admission::Banned { .. }, Admission::Admitted)) {
+            self.env.net.overlay.join(self.env.net.now);
+        }
         self.player.on_admission(&mut self.env, admission);
         self.requests.begin_reviews(&mut self.env.net);
     }
@@ -141,7 +146,10 @@ impl Peer {
     pub fn admission(&self) -> Admission {
         let (net, lineages) = (&self.env.net, &self.env.net.lineages);
         match (&self.applicant, lineages.own.as_ref().map(|own| lineages.expulsions.expeller(own))) {
-            (_, Some(None)) => Admission::Admitted,
+            (_, Some(None)) => match self.lineage().and_then(|own| lineages.bans.ban_of(own)) {
+                Some((ruling, page)) => Admission::Banned { by: page.by, until: ruling.end() },
+                None => Admission::Admitted,
+            },
             (Some(applicant), _) if let Some(by) = applicant.expeller(net) => Admission::Expelled { by },
             (Some(applicant), _) if applicant.rejection.is_none() && !applicant.has_gone_ahead => {
                 Admission::Applying { cell: applicant.cell, queued: applicant.queued() }

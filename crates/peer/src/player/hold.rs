@@ -51,7 +51,7 @@ impl Player {
             (Admission::Applying { cell, queued }, _) => {
                 return Some(Hold { cell, is_overdue: is_overdue && queued.is_none(), ..hold });
             }
-            (Admission::Rejected { .. } | Admission::Expelled { .. }, _) => Some(Cause::NotAdmitted),
+            _ if self.is_turned_away() => Some(Cause::NotAdmitted),
             (_, Place::Out(_, Wait::PlayingElsewhere)) => Some(Cause::PlayingElsewhere),
             (_, Place::Out(_, Wait::TwoHistories)) => Some(Cause::TwoHistories),
             (_, Place::Out(..)) => return None,

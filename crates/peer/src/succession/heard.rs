@@ -71,7 +71,7 @@ impl Heard {
 
     /// Returns whether anything was new.
     fn learn(&mut self, net: &Net, from: Contact, mut notice: Notice) -> bool {
-        let is_member = |founder: &Lineage| net.lineages.expulsions.expeller(founder).is_none();
+        let is_member = |founder: &Lineage| !net.lineages.is_out(founder);
         let Some(founder) = notice.verify(&net.world).filter(is_member) else { return false };
         // A teller who is alone in its world does not know where others see it.
         if notice.contacts.first().is_some_and(|it| it.id == from.id && it.via.is_none()) {

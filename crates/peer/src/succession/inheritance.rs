@@ -12,7 +12,7 @@ use super::heard::{Heard, describe};
 use crate::Key;
 use crate::backup::{MAX_COPIED_CELLS, NewWorld};
 use crate::disk::Record;
-use crate::lineages::{Expulsions, Lineages};
+use crate::lineages::{Bans, Expulsions, Lineages};
 use crate::message::{Inventory, News, Notice};
 
 /// A friend who has missed more successions than this needs an invite.
@@ -129,7 +129,9 @@ impl Inheritance {
             (Record::Lineage, self.lineage.as_ref().map(|own| encode(&own.chain()))),
             (Record::Expulsions, Some(encode(&self.expulsions.stored()))),
         ];
-        unchanged.into_iter().chain(made).filter_map(|(record, value)| Some((record.key(), value?))).collect()
+        let records = unchanged.into_iter().chain(made).filter_map(|(record, value)| Some((record.key(), value?)));
+        let mut bans = Bans::load(&self.world, &self.records);
+        records.chain(bans.take_records()).chain(bans.record_of_moderators()).collect()
     }
 
     /// `first`, and then the others that the records name.

@@ -18,7 +18,7 @@ nonce?: number, } } | { "forget": { friend: PeerId, } };
  */
 export type ActionId = number;
 
-export type Admission = { "state": "admitted" } | { "state": "applying", cell: CellId, queued: Queued | null, } | { "state": "rejected", why: Rejection, } | { "state": "expelled", by: PeerId, };
+export type Admission = { "state": "admitted" } | { "state": "applying", cell: CellId, queued: Queued | null, } | { "state": "rejected", why: Rejection, } | { "state": "expelled", by: PeerId, } | { "state": "banned", by: PeerId, until: number | null, };
 
 /**
  * A sign that a cell's replicas are not all the same.
@@ -52,6 +52,30 @@ export type Audit = { cell: CellId, version: Version, view: View, ledger: Ledger
 outbound: Array<Outbound>, };
 
 export type AvatarFate = "kept" | "empty_handed" | "missing";
+
+export type Ban = {
+/**
+ * The first 16 digits of the key.
+ */
+key: string, by: PeerId,
+/**
+ * In seconds since 1970. Null if it is for good.
+ */
+until: number | null, };
+
+export type BanList = { moderators: Array<PeerId>,
+/**
+ * This player is the founder or a moderator.
+ */
+may_ban: boolean,
+/**
+ * How many keys are banned now.
+ */
+count: number,
+/**
+ * Up to a hundred of them, the latest first.
+ */
+latest: Array<Ban>, };
 
 /**
  * What an island is like, such as `"meadow"`.
@@ -504,6 +528,8 @@ player: PeerId | null, };
  */
 export type Litter = { item: Item, at: Spot, };
 
+export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } };
+
 /**
  * Somewhere that one kind of resource grows, or the haunt of a creature that sheds it.
  */
@@ -632,7 +658,7 @@ through: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick
 /**
  * False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
  */
-is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, } | { "type": "ordered", tag: number, order: number,
+is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, } | { "type": "bans", tag: number, list: BanList, } | { "type": "ordered", tag: number, order: number,
 /**
  * For a person to read. If there are none, no order was needed.
  */
@@ -670,7 +696,7 @@ nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type
 /**
  * A request with this is refused, and gives no word: a world is never rolled back.
  */
-accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "order", tag: number, amendment: Amendment, dry_run: boolean, } | { "type": "tables", tag: number, } | { "type": "releases", tag: number, };
+accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "moderate", tag: number, change: Moderation | null, } | { "type": "order", tag: number, amendment: Amendment, dry_run: boolean, } | { "type": "tables", tag: number, } | { "type": "releases", tag: number, };
 
 export type Restored = "copied" | "outdated" | "contested";
 

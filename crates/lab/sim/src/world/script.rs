@@ -445,6 +445,7 @@ fn tag_of(reply: &Reply) -> Option<Tag> {
         | Reply::Status { tag, .. }
         | Reply::Invitations { tag, .. }
         | Reply::Forecast { tag, .. }
+        | Reply::Bans { tag, .. }
         | Reply::Ordered { tag, .. }
         | Reply::Releases { tag, .. }
         | Reply::Vouched { tag, .. }

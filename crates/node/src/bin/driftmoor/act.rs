@@ -241,10 +241,7 @@ async fn attempt(dir: &Path, verb: Verb) -> Result<Option<Outcome>, Unsent> {
 }
 
 fn ensure_let_in(admission: Admission) -> Result<(), Unsent> {
-    match admission {
-        Admission::Expelled { .. } | Admission::Rejected { .. } => Err(Unsent::TurnedAway(admission)),
-        _ => Ok(()),
-    }
+    if admission.is_turned_away() { Err(Unsent::TurnedAway(admission)) } else { Ok(()) }
 }
 
 async fn carry_out(client: &Client, mut deadline: Instant, verb: Verb) -> Result<Option<Outcome>, Unsent> {

@@ -12,7 +12,7 @@ use crate::cli::Client;
 use anyhow::{Context, Result};
 use diagnosis::{Finding, Gravity, Storage};
 use game::Game;
-use protocol::{Admission, Status};
+use protocol::Status;
 
 use super::reader::{Reader, explain};
 use super::silence::{Silence, lacks_network};
@@ -78,7 +78,7 @@ async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
             // What was measured in company says nothing of a line on which nobody answers.
             findings.extend(silence.is_none().then(|| diagnosis::uplink(&status, reader)));
             findings.push(diagnosis::hosting(&status, profile.invite.is_some(), reader));
-            if let Admission::Rejected { .. } | Admission::Expelled { .. } = status.admission {
+            if status.admission.is_turned_away() {
                 findings.push(Finding::problem("Invited", format!("Not let in: {}.", status.admission)));
             }
             findings.extend(

@@ -30,7 +30,7 @@ impl Ousting {
 
     /// Returns when to look again.
     pub fn tend(&mut self, net: &mut Net, group: &mut Group) -> Time {
-        if net.lineages.expulsions.digest().is_none() {
+        if !net.lineages.may_anybody_be_out() {
             return Time::NEVER;
         }
         self.0.take_if(|spell| spell.epoch != group.epoch() || net.now >= spell.from + IGNORE);

@@ -26,7 +26,7 @@ impl Bequests {
     /// can pass to a key without a lineage. So it counts as theirs until its sender has shown one.
     pub fn admit_snapshot(&mut self, env: &mut Env, from: &Contact, message: &group::Message) -> bool {
         let lineages = &env.net.lineages;
-        let is_theirs = lineages.expulsions.digest().is_some() && !lineages.is_admitted(from.id);
+        let is_theirs = lineages.may_anybody_be_out() && !lineages.is_admitted(from.id);
         message.snapshot().filter(|_| is_theirs).is_none_or(|snapshot| {
             env.net.ask_lineage(from);
             let chunks = room_for(env, &snapshot.checkpoint.chunks.to_vec());

@@ -126,7 +126,7 @@ pub(super) fn ask_lineages(net: &mut Net, group: &Group) {
 /// Removes a member that is expelled or too old, as soon as the others can do without it. Until then its vote counts,
 /// since a group cannot change without its majority.
 pub(super) fn replace_unfit(net: &Net, group: &Group) -> Option<Change> {
-    if net.lineages.expulsions.digest().is_none() && net.orders.latest().is_none() {
+    if !net.lineages.may_anybody_be_out() && net.orders.latest().is_none() {
         return None;
     }
     let is_unfit = |member: &Member| net.is_unfit(member.contact.id);

@@ -1,0 +1,136 @@
+//! Spreads bans. News is pushed to a few peers, who push it on. Whoever lacks more finds that out from a digest, and then
+//! fetches the buckets that differ from one peer, a few a second. In a world without moderation, nothing is sent.
+
+use std::time::Duration;
+
+use wire::{Contact, Time};
+
+use crate::lineages::bans::BUCKETS;
+use crate::message::{BanPage, BanTalk, Message};
+use crate::net::Net;
+
+/// Peers to which a connection is open. One more is drawn from the routing table, so that news leaves the neighbourhood.
+const FANOUT: usize = 3;
+/// Any more are left to comparisons.
+const MAX_PUSHED: usize = 4;
+const COMPARE_EVERY: Duration = Duration::from_secs(5);
+/// So 100,000 bans take about a minute, and 250 kbit/s of what their sender has to spare.
+const BUCKETS_A_ROUND: usize = 2;
+/// In one message. The rest of a fuller bucket comes after the next comparison.
+const MAX_PAGES: usize = 24;
+/// A source that has given nothing new for this long is dropped.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub(crate) struct BanSync {
+    compare_at: Time,
+    unpushed: Vec<BanPage>,
+    are_moderators_unpushed: bool,
+    fetch: Option<Fetch>,
+}
+
+struct Fetch {
+    from: Contact,
+    buckets: Vec<u8>,
+    until: Time,
+}
+
+impl BanSync {
+    /// A round of chores.
+    pub fn tend(&mut self, net: &mut Net) {
+        self.push(net);
+        self.fetch(net);
+        if net.now >= self.compare_at && net.lineages.bans.digest() != 0 {
+            self.compare_at = net.now + COMPARE_EVERY;
+            net.any_warm_acquaintance().inspect(|peer| offer(net, peer));
+        }
+    }
+
+    /// Returns whether who is banned may have changed.
+    pub fn on_talk(&mut self, net: &mut Net, from: Contact, talk: BanTalk) -> bool {
+        let bans = &mut net.lineages.bans;
+        match talk {
+            BanTalk::Digest(theirs) if theirs == bans.digest() || self.fetch.is_some() => {}
+            BanTalk::Digest(_) => compare(net, &from, true),
+            BanTalk::Compare { sums, answer } => {
+                let differing = (0..BUCKETS).zip(sums.into_iter().zip(bans.sums()));
+                let mut buckets = Vec::from_iter(
+                    differing.filter(|&(_, (theirs, ours))| theirs != 0 && theirs != ours).map(|(it, _)| it),
+                );
+                net.rng.shuffle(&mut buckets);
+                answer.then(|| compare(net, &from, false));
+                if self.fetch.is_none() {
+                    self.fetch = Some(Fetch { from, buckets, until: net.now + PATIENCE });
+                    self.fetch(net);
+                }
+            }
+            BanTalk::Want { bucket, have } => {
+                let lacked = bans.bucket(bucket).filter(|(id, _)| !have.contains(id));
+                let pages = lacked.map(|(_, page)| page.clone()).take(MAX_PAGES).collect();
+                net.send(&from, Message::Bans(BanTalk::Pages { pages, is_news: false }));
+            }
+            BanTalk::Pages { pages, is_news } => {
+                let news = bans.merge(&net.world, pages);
+                let has_changed = !news.is_empty();
+                if let Some(fetch) = self.fetch.as_mut().filter(|it| has_changed && it.from.id == from.id) {
+                    fetch.until = net.now + PATIENCE;
+                }
+                self.unpushed.extend(news.into_iter().filter(|_| is_news));
+                self.unpushed.drain(..self.unpushed.len().saturating_sub(MAX_PUSHED));
+                return has_changed;
+            }
+            BanTalk::Moderators(moderators) => {
+                let has_changed = bans.take_moderators(&net.world, moderators);
+                self.are_moderators_unpushed |= has_changed;
+                return has_changed;
+            }
+        }
+        false
+    }
+
+    fn push(&mut self, net: &mut Net) {
+        let is_due = std::mem::take(&mut self.are_moderators_unpushed);
+        let moderators = net.lineages.bans.moderators().filter(|_| is_due).cloned().map(BanTalk::Moderators);
+        let pages = Some(std::mem::take(&mut self.unpushed)).filter(|it| !it.is_empty());
+        let news =
+            Vec::from_iter(moderators.into_iter().chain(pages.map(|pages| BanTalk::Pages { pages, is_news: true })));
+        if news.is_empty() {
+            return;
+        }
+        let far = net.rng.choice(net.overlay.contacts().into_iter().take(net.overlay.len()));
+        for peer in [(); FANOUT].map(|()| net.any_warm_acquaintance()).into_iter().flatten().chain(far) {
+            news.iter().for_each(|talk| net.send(&peer, Message::Bans(talk.clone())));
+        }
+    }
+
+    fn fetch(&mut self, net: &mut Net) {
+        self.fetch.take_if(|it| it.buckets.is_empty() || net.now >= it.until);
+        let Some(Fetch { from, buckets, .. }) = &mut self.fetch else { return };
+        for bucket in std::iter::from_fn(|| buckets.pop()).take(BUCKETS_A_ROUND) {
+            let have = net.lineages.bans.bucket(bucket).map(|(id, _)| id).collect();
+            net.send(from, Message::Bans(BanTalk::Want { bucket, have }));
+        }
+    }
+}
+
+/// Lets `peer` see whether it knows what we know. One that is banned is told of that at once.
+pub(crate) fn offer(net: &mut Net, peer: &Contact) {
+    let (bans, digest) = (&net.lineages.bans, net.lineages.bans.digest());
+    if let Some(page) = net.lineage(peer.id).and_then(|it| bans.ban_of(it)).map(|(_, page)| page.clone()) {
+        show_moderators(net, peer);
+        net.send(peer, Message::Bans(BanTalk::Pages { pages: vec![page], is_news: true }));
+    } else if digest != 0 {
+        net.send(peer, Message::Bans(BanTalk::Digest(digest)));
+    }
+}
+
+fn compare(net: &mut Net, with: &Contact, answer: bool) {
+    show_moderators(net, with);
+    net.send(with, Message::Bans(BanTalk::Compare { sums: net.lineages.bans.sums(), answer }));
+}
+
+fn show_moderators(net: &mut Net, to: &Contact) {
+    if let Some(moderators) = net.lineages.bans.moderators().cloned() {
+        net.send(to, Message::Bans(BanTalk::Moderators(moderators)));
+    }
+}

@@ -1,0 +1,305 @@
+//! The keys that the founder and its moderators have banned. Unlike an expulsion, a ban leaves its invite open, and can end.
+//!
+//! Every peer keeps them all, so each must be cheap: 18 bytes, and one signature for a page of 64. A signer copies its last
+//! page into the next until that is full. A page is kept for as long as it is its signer's latest word on some key. So any
+//! two peers can merge theirs in any order, and a signer that has lost its disk can undo nothing by accident.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use wire::{Bytes, Hash, Identity, Lineage, Map, PeerId, World, decode, encode};
+
+use crate::Key;
+use crate::io::PEER_SHELF;
+use crate::message::{BanPage, KeyPrefix, Moderators, Ruling};
+
+/// A full page fits one datagram.
+const PAGE: usize = 64;
+/// Of one signer: a quarter of a million keys, in under 5 MB.
+const MAX_PAGES: usize = 4096;
+pub(crate) const MAX_MODERATORS: usize = 32;
+/// Pages are compared and stored by buckets. With 100,000 bans, one has a dozen.
+pub(crate) const BUCKETS: u8 = 128;
+/// On the peer's own shelf, far beyond its other records. The moderators come after the last bucket.
+const FIRST_SLOT: u64 = 1024;
+const SIGNED_PAGE: &str = "driftmoor bans";
+const SIGNED_MODERATORS: &str = "driftmoor moderators";
+
+#[derive(Default)]
+pub(crate) struct Bans {
+    /// By this peer's clock, in seconds since 1970.
+    pub date: u32,
+    moderators: Option<Moderators>,
+    /// By bucket and id, each with the number of its rulings that count.
+    pages: BTreeMap<(u8, u64), (BanPage, u32)>,
+    /// Each signer's latest on each key, with its page's serial and id.
+    rulings: BTreeMap<(KeyPrefix, KeyPrefix), (Ruling, u32, u64)>,
+    pages_by: Map<PeerId, usize>,
+    /// A bit for each bucket that has changed since it was stored.
+    unstored: u128,
+}
+
+pub(crate) fn prefix(key: PeerId) -> KeyPrefix {
+    key.0.as_chunks().0[0]
+}
+
+fn place(id: u64) -> (u8, u64) {
+    (id as u8 % BUCKETS, id)
+}
+
+fn record_key(bucket: u8) -> Key {
+    Key { shelf: PEER_SHELF, slot: FIRST_SLOT + u64::from(bucket) }
+}
+
+/// It names the tree of invites and not the world, so that bans hold in a successor as lineages do.
+fn signed_form(world: &World, founder: PeerId, contents: impl Serialize) -> Option<Bytes> {
+    Some(encode(&(Lineage::of_founder(world, founder)?.root(), contents)))
+}
+
+impl Bans {
+    pub fn is_record(key: Key) -> bool {
+        (record_key(0)..=record_key(BUCKETS)).contains(&key)
+    }
+
+    pub fn load(world: &World, records: &[(Key, Bytes)]) -> Self {
+        let ours = records.iter().filter(|(key, _)| Self::is_record(*key));
+        let (moderators, buckets): (Vec<_>, Vec<_>) = ours.partition(|(key, _)| *key == record_key(BUCKETS));
+        let mut bans = Self::default();
+        moderators.iter().filter_map(|(_, it)| decode(it).ok()).for_each(|it| _ = bans.take_moderators(world, it));
+        buckets.iter().filter_map(|(_, it)| decode(it).ok()).for_each(|pages| _ = bans.merge(world, pages));
+        bans
+    }
+
+    /// The buckets that have changed since the last call.
+    pub fn take_records(&mut self) -> Vec<(Key, Bytes)> {
+        let unstored = std::mem::take(&mut self.unstored);
+        let record = |bucket| (record_key(bucket), encode(&Vec::from_iter(self.bucket(bucket).map(|(_, page)| page))));
+        (0..BUCKETS).filter(|bucket| unstored >> bucket & 1 == 1).map(record).collect()
+    }
+
+    pub fn record_of_moderators(&self) -> Option<(Key, Bytes)> {
+        self.moderators.as_ref().map(|it| (record_key(BUCKETS), encode(it)))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
+    pub fn moderators(&self) -> Option<&Moderators> {
+        self.moderators.as_ref()
+    }
+
+    /// The founder, if `signer` may ban in its name.
+    pub fn authority_of(&self, world: &World, signer: PeerId) -> Option<PeerId> {
+        self.appointer_of(signer).or_else(|| world.is_founder(signer).then_some(signer))
+    }
+
+    fn appointer_of(&self, peer: PeerId) -> Option<PeerId> {
+        self.moderators.as_ref().filter(|it| it.keys.contains(&peer)).map(|it| it.founder)
+    }
+
+    /// The longest ban of this peer or of anybody above it, with its signer. None passes a moderator, or touches the founder.
+    pub fn ban_of(&self, lineage: &Lineage) -> Option<(Ruling, &BanPage)> {
+        (!self.is_empty()).then_some(())?;
+        let founder = lineage.founder().peer();
+        let keys = lineage.ancestry().map(Lineage::peer);
+        let keys = keys.take_while(|&key| key != founder && self.appointer_of(key).is_none());
+        let rulings = keys.filter_map(|key| self.ruling_on(prefix(key)));
+        rulings.filter(|(it, _)| self.date < it.until).max_by_key(|(it, _)| it.until)
+    }
+
+    pub fn ruling_on(&self, key: KeyPrefix) -> Option<(Ruling, &BanPage)> {
+        let &(ruling, _, id) = self.rulings.range((key, [0; 8])..=(key, [255; 8])).map(|(_, it)| it).max()?;
+        Some((ruling, &self.pages[&place(id)].0))
+    }
+
+    /// The ruling that holds on each key, with its signer.
+    pub fn all(&self) -> impl Iterator<Item = (KeyPrefix, Ruling, PeerId)> {
+        self.rulings.keys().filter_map(|&(key, signer)| {
+            let (ruling, page) = self.ruling_on(key).filter(|(_, page)| prefix(page.by) == signer)?;
+            Some((key, ruling, page.by))
+        })
+    }
+
+    pub fn bucket(&self, bucket: u8) -> impl Iterator<Item = (u64, &BanPage)> {
+        self.pages.range((bucket, 0)..=(bucket, u64::MAX)).map(|(&(_, id), (page, _))| (id, page))
+    }
+
+    /// Zero for an empty bucket.
+    pub fn sums(&self) -> Vec<u32> {
+        (0..BUCKETS).map(|bucket| self.bucket(bucket).fold(0, |sum, (id, _)| sum ^ (id >> 32) as u32)).collect()
+    }
+
+    /// The same at any two peers that know the same. Zero in a world without moderation.
+    pub fn digest(&self) -> u64 {
+        let moderators = self.moderators.as_ref().map_or(0, |it| Hash::of(&encode(&it.signature)).short());
+        self.pages.keys().fold(moderators, |digest, (_, id)| digest ^ id)
+    }
+
+    /// Returns those that are new. It stops at a forgery, so a sender's signatures are checked in vain only once.
+    pub fn merge(&mut self, world: &World, pages: Vec<BanPage>) -> Vec<BanPage> {
+        let mut news = Vec::new();
+        for page in pages {
+            let id = Hash::of(&encode(&page)).short();
+            let has_room = page.rulings.len() <= PAGE && self.pages_by.get(&page.by).is_none_or(|&it| it <= MAX_PAGES);
+            let is_wanted = has_room && !self.pages.contains_key(&place(id));
+            let Some(founder) = self.authority_of(world, page.by).filter(|_| is_wanted) else { continue };
+            let text = signed_form(world, founder, (page.serial, &page.rulings));
+            if !text.is_some_and(|text| page.by.signed(SIGNED_PAGE, &text, &page.signature)) {
+                break;
+            }
+            news.extend(self.insert(id, page.clone()).then_some(page));
+        }
+        news
+    }
+
+    fn insert(&mut self, id: u64, page: BanPage) -> bool {
+        let mut counting = 0;
+        for (key, ruling) in BTreeMap::from_iter(page.rulings.iter().copied()) {
+            let (subject, new) = ((key, prefix(page.by)), (ruling, page.serial, id));
+            if self.rulings.get(&subject).is_none_or(|known| *known < new) {
+                counting += 1;
+                self.rulings.insert(subject, new).inspect(|&(.., earlier)| self.discount(earlier));
+            }
+        }
+        if counting > 0 {
+            *self.pages_by.entry(page.by).or_default() += 1;
+            self.unstored |= 1 << place(id).0;
+            self.pages.insert(place(id), (page, counting));
+        }
+        counting > 0
+    }
+
+    /// One ruling of this page no longer counts.
+    fn discount(&mut self, id: u64) {
+        let (page, counting) = self.pages.get_mut(&place(id)).expect("a ruling keeps its page");
+        *counting -= 1;
+        if *counting == 0 {
+            self.pages_by.entry(page.by).and_modify(|pages| *pages -= 1);
+            self.unstored |= 1 << place(id).0;
+            self.pages.remove(&place(id));
+        }
+    }
+
+    /// Returns whether they are new. All that anybody else has signed, but for the founder, goes.
+    pub fn take_moderators(&mut self, world: &World, new: Moderators) -> bool {
+        let Moderators { date, ref keys, founder, signature } = new;
+        let is_later = self.moderators.as_ref().is_none_or(|known| (known.date, &known.keys) < (date, keys));
+        let is_signed = |text: Bytes| founder.signed(SIGNED_MODERATORS, &text, &signature);
+        if !is_later || keys.len() > MAX_MODERATORS || !signed_form(world, founder, (date, keys)).is_some_and(is_signed)
+        {
+            return false;
+        }
+        let signers = Vec::from_iter(keys.iter().copied().chain([founder]).map(prefix));
+        let void = Vec::from_iter(self.rulings.extract_if(.., |(_, signer), _| !signers.contains(signer)));
+        void.into_iter().for_each(|(_, (.., id))| self.discount(id));
+        self.moderators = Some(new);
+        true
+    }
+
+    /// `None` unless that is the founder.
+    pub fn sign_moderators(&self, world: &World, founder: &Identity, keys: Vec<PeerId>) -> Option<Moderators> {
+        let date = self.date.max(self.moderators.as_ref().map_or(0, |it| it.date.saturating_add(1)));
+        let signature = founder.sign(SIGNED_MODERATORS, &signed_form(world, founder.id(), (date, &keys))?);
+        Some(Moderators { date, keys, founder: founder.id(), signature })
+    }
+
+    /// A ruling that outranks those on the key so far.
+    pub fn next_ruling(&self, key: KeyPrefix, until: u32) -> (KeyPrefix, Ruling) {
+        let date = self.date.max(self.ruling_on(key).map_or(0, |(it, _)| it.date.saturating_add(1)));
+        (key, Ruling { date, until })
+    }
+
+    /// Pages that have yet to be merged. `None` if `signer` may not ban, or has no room for so many.
+    pub fn sign(&self, world: &World, signer: &Identity, rulings: Vec<(KeyPrefix, Ruling)>) -> Option<Vec<BanPage>> {
+        let (by, founder) = (signer.id(), self.authority_of(world, signer.id())?);
+        let own = || self.pages.values().map(|(page, _)| page).filter(|page| page.by == by);
+        let serial = own().map(|page| page.serial.saturating_add(1)).max().unwrap_or(0);
+        let unfinished = own().filter(|page| page.rulings.len() < PAGE).flat_map(|page| &page.rulings);
+        let copied = unfinished.map(|&(key, _)| (key, self.rulings[&(key, prefix(by))].0));
+        let all = Vec::from_iter(BTreeMap::from_iter(copied.chain(rulings)));
+        (own().count() + all.len().div_ceil(PAGE) <= MAX_PAGES).then_some(())?;
+        let page = |rulings: &[_]| {
+            let signature = signer.sign(SIGNED_PAGE, &signed_form(world, founder, (serial, rulings))?);
+            Some(BanPage { serial, rulings: rulings.to_vec(), by, signature })
+        };
+        all.chunks(PAGE).map(page).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::family::{Family, identity};
+    use super::*;
+
+    impl Bans {
+        fn rule(&mut self, family: &Family, by: u32, key: u32, until: u32) -> Vec<BanPage> {
+            let ruling = self.next_ruling(prefix(identity(key).id()), until);
+            self.merge(&family.0, self.sign(&family.0, &identity(by), vec![ruling]).unwrap())
+        }
+
+        fn appoint(&mut self, family: &Family, keys: &[u32]) -> Moderators {
+            let keys = keys.iter().map(|&it| identity(it).id()).collect();
+            let moderators = self.sign_moderators(&family.0, &identity(0), keys).unwrap();
+            assert!(self.take_moderators(&family.0, moderators.clone()));
+            moderators
+        }
+    }
+
+    #[test]
+    fn a_ban_takes_a_key_wherever_it_is_and_all_below_it_until_it_ends() {
+        let (family, mut bans) = (Family::new(), Bans::default());
+        bans.appoint(&family, &[7]);
+        [2, 0, 7].into_iter().for_each(|key| _ = bans.rule(&family, 7, key, 100));
+        let lines: [&[u32]; 7] = [&[1, 2], &[5, 2], &[1, 2, 3], &[1], &[1, 4], &[], &[2, 7, 8]];
+        let banned = |bans: &Bans| lines.map(|it| bans.ban_of(&family.line(it)).is_some());
+        assert_eq!(banned(&bans), [true, true, true, false, false, false, false]);
+        bans.date = 100;
+        assert_eq!(banned(&bans), [false; 7]);
+    }
+
+    #[test]
+    fn only_the_founder_and_its_present_moderators_are_heeded() {
+        let (family, mut bans) = (Family::new(), Bans::default());
+        let appointment = bans.appoint(&family, &[7]);
+        let page = bans.rule(&family, 7, 2, u32::MAX).remove(0);
+        bans.appoint(&family, &[]);
+        let (forged, redated) =
+            (BanPage { by: identity(0).id(), ..page.clone() }, Moderators { date: 9, ..appointment.clone() });
+        assert!([appointment, redated].into_iter().all(|it| !bans.take_moderators(&family.0, it)));
+        assert!(bans.merge(&family.0, vec![page, forged]).is_empty() && bans.is_empty());
+        assert!(bans.sign_moderators(&family.0, &identity(7), Vec::new()).is_none());
+    }
+
+    #[test]
+    fn pages_come_to_the_same_in_any_order_even_those_of_a_signer_who_has_lost_its_disk() {
+        let (family, mut first, mut emptied) = (Family::new(), Bans::default(), Bans::default());
+        let (moderators, mut rng) = (first.appoint(&family, &[7]), wire::Rng::with_seed(1));
+        let mut rule = |_| first.rule(&family, 7 * rng.u32(..2), rng.u32(10..150), rng.u32(..2) * u32::MAX);
+        let mut pages = Vec::from_iter((0..300).flat_map(&mut rule).chain(emptied.rule(&family, 0, 2, u32::MAX)));
+        let expected = BTreeMap::from_iter(first.all().chain(emptied.all()).map(|(key, ruling, _)| (key, ruling)));
+        let digests = [(); 3].map(|()| {
+            let mut bans = Bans::default();
+            bans.take_moderators(&family.0, moderators.clone());
+            rng.shuffle(&mut pages);
+            bans.merge(&family.0, pages.clone());
+            assert_eq!(BTreeMap::from_iter(bans.all().map(|(key, ruling, _)| (key, ruling))), expected);
+            assert!(bans.pages.len() < 10);
+            bans.digest()
+        });
+        assert_eq!(digests, [digests[0]; 3]);
+    }
+
+    #[test]
+    fn a_hundred_thousand_are_stored_in_two_megabytes_and_one_more_rewrites_little() {
+        let (family, mut bans) = (Family::new(), Bans { date: 1_800_000_000, ..Bans::default() });
+        let rulings = (0..100_000u64).map(|key| bans.next_ruling(key.to_be_bytes(), u32::MAX)).collect();
+        bans.merge(&family.0, bans.sign(&family.0, &identity(0), rulings).unwrap());
+        let bytes = |records: &[(Key, Bytes)]| records.iter().map(|(_, it)| it.len()).sum::<usize>();
+        let records = bans.take_records();
+        assert!(bytes(&records) < 2 << 20);
+        assert_eq!(Bans::load(&family.0, &records).all().count(), 100_000);
+        bans.rule(&family, 0, 2, u32::MAX);
+        assert!(bytes(&bans.take_records()) < 64 << 10);
+    }
+}
