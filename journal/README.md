@@ -21,6 +21,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Disks that take seconds to sync](slow-disks.md)
 - [Duties follow the line](duties.md)
 - [Beside etcd](etcd.md)
+- [Failover and handover: a named standby](failover.md)
 - [Finding a world whose addresses have all changed](finding-a-world.md)
 - [Forwarders that lie on the way](forwarders.md)
 - [Fuzzing](fuzzing.md)

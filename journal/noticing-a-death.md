@@ -85,6 +85,8 @@ Each is one run of 200 or 250 peers. Suspicion saves a third of a second, and co
 follower can tell that from death any sooner. `households` has a thousand sags and allows 20 needless elections, so the verdict stays. The queues came from bandwidth probes, from cells just taken
 over and from our own pauses to drain, so no one fix would remove them. The players of those cells gained nothing that we could measure: `seen_ms.p99` was 313 to 326, against 286.
 
+[failover.md](failover.md) goes on from here.
+
 ## What is left
 
 - No false Down in these runs is not none. Before that last fix, 4 of 100 runs with six overflowing routers had one. One

@@ -14,7 +14,7 @@ use crate::handover::Handover;
 use crate::log::Tip;
 use crate::message::Body;
 use crate::replication::Reign;
-use crate::{Configuration, Group, Liveness, Member, Notable, Output, Standing};
+use crate::{Configuration, Group, Liveness, Member, Message, Notable, Output, Standing};
 
 /// Between one voter's turn and the next: long enough for a pre-vote and a real vote to reach the next in line.
 const TURN: Duration = Duration::from_millis(250);
@@ -32,6 +32,12 @@ pub(crate) struct Candidacy {
     adrift: Option<Adrift>,
     /// The last that this member was told of.
     pub handover: Option<Handover>,
+    /// The epoch whose coordinator has named this member its standby.
+    pub standby_in: Option<Epoch>,
+    /// The coordinator that it has given up on as the standby, until it follows one again or stands a second time.
+    pub given_up: Option<MemberId>,
+    /// A pre-vote that came while the coordinator still seemed well, and until when its candidate waits.
+    put_off: Option<Box<(Message, Time)>>,
 }
 
 struct Adrift {
@@ -121,6 +127,7 @@ impl Group {
             self.node.forget_commit_index(member);
             self.node.reopen_window(member);
             self.heartbeat(member);
+            self.remind_standby(member);
         } else if self.node.leader() == Some(member) || self.owes_notice_to_successor() {
             self.tell(member, Body::ProbeCoordinator { committed: self.committed() });
         } else if let Phase::Unconfirmed(confirmation) = &mut self.phase {
@@ -148,7 +155,7 @@ impl Group {
             Phase::Coordinating(reign) if !leading => {
                 self.outputs.push(Output::SteppedDown);
                 let handover = reign.resigns_at.map(|_| Handover::of(reign.epoch));
-                self.phase = Phase::Member(Candidacy { adrift: None, handover });
+                self.phase = Phase::Member(Candidacy { handover, ..Candidacy::default() });
                 // Whoever deposed us is probably about to win.
                 self.give_way(now);
             }
@@ -160,7 +167,9 @@ impl Group {
         if self.coordinator().is_none_or(|coordinator| peers.standing(coordinator.id) == Standing::Down) {
             self.node.set_leader(None);
         }
-        self.take_over(now);
+        self.reconsider_pre_vote(now, peers);
+        self.take_over(now, peers);
+        let epoch = self.epoch();
         let has_abdicated = self.has_abdicated();
         let following = self.node.leader().is_some() && !has_abdicated;
         let in_reach = !following && self.can_stand(peers);
@@ -173,6 +182,8 @@ impl Group {
         let Phase::Member(candidacy) = &mut self.phase else { return };
         if following {
             candidacy.adrift = None;
+            candidacy.standby_in.take_if(|named_in| *named_in != epoch);
+            (candidacy.handover, candidacy.given_up) = (None, None);
             return;
         }
 
@@ -211,6 +222,7 @@ impl Group {
             (adrift.attempts, adrift.steps) = (adrift.attempts + 1, CAMPAIGN_STEPS);
             adrift.next = now + patience + patience * self.rng.u32(..100) / 100;
             let attempts = adrift.attempts;
+            candidacy.given_up.take_if(|_| attempts > 1);
             self.choose_electorate(attempts, peers);
             self.node.campaign();
         }
@@ -250,6 +262,9 @@ impl Group {
     }
 
     fn place_in_line(&self, peers: &impl Liveness) -> u32 {
+        if self.is_standby() && !self.had_better_wait(peers) {
+            return 0;
+        }
         let order = |it: &Member| {
             (peers.standing(it.contact.id) != Standing::Up, peers.cost(it.contact.id, self.config()), it.id)
         };
@@ -304,6 +319,28 @@ impl Group {
         self.outputs.push(Output::Doubt(sitting));
         self.probe_coordinator();
         true
+    }
+
+    pub(crate) fn put_off_pre_vote(&mut self, now: Time, request: Message) {
+        if let Phase::Member(candidacy) = &mut self.phase {
+            candidacy.put_off = Some(Box::new((request, now + CAMPAIGN)));
+        }
+    }
+
+    /// The first candidate is ahead of most voters in missing the coordinator. They answer it once they have missed it too.
+    fn reconsider_pre_vote(&mut self, now: Time, peers: &impl Liveness) {
+        let Phase::Member(Candidacy { put_off: Some(put_off), .. }) = &self.phase else { return };
+        let is_awaited = now < put_off.1;
+        if is_awaited
+            && !self.has_abdicated()
+            && self.coordinator().is_some_and(|sitting| peers.standing(sitting.id) == Standing::Up)
+        {
+            return;
+        }
+        let Phase::Member(candidacy) = &mut self.phase else { return };
+        if let Some(put_off) = candidacy.put_off.take().filter(|_| is_awaited && !self.is_suspended) {
+            self.step_raft(now, put_off.0);
+        }
     }
 
     pub(crate) fn on_probe(&mut self, from: MemberId) {

@@ -21,6 +21,10 @@ use crate::{
     Verdict,
 };
 
+/// A new coordinator sends so many entries without waiting to learn where each member's log ends, which would take a round trip.
+/// Each goes with all those before it.
+const EAGER_ENTRIES: u64 = 6;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     Coordinator,
@@ -189,6 +193,7 @@ impl Group {
             return self.outbox.extend(message.bounce(false).map(|vacant| (sender, vacant)));
         }
         self.has_untold_successor &= message.config < self.config().index || !self.config().has_only(message.from);
+        self.withdraw_if_mistaken(peers);
         self.note_repute(&message);
         self.note_excuse(now, &message);
         self.note_summons(now, &message);
@@ -229,8 +234,14 @@ impl Group {
             Body::Unfilled => self.on_unfilled(now, from),
             Body::Install(snapshot) => self.on_install(from, message.epoch, *snapshot),
             Body::RequestVote { pre_vote: true, tip, .. }
-                if self.turns_down_pre_vote(from, message.epoch, tip, peers) => {}
-            Body::HandOver { successor, last, .. } => self.on_handover(from, message.epoch, successor, last),
+                if self.turns_down_pre_vote(from, message.epoch, tip, peers) =>
+            {
+                self.put_off_pre_vote(now, message)
+            }
+            Body::Standby(is_named) => self.on_standby(from, message.epoch, is_named),
+            Body::HandOver { successor, last, is_repeat, .. } => {
+                self.on_handover(from, message.epoch, successor, last, is_repeat)
+            }
             _ => self.step_raft(now, message),
         }
     }
@@ -271,6 +282,9 @@ impl Group {
 
     /// Appends `data`. It is committed at the returned index unless this member's epoch ends first.
     pub fn propose(&mut self, data: Bytes) -> Option<Index> {
+        if self.is_open() && !self.is_established() && self.backlog() <= EAGER_ENTRIES {
+            self.node.resume_probes();
+        }
         (self.is_open() && self.node.propose(data)).then(|| self.tip().index)
     }
 
@@ -474,7 +488,7 @@ impl Group {
         is_stranger && message.is_sound() && self.relation_to(message) == Relation::Forked
     }
 
-    fn step_raft(&mut self, now: Time, message: Message) {
+    pub(crate) fn step_raft(&mut self, now: Time, message: Message) {
         let (from, last) = (message.from, self.tip().index);
         match &message.body {
             // Raft would panic on these, which no member in good order sends.

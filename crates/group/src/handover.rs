@@ -7,19 +7,29 @@
 //! - The other voters treat the coordinator as gone, and stand in their turns if the successor does not.
 //! - The coordinator goes on replicating until it is deposed. If that is long in coming, it resigns.
 //!
-//! So it is enough that the message reaches some of the voters, and it cannot come too late.
+//! A voter that hears of it first by a repeat tells all the others. So it is enough that one copy arrives, and none can come too late.
 
 use std::time::Duration;
 
 use wire::{Epoch, Index, MemberId, Time};
 
-use crate::Group;
 use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;
+use crate::{Group, Liveness};
 
 /// Time for the successor to stand. After it the coordinator resigns, and may stand again like any other voter.
 const PATIENCE: Duration = Duration::from_millis(600);
+/// A full router drops nearly all of a burst, but often has room for one small packet. So a coordinator behind a queue repeats
+/// its order about this often, to one voter at a time.
+const ORDER_AGAIN: Duration = Duration::from_millis(25);
+
+/// A coordinator's own handover.
+pub(crate) struct Order {
+    successor: MemberId,
+    /// `None` until the voters have been told.
+    repeat_at: Option<Time>,
+}
 
 /// A handover, as a voter has been told of it.
 #[derive(Clone, Copy)]
@@ -38,40 +48,85 @@ impl Handover {
 impl Group {
     /// Gives up coordinating, in favour of `successor`. No proposal is taken from now on.
     pub fn hand_over(&mut self, now: Time, successor: MemberId) {
+        self.name_standby(now, successor);
         let Phase::Coordinating(reign) = &mut self.phase else { return };
         if reign.resigns_at.is_some() {
             return;
         }
-        (reign.resigns_at, reign.untold) = (Some(now + PATIENCE), Some(successor));
+        (reign.resigns_at, reign.order) = (Some(now + PATIENCE), Some(Order { successor, repeat_at: None }));
         self.node.set_successor(Some(successor));
         self.stop_batching();
-        self.tell_of_handover();
+        self.tell_of_handover(now, Duration::ZERO);
     }
 
     /// Not while a change may yet have to be undone: a successor that stood in vain would depose the only one who can do
-    /// that. Of two voters, the successor is all that the group needs.
-    pub(crate) fn tell_of_handover(&mut self) {
+    /// that. Of two voters, the successor is all that the group needs. Returns when to repeat the order.
+    pub(crate) fn tell_of_handover(&mut self, now: Time, queue: Duration) -> Time {
         let must_wait = self.may_have_to_undo() && self.config().voters().count() > 2;
-        let Phase::Coordinating(reign) = &mut self.phase else { return };
-        let Some(successor) = reign.untold.take_if(|_| !must_wait) else { return };
-        let order = Body::HandOver { successor, last: self.tip().index, committed: self.committed() };
-        let voters: Vec<_> = self.config().voters().map(|voter| voter.id).filter(|&id| id != self.me).collect();
+        let Phase::Coordinating(reign) = &mut self.phase else { return Time::NEVER };
+        let Some(order) = reign.order.as_mut().filter(|_| !must_wait) else { return Time::NEVER };
+        if let Some(due) = order.repeat_at.filter(|&due| now < due) {
+            return due;
+        }
+        let gap = ORDER_AGAIN * self.rng.u32(50..150) / 100 + queue;
+        let again = if reign.is_delayed { now + gap } else { Time::NEVER };
+        let (successor, is_repeat) = (order.successor, order.repeat_at.replace(again).is_some());
+        reign.wake = reign.wake.min(again);
+        self.send_order(successor, self.tip().index, is_repeat);
+        again
+    }
+
+    fn send_order(&mut self, successor: MemberId, last: Index, is_repeat: bool) {
+        let order = Body::HandOver { successor, last, committed: self.committed(), is_repeat };
+        let mut voters: Vec<_> = self.config().voters().map(|voter| voter.id).filter(|&id| id != self.me).collect();
+        voters.sort_by_key(|&voter| voter != successor);
+        if is_repeat {
+            voters = self.rng.choose_multiple(voters, 1);
+        }
         voters.into_iter().for_each(|voter| self.tell_at_once(voter, order.clone()));
+    }
+
+    /// Whether the others have committed an entry that waits for this member's own disk.
+    pub fn waits_for_own_disk(&self) -> bool {
+        self.node.commit_index() > self.applied()
     }
 
     pub fn is_handing_over(&self) -> bool {
         self.reign().is_some_and(|reign| reign.resigns_at.is_some())
     }
 
-    pub(crate) fn on_handover(&mut self, from: MemberId, epoch: Epoch, successor: MemberId, last: Index) {
-        // The order may overtake the first entry of one whom we have elected.
-        let is_current = epoch == self.epoch() && self.node.leader().or(self.vote()) == Some(from);
+    /// Whether a handover has begun, and its successor has yet to be heard as the coordinator.
+    pub fn is_changing_hands(&self) -> bool {
+        let Phase::Member(candidacy) = &self.phase else { return self.is_handing_over() };
+        let is_electing = |handover: Handover| handover.epoch.next() == self.epoch() && self.node.leader().is_none();
+        self.has_abdicated() && self.node.leader().is_some() || candidacy.handover.is_some_and(is_electing)
+    }
+
+    /// A word may overtake the first entry of one whom we have elected.
+    pub(crate) fn is_led_by(&self, member: MemberId, epoch: Epoch) -> bool {
+        epoch == self.epoch() && self.node.leader().or(self.vote()) == Some(member)
+    }
+
+    /// Any voter's word for the order will do, for it could as well depose the coordinator by standing itself.
+    pub(crate) fn on_handover(
+        &mut self,
+        from: MemberId,
+        epoch: Epoch,
+        successor: MemberId,
+        last: Index,
+        is_repeat: bool,
+    ) {
+        let is_current =
+            epoch == self.epoch() && self.config().get(from).is_some_and(|it| it.voter) || self.is_led_by(from, epoch);
         let is_ours = successor == self.me;
         if let Phase::Member(candidacy) = &mut self.phase
             && is_current
             && candidacy.handover.is_none_or(|known| known.epoch != epoch)
         {
             candidacy.handover = Some(Handover { epoch, last: is_ours.then_some(last) });
+            if is_repeat {
+                self.send_order(successor, last, false);
+            }
         }
     }
 
@@ -84,11 +139,16 @@ impl Group {
     }
 
     /// Stands, if this voter is the successor and is ready to.
-    pub(crate) fn take_over(&mut self, now: Time) {
+    pub(crate) fn take_over(&mut self, now: Time, peers: &impl Liveness) {
         let Phase::Member(candidacy) = &self.phase else { return };
         let Some(Handover { epoch, last: Some(last) }) = candidacy.handover else { return };
         let has_last = self.node.has_entry(Tip { epoch, index: last });
-        if epoch != self.epoch() || !has_last || !self.node.is_follower() || self.is_suspended {
+        if epoch != self.epoch()
+            || !has_last
+            || !self.node.is_follower()
+            || self.is_suspended
+            || self.had_better_wait(peers)
+        {
             return;
         }
         // A sole voter wins at once, and Raft insists that a winner's log is on disk.

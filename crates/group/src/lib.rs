@@ -49,6 +49,7 @@ mod renunciation;
 mod repeats;
 mod replication;
 mod restart;
+mod standby;
 mod succession;
 mod thrift;
 
@@ -80,6 +81,14 @@ pub trait Liveness {
     /// How much longer than on ordinary lines and disks it takes to have it write something and say so.
     fn slowness(&self, _peer: PeerId) -> std::time::Duration {
         std::time::Duration::ZERO
+    }
+    /// Whether it is suspect, and not known to have answered anybody since.
+    fn is_silent(&self, peer: PeerId) -> bool {
+        self.standing(peer) == Standing::Doubtful
+    }
+    /// Whether its line has a long queue.
+    fn is_delayed(&self, _peer: PeerId) -> bool {
+        false
     }
     /// How long an entry sent now would wait for this peer's own uplink.
     fn queue(&self) -> std::time::Duration {

@@ -62,6 +62,8 @@ pub(crate) enum Body {
         successor: MemberId,
         last: Index,
         committed: Tip,
+        /// The first copies may all have been lost, so whoever hears of it by this one passes it on.
+        is_repeat: bool,
     },
     /// Do you coordinate? Answered by a heartbeat or by `NotCoordinating`.
     ProbeCoordinator {
@@ -118,6 +120,9 @@ pub(crate) enum Body {
         hash: Hash,
         signature: Box<Signature>,
     },
+
+    /// You are my standby, or no longer are.
+    Standby(bool),
 }
 
 impl Body {
@@ -227,6 +232,11 @@ impl Message {
     /// Whether the whole cell waits for it, and nothing follows it that would show its loss.
     pub fn is_handover(&self) -> bool {
         matches!(self.body, Body::HandOver { .. })
+    }
+
+    /// Whether its sender goes on sending it, so that the transport need not.
+    pub fn is_repeated(&self) -> bool {
+        matches!(self.body, Body::HandOver { is_repeat: true, .. })
     }
 
     /// Whether it is the everyday business of replication, which a majority can finish without any one member.

@@ -147,7 +147,9 @@ impl Group {
             reign.thrift = Thrift::Off;
         } else if finishers.len() >= config.majority() {
             let up = followers().filter(|voter| peers.standing(voter.contact.id) == Standing::Up);
-            let standby = up.min_by_key(|voter| (peers.cost(voter.contact.id, config), voter.id)).map(|voter| voter.id);
+            let first =
+                || up.min_by_key(|voter| (peers.cost(voter.contact.id, config), voter.id)).map(|voter| voter.id);
+            let standby = reign.standby.map(|named| named.member).or_else(first);
             let mut prompt = finishers[..config.majority() - 1].to_vec();
             prompt.push(standby.filter(|it| !prompt.contains(it)).unwrap_or(finishers[config.majority() - 1]));
             let batches = followers().filter(|it| !prompt.contains(&it.id)).map(|it| (it.id, None)).collect();

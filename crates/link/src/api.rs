@@ -131,6 +131,11 @@ impl Vitals {
         self.delay_ms >= Self::STRAINED_MS
     }
 
+    /// The same, for a cause that would not follow its duties to another peer.
+    pub fn is_slowed_by_others(&self) -> bool {
+        self.delay_ms.saturating_sub(self.load_ms) >= Self::STRAINED_MS
+    }
+
     /// Whether its line is in no state to carry others' traffic.
     pub fn is_strained(&self) -> bool {
         self.is_slow() || self.uplink_kbit > 0 && self.spare_kbit < Self::STRAINED_KBIT

@@ -25,8 +25,11 @@ pub enum Frame {
         is_off_path: bool,
     },
     Pong(Card),
-    /// "This peer does not answer me. See for yourself."
-    Alarm(PeerId),
+    /// "This peer's answer, to me or to whoever alarmed me, is overdue by so much. See for yourself."
+    Alarm {
+        suspect: PeerId,
+        overdue_ms: u16,
+    },
     /// "Nor did it answer any of my indirect probes."
     Verdict(PeerId),
     /// The four parts of a bandwidth probe. See `probing`.
@@ -38,6 +41,8 @@ pub enum Frame {
         padding: u8,
     },
     Trial(Trial),
+    /// "This peer has answered me after all."
+    Late(PeerId),
     /// The sender's own. See `families`.
     Addresses(SocketAddr, Option<SocketAddr>),
     /// "Dial this open peer, so that I can try it as our forwarder." See `forwarders`.

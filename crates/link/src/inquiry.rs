@@ -54,6 +54,8 @@ pub enum Cause {
 pub struct Inquiry {
     pub next: Time,
     began: Time,
+    /// When the first answer was due that we know of, ours or another's.
+    pub missed_at: Time,
     pub cause: Cause,
     is_cold: bool,
     /// Misses that will be overlooked before the first round.
@@ -72,6 +74,20 @@ pub struct Inquiry {
 impl Inquiry {
     pub fn has_missed(&self) -> bool {
         self.rounds > 0
+    }
+
+    /// Somebody else has missed it too, so a miss of ours is no mere loss, unless losses are common.
+    pub fn corroborate(&mut self, missed_at: Time, is_lossy: bool) {
+        (self.missed_at, self.excuses) = (self.missed_at.min(missed_at), self.excuses.min(is_lossy.into()));
+    }
+
+    /// Whether it has missed an answer, and nothing on our side explains that.
+    pub fn is_telling(&self) -> bool {
+        self.has_missed() && !self.is_cold && !self.met_full_router && !self.is_adjourned()
+    }
+
+    pub fn acquaintances(&self) -> &[PeerId] {
+        &self.acquaintances
     }
 
     pub fn is_adjourned(&self) -> bool {
@@ -102,10 +118,11 @@ impl Links {
         let link = &self.table[slot];
         if link.is_calm() {
             let is_cold = link.is_cold(now);
-            let is_lossy = self.is_lossy(now, slot);
+            let (is_lossy, next) = (self.is_lossy(now, slot), now + self.patience(now, slot));
             self.table[slot].watch = Watch::Asking(Box::new(Inquiry {
-                next: now + self.patience(now, slot),
+                next,
                 began: now,
+                missed_at: next,
                 cause,
                 is_cold,
                 excuses: u8::from(is_lossy && !is_cold),
@@ -254,7 +271,7 @@ impl Links {
     }
 
     pub(crate) fn take_verdict(&mut self, now: Time, suspect: PeerId) {
-        self.take_alarm(now, suspect);
+        self.take_alarm(now, suspect, Duration::ZERO);
         let Some(slot) = self.table.find(suspect) else { return };
         if let Watch::Asking(inquiry) = &mut self.table[slot].watch {
             inquiry.is_seconded = true;

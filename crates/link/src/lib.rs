@@ -34,6 +34,7 @@ mod messages;
 mod paths;
 mod probing;
 mod reach;
+mod silence;
 mod table;
 mod timing;
 mod trace;

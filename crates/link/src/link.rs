@@ -52,6 +52,8 @@ pub struct Link {
     pub pinged_at: Time,
     /// It lost a ping without being dead, so until this time one miss means nothing.
     pub lossy_until: Time,
+    /// It has answered somebody late, so until this time its silence may be a queue.
+    pub late_until: Time,
 
     pub forwarder: Option<PeerId>,
     /// When the path was last chosen or proved.
@@ -85,6 +87,7 @@ impl Link {
             unanswered: 0,
             pinged_at: now,
             lossy_until: now,
+            late_until: now,
             forwarder: None,
             path_at: Time::default(),
             retry: None,

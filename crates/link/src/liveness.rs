@@ -50,6 +50,12 @@ pub struct Liveness {
     pub lateness: Lateness,
 }
 
+impl Liveness {
+    pub fn may_alarm(&mut self, now: Time) -> bool {
+        self.alarms.admit(now, ALARM_COST, ALARM_DEPTH)
+    }
+}
+
 impl Links {
     /// Makes `contact` a partner, until it has been released as often as it was held.
     pub fn hold(&mut self, now: Time, contact: Contact) {
@@ -93,14 +99,19 @@ impl Links {
         let is_news = self.table[slot].is_direct() && !self.table[slot].is_cold(now);
         for contact in tell.iter().filter(|contact| contact.id != suspect) {
             let Watch::Asking(inquiry) = &mut self.table[slot].watch else { return };
-            if inquiry.has_missed()
-                && inquiry.add_acquaintance(contact.id)
-                && is_news
-                && let Some(told) = self.table.find(contact.id).filter(|&told| !self.table[told].is_cold(now))
-                && self.liveness.alarms.admit(now, ALARM_COST, ALARM_DEPTH)
-            {
-                self.transmit(now, told, Class::Commit, Frame::Alarm(suspect).alone(Lane::Probe));
+            let missed_at = inquiry.missed_at;
+            if inquiry.has_missed() && inquiry.add_acquaintance(contact.id) && is_news {
+                self.send_alarm(now, contact.id, suspect, missed_at);
             }
+        }
+    }
+
+    pub(crate) fn send_alarm(&mut self, now: Time, to: PeerId, suspect: PeerId, missed_at: Time) {
+        if let Some(told) = self.table.find(to).filter(|&told| !self.table[told].is_cold(now))
+            && self.liveness.may_alarm(now)
+        {
+            let alarm = Frame::Alarm { suspect, overdue_ms: millis(now - missed_at) };
+            self.transmit(now, told, Class::Commit, alarm.alone(Lane::Probe));
         }
     }
 
@@ -125,10 +136,17 @@ impl Links {
         }
     }
 
-    pub(crate) fn take_alarm(&mut self, now: Time, suspect: PeerId) {
+    pub(crate) fn take_alarm(&mut self, now: Time, suspect: PeerId, overdue: Duration) {
         let Some(slot) = self.table.find(suspect) else { return };
         if self.table[slot].is_calm() && now - self.table[slot].path_at >= FRESH_ANSWER {
             self.inquire(now, slot, Cause::Alarm);
+        }
+        let link = &mut self.table[slot];
+        let missed_at = Time(now.0.saturating_sub(overdue.as_micros() as u64));
+        if let Watch::Asking(inquiry) = &mut link.watch
+            && link.heard_at < Some(missed_at)
+        {
+            inquiry.corroborate(missed_at, self.line.is_lossy());
         }
     }
 

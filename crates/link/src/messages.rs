@@ -27,6 +27,8 @@ pub enum Care {
     /// When the only packet on a session is lost, nothing shows it until a timer fires, and the message takes three round
     /// trips longer. So one that a player waits for, and that nothing else would follow, is followed by a copy.
     Twice,
+    /// Its sender repeats it. In a stream, each repeat would wait for the one that was lost.
+    Repeated,
 }
 
 impl Links {
@@ -46,8 +48,9 @@ impl Links {
         let link = &self.table[slot];
         let is_sure = link.is_calm() && !link.is_silent_for(now, MAX_MONOLOGUE);
         let is_short = len + MAX_WRAPPING <= Packet::MAX_PROBE && body.is_empty() && !class.is_paced();
-        let is_spared =
-            is_short && (care == Care::IfEasy || care == Care::Once && is_sure && !self.is_lossy(now, slot));
+        let is_spared = is_short
+            && (matches!(care, Care::IfEasy | Care::Repeated)
+                || care == Care::Once && is_sure && !self.is_lossy(now, slot));
         let packet = Frame::Message.carrying(if is_spared { Lane::Probe } else { class.lane() }, &head, body);
         // Through a forwarder a loss is twice as likely, and its repeat takes twice as long. Somebody else's upload is worse.
         let is_urgent = care == Care::Twice
@@ -140,6 +143,7 @@ impl Links {
         }
         let is_on_path = path == self.table[slot].path();
         if is_on_path {
+            echo.inspect(|&echo| self.notice_late_answer(now, slot, echo));
             self.hear(now, slot);
             echo.and_then(|echo| self.take_echo(now, slot, echo));
         }
@@ -166,7 +170,11 @@ impl Links {
                     self.take_ping(now, slot, path, card, (!is_off_path).then_some(quiet_ms))
                 }
                 Frame::Pong(card) => self.take_pong(now, slot, path, card),
-                Frame::Alarm(suspect) => self.take_alarm(now, suspect),
+                Frame::Alarm { suspect, overdue_ms } => {
+                    let transit = self.table[slot].timing.floor().unwrap_or_default() / 2;
+                    self.take_alarm(now, suspect, Duration::from_millis(overdue_ms.into()) + transit)
+                }
+                Frame::Late(suspect) => self.take_retraction(now, suspect),
                 Frame::Verdict(suspect) => self.take_verdict(now, suspect),
                 Frame::Mark => self.table[slot].probed = Some((now, 0)),
                 Frame::Padding => {

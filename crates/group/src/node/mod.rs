@@ -236,6 +236,11 @@ impl Node {
         raft.state != StateRole::Leader && epoch.0 > 0 && raft.raft_log.maybe_commit(index.0, epoch.0)
     }
 
+    /// Lets the next entry go to the members whose first answer is still awaited.
+    pub fn resume_probes(&mut self) {
+        self.raw_mut().raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
+    }
+
     /// Forgets all that `member` has acknowledged.
     pub fn forget_progress(&mut self, member: MemberId) {
         let next = self.last_index().next();

@@ -114,7 +114,9 @@ impl Run {
                     crew.group(coordinator).config().voters().find(|it| name(it.contact.id) == peer).copied();
                 successor.inspect(|successor| crew.with_group(coordinator, |group| group.hand_over(now, successor.id)));
             }
-            (21 | 22, _) if crew.group_of(peer).is_some() => crew.checkpoint(peer, deed as u64 % 3),
+            (21 | 22, _) if crew.group_of(peer).is_some() => {
+                _ = crew.could_sign_for(peer).then(|| crew.checkpoint(peer, deed as u64 % 3))
+            }
             (23, Some(coordinator)) => crew.crash(&coordinator.to_string()),
             (24 | 25, _) => crew.crash(&peer.to_string()),
             (26, _) => {

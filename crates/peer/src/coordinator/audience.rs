@@ -201,9 +201,13 @@ impl Audience {
         }
     }
 
-    pub fn on_gauged(&mut self, peer: PeerId, vitals: Vitals) {
+    pub fn on_gauged(&mut self, net: &mut Net, peer: PeerId, vitals: Vitals) {
         self.watchers.entry(peer).and_modify(|watcher| watcher.vitals = watcher.vitals.and(Some(vitals)));
         self.tree.regauge(peer, vitals);
+        if vitals.is_slowed_by_others() {
+            self.tree.dismiss(peer);
+            self.announce(net);
+        }
     }
 
     pub fn release(&mut self, peer: PeerId) {

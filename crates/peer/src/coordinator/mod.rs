@@ -18,6 +18,7 @@ mod proposals;
 mod queue;
 mod reservations;
 mod sessions;
+mod standby;
 mod switch;
 mod thaw;
 mod transfers;
@@ -38,6 +39,7 @@ use self::drafts::Drafts;
 use self::neighbours::Neighbours;
 use self::outbox::CellOutbox;
 use self::queue::Queue;
+use self::standby::Announcement;
 use self::thaw::Custodian;
 pub(crate) use self::thaw::VISIT_EVERY;
 use self::transfers::Crossing;
@@ -88,6 +90,7 @@ pub(crate) struct Coordinator {
     cell: CellId,
     epoch: Epoch,
     audience: Audience,
+    announcement: Announcement,
     queue: VecDeque<Command>,
     /// When the queue must be proposed, even if it is empty. Commands that nobody waits for do not bring this forward.
     propose_by: Time,
@@ -116,10 +119,11 @@ impl Coordinator {
     /// `recent` are the last batches that this member applied, oldest first, which some watchers may have missed.
     pub fn new(desk: &mut Desk, recent: VecDeque<EventBatch>) -> Self {
         let (now, cell, epoch) = (desk.env.net.now, desk.state.id(), desk.group.epoch());
-        let coordinator = Self {
+        let mut coordinator = Self {
             cell,
             epoch,
             audience: Audience::inherit(&mut desk.env.net, desk.state, epoch),
+            announcement: Announcement::default(),
             queue: VecDeque::new(),
             propose_by: Time::NEVER,
             budget: Budget::new(now),
@@ -142,6 +146,7 @@ impl Coordinator {
             coordinator.root_feed(desk);
             desk.env.feeds.recall(&desk.env.net, cell, epoch, recent);
         }
+        coordinator.feed_inherited(desk);
         coordinator
     }
 
@@ -216,7 +221,7 @@ impl Coordinator {
                 }
             }
             CellRequest::Starved(relay) => self.audience.on_starved(&mut desk.env.net, from.id, relay),
-            CellRequest::Gauged(vitals) => self.audience.on_gauged(from.id, vitals),
+            CellRequest::Gauged(vitals) => self.audience.on_gauged(&mut desk.env.net, from.id, vitals),
             // All the rest are repeated by those who need them.
             _ if self.queue.len() + self.questions.len() >= 2 * FULL_QUEUE => {}
             CellRequest::Expect { from: home, hint, vitals } => self.on_expect(desk, from, vitals, (home, hint)),
@@ -279,6 +284,7 @@ impl Coordinator {
                 self.submit_casually(desk.env.net.now, Command::Crew(crew));
             }
         }
+        self.announce_standby(desk);
         let roll = self.audience.call_roll(&mut desk.env.net, &mut self.budget);
         let crossings = self.tend_crossings(desk);
         let outbox = self.send_outbox(desk);

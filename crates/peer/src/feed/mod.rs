@@ -67,11 +67,11 @@ impl Feeds {
         self.feeds.keys().copied().collect()
     }
 
-    /// Tells the coordinators of crowds if our uplink has changed, since they load their relays by it.
+    /// Tells the coordinators of crowds if our uplink has changed, since they choose and load their relays by it.
     pub fn report_uplink(&mut self, net: &mut Net, routes: &mut Routes) {
         let vitals = net.links.own_vitals();
         for feed in self.feeds.values_mut().filter(|feed| feed.is_in_a_crowd()) {
-            if vitals.has_another_uplink_than(feed.told_kbit)
+            if (vitals.has_another_uplink_than(feed.told_kbit) || feed.relay && vitals.is_slowed_by_others())
                 && routes.request(net, feed.cell, CellRequest::Gauged(vitals))
             {
                 feed.told_kbit = vitals.uplink_kbit;

@@ -127,6 +127,9 @@ impl Host {
         let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
         if replica
             .and_then(|replica| {
+                let Some(request) = replica.held.hold(&mut env.net, &replica.group, from, request) else {
+                    return Some(());
+                };
                 replica.coordinate(env, |coordinator, desk| coordinator.on_request(desk, from, request))
             })
             .is_none()

@@ -59,6 +59,11 @@ pub(crate) enum Answer {
     Neighbours(Vec<(CellId, wire::Contact)>),
     /// Too many are joining. Apply again with this.
     Queued(Box<Ticket>),
+    /// This voter would follow me, or is about to.
+    Standby {
+        standby: wire::Contact,
+        takes_over: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

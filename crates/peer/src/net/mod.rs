@@ -138,6 +138,7 @@ impl Net {
         let care = match &message {
             Message::Request(_, CellRequest::Act { .. }) => Care::Twice,
             message if message.is_step_of_a_crossing() => Care::Twice,
+            Message::Group(_, message) if message.is_repeated() => Care::Repeated,
             Message::Group(_, message) if message.is_handover() => Care::Twice,
             _ => Care::Reliable,
         };
@@ -391,6 +392,14 @@ impl Liveness for Peers<'_> {
 
     fn slowness(&self, peer: PeerId) -> Duration {
         self.net.slowness_of(peer)
+    }
+
+    fn is_silent(&self, peer: PeerId) -> bool {
+        self.net.links.silent_since(self.net.now, peer).is_some()
+    }
+
+    fn is_delayed(&self, peer: PeerId) -> bool {
+        self.net.vitals(peer).is_slow()
     }
 
     fn queue(&self) -> Duration {

@@ -13,17 +13,20 @@ use wire::{ActionId, Bytes, CellId, Signature, Time, World};
 
 use super::crossing::Surroundings;
 use super::ids::Ids;
+use super::standby::Standby;
 use crate::ClientId;
 use crate::cell::{RECORDED_ACTIONS, RequestKey, SIGNED_ACTION, signed_form};
 use crate::env::Env;
-use crate::message::CellRequest;
+use crate::message::{CellRequest, Hint, Message};
 use crate::net::Net;
 use crate::sizes::OVERDUE as LONG;
 
 /// Long enough to sit out a failover and a slow crossing.
 const DEADLINE: Duration = Duration::from_secs(10);
-/// Past the slowest ordinary answer, the coordinator is doubted.
+/// Past the slowest ordinary answer, the coordinator is doubted. Where there is a standby, its answers are timed instead.
 const OVERDUE: Duration = Duration::from_millis(350);
+/// A longer action is late because it is long, and a copy would make it later.
+const MAX_HEDGED_BYTES: usize = 512;
 /// A coordinator that has not answered is more often slow than deaf, so this grows with each copy that it is sent.
 const SEND_AGAIN: Duration = Duration::from_secs(1);
 /// Whoever travels far from a crowd looks for the way first, for at most this long. A lookup is some fifteen handshakes, and when
@@ -46,6 +49,7 @@ pub(super) struct Actions {
     open: BTreeMap<RequestKey, Open>,
     pub ids: Ids,
     pub surroundings: Surroundings,
+    pub standby: Option<Standby>,
     /// Since when there has been a way to send them.
     way_since: Option<Time>,
     /// From when to when every one has come to nothing all the same.
@@ -75,6 +79,8 @@ struct Open {
     put_to: [Option<CellId>; 2],
     doubted: bool,
     was_put_off: bool,
+    /// The standby has had a copy since it was last sent.
+    is_hedged: bool,
     /// Copies that this request sent, and that may have been proposed.
     at_large: u32,
     /// An earlier request may have sent copies too. Nobody knows how many, nor which copy a refusal is for.
@@ -88,6 +94,19 @@ impl Open {
 
     fn deadline(&self) -> Time {
         self.taken + DEADLINE
+    }
+
+    fn request(
+        &self,
+        now: Time,
+        (cell, login): (CellId, u32),
+        key: RequestKey,
+        deadline: Time,
+        way: Option<Box<Hint>>,
+    ) -> CellRequest {
+        let waited_ms = (DEADLINE - (deadline - now)).as_millis() as u16;
+        let (action, is_astray) = (self.action.clone(), self.meant_for.is_some_and(|it| it != cell));
+        CellRequest::Act { login, key, action, is_astray, signature: self.signature, waited_ms, way }
     }
 
     /// Where it leads, if the player is to find the way there.
@@ -105,6 +124,7 @@ impl Actions {
             open: BTreeMap::new(),
             ids: Ids::new(seed),
             surroundings: Surroundings::default(),
+            standby: None,
             way_since: None,
             failing: None,
             unreached: None,
@@ -198,6 +218,7 @@ impl Actions {
                     put_to: [None; 2],
                     doubted: false,
                     was_put_off: false,
+                    is_hedged: false,
                     at_large: 0,
                     has_a_past,
                 };
@@ -211,6 +232,9 @@ impl Actions {
     fn conclude(&mut self, net: &mut Net, key: RequestKey, outcome: Outcome) {
         let Some(open) = self.open.remove(&key) else { return };
         self.note_outcome(net.now, &open, outcome);
+        if let (Some(standby), Some(sent), None) = (&mut self.standby, open.sent, open.way) {
+            standby.time_answer(net.now - sent);
+        }
         if let Some((way, from)) = open.way.zip(open.put_to[0]) {
             let is_unreached = outcome == Outcome::Refused { why: Refusal::DestinationUnavailable };
             self.unreached = way.end(Grid::of(&net.world), from).filter(|_| is_unreached);
@@ -314,6 +338,8 @@ impl Actions {
         let deadlines = self.open.values().map(Open::deadline).chain(self.early.iter().map(|&(.., deadline)| deadline));
         let (mut wake, mut spoke) = (deadlines.min().unwrap_or(Time::NEVER), false);
         let Ok((cell, login)) = way else { return (wake, spoke) };
+        self.standby.take_if(|standby| !standby.is_current(env, cell));
+        self.standby.iter_mut().for_each(|standby| standby.keep_session_open(env));
         // A crossing holds up those behind it, whose five seconds may have begun before its own: it may be a retry.
         let deadlines = self.open.values().filter(|open| open.way.is_some()).map(|open| open.deadline());
         let (mut crossings, most_pressing) = (0, deadlines.min());
@@ -324,6 +350,7 @@ impl Actions {
             if crossing && crossings > 1 {
                 continue;
             }
+            let deadline = most_pressing.filter(|_| crossing).unwrap_or(open.deadline());
             if open.sent.is_none_or(|sent| now >= sent + open.patience) {
                 let far = open.far_cell(env);
                 let seek_until = open.taken + SEEK_WAY;
@@ -333,15 +360,12 @@ impl Actions {
                     continue;
                 }
                 let way = far.and_then(|far| env.routes.hint(far)).cloned().map(Box::new);
-                let deadline = most_pressing.filter(|_| crossing).unwrap_or(open.deadline());
-                let waited_ms = (DEADLINE - (deadline - now)).as_millis() as u16;
-                let (action, is_astray) = (open.action.clone(), open.meant_for.is_some_and(|it| it != cell));
-                let act = CellRequest::Act { login, key, action, is_astray, signature: open.signature, waited_ms, way };
-                let left = env.request(cell, act);
+                let left = env.request(cell, open.request(now, (cell, login), key, deadline, way));
+                open.is_hedged = false;
                 if let Some(to) = open.way.and_then(|way| way.end(Grid::of(&env.net.world), cell))
                     && open.sent.is_none()
                     && left
-                    && !is_astray
+                    && open.meant_for.is_none_or(|it| it == cell)
                 {
                     self.surroundings.approach(env, cell, to, key.id);
                 }
@@ -353,10 +377,18 @@ impl Actions {
                 spoke |= left;
             }
             let sent = open.sent.unwrap_or(now);
-            let overdue = OVERDUE + env.net.slowness();
-            if !open.doubted && now >= sent + overdue {
+            let overdue = self.standby.as_ref().and_then(Standby::overdue).unwrap_or(OVERDUE + env.net.slowness());
+            let is_late = !open.doubted && now >= sent + overdue;
+            if is_late {
                 open.doubted = true;
                 env.routes.probe(&mut env.net, cell);
+            }
+            if let Some(standby) = self.standby.as_ref().filter(|it| !open.is_hedged && (is_late || it.is_needed(env)))
+                && open.action.len() <= MAX_HEDGED_BYTES
+            {
+                let act = open.request(now, (cell, login), key, deadline, None);
+                env.net.send(&standby.contact, Message::Request(cell, act));
+                (open.is_hedged, open.at_large) = (true, open.at_large + 1);
             }
             wake = wake.min(sent + if open.doubted { open.patience } else { overdue.min(open.patience) });
         }

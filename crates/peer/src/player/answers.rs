@@ -3,6 +3,7 @@
 use protocol::{Refusal, Scene, Staleness, Trouble, Wait};
 use wire::{Bug, CellId, Contact, Time};
 
+use super::standby::Standby;
 use super::{Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
 use crate::cell::Whereabouts;
 use crate::env::Env;
@@ -46,6 +47,11 @@ impl Player {
                 {
                     self.request_session_at(now);
                 }
+            }
+            Answer::Standby { standby, takes_over }
+                if self.cell() == Some(cell) || self.session_reply.as_ref().is_some_and(|(of, ..)| *of == cell) =>
+            {
+                self.actions.standby = Some(Standby::new(cell, from.id, standby, takes_over));
             }
             Answer::Forked if self.seen.position(cell).is_some() => self.stop_at_fork(env, cell, from),
             Answer::SessionReply(reply)

@@ -161,6 +161,17 @@ impl Crew {
         self.checkpoint_of(name, Bytes::new(), keep);
     }
 
+    /// Whether a majority of the voters have what `name` has applied. Those of the configuration before may have committed it.
+    pub fn could_sign_for(&self, name: char) -> bool {
+        let has_it = |it: &char| {
+            self.homes
+                .get(it)
+                .and_then(Home::stored)
+                .is_some_and(|it| it.snapshot.end().1 >= self.group(name).applied())
+        };
+        self.voters(name).chars().filter(has_it).count() > self.voters(name).len() / 2
+    }
+
     /// A bare majority signs, of those with the longest logs. A signature for an entry that a voter lacks would outdate its disk.
     pub fn checkpoint_of(&mut self, name: char, state: Bytes, keep: u64) {
         let mut voters = Vec::from_iter(self.voters(name).chars());

@@ -1,12 +1,13 @@
 //! Worlds with fewer peers than a group has seats, and their growing up.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use driftmoor_sim::Sim;
+use driftmoor_sim::{Sim, Verdict};
 use rules::Action;
 use stage::scenario::DiskFate;
 use stage::{Order, PeerNo};
-use wire::{CellId, Data};
+use wire::{CellId, Data, Lane};
 
 use crate::telling::{Telling, is_saved, secs};
 
@@ -287,10 +288,18 @@ fn longest_failover(pauses: usize) -> Duration {
             sim.run_for(secs(1));
         }
         sim.crash(victim, DiskFate::Kept);
-        let since = sim.now();
+        // Among so few, the wait for the first probe is up to three seconds, by pure luck.
+        let first_probe = Arc::new(OnceLock::new());
+        let noting = first_probe.clone();
+        sim.intercept(move |now, _, to, packet| {
+            if to == victim && packet.lane == Lane::Probe {
+                noting.get_or_init(|| now);
+            }
+            Verdict::Pass
+        });
         let is_shed = |sim: &mut Sim| born(sim).iter().all(|&cell| !sim.voters(cell).contains(&victim));
         sim.within(10, "it has lost its votes", is_shed);
-        sim.now() - since
+        sim.now() - *first_probe.get().unwrap()
     };
     (0..4).map(PeerNo).map(failover).max().unwrap()
 }

@@ -165,6 +165,7 @@ fn the_messages_of_a_finished_transfer_change_nothing_when_they_come_again() {
     sim.run_for(secs(40));
     let journey = sim.journey();
     let traveller = journey.traveller;
+    let receiver = sim.coordinator(journey.to);
     let tape = sim.record(|sim| sim.travel(traveller, journey.to));
 
     // Back where it started, the avatar is just what an old offer and an old delivery are about.
@@ -177,6 +178,10 @@ fn the_messages_of_a_finished_transfer_change_nothing_when_they_come_again() {
         sim.run_for(secs(20));
         let replayed = sim.now();
         sim.play_back(&tape);
+        // The destination may have another coordinator by now.
+        let heir = sim.coordinator(journey.to).unwrap();
+        let readdressed = tape.iter().filter(|(from, to, _)| Some(*to) == receiver && *from != heir);
+        sim.play_back(&readdressed.map(|(from, _, packet)| (*from, heir, packet.clone())).collect());
         sim.run_for(secs(5));
         assert!(sim.has_taken(Rare::DeliveryRepeated, replayed), "the replay reached the destination");
         assert_eq!(sim.whereabouts(&journey), journey.from);

@@ -1,4 +1,4 @@
-//! What a follower does against the day when it must take over a crowd.
+//! What a follower does against the day when it must take over, above all a crowd.
 //!
 //! Two things would cost a successor more than its uplink has: a snapshot for every watcher that missed the old
 //! coordinator's last events, and a handshake with every player. So each follower of a crowd keeps the last few seconds
@@ -32,6 +32,31 @@ const BURIED: Duration = Duration::from_secs(2);
 const PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 /// Any word from it makes us follow it again. This often is enough for an election, and is no burden if the fault is ours.
 const DISOWN_AGAIN: Duration = Duration::from_millis(500);
+
+/// A named standby asks for votes once its coordinator has been silent for this long, which outlasts a stall of the Wi-Fi.
+/// The verdict, on which a peer loses all its seats, takes much longer.
+const SILENCE: Duration = Duration::from_millis(210);
+
+/// Has the named standby of a cell with players give up on a silent coordinator. Returns when to look again.
+pub(in crate::host) fn mind_silence(net: &Net, group: &mut Group) -> Time {
+    let Some(coordinator) = group.is_standby().then(|| group.coordinator()).flatten() else { return Time::NEVER };
+    let Some(missed) = net.links.silent_since(net.now, coordinator.id) else { return Time::NEVER };
+    // The pre-vote comes first.
+    let due =
+        missed + SILENCE.saturating_sub(majority_round_trip(net, group)) + net.links.lateness(net.now, coordinator.id);
+    if net.now < due {
+        return due;
+    }
+    tracing::debug!(coordinator = ?coordinator.id, "the standby stands");
+    group.give_up_on_coordinator();
+    Time::NEVER
+}
+
+fn majority_round_trip(net: &Net, group: &Group) -> Duration {
+    let mut round_trips: Vec<_> = group.config().voters().map(|voter| net.links.rtt(voter.contact.id)).collect();
+    round_trips.sort_unstable();
+    round_trips.get(group.config().majority() - 1).copied().flatten().unwrap_or_default()
+}
 
 #[derive(Default)]
 pub(in crate::host) struct Standby {

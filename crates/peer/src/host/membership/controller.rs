@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use group::{Change, Group, Member, Standing};
 use link::Condition;
-use wire::{CellId, Contact, Epoch, MemberId, PeerId, Tick, Time};
+use wire::{CellId, Contact, Epoch, Index, MemberId, PeerId, Tick, Time};
 
 use super::leaving;
 use super::recruiting::{RECRUIT_SILENCE, Recruiter};
@@ -48,6 +48,10 @@ const REGAUGING: Duration = Duration::from_secs(4);
 const CROWD_ROUND: Duration = Duration::from_secs(1);
 /// A coordinator does not hand over for the sake of speed within this long of its election or its last try.
 const SETTLE_IN: Duration = Duration::from_secs(3);
+/// Players get so many round trips to open a session with the successor: a hidden one takes two handshakes.
+const NOTICE_TRIPS: u32 = 5;
+/// A handover costs the players less than waiting this long for our disk.
+const DISK_LAG: Duration = Duration::from_millis(200);
 /// Between one peer's handovers of cells without players. Hundreds at once would strain each successor, who would hand them on.
 const EMPTY_HANDOVER_GAP: Duration = Duration::from_millis(250);
 /// Among voters that are kept waiting this long, a handover would fail, and gain nothing if it did not.
@@ -68,6 +72,8 @@ pub(in crate::host) struct MembershipController {
     compare: bool,
     handover_at: Time,
     crowd_round: Time,
+    /// The last entry applied, while a later one is committed and waits for our own disk, and since when.
+    disk_lag: Option<(Index, Time)>,
     /// Our uplink at the last look.
     uplink_kbit: u32,
     /// When we first handed the cell over for want of uplink while it was short of voters. It outlasts the epoch.
@@ -87,6 +93,7 @@ impl MembershipController {
             compare: false,
             handover_at,
             crowd_round,
+            disk_lag: None,
             uplink_kbit: 0,
             overrun_at,
         }
@@ -184,6 +191,7 @@ impl MembershipController {
         if net.is_unfit(net.me.id) && !group.is_handing_over() {
             self.hand_over(net, group, crowd, |cost| cost < UNFIT_COST);
         }
+        let mut wake = self.mind_disk(net, group, crowd);
         let is_small =
             (1..=SMALL_CELL).contains(&watchers) && coordinator.is_some_and(|it| it.stream_kbit() <= SMALL_KBIT);
         let is_busy = is_small && net.links.own_vitals().busy_kbit() > BUSY_KBIT * 3 / 2;
@@ -214,7 +222,6 @@ impl MembershipController {
             crowd < CROWD && coordinator.is_some_and(|it| it.candidates().any(is_slow))
         };
         self.compare = self.compare && !has_slow_watcher();
-        let mut wake = Time::NEVER;
         if group.can_change() && !group.is_handing_over() {
             match self.next_change(net, group, crowd) {
                 Some(change) if change.unseats(group.me()) => self.hand_over(net, group, crowd, |_| true),
@@ -251,6 +258,22 @@ impl MembershipController {
             }
         }
         wake.min(self.recruiter.tend(net, group, tick, self.retiring(net, group)))
+    }
+
+    /// Hands over if players wait for nothing but our disk. Returns when to look again.
+    fn mind_disk(&mut self, net: &mut Net, group: &mut Group, crowd: usize) -> Time {
+        let is_lagging = crowd > 0 && group.waits_for_own_disk() && !group.is_handing_over();
+        self.disk_lag.take_if(|(applied, _)| !is_lagging || *applied != group.applied());
+        if !is_lagging {
+            return Time::NEVER;
+        }
+        let (_, since) = *self.disk_lag.get_or_insert((group.applied(), net.now));
+        let due = since + DISK_LAG + net.slowness() + group.lateness(&Peers { net, crowd });
+        if net.now < due {
+            return due;
+        }
+        self.hand_over(net, group, crowd, |cost| cost < STRAINED_COST);
+        Time::NEVER
     }
 
     /// Hands the cell to a voter who is staying. If there is none, it has to make one first.
@@ -329,7 +352,11 @@ impl MembershipController {
         if let Some((_, voter, contact)) = best.filter(|&(cost, ..)| good_enough(cost)) {
             let (ours, theirs) = (net.links.own_vitals(), net.vitals(contact.id));
             tracing::debug!(cell = self.cell.0, crowd, ?ours, ?theirs, "handing over");
-            group.hand_over(net.now, voter);
+            let is_hurried = must_go
+                || self.disk_lag.is_some_and(|(_, since)| net.now - since >= DISK_LAG)
+                || !(1..CROWD).contains(&crowd);
+            let notice = if is_hurried { Duration::ZERO } else { net.links.typical_round_trip() * NOTICE_TRIPS };
+            group.hand_over_after(net.now, voter, notice);
         }
     }
 

@@ -15,8 +15,9 @@ use protocol::Hosted;
 use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 
 use self::stalls::Pulse;
+use super::leadership::held::HeldRequests;
 use super::leadership::ousting::Ousting;
-use super::leadership::standby::Standby;
+use super::leadership::standby::{Standby, mind_silence};
 use super::membership::controller::MembershipController;
 use super::storage::new_chunks::NewChunks;
 use crate::cell::{Applied, Clock, DeferredApply, State};
@@ -70,6 +71,7 @@ pub(super) struct Replica {
     /// The last epoch in which the players were called ahead of an election.
     called_in: Epoch,
     ousting: Ousting,
+    pub held: HeldRequests,
     /// When it is to be driven again, as the host has noted it.
     pub wake: Time,
     pub dirty: bool,
@@ -121,6 +123,7 @@ impl Replica {
             partners: Vec::new(),
             pinned: ChunkList::default(),
             ousting: Ousting::default(),
+            held: HeldRequests::default(),
             probe_at: now + PROBE_EVERY + PROBE_EVERY * env.net.rng.u32(..100) / 100,
             called_in: Epoch(0),
             owed: Vec::new(),
@@ -322,9 +325,11 @@ impl Replica {
             let vigil =
                 self.awake.as_mut().map_or(Time::NEVER, |it| it.standby.keep_vigil(&mut env.net, &mut self.group));
             let ousting = self.ousting.tend(&mut env.net, &mut self.group);
+            let silence = if self.is_awake() { mind_silence(&env.net, &mut self.group) } else { Time::NEVER };
             self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
             self.call_players_ahead(env);
-            let wake = self.tend(env).min(self.group.next_wake()).min(vigil).min(ousting);
+            self.held.release(&mut env.net, self.cell, &self.group);
+            let wake = self.tend(env).min(self.group.next_wake()).min(vigil).min(ousting).min(silence);
             if !self.group.has_news() {
                 if !self.is_awake() {
                     self.group.park();

@@ -1,0 +1,49 @@
+# Failover and handover: a named standby
+
+## The problem
+
+A failover took 1.2 s: 0.75 for the verdict, and then a pre-vote, a vote, an opening entry, handshakes with the players, and their actions again.
+[Electing on suspicion](noticing-a-death.md#electing-on-suspicion) had been dropped, since a line that fills looks like a death.
+
+All figures are simulated, from one seed unless several are given. The worlds are small, with sessions of three or six minutes, so each row rests on 20 to 35 deaths.
+
+## A death
+
+| `failover_ms` p50 / worst | `evening`'s network | `worldwide`'s |
+| --- | --- | --- |
+| before (300 peers; 80 below) | 1,232 / 1,401 | 1,972 / 2,508 |
+| The coordinator names a standby, who stands on silence. Players keep a session with it and send it their late actions. Voters answer a pre-vote once they too have missed the coordinator. The winner feeds the players unasked. | 716 / 957 | 1,404 / 1,987 |
+| Lateness is timed by the coordinator's own answers, a late action has all voters probe at once, and the first actions do not wait for the opening entry's answers | 602 / 709 | 1,112 / 1,631 |
+| Silence counts from when the late action's entry was due | 546 / 694 | |
+| With voters near the players, and receipts (other changes) | 526 / 666 | 830 / 1,238 |
+
+Only a cell with players is taken on silence. The verdict still decides who loses a seat, so a mistake costs one election and no copy.
+
+**Telling a queue from a death.** A queue takes time to build, so the first to miss an answer soon gets it, and takes its alarm back (`link/src/silence.rs`). The standby
+withdraws during its pre-vote. With 45 uploads among 100 peers, needless elections were 6 without that, and 0, 1 and 1 with it.
+
+**Wrong guess:** that any late action shows silence. One that is late because of a queue has still made an entry, which the standby has had. Counting those gave 7 and 1.
+
+**Not built:** one round that both elects and appends. It would save a round trip of about 65 ms, and change what a ballot promises.
+
+## A handover
+
+Unless it is in a hurry, a coordinator names its successor five round trips ahead, so that the players have sessions with it. With the order it tells them to send their
+actions there, and the successor holds those until it is elected. What else still comes to the old coordinator is answered once it knows who won.
+
+## An upload that begins
+
+A TCP flow fills a router of 500 ms in about 0.55 s, and then overflows it for a second. The coordinator notices after 0.6 to 0.9 s, so its order meets the worst of that.
+The same three runs, whose players meet as many uploads as those of `shared-line`:
+
+| | `stalled_players` | needless elections |
+| --- | --- | --- |
+| The order is sent twice, and repeated by QUIC | 0.085, 0.098, 0.020 | 0, 1, 1 |
+| Repeated to all voters every 120 ms, as datagrams | 0.019, 0, 0.049 | 5, 6, 6 |
+| That, and the scheduler spaces all datagrams (dropped) | 0.028, 0.020, 0.128 | 4, 4, 7 |
+| Repeated to all every 80 ms, and voters pass it on | 0.009, 0.020, 0.088 | 5, 7, 5 |
+| Sent reliably, repeated to one voter every 25 ms, and passed on | 0.047, 0.029, 0.049 | 6, 0, 1 |
+
+A full router takes the first few packets of a burst. Six cells that repeated together sent the same few first each time, and one cell's hundred orders were all lost.
+
+**Tried and dropped:** believing a queue as soon as two partners' answers show that it is no stall. It gained about 70 ms, and the order still met the overflow.
