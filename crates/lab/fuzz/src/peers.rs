@@ -300,6 +300,18 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
             company.run_for(2500);
         }
     });
+    story.disks = before.clone();
+    // It names a deputy, and asks who runs what.
+    story.scene(&[0, 1, 2, 3], |company| {
+        company.run_for(2000);
+        let amendment = api::Amendment { deputies: Some(vec![contact(1).id]), ..Default::default() };
+        ask(company, 0, &Request::Order { tag: 1, amendment, dry_run: false });
+        ask(company, 0, &Request::Publish { tag: 2, order: Data::default() });
+        ask(company, 0, &Request::Tables { tag: 3 });
+        ask(company, 0, &Request::Releases { tag: 4 });
+        ask(company, 0, &Request::Collect { tag: 5, what: Data::default() });
+        company.run_for(2000);
+    });
     story.disks = before;
     // Most are away.
     story.scene(&[1], |company| {
