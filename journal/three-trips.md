@@ -33,7 +33,7 @@ None of these rivals was built.
 
 | chosen | in place of | why |
 | --- | --- | --- |
-| Each append names whom to notify | Followers read the watchers from the state | A quiet cell's followers do not apply its log. And the coordinator can now choose for each entry, with nothing to keep in step. |
+| The coordinator names whom to notify | Followers read the watchers from the state | A quiet cell's followers do not apply its log. And the coordinator can now choose for each entry, with nothing to keep in step. Naming them every time made an append 258 bytes long, so they are named when they change, and every 4 s. |
 | The draft waits for the coordinator's own sync, and is its receipt | A draft at once, and a receipt later | It saves a packet. The way through a follower has a sync and two last miles more, so the draft is first anyway. |
 | A voter dials a watcher at its first receipt | It dials on arrival | A player who does nothing costs nothing. The first action in a cell takes four trips. |
 | A hundred receipts a second for each voter, in cells of up to eight | All cells | Receipts grow with the square of the crowd. |

@@ -63,13 +63,13 @@ impl Explained {
 }
 
 #[test]
-fn an_action_takes_four_trips_and_a_sync_and_watching_it_changes_nothing() {
+fn an_action_takes_three_trips_and_a_sync_and_watching_it_changes_nothing() {
     let run = Explained::of("");
-    for trip in ["request", "replication", "acknowledgment", "events"] {
+    for trip in ["request", "replication", "acknowledgment"] {
         run.expect("p50", trip, "distance", 19.99..20.01);
     }
     run.expect("p50", "acknowledgment", "sync", 4.99..5.01);
-    run.expect("p50", "", "", 85.0..85.5);
+    run.expect("p50", "", "", 65.0..65.5);
     run.lacks(&["jitter", "loss", "retry", "redirect", "forwarder", "longer_path", "handshake"]);
     let unwatched = play("", false);
     assert_eq!(unwatched.json()["run"]["digest"], run.0.json()["run"]["digest"]);
@@ -87,8 +87,8 @@ fn a_slow_disk_costs_its_sync_and_the_rest_of_the_one_before() {
 #[test]
 fn a_forwarder_costs_a_second_trip() {
     let run = Explained::of("peers.nat = [[0.3, 'open'], [0.7, 'symmetric']]");
-    run.expect("slowest_percent", "", "distance", 79.99..80.01);
-    run.expect("slowest_percent", "", "longer_path", 39.99..80.01);
+    run.expect("slowest_percent", "", "distance", 59.99..60.01);
+    run.expect("slowest_percent", "", "longer_path", 39.99..60.01);
     run.expect("slowest_percent", "", "forwarder", 0.01..3.0);
     run.lacks(&["jitter", "loss"]);
 }
@@ -101,9 +101,9 @@ fn lost_packets_show_in_the_slowest_and_not_in_the_median() {
 }
 
 #[test]
-fn a_thin_line_takes_its_time_over_each_of_four_packets_of_100_to_250_bytes() {
+fn a_thin_line_takes_its_time_over_each_of_three_packets_of_100_to_250_bytes() {
     let run = Explained::of("peers = { uplink_mbit = [[1, 2]], downlink_mbit = [[1, 4]] }");
-    run.expect("p50", "", "downlink", 0.8..2.0);
+    run.expect("p50", "", "downlink", 0.6..1.5);
     run.expect("p50", "request", "uplink", 0.4..1.0);
     // The fourth follower's entry waits for those of three others.
     run.expect("p50", "replication", "uplink", 1.6..4.0);
@@ -113,7 +113,7 @@ fn a_thin_line_takes_its_time_over_each_of_four_packets_of_100_to_250_bytes() {
 fn after_a_coordinators_death_the_slowest_wait_to_be_sent_to_the_next() {
     let run = Explained::of("event = [{ at = '5s', kind = 'crash', who = { of = 'coordinators', count = 3 } }]");
     let [total, held, redirect] = ["", "held", "redirect"].map(|cause| run.ms("slowest_percent", "", cause));
-    assert!(total > 150.0 && redirect > 0.0 && held + redirect > 0.8 * (total - 85.0), "{}", run.0.summary());
+    assert!(total > 150.0 && redirect > 0.0 && held + redirect > 0.8 * (total - 65.0), "{}", run.0.summary());
     run.expect("p50", "", "redirect", 0.0..0.001);
 }
 

@@ -6,18 +6,21 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use group::{Entry, Payload};
-use wire::{Bytes, Contact, Index, Time, encode};
+use wire::{Bytes, Contact, Index, PeerId, Time, encode};
 
 use super::{Coordinator, Desk};
 use crate::cell::{Applied, State};
 use crate::feed::{EventBatch, MAX_DRAFT_BYTES};
 use crate::message::{FeedTalk, Message};
+use crate::net::Net;
 
 /// Each voter sends each watcher a packet for each entry, and has to shake hands with each.
 const MAX_WATCHERS: usize = 8;
 /// So a voter sends a hundred receipts a second at most, which is 70 kbit/s, or fifty at once.
 const A_RECEIPT: Duration = Duration::from_millis(10);
 const BURST: Duration = Duration::from_millis(500);
+/// A contact is longer than an entry, so the watchers are named only when they change, and this often in case that was lost.
+const NAME_AGAIN: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Drafts {
@@ -26,6 +29,9 @@ pub(super) struct Drafts {
     /// Of entries that are not yet applied. A batch waits here until our own disk has its entry.
     open: VecDeque<(Index, Option<Bytes>)>,
     paid_at: Time,
+    /// The watchers as they were last named, and until when each voter need not be told again.
+    named: Vec<Contact>,
+    told: Vec<(PeerId, Time)>,
 }
 
 impl Coordinator {
@@ -79,9 +85,18 @@ impl Coordinator {
     }
 
     /// What is to go to a voter with this message, if it has an entry whose draft waits for receipts.
-    pub fn notice_with(&self, me: Contact, message: &group::Message) -> Option<Message> {
+    pub fn notice_with(&mut self, net: &Net, voter: PeerId, message: &group::Message) -> Option<Message> {
         let is_open = |index: &Index| self.drafts.open.iter().any(|(open, _)| open == index);
         let index = message.numbered_entries().map(|(index, _)| index).filter(is_open).last()?;
-        Some(Message::Feed(self.cell, FeedTalk::Notify(index, self.drafted_to(me).collect())))
+        let mut watchers = Vec::from_iter(self.drafted_to(net.me));
+        let Drafts { named, told, .. } = &mut self.drafts;
+        told.retain(|&(_, until)| net.now < until && *named == watchers);
+        if told.iter().any(|&(it, _)| it == voter) {
+            watchers.clear();
+        } else {
+            told.push((voter, net.now + NAME_AGAIN));
+            named.clone_from(&watchers);
+        }
+        Some(Message::Feed(self.cell, FeedTalk::Notify(index, watchers)))
     }
 }

@@ -35,7 +35,7 @@ pub(crate) enum FeedTalk {
     Attachment,
     /// From the coordinator: the events of an entry that is on its own disk. They count once a majority has sent receipts.
     Draft(Receipt, Bytes),
-    /// From the coordinator to a voter: send these watchers your receipt, once your disk has this entry.
+    /// From the coordinator to a voter: send these watchers your receipt, once your disk has this entry. None means the same as before.
     Notify(Index, Vec<Contact>),
     /// From a voter to a watcher.
     Receipt(Receipt),

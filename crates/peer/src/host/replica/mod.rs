@@ -67,7 +67,7 @@ pub(super) struct Replica {
     pinned: ChunkList,
     probe_at: Time,
     /// Who is to be sent a receipt for which entry.
-    owed: Vec<(Index, Vec<Contact>)>,
+    owed: Option<Box<receipts::Owed>>,
     /// The last epoch in which the players were called ahead of an election.
     called_in: Epoch,
     ousting: Ousting,
@@ -126,7 +126,7 @@ impl Replica {
             held: HeldRequests::default(),
             probe_at: now + PROBE_EVERY + PROBE_EVERY * env.net.rng.u32(..100) / 100,
             called_in: Epoch(0),
-            owed: Vec::new(),
+            owed: None,
             wake: Time::NEVER,
             dirty: false,
         };
@@ -252,6 +252,9 @@ impl Replica {
     /// The slow round that every replica gets, asleep or not.
     pub fn look_in(&mut self, env: &mut Env) {
         let now = env.net.now;
+        if !self.is_awake() {
+            self.owed = None;
+        }
         if now >= self.probe_at {
             self.probe_at = now + PROBE_EVERY;
             self.group.probe_coordinator();

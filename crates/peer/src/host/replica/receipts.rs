@@ -11,27 +11,39 @@ use crate::net::Net;
 const MAX_WATCHERS: usize = 16;
 const MAX_OWED: usize = 8;
 
+#[derive(Default)]
+pub(super) struct Owed {
+    watchers: Vec<Contact>,
+    entries: Vec<Index>,
+}
+
 impl Replica {
     pub fn on_notify(&mut self, env: &mut Env, from: Contact, index: Index, watchers: Vec<Contact>) {
         if self.group.coordinator().is_some_and(|it| it.id == from.id)
             && watchers.len() <= MAX_WATCHERS
             && env.routes.tellers.may_add(&env.net, from.id, watchers.iter())
         {
-            self.owed.drain(..(self.owed.len() + 1).saturating_sub(MAX_OWED));
-            self.owed.push((index, watchers));
+            let owed = self.owed.get_or_insert_default();
+            owed.entries.drain(..(owed.entries.len() + 1).saturating_sub(MAX_OWED));
+            owed.entries.push(index);
+            if !watchers.is_empty() {
+                owed.watchers = watchers;
+            }
         }
     }
 
     /// Sends what goes beside a message of the group that is leaving now.
     pub(super) fn accompany(&mut self, net: &mut Net, to: &Contact, message: &group::Message) {
-        if let Some(receipt) = (!self.owed.is_empty()).then(|| message.receipt()).flatten() {
-            let latest = self.owed.extract_if(.., |(index, _)| *index <= receipt.index).last();
-            for watcher in latest.filter(|_| !net.is_backed_up()).iter().flat_map(|(_, watchers)| watchers) {
-                net.send_if_easy(watcher, Message::Feed(self.cell, FeedTalk::Receipt(receipt)));
+        if let Some(owed) = &mut self.owed
+            && let Some(receipt) = message.receipt()
+        {
+            if owed.entries.extract_if(.., |index| *index <= receipt.index).count() > 0 && !net.is_backed_up() {
+                let receipt = Message::Feed(self.cell, FeedTalk::Receipt(receipt));
+                owed.watchers.iter().for_each(|watcher| net.send_if_easy(watcher, receipt.clone()));
             }
-            self.owed.shrink_to_fit();
-        } else if let Some(notice) = self.coordinator().and_then(|it| it.notice_with(net.me, message))
+        } else if let Some(coordinator) = self.awake.as_mut().and_then(|it| it.coordinator.as_mut())
             && self.group.config().on_peer(to.id).is_some_and(|member| member.voter)
+            && let Some(notice) = coordinator.notice_with(net, to.id, message)
         {
             net.send_if_easy(to, notice);
         }
