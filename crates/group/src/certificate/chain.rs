@@ -194,7 +194,7 @@ impl Group {
             let skip = steps.iter().rposition(|step| step.before.index <= latest && from.can_skip_to(step));
             skip.filter(|&skip| next.is_none_or(|next| next + WORTH_A_SKIP <= skip)).or(next)
         };
-        self.chain.excerpt(start, |step| step.after.get(from.member).is_none())
+        Some(self.chain.excerpt(start, |step| step.after.get(from.member).is_none())?.for_one_at(from.config))
     }
 
     /// What leads to our configuration from the last that had five voters or so. It is for a host that our chain does not reach.

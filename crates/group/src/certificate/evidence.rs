@@ -185,8 +185,7 @@ impl Group {
                 let is_append = matches!(message.body, Body::Append { .. } | Body::Checkpoint { .. });
                 let shown = is_append.then(|| self.exchange.show(message.to, self.chain.last_link()?)).flatten();
                 let known = shown.map_or(config, |shown| shown.max(config));
-                evidence.proof = self.chain.links_after(known);
-                evidence.proof.0.first_mut().map(|first| first.before.take_if(|before| before.index == known));
+                evidence.proof = self.chain.links_after(known).for_one_at(known);
             }
             None if message.snapshot().is_some() => {
                 evidence.proof = self.chain.latest(1);

@@ -91,6 +91,12 @@ impl Proof {
         self.0.iter().map(|link| link.signatures.0.len()).sum()
     }
 
+    /// Leaves out a configuration that the addressee has.
+    pub(super) fn for_one_at(mut self, config: Index) -> Self {
+        self.0.first_mut().map(|first| first.before.take_if(|before| before.index == config));
+        self
+    }
+
     /// Unchecked. A link that follows from nothing is left out.
     pub(super) fn steps(&self) -> Vec<Step> {
         let mut steps = Vec::<Step>::new();

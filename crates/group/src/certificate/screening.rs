@@ -92,8 +92,7 @@ impl Group {
 
     /// Not in answer to the very proof that was asked for, or the two might go on for ever.
     fn ask_for_proof(&mut self, sender: Contact, message: &Message) {
-        let first = message.evidence.as_ref().and_then(|it| it.proof.0.first());
-        let is_answer = first.is_some_and(|link| link.before.is_some())
+        let is_answer = message.evidence.as_ref().is_some_and(|it| !it.proof.0.is_empty())
             && matches!(message.body, Body::Proof | Body::Removed { .. });
         if !is_answer && !matches!(message.body, Body::Unproven(_)) {
             self.outbox.push((sender, self.envelope(message.from, self.epoch(), Body::Unproven(self.standpoint()))));
