@@ -630,7 +630,8 @@ that nothing is lost with no owner's help. Beyond those:
 ### Shorter crossings
 
 - `transfers::ended_in` needs an avatar that has not just acted, and its bot repeats an old action on every other landing, by chance. It now keeps the bot from that.
-  It also holds the delivery for the judge's two seconds and not three: in the third, one peer came to coordinate both cells, and the transfer ended before the test looked. Its demands are the same.
+  It also holds the delivery for the judge's two seconds and not three: in the third, one peer came to coordinate both cells, and the transfer ended before the test looked.
+- `births::assert_prepared_seats_wait` lets the root settle on its coordinator before it sets its scene, which a handover had come to spoil. The faults and the demands are the same. Its demands are the same.
 ### The queue at the door
 
 `Admission::Applying` has a new field. One assertion each in `invitations::` and `expulsions::` now also demands that it is `None`.

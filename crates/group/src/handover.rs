@@ -95,6 +95,15 @@ impl Group {
         self.reign().is_some_and(|reign| reign.resigns_at.is_some())
     }
 
+    /// A newborn group begins as if it had been handed to `first`, who stands at once while the others wait.
+    pub fn begin_with(&mut self, now: Time, first: MemberId) {
+        let handover = Handover { epoch: self.epoch(), last: (first == self.me).then(|| self.last_index()) };
+        if let Phase::Member(candidacy) = &mut self.phase {
+            candidacy.handover = Some(handover);
+            self.give_way(now);
+        }
+    }
+
     /// Whether a handover has begun, and its successor has yet to be heard as the coordinator.
     pub fn is_changing_hands(&self) -> bool {
         let Phase::Member(candidacy) = &self.phase else { return self.is_handing_over() };

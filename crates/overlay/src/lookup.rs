@@ -141,6 +141,9 @@ impl Lookup {
 
     fn width(&self, radius: Option<Distance>) -> usize {
         let is_near = |candidate: &Candidate| radius.is_some_and(|radius| candidate.distance <= radius);
+        if self.goal == Goal::PeersAtHand && self.candidates.get(CLOSEST / 2).is_some_and(is_near) {
+            return CLOSEST;
+        }
         let silent = self.count(|progress| matches!(progress, Progress::Slow | Progress::Failed));
         let best = self.candidates.iter().find(|candidate| candidate.progress.has_answered());
         let Some(best) = best.filter(|_| radius.is_some() || silent <= self.answers()) else {
@@ -160,10 +163,19 @@ impl Lookup {
     /// Whether nothing that is worth waiting for is in flight. Call it after [`pick`](Self::pick).
     pub fn has_converged(&self) -> bool {
         // Any peer can stand in for a slow one, unless the slow one may be the only host in reach.
-        let waits_for_slow = matches!(self.goal, Goal::Cell(_)) || self.answers() < CLOSEST;
+        let waits_for_slow = match self.goal {
+            Goal::Cell(_) => true,
+            Goal::PeersAtHand => self.answers() < self.count(|progress| progress == Progress::Slow).min(CLOSEST),
+            _ => self.answers() < CLOSEST,
+        };
         let is_awaited = |progress| progress == Progress::Asked || (waits_for_slow && progress == Progress::Slow);
         let progress = self.candidates.iter().map(|candidate| candidate.progress);
         !progress.filter(|&progress| progress.has_answered() || is_awaited(progress)).take(CLOSEST).any(is_awaited)
+    }
+
+    pub fn leads(&self) -> Vec<Contact> {
+        let hopeful = self.candidates.iter().filter(|it| !matches!(it.progress, Progress::Slow | Progress::Failed));
+        hopeful.take(CLOSEST).map(|it| it.contact).collect()
     }
 
     pub fn closest(&self) -> Vec<Contact> {

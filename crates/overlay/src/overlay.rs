@@ -166,9 +166,22 @@ impl<V: Serialize> Overlay<V> {
         self.start(now, key, Goal::Peers)
     }
 
-    /// The same, but it does not try the absent.
+    /// The same, but it does not try the absent, nor wait for a silent minority.
     pub fn find_peers_at_hand(&mut self, now: Time, key: Key) -> LookupId {
         self.start(now, key, Goal::PeersAtHand)
+    }
+
+    /// The closest peers that a lookup has heard of so far, and has not found silent.
+    pub fn leads(&self, lookup: LookupId) -> Vec<Contact> {
+        self.lookups.iter().find(|it| it.id == lookup).map(Lookup::leads).unwrap_or_default()
+    }
+
+    /// Lets a lookup go on from somebody else's [`leads`](Self::leads).
+    pub fn suggest(&mut self, now: Time, lookup: LookupId, leads: &[Contact]) {
+        let Some(place) = self.lookups.iter().position(|it| it.id == lookup) else { return };
+        let (key, others) = (self.lookups[place].key, leads.iter().filter(|it| it.id != self.table.me));
+        self.lookups[place].consider(others.map(|&it| (Key::of_peer(it.id).distance(key), it)));
+        self.advance(now, place);
     }
 
     /// Looks for the hosts of `cell`, and reports each as it is met. The first may be out of date, so the lookup goes

@@ -20,6 +20,11 @@ pub(crate) fn births(cell: CellId) -> impl Iterator<Item = (CellId, CellId)> {
     std::iter::successors(Some(cell), |&it| parent(it)).filter_map(|child| Some((parent(child)?, child)))
 }
 
+/// How many cells have children.
+pub(crate) fn parents(world: &World) -> u32 {
+    world.cells.saturating_sub(1).div_ceil(CHILDREN)
+}
+
 pub(crate) fn children(world: &World, cell: CellId) -> Range<u32> {
     let first = cell.0.saturating_mul(CHILDREN).saturating_add(1);
     first.min(world.cells)..first.saturating_add(CHILDREN).min(world.cells)

@@ -9,15 +9,16 @@
 
 use std::time::Duration;
 
-use group::Standing;
+use group::{Configuration, Standing};
 use link::Condition;
+use overlay::LookupId;
 use wire::{CellId, Contact, MemberId, PeerId, Time};
 
 use super::outbox::OutboxItem;
 use super::{Coordinator, Desk};
 use crate::cell::{Child, Command, tree};
-use crate::message::{Answer, Hint, Message, RouteTalk, SeatTalk};
-use crate::net::{Net, Peers, Quest};
+use crate::message::{Answer, Hint, Message, SeatTalk};
+use crate::net::{Costs, Net, Peers, Quest};
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
 /// For the lookup, and again for the founders and for the commit.
@@ -26,6 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const LOOK_AGAIN: Duration = Duration::from_millis(200);
 /// A handshake, a round trip and an fsync.
 const PREPARE: Duration = Duration::from_millis(700);
+/// Once so many founders have answered, the rest get a quarter as long again.
+const NEARLY_ALL: usize = GROUP_SIZE - 2;
 /// Not counting those that are committed, and wait only for their founders.
 const MAX_BIRTHS: usize = 64;
 const MAX_ASKERS: usize = 8;
@@ -52,11 +55,14 @@ struct Call {
     /// Asked only if too few of the best answer.
     spares: Vec<Contact>,
     founders: Vec<(MemberId, Contact)>,
+    /// When the last few are no longer waited for. They are recruited later.
+    closes_at: Time,
 }
 
 impl Call {
     fn ask(&mut self, desk: &mut Desk, child: CellId, peers: Vec<Contact>) {
-        let prepare = Message::Seat(child, SeatTalk::Prepare { parent: desk.state.id() });
+        let account = Box::new(desk.env.net.hint_of(desk.group));
+        let prepare = Message::Seat(child, SeatTalk::Prepare { parent: desk.state.id(), account });
         peers.iter().for_each(|peer| desk.env.net.send(peer, prepare.clone()));
         self.asked.extend(peers);
     }
@@ -68,6 +74,7 @@ impl Call {
         let silent = self.asked.iter().filter(is_awaited).count();
         match (net.now - self.since).saturating_sub(net.slowness()) {
             _ if have == 0 => false,
+            _ if net.now >= self.closes_at => true,
             _ if silent == 0 && have == self.asked.len() => true,
             _ if silent == 0 && self.spares.is_empty() => true,
             waited if waited < PREPARE => false,
@@ -76,6 +83,11 @@ impl Call {
             _ => have >= SHED_FLOOR || have > silent || silent == 1,
         }
     }
+}
+
+fn find_founders(net: &mut Net, parent: CellId, child: CellId) -> LookupId {
+    let running = net.quests.iter().find(|(_, it)| matches!(it, Quest::Founders { child: of, .. } if *of == child));
+    running.map(|(&lookup, _)| lookup).unwrap_or_else(|| net.look_up(Quest::Founders { parent, child }))
 }
 
 fn may_host(net: &Net, peer: PeerId) -> bool {
@@ -113,7 +125,7 @@ fn candidates(desk: &Desk, child: CellId, mut found: Vec<Contact>, askers: &[Con
 }
 
 impl Coordinator {
-    pub(super) fn on_create_child(&mut self, desk: &mut Desk, asker: Contact, child: CellId) {
+    pub(super) fn on_create_child(&mut self, desk: &mut Desk, asker: Contact, child: CellId, leads: &[Contact]) {
         let net = &mut desk.env.net;
         if tree::parent(child) != Some(self.cell) || !net.world.contains(child) {
             return;
@@ -123,7 +135,11 @@ impl Coordinator {
         }
         let under_way = self.births.values().filter(|birth| !matches!(birth.stage, Stage::Waking { .. }));
         if !self.births.contains_key(&child) && under_way.count() < MAX_BIRTHS {
-            let stage = Stage::Finding { look_at: net.now };
+            let (lookup, leads) = (find_founders(net, self.cell, child), &leads[..leads.len().min(overlay::CLOSEST)]);
+            if desk.env.routes.tellers.may_add(net, asker.id, leads.iter()) {
+                net.overlay.suggest(net.now, lookup, leads);
+            }
+            let stage = Stage::Finding { look_at: net.now + LOOK_AGAIN };
             self.births.insert(child, Birth { stage, until: net.now + PATIENCE, askers: Vec::new() });
         }
         if let Some(birth) = self
@@ -150,19 +166,23 @@ impl Coordinator {
             }
             _ => best.split_off(best.len().min(GROUP_SIZE)),
         };
-        let mut call = Call { since: net.now, asked: Vec::new(), spares, founders: Vec::new() };
+        let mut call = Call { since: net.now, asked: Vec::new(), spares, founders: Vec::new(), closes_at: Time::NEVER };
         birth.until = net.now + PATIENCE + net.slowness();
         call.ask(desk, child, best);
         birth.stage = Stage::Preparing(call);
     }
 
-    pub fn on_prepared(&mut self, from: Contact, child: CellId, seat: MemberId) {
-        if let Some(Birth { stage: Stage::Preparing(Call { asked, founders, .. }), .. }) = self.births.get_mut(&child)
+    pub fn on_prepared(&mut self, now: Time, from: Contact, child: CellId, seat: MemberId) {
+        if let Some(Birth { stage: Stage::Preparing(Call { since, asked, founders, closes_at, .. }), .. }) =
+            self.births.get_mut(&child)
             && asked.iter().any(|asked| asked.id == from.id)
             && founders.iter().all(|&(id, founder)| founder.id != from.id && id != seat)
             && seat.0 != 0
         {
             founders.push((seat, from));
+            if founders.len() == NEARLY_ALL {
+                *closes_at = now + (now - *since) / 4;
+            }
         }
     }
 
@@ -177,13 +197,7 @@ impl Coordinator {
                 Stage::Finding { look_at } => {
                     if now >= *look_at {
                         *look_at = now + LOOK_AGAIN;
-                        if !net
-                            .quests
-                            .values()
-                            .any(|it| matches!(it, Quest::Founders { child: of, .. } if *of == child))
-                        {
-                            net.look_up(Quest::Founders { parent, child });
-                        }
+                        find_founders(net, parent, child);
                     }
                     wake = wake.min(*look_at);
                 }
@@ -196,6 +210,9 @@ impl Coordinator {
                     // They are recruited later, as learners.
                     let withheld = net.withheld(founders, |(_, founder)| founder.id);
                     founders.retain(|founder| !withheld.contains(founder));
+                    let costs = Costs::new(net, &Configuration::of_voters(founders), 0, None);
+                    let cost = |place: &usize| costs.of(founders[*place].1.id);
+                    (0..founders.len()).min_by_key(cost).inspect(|&first| founders.swap(0, first));
                     ready.push(Command::CreateChild(child, std::mem::take(founders)));
                     (birth.stage, birth.until) = (Stage::Proposed, now + PATIENCE + slowness);
                 }
@@ -205,7 +222,7 @@ impl Coordinator {
                         call.ask(desk, child, spares);
                     }
                     let turns = [PREPARE, 2 * PREPARE].map(|wait| call.since + wait + slowness);
-                    wake = turns.into_iter().filter(|&turn| now < turn).fold(wake, Time::min);
+                    wake = turns.into_iter().chain([call.closes_at]).filter(|&turn| now < turn).fold(wake, Time::min);
                 }
                 Stage::Proposed | Stage::Waking { .. } => {}
             }
@@ -232,6 +249,7 @@ impl Coordinator {
             let wake = SeatTalk::Wake { parent: self.cell, era, voters: founders.clone() };
             desk.env.net.send(founder, Message::Seat(child, wake));
         }
+        self.births.get(&child).inspect(|birth| introduce(desk, child, &founders, &birth.askers));
         let birth = self.births.entry(child).or_insert(Birth {
             stage: Stage::Proposed,
             until: Time::NEVER,
@@ -273,8 +291,9 @@ pub(super) fn tell_if_born(desk: &mut Desk, asker: Contact, parent: CellId, chil
 }
 
 fn introduce(desk: &mut Desk, child: CellId, founders: &[(MemberId, Contact)], askers: &[Contact]) {
-    let hint = Hint { voters: founders.iter().map(|&(_, founder)| founder).collect(), ..Hint::default() };
+    let voters = Vec::from_iter(founders.iter().map(|&(_, founder)| founder));
+    let hint = Hint { coordinator: voters.first().copied(), voters, ..Hint::default() };
     for asker in askers.iter().filter(|_| !founders.is_empty()) {
-        desk.env.net.send(asker, Message::Route(child, RouteTalk::Here(hint.clone())));
+        desk.env.net.answer(asker, desk.state.id(), Answer::Born(child, hint.clone()));
     }
 }

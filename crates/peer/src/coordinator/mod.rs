@@ -254,7 +254,7 @@ impl Coordinator {
             CellRequest::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),
             CellRequest::Approach { from: source, id } => self.on_approach(desk, from.id, source, id),
             CellRequest::IsBorn(child) => births::tell_if_born(desk, from, self.cell, child),
-            CellRequest::CreateChild(child) => self.on_create_child(desk, from, child),
+            CellRequest::CreateChild(child, leads) => self.on_create_child(desk, from, child, &leads),
             CellRequest::FromCell { from: cell, hint, body } if desk.env.net.world.contains(cell) => {
                 desk.env.routes.learn(&mut desk.env.net, cell, from, hint);
                 self.on_cell_message(desk, cell, body);

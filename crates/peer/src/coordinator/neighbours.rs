@@ -42,6 +42,10 @@ impl Coordinator {
             return;
         }
 
+        // Among a few friends a birth needs no lookup or handshake, and everybody would have to host it.
+        if !desk.env.net.is_small_world() {
+            cells.iter().for_each(|&cell| desk.env.routes.foresee(&mut desk.env.net, cell));
+        }
         let led = |&cell: &CellId| Some((cell, desk.env.routes.vouched(now, cell)?.coordinator?));
         let coordinators = Vec::from_iter(cells.iter().filter_map(led));
         self.neighbours.greeted.retain(|&(.., at)| now - at < GREET_AGAIN);

@@ -31,6 +31,8 @@ pub(super) struct Crossing {
     key: RequestKey,
     action: Bytes,
     to: CellId,
+    /// Its voters were not known at first, so the player may not have been told them.
+    was_unknown: bool,
     offer_at: Time,
     /// Offers since the destination last put one off. Doubting one that does so would only add to its troubles.
     unanswered: u32,
@@ -66,10 +68,12 @@ impl Coordinator {
                 key,
                 action,
                 to,
+                was_unknown: desk.env.routes.vouched(now, to).is_none(),
                 offer_at: now + OFFER_AGAIN,
                 unanswered: 1,
                 deadline: now + GIVE_UP.max(OFFER_AGAIN + slowness),
             };
+            desk.env.routes.seek_destination(&mut desk.env.net, to);
             self.offer(desk, &crossing);
             self.crossings.insert(player.id, crossing);
         }
@@ -87,7 +91,11 @@ impl Coordinator {
                 rules: desk.state.ordered_rules(),
             },
         );
-        // Without this the player would have to ask around before believing the destination's session reply.
+        self.name_destination(desk, crossing);
+    }
+
+    /// Without this the player would have to ask around before believing the destination's session reply.
+    fn name_destination(&self, desk: &mut Desk, crossing: &Crossing) {
         if let Some(hint) = desk.env.routes.vouched(desk.env.net.now, crossing.to) {
             desk.env.net.answer(&crossing.player, self.cell, Answer::Ahead(crossing.to, hint.clone()));
         }
@@ -158,7 +166,10 @@ impl Coordinator {
             CellMessage::Hello => {}
             CellMessage::Reserved { rules, .. } if rules < desk.state.ordered_rules() => {}
             CellMessage::Reserved { player, id, room, .. } => {
-                if self.crossings.get(&player).is_some_and(|crossing| crossing.key.id == id && crossing.to == from) {
+                if let Some(crossing) = self.crossings.get(&player).filter(|it| it.key.id == id && it.to == from) {
+                    if crossing.was_unknown {
+                        self.name_destination(desk, crossing);
+                    }
                     self.conclude(now, player, (!room).then_some(Refusal::DestinationFull));
                 }
             }

@@ -55,6 +55,8 @@ pub(crate) enum Answer {
     NotYet(RequestKey),
     /// This child of mine has not been born.
     Unborn(CellId),
+    /// This one just has, with these founders.
+    Born(CellId, Hint),
     /// These coordinate the cells next to this one.
     Neighbours(Vec<(CellId, wire::Contact)>),
     /// Too many are joining. Apply again with this.

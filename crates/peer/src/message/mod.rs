@@ -159,6 +159,7 @@ impl Message {
     /// Whether the sender's lineage should go ahead of it: it needs one, or it will be believed sooner from the admitted.
     pub fn calls_for_lineage(&self) -> bool {
         !matches!(self.needs(), Needs::Nothing | Needs::Seat)
+            || matches!(self, Self::Seat(_, SeatTalk::Prepare { .. }))
             || matches!(self, Self::Overlay(overlay::Message::Answer { value: Some(_), .. }))
             || matches!(
                 self,
@@ -191,7 +192,7 @@ impl Message {
             | Self::Request(_, CellRequest::Thaw(_, ThawTalk::Cede(cell, _)))
             | Self::Deposit { custodian: cell, .. }
             | Self::Seat(cell, SeatTalk::Invite { .. })
-            | Self::Seat(_, SeatTalk::Prepare { parent: cell } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
+            | Self::Seat(_, SeatTalk::Prepare { parent: cell, .. } | SeatTalk::Wake { parent: cell, .. }) => Some(cell),
             Self::Request(..) | Self::Seat(_, SeatTalk::PollCandidate { .. }) | Self::Offer(..) | Self::Compare(..) => {
                 None
             }
@@ -212,6 +213,7 @@ impl Message {
             Self::Request(_, CellRequest::FromCell { hint, .. } | CellRequest::Thaw(_, ThawTalk::Begin(hint))) => {
                 Some(hint).filter(|hint| !hint.voters.is_empty())
             }
+            Self::Seat(_, SeatTalk::Prepare { account, .. }) => Some(&**account).filter(|hint| !hint.voters.is_empty()),
             Self::Answer(_, Answer::SessionReply(reply)) => Some(&reply.hint).filter(|hint| !hint.voters.is_empty()),
             _ => None,
         }

@@ -38,8 +38,8 @@ pub(crate) enum CellRequest {
     /// This relay has gone quiet.
     Starved(PeerId),
     Audit(Tag),
-    /// Somebody needs this child of yours, and cannot find it.
-    CreateChild(CellId),
+    /// Somebody needs this child of yours, and cannot find it. These peers lie near its key.
+    CreateChild(CellId, Vec<Contact>),
     /// From the coordinator of another cell.
     FromCell {
         from: CellId,
@@ -86,7 +86,7 @@ impl CellRequest {
                 ThawTalk::Running | ThawTalk::Woken | ThawTalk::Claim(..) => Needs::Admission,
             },
             Self::Enter(_) | Self::Act { .. } | Self::Stay | Self::Goodbye | Self::Starved(_) => Needs::Admission,
-            Self::Audit(_) | Self::CreateChild(_) | Self::IsBorn(_) | Self::Gauged(_) | Self::Snapshot(_) => {
+            Self::Audit(_) | Self::CreateChild(..) | Self::IsBorn(_) | Self::Gauged(_) | Self::Snapshot(_) => {
                 Needs::Admission
             }
             Self::Mail(..) | Self::Invites(..) | Self::Expect { .. } => Needs::Admission,

@@ -13,8 +13,8 @@ pub(crate) enum SeatTalk {
     /// Copy these from the voters, to whom a small world adds its running learners. Repeated for as long as it stands.
     Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, tick: Tick },
     /// Keep a seat on disk in a cell that `parent` may create.
-    Prepare { parent: CellId },
-    /// The parent has committed this founding configuration.
+    Prepare { parent: CellId, account: Box<super::Hint> },
+    /// The parent has committed this founding configuration, whose first voter is to coordinate.
     Wake { parent: CellId, era: Era, voters: Vec<(MemberId, Contact)> },
 }
 

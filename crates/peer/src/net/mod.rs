@@ -245,12 +245,8 @@ impl Net {
         let lookup = match quest {
             Quest::Route(cell) | Quest::Kin(cell) => self.overlay.find_cell(self.now, self.key(cell), cell),
             // A crossing waits for it, and a friend who is back is soon recruited.
-            Quest::Founders { child, .. } if self.is_small_world() => {
-                self.overlay.find_peers_at_hand(self.now, self.key(child))
-            }
-            Quest::Recruits(cell) | Quest::Founders { child: cell, .. } => {
-                self.overlay.find_peers(self.now, self.key(cell))
-            }
+            Quest::Founders { child, .. } => self.overlay.find_peers_at_hand(self.now, self.key(child)),
+            Quest::Recruits(cell) => self.overlay.find_peers(self.now, self.key(cell)),
             Quest::Census(key) => self.overlay.find_peers(self.now, key),
         };
         self.quests.insert(lookup, quest);

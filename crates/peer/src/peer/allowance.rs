@@ -106,7 +106,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         | Message::Request(_, CellRequest::Thaw(..) | CellRequest::IsBorn(_))
         | Message::Request(
             _,
-            CellRequest::CreateChild(_) | CellRequest::Starved(_) | CellRequest::Goodbye | CellRequest::Gauged(_),
+            CellRequest::CreateChild(..) | CellRequest::Starved(_) | CellRequest::Goodbye | CellRequest::Gauged(_),
         ) => 20,
         Message::Request(_, CellRequest::Enter(_) | CellRequest::Audit(_) | CellRequest::Snapshot(_)) => 50,
         // A lineage to send or to check, which for the most part has been checked before.

@@ -182,6 +182,9 @@ impl Peer {
             }
             Message::Deposit { ward, custodian, talk } => host.on_deposit(env, from, custodian, ward, *talk),
             Message::Answer(cell, _) if !env.net.world.contains(cell) => {}
+            Message::Answer(cell, Answer::Born(child, hint)) => {
+                env.routes.on_born(&mut env.net, from, cell, child, hint)
+            }
             Message::Answer(cell, Answer::Unborn(child)) => env.routes.on_unborn(env.net.now, cell, child),
             Message::Answer(cell, answer) => self.player.on_answer(env, from, cell, answer),
             Message::Route(cell, RouteTalk::Where { doubt, config }) => {

@@ -358,7 +358,7 @@ impl Peer {
                 later(member, log.credentials().unwrap_or_default())
             }
             Lie::Invite => invite(Vec::new(), vec![me]),
-            Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell }),
+            Lie::Prepare(child) => Message::Seat(child, SeatTalk::Prepare { parent: cell, account: Box::default() }),
             Lie::Wake(child, voters) => {
                 Message::Seat(child, SeatTalk::Wake { parent: cell, era: Default::default(), voters })
             }

@@ -22,7 +22,7 @@ impl Peer {
                     _ => {}
                 },
                 overlay::Output::Done { lookup, closest } => match env.net.quests.remove(&lookup) {
-                    Some(Quest::Route(cell)) => env.routes.on_lookup_done(&mut env.net, cell, !closest.is_empty()),
+                    Some(Quest::Route(cell)) => env.routes.on_lookup_done(&mut env.net, cell, closest),
                     Some(Quest::Kin(cell)) => {
                         env.routes.weigh_lone_witnesses(&mut env.net, cell, !closest.is_empty());
                         self.host.on_kin_found(env, cell);

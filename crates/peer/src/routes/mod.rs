@@ -81,6 +81,8 @@ struct Route {
     trusted_until: Time,
     /// When a lookup last ended without a trace of the cell.
     missed: Option<Time>,
+    /// Its birth has been asked for ahead of need.
+    is_foreseen: bool,
     unled_until: Time,
     /// Its parent has said that it is unborn.
     disowned_until: Time,
@@ -96,6 +98,8 @@ struct Search {
     next: Time,
     until: Time,
     lookup: Lookup,
+    /// Where the last lookup ended.
+    leads: Vec<Contact>,
     /// Somebody is waiting, so the cell should be born if it never was.
     needed: bool,
     /// An expelled peer claims to host it or a cell below, so we would know if it was ever born.

@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use group::Era;
-use wire::{CellId, Time};
+use wire::{CellId, Contact, Time};
 
-use super::{LOOK_AGAIN, Lookup, Route, Routes, UNLED_FOR};
+use super::{LOOK_AGAIN, Lookup, Route, Routes, Search, UNLED_FOR};
 use crate::cell::tree;
 use crate::message::{CellRequest, Hint, Message};
 use crate::net::Net;
@@ -31,11 +31,12 @@ impl Routes {
         }
     }
 
-    pub fn on_lookup_done(&mut self, net: &mut Net, cell: CellId, met: bool) {
+    pub fn on_lookup_done(&mut self, net: &mut Net, cell: CellId, closest: Vec<Contact>) {
+        let met = !closest.is_empty();
         self.weigh_lone_witnesses(net, cell, met);
         let Some(route) = self.routes.get_mut(&cell) else { return };
         let Some(search) = &mut route.search else { return };
-        search.lookup = Lookup::NotBefore(net.now + LOOK_AGAIN);
+        (search.lookup, search.leads) = (Lookup::NotBefore(net.now + LOOK_AGAIN), closest);
         if met {
             route.unled_until = net.now + UNLED_FOR;
         }
@@ -64,10 +65,37 @@ impl Routes {
         let unborn =
             |route: &Route| route.missed.is_some() && route.search.as_ref().is_some_and(|search| search.needed);
         if let Some(parent) = tree::parent(cell).filter(|_| self.routes.get(&cell).is_some_and(unborn))
-            && self.request(net, parent, CellRequest::CreateChild(cell))
+            && let leads = self.leads(net, cell)
+            && self.request(net, parent, CellRequest::CreateChild(cell, leads))
             && self.routes[&cell].search.as_ref().is_some_and(|search| search.round % 4 == 3)
         {
             self.doubt(net, parent);
+        }
+    }
+
+    fn leads(&self, net: &Net, cell: CellId) -> Vec<Contact> {
+        match self.routes.get(&cell).and_then(|route| route.search.as_ref()) {
+            Some(Search { lookup: Lookup::Running(lookup), .. }) => net.overlay.leads(*lookup),
+            search => search.map(|it| it.leads.clone()).unwrap_or_default(),
+        }
+    }
+
+    /// A traveller waits for this cell. If nothing is known of it, it is looked for and asked for at the same time.
+    pub fn seek_destination(&mut self, net: &mut Net, cell: CellId) {
+        if self.hint(cell).is_none_or(|hint| hint.coordinator.is_none() && hint.voters.is_empty()) {
+            // Each player's home has had its parent born, so among many that is seldom missing too.
+            let is_sparse = net.overlay.population() < 3 * u64::from(tree::parents(&net.world));
+            for (_, child) in tree::births(cell).take(if is_sparse { usize::MAX } else { 1 }) {
+                self.presume_unborn(net, child);
+            }
+        }
+    }
+
+    /// Asks, once, for the birth of a cell that a lookup has missed and that nobody waits for yet.
+    pub fn foresee(&mut self, net: &mut Net, cell: CellId) {
+        let route = self.route(net, cell);
+        if route.missed.is_some() && route.hint.voters.is_empty() && !std::mem::replace(&mut route.is_foreseen, true) {
+            self.presume_unborn(net, cell);
         }
     }
 
@@ -79,6 +107,13 @@ impl Routes {
         }
         self.search(net, parent);
         self.routes.get_mut(&parent).and_then(|it| it.search.as_mut()).into_iter().for_each(|it| it.is_check = true);
+    }
+
+    /// One voter of the parent could name anybody, so the founders must still bear witness themselves.
+    pub fn on_born(&mut self, net: &mut Net, teller: Contact, parent: CellId, child: CellId, founders: Hint) {
+        if tree::parent(child) == Some(parent) && self.routes.get(&child).is_some_and(|it| it.missed.is_some()) {
+            self.follow(net, child, teller, founders);
+        }
     }
 
     /// `parent` says that it has no such child.

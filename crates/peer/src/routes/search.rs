@@ -60,6 +60,7 @@ impl Routes {
             next: now + ROUND * round,
             until: now,
             lookup,
+            leads: Vec::new(),
             needed,
             is_check: false,
             answered: 0,

@@ -247,6 +247,8 @@ fn births_that_wait_for_their_founders_hold_up_no_other() {
 /// Two of three founders go back to backups from the middle of a birth, and the third then wakes them again.
 fn assert_prepared_seats_wait(meanwhile: impl FnOnce(&mut Sim, PeerNo)) {
     let (mut sim, unborn) = wide_world(3);
+    // By then the root has the coordinator that it will keep.
+    sim.run_for(secs(30));
     let (cell, parent) = (unborn[0], sim.coordinator(CellId(0)).unwrap());
     let others = sim.all_but(&[parent]);
     lose_wakes(&mut sim);
@@ -278,4 +280,32 @@ fn nor_after_a_word_that_no_cell_took() {
         let reply = sim.ask(owner, |tag| api::Request::Vouch { tag, accept_loss: false });
         assert!(matches!(&reply, api::Reply::Vouched { cells, .. } if cells.is_empty()), "{reply:?}");
     });
+}
+
+#[test]
+fn the_neighbours_of_an_island_are_born_once_somebody_stays_on_it_but_not_for_a_short_visit() {
+    let (mut sim, unborn) = wide_world(12);
+    let (player, world) = (PeerNo(1), *sim.population().world());
+    let born_around = |sim: &Sim, cell| {
+        let around = rules::Direction::ALL.into_iter().filter_map(|side| rules::neighbour(&world, cell, side));
+        Vec::from_iter(around.map(|it| !sim.voters(it).is_empty()))
+    };
+    let lonely = Vec::from_iter(unborn.into_iter().filter(|&it| !born_around(&sim, it).contains(&true)));
+    let (visited, settled) = (lonely[0], lonely[lonely.len() - 1]);
+    [visited, settled].into_iter().for_each(|cell| sim.travel(player, cell));
+    sim.run_for(secs(16));
+    assert!(!born_around(&sim, visited).contains(&true) && !born_around(&sim, settled).contains(&false));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_birth_does_not_wait_for_one_slow_founder() {
+    let (mut sim, unborn) = wide_world(9);
+    let busy = [CellId(0), sim.cell_of(PeerNo(1)).unwrap()].map(|cell| sim.coordinator(cell).unwrap());
+    let slow = sim.all_but(&[PeerNo(1), busy[0], busy[1]])[0];
+    sim.condition(slow, |disk| disk.fsync = secs(1) / 2);
+    sim.send(PeerNo(1), Action::Sail { cell: unborn[0] });
+    sim.within(2, "the birth", |sim| !sim.voters(unborn[0]).is_empty());
+    assert!(!sim.voters(unborn[0]).contains(&slow));
+    sim.within(30, "the group is whole", |sim| sim.voters(unborn[0]).len() == 9);
 }

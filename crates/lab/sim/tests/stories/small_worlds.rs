@@ -344,7 +344,6 @@ fn the_first_sail_to_a_new_island_is_not_refused_because_friends_are_away() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 263: the first sail is refused")]
 fn nor_is_it_among_a_dozen() {
-    assert!(sails_at_the_first_try(12, 1), "known issue 263: the first sail is refused");
+    assert!(sails_at_the_first_try(12, 1));
 }

@@ -34,7 +34,9 @@ impl HeldRequests {
     pub fn hold(&mut self, net: &mut Net, group: &Group, from: Contact, request: CellRequest) -> Option<CellRequest> {
         let is_for_the_next = match request {
             CellRequest::Act { .. } => group.is_standby() || group.is_changing_hands(),
-            CellRequest::Enter(_) | CellRequest::FromCell { .. } => group.is_changing_hands(),
+            CellRequest::Enter(_) | CellRequest::FromCell { .. } | CellRequest::CreateChild(..) => {
+                group.is_changing_hands()
+            }
             _ => false,
         };
         if !is_for_the_next || self.0.len() >= MAX_HELD || wire::encoded_len(&request) > MAX_BYTES_EACH {

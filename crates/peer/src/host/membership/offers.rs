@@ -77,7 +77,7 @@ impl Host {
                 }
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling));
             }
-            SeatTalk::Prepare { parent } if willing && is_in && tree::parent(cell) == Some(parent) => {
+            SeatTalk::Prepare { parent, .. } if willing && is_in && tree::parent(cell) == Some(parent) => {
                 self.seats.prepare(env, cell, parent, from)
             }
             SeatTalk::Wake { parent, era, voters }
@@ -88,6 +88,9 @@ impl Host {
                 {
                     let snapshot = newborn(env, cell, era, &voters);
                     self.fill(env, cell, member, seat, snapshot);
+                    if let Some((replica, &(first, _))) = self.touch(cell).zip(voters.first()) {
+                        replica.group.begin_with(env.net.now, first);
+                    }
                     self.drive(env);
                 }
                 // The parent forgets the founders once all have said so.
@@ -104,7 +107,7 @@ impl Host {
         let Some(replica) = self.touch(cell) else { return };
         match offer {
             OfferTalk::Prepared { child, seat } => {
-                replica.coordinate(env, |parent, _| parent.on_prepared(from, child, seat));
+                replica.coordinate(env, |parent, desk| parent.on_prepared(desk.env.net.now, from, child, seat));
             }
             OfferTalk::Woken { child } => {
                 replica.coordinate(env, |parent, desk| parent.on_woken(desk, from.id, child));
