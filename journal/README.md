@@ -355,7 +355,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 260: [After a partial loss, a stall or a moved key swapped the played avatar for an old copy, or made an empty one](bug-260-old-copy-outranks-the-played-one.md)
 - 261: [After a partial loss, a backup lost what had been saved since](bug-261-backup-after-a-partial-loss.md)
 - 262: [Three other words locked a player out during an election](bug-262-other-words-in-an-election.md)
-- 263: [Once a friend was offline, the first sail to a new island was refused (partly open)](bug-263-first-sail-is-refused.md)
+- 263: [Once a friend was offline, the first sail to a new island was refused](bug-263-first-sail-is-refused.md)
 - 264: [An open tab went on drawing a history that had been given up](bug-264-open-tab-keeps-a-lost-history.md)
 - 265: [An empty neighbour's festival never ended on the page](bug-265-empty-neighbours-festival.md)
 - 266: [An accepted loss did not reach an early leaver while the later leavers stayed away](bug-266-early-leavers-stay-in-the-lost-end.md)

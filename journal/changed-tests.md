@@ -631,6 +631,9 @@ that nothing is lost with no owner's help. Beyond those:
 
 - `transfers::ended_in` needs an avatar that has not just acted, and its bot repeats an old action on every other landing, by chance. It now keeps the bot from that.
   It also holds the delivery for the judge's two seconds and not three: in the third, one peer came to coordinate both cells, and the transfer ended before the test looked.
+- `ended_in` and `the_messages_of_a_finished_transfer_…` take the first seed in which no handover spoils the scene. The second makes all its demands of every seed that it tries.
+- `small_worlds::nor_is_it_among_a_dozen` was expected to fail, and passes.
+- `outsiders::an_honest_peer_that_a_liar_has_seated_…` lies every 1.02 s and not every second, or the lie could always come at the same useless moment.
 - `births::assert_prepared_seats_wait` lets the root settle on its coordinator before it sets its scene, which a handover had come to spoil. The faults and the demands are the same. Its demands are the same.
 ### The queue at the door
 

@@ -12,8 +12,9 @@ use super::{Coordinator, Desk, Repeatable};
 use crate::cell::{Command, MAX_PRESENT};
 use crate::message::CellMessage;
 
-/// Pings show that the voters run, and only a commit shows that their replicas work. One is believed for this long.
-const PROVEN_FOR: Duration = Duration::from_secs(5);
+/// A commit is believed for about as long as another would take. Five seconds saved two trips of most crossings, but let players
+/// depart for a cell whose voters had just died unnoticed: see `journal/shorter-crossings.md`.
+const PROVEN_FOR: Duration = Duration::from_millis(80);
 
 impl Coordinator {
     /// The player's own word that it has asked `source` to let it cross.

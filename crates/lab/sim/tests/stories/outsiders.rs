@@ -272,7 +272,8 @@ fn an_honest_peer_that_a_liar_has_seated_is_not_the_second_word_that_erases_a_re
         (0..360).any(|_| {
             let (victim, all) = (sim.contact(victim), [&[Lie::Lineage(lineage.clone()), Lie::Fenced], lies].concat());
             sim.tamper(liar, |peer| all.into_iter().for_each(|lie| peer.lie(victim, cell, lie)));
-            sim.run_for(secs(1));
+            // Out of step with the victim's rounds, in only a part of which it takes the liar for a voter.
+            sim.run_for(secs(1) + secs(1) / 50);
             is_done(sim)
         })
     };

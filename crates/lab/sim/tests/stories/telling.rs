@@ -65,7 +65,10 @@ pub trait Telling {
     /// A bare majority of the destination's voters, with as few of the source's as may be, and none of its parties.
     fn destinations_majority(&mut self, journey: &Journey) -> Vec<PeerNo>;
     /// A journey in which the traveller and the two coordinators are three different peers.
-    fn journey(&mut self) -> Journey;
+    fn try_journey(&mut self) -> Option<Journey>;
+    fn journey(&mut self) -> Journey {
+        self.try_journey().expect("this world has no border between two other peers' cells")
+    }
     /// Asserts that exactly one of the two cells has the avatar, with all its items, and says which.
     fn whereabouts(&mut self, journey: &Journey) -> CellId;
 }
@@ -190,7 +193,7 @@ impl Telling for Sim {
         hosts[..majority].to_vec()
     }
 
-    fn journey(&mut self) -> Journey {
+    fn try_journey(&mut self) -> Option<Journey> {
         self.run_for(secs(2));
         let world = *self.population().world();
         for (traveller, direction) in self.peers().flat_map(|peer| Direction::ALL.map(|side| (peer, side))) {
@@ -204,10 +207,10 @@ impl Telling for Sim {
                     continue;
                 }
                 let items = self.sight(traveller).expect("it is in play").satchel.all().map(|item| item.id).collect();
-                return Journey { traveller, from, to, crossing: Action::Cross { direction }, items };
+                return Some(Journey { traveller, from, to, crossing: Action::Cross { direction }, items });
             }
         }
-        panic!("this world has no border between two other peers' cells");
+        None
     }
 
     #[track_caller]

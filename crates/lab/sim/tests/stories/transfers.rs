@@ -60,6 +60,12 @@ fn back_from_the_destination() -> (Sim, Journey) {
 #[test]
 fn a_destination_that_has_just_committed_answers_without_another_write() {
     let (mut sim, journey) = back_from_the_destination();
+    let talker = sim.all_but(&[journey.traveller])[0];
+    (sim.cell_of(talker) != Some(journey.to)).then(|| sim.travel(talker, journey.to));
+    for _ in 0..25 {
+        sim.send(talker, Action::Walk { to: rules::Spot::CENTRE });
+        sim.run_for(Duration::from_millis(20));
+    }
     let hosts = sim.destinations_majority(&journey);
     hosts.iter().for_each(|host| sim.condition(*host, |disk| disk.fsync = secs(2)));
     let crossing = sim.send(journey.traveller, journey.crossing.clone());
@@ -69,12 +75,12 @@ fn a_destination_that_has_just_committed_answers_without_another_write() {
 }
 
 #[test]
-fn but_not_once_its_coordinator_misses_the_other_voters() {
+fn but_not_if_its_majority_has_died_since_though_nobody_misses_it_yet() {
     let (mut sim, journey) = back_from_the_destination();
     let spared = [journey.from, journey.to].map(|cell| sim.coordinator(cell).unwrap());
     let hosts = sim.majority_of(journey.to, &[journey.traveller, spared[0], spared[1]]);
     hosts.iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
-    sim.run_for(Duration::from_millis(600));
+    sim.run_for(Duration::from_millis(150));
     let refused = Outcome::Refused { why: Refusal::DestinationUnavailable };
     assert_eq!(sim.act(journey.traveller, journey.crossing.clone()), refused);
     sim.gets_through(1, journey.traveller);
@@ -160,10 +166,15 @@ fn a_transfer_is_finished_by_later_coordinators_with_no_player_present() {
 
 #[test]
 fn the_messages_of_a_finished_transfer_change_nothing_when_they_come_again() {
-    let mut sim = Sim::story("");
+    assert!((1..20).any(replay_reaches_the_destination), "the scene is not set");
+}
+
+/// It does not if the destination has changed its coordinator. Either way it must change nothing.
+fn replay_reaches_the_destination(seed: u64) -> bool {
+    let (mut sim, mut has_reached) = (Sim::story(&format!("seed = {seed}")), true);
     // By then each cell has the coordinator that it will keep, to whom the tape is addressed.
     sim.run_for(secs(40));
-    let journey = sim.journey();
+    let Some(journey) = sim.try_journey() else { return false };
     let traveller = journey.traveller;
     let receiver = sim.coordinator(journey.to);
     let tape = sim.record(|sim| sim.travel(traveller, journey.to));
@@ -183,11 +194,12 @@ fn the_messages_of_a_finished_transfer_change_nothing_when_they_come_again() {
         let readdressed = tape.iter().filter(|(from, to, _)| Some(*to) == receiver && *from != heir);
         sim.play_back(&readdressed.map(|(from, _, packet)| (*from, heir, packet.clone())).collect());
         sim.run_for(secs(5));
-        assert!(sim.has_taken(Rare::DeliveryRepeated, replayed), "the replay reached the destination");
+        has_reached &= sim.has_taken(Rare::DeliveryRepeated, replayed);
         assert_eq!(sim.whereabouts(&journey), journey.from);
         sim.travel(traveller, journey.to);
     }
     sim.assert_promises_kept();
+    has_reached
 }
 
 #[test]
@@ -210,8 +222,14 @@ fn a_crossing_that_is_retried_after_the_return_is_answered_and_not_made_again() 
 
 /// A crossing, up to the instant at which so many of the source's nine logs have its end. No disk has noted that as committed.
 fn ended_in(logs: usize) -> (Sim, Journey) {
-    let mut sim = Sim::story("peers.online = 9\nworld.cells_per_peer = 0.4\nworld.cell_kb = 10");
-    let (journey, world) = (sim.journey(), *sim.population().world());
+    (1..20).find_map(|seed| try_to_end_in(seed, logs)).expect("the scene is not set")
+}
+
+/// `None` if the delivery could not be held up, because one peer has come to coordinate both cells.
+fn try_to_end_in(seed: u64, logs: usize) -> Option<(Sim, Journey)> {
+    let mut sim =
+        Sim::story(&format!("seed = {seed}\npeers.online = 9\nworld.cells_per_peer = 0.4\nworld.cell_kb = 10"));
+    let (journey, world) = (sim.try_journey()?, *sim.population().world());
     // The judge leaves alone an avatar that has just acted.
     let held_up =
         |it: &wire::Packet| if peer::hostile::delivers_an_avatar(&it.head) { Verdict::Drop } else { Verdict::Pass };
@@ -228,8 +246,8 @@ fn ended_in(logs: usize) -> (Sim, Journey) {
         assert!(sim.now() < limit, "the transfer never ended");
         sim.run_for(Duration::from_millis(2));
     }
-    assert!(shelves(&sim).iter().all(|shelf| !judging::audit(&world, shelf).unwrap().1.outbound.is_empty()));
-    (sim, journey)
+    let is_unnoted = shelves(&sim).iter().all(|shelf| !judging::audit(&world, shelf).unwrap().1.outbound.is_empty());
+    is_unnoted.then_some((sim, journey))
 }
 
 #[test]
