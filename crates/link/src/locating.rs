@@ -48,10 +48,10 @@ impl Link {
     }
 
     /// What it says of itself. If it is plainly farther from us than it claims, it is taken to be that much farther from all.
-    /// Either way it may then be anywhere, so it cannot pass for the voter overseas that each group wants.
+    /// If it is nearer, that counts as its error, so it cannot pass for the voter overseas that each group wants.
     pub fn checked_vitals(&self) -> Option<Vitals> {
         let mut vitals = self.card?.vitals;
-        vitals.location.iter_mut().for_each(|it| *it = corrected(*it, self.misstated_ms));
+        vitals.location = vitals.location.and_then(|it| corrected(it, self.misstated_ms));
         Some(vitals)
     }
 
@@ -68,9 +68,10 @@ fn misstatement_ms(own: Location, claim: Location, measured_ms: u16) -> i16 {
     if is_plain { (measured - claimed).clamp(i16::MIN.into(), i16::MAX.into()) as i16 } else { 0 }
 }
 
-fn corrected(claim: Location, misstated_ms: i16) -> Location {
+fn corrected(claim: Location, misstated_ms: i16) -> Option<Location> {
     let height = claim.height.saturating_add(misstated_ms.max(0).unsigned_abs());
-    Location { height, error_ms: if misstated_ms == 0 { claim.error_ms } else { u8::MAX }, ..claim }
+    let doubt_ms = misstated_ms.min(0).unsigned_abs().try_into().ok()?;
+    Some(Location { height, error_ms: claim.error_ms.max(doubt_ms), ..claim })
 }
 
 impl Links {
@@ -119,8 +120,8 @@ impl Links {
 #[test]
 fn a_peer_cannot_pass_for_nearer_than_it_is_nor_for_one_overseas() {
     let at = |x| Location { x, y: 0, height: 10, error_ms: 2 };
-    let believed = |claim, measured_ms| corrected(claim, misstatement_ms(at(0), claim, measured_ms));
+    let believed = |claim, measured_ms| corrected(claim, misstatement_ms(at(0), claim, measured_ms)).unwrap();
     assert_eq!(believed(at(200), 235), at(200));
     assert_eq!(at(0).round_trip_ms(believed(at(5), 220)), 220);
-    assert_eq!(believed(at(200), 40).error_ms, u8::MAX);
+    assert_eq!(believed(at(200), 40).error_ms, 180);
 }
