@@ -63,7 +63,7 @@ pub(crate) fn place(
     (groups.collect(), seats)
 }
 
-/// By cell: its players and `true`, or else the last who had it as a haunt in the day before, if anybody did.
+/// By cell: its players and `true`, or else the last who had it as a haunt in the day before, or else one who strayed there from next door.
 fn foci(population: &Population, sites: &[Site]) -> Vec<Option<(Focus, bool)>> {
     let mut players = vec![Vec::new(); population.world().cells as usize];
     population.first().for_each(|peer| players[population.haunt(peer).0 as usize].push((sites[peer.index()], 1)));
@@ -71,7 +71,11 @@ fn foci(population: &Population, sites: &[Site]) -> Vec<Option<(Focus, bool)>> {
     let earlier = (0..SESSIONS_A_DAY * sites.len() as u32).map(|n| PeerNo(u32::MAX - n));
     let last: Map<_, _> = earlier.map(|peer| (population.haunt(peer), peer)).collect();
     let focus = |(cell, players): (u32, Vec<_>)| {
-        let past = last.get(&CellId(cell)).map(|&peer| (site(population, peer, PeerId([0; 32])), 1));
+        let next_door = rules::Direction::ALL
+            .into_iter()
+            .filter_map(|side| rules::neighbour(population.world(), CellId(cell), side));
+        let past = [CellId(cell)].into_iter().chain(next_door).find_map(|haunt| last.get(&haunt));
+        let past = past.map(|&peer| (site(population, peer, PeerId([0; 32])), 1));
         Focus::on(players.into_iter()).map(|it| (it, true)).or(Focus::on(past.into_iter()).map(|it| (it, false)))
     };
     (0..).zip(players).map(focus).collect()

@@ -7,7 +7,7 @@ use crate::sizes::{GROUP_SIZE, LARGE_WORLD, NEIGHBOURHOOD};
 const MAJORITY: usize = GROUP_SIZE / 2 + 1;
 /// The seats of load that a millisecond is worth, in a cell that is played in and in one at rest. Most cells are at rest, and
 /// those even out the load that the others put on the best placed peers.
-const SEATS_A_MS: (u32, u32) = (16, 2);
+const SEATS_A_MS: (u32, u32) = (16, 1);
 /// What it counts against a candidate that it is in the outer half of the neighbourhood, where lookups find it later.
 const OUTER_MS: u32 = 3;
 /// A group moves if that would save each action so much: in a large world, and among few.
