@@ -10,6 +10,8 @@ use super::{Setting, State, tree};
 pub(crate) const MAX_PRESENT: usize = 4096;
 /// Avatars that a cell keeps, present or not: well over the largest crowd that it lets in.
 const MAX_LODGED: usize = 6_000;
+/// The same once it has taken an order, since what a patch adds makes an avatar up to a fifth bigger.
+const MAX_LODGED_IF_PATCHED: usize = 4_400;
 /// Avatars whose home it is. It cannot send these away, so it may hold both kinds in full, and that must fit a
 /// snapshot.
 pub(super) const MAX_HOMED: usize = 4_400;
@@ -17,7 +19,8 @@ pub(super) const MAX_HOMED: usize = 4_400;
 impl State {
     /// For each arrival. Two at a time, since while all were present or at home nobody could be sent.
     pub(super) fn make_room(&mut self, setting: &mut Setting) {
-        for _ in 0..self.sessions.len().saturating_sub(MAX_LODGED).min(2) {
+        let most = if self.order().is_some() { MAX_LODGED_IF_PATCHED } else { MAX_LODGED };
+        for _ in 0..self.sessions.len().saturating_sub(most).min(2) {
             // Fencing tokens are issued on arrival and at each login.
             let mut longest_here = self.tokens.values().copied();
             let Some(player) = longest_here.find(|it| !self.homed.contains_key(it) && !self.game.is_present(*it))
@@ -66,8 +69,12 @@ mod tests {
 
     /// As big as an avatar and its session record get.
     fn laden(player: PlayerId) -> Traveller {
+        laden_with(player, wire::decode(&[0]).unwrap())
+    }
+
+    fn laden_with(player: PlayerId, kind: Kind) -> Traveller {
         let (far, late) = (CellId(1 << 20), 1 << 52);
-        let item = |n| Item { id: ItemId { cell: far, serial: late + n }, kind: wire::decode::<Kind>(&[0]).unwrap() };
+        let item = |n| Item { id: ItemId { cell: far, serial: late + n }, kind: kind };
         let mut session = SessionRecord::new(Login::default(), "[2001:db8::1]:7470".parse().unwrap());
         for id in 0..RECORDED_ACTIONS as u64 {
             let saved = Outcome::Saved { cell: far, version: Version(1 << 34) };
@@ -176,5 +183,18 @@ mod tests {
             (MAX_HOMED + MAX_LODGED) * each + group::EpochHistory::BESIDE_A_FULL_STATE < link::MAX_MESSAGE,
             "{each} bytes each"
         );
+    }
+
+    #[test]
+    fn nor_do_satchels_full_of_what_a_patch_has_added() {
+        let (mut state, mut elsewhere) =
+            (State::new(Instance::create(&rules::Driftmoor, &world(), HERE)), Border::default());
+        let (founder, terms) = (wire::Identity::from_secret([1; 32]), wire::OrderTerms::first(rules::id()));
+        state.inherit_order(wire::Order::sign(&founder, &world().founded_by(founder.id()), None, terms));
+        players(false).take(MAX_LODGED).for_each(|guest| _ = lodge(&mut state, &mut elsewhere, guest));
+        let each =
+            wire::encoded_len(&laden_with(founder.id(), "from_a_patch".parse().unwrap())) + 3 * size_of::<PlayerId>();
+        let beside = group::EpochHistory::BESIDE_A_FULL_STATE + 2 * wire::Order::MAX_LEN;
+        assert!((MAX_HOMED + state.sessions.len()) * each + beside < link::MAX_MESSAGE, "{each} bytes each");
     }
 }

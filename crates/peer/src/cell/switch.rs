@@ -19,9 +19,10 @@ impl Taken {
         Box::new(Self { rank: order.rank(), order })
     }
 
-    /// From what follows the rest of a checkpoint.
-    pub fn load(tail: &[u8]) -> Result<Option<Box<Self>>, Malformed> {
-        if tail.is_empty() { Ok(None) } else { order_ending(tail).map(Self::of).map(Some).ok_or(Malformed) }
+    /// From what follows the rest of a checkpoint. It is malformed to a program that lacks the rules.
+    pub fn load(game: &dyn game::Game, tail: &[u8]) -> Result<Option<Box<Self>>, Malformed> {
+        let known = || order_ending(tail).filter(|order| game.opens(order.rules()).is_ok());
+        (!tail.is_empty()).then(|| known().map(Self::of).ok_or(Malformed)).transpose()
     }
 }
 
@@ -121,6 +122,98 @@ impl From<StoredLanding> for Landing {
             StoredLanding::Anywhere => Self::default(),
             StoredLanding::Beside(player) => Self { beside: Some(player), rules: 0 },
             StoredLanding::Under(rules, beside) => Self { beside, rules },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use game::Game;
+    use wire::{Admission, CellId, Contact, Epoch, Identity, OrderTerms, Planted};
+
+    use super::super::{Applied, Instance, Login, NOWHERE, Proposal, RequestKey, Start, TransferNumber, tree};
+    use super::*;
+
+    fn key(byte: u8) -> Identity {
+        Identity::from_secret([byte; 32])
+    }
+
+    fn world() -> World {
+        World { sandbox: true, admission: Admission::Relaxed, ..World::new([1; 32], 2, 2) }.founded_by(key(1).id())
+    }
+
+    fn cell(game: &'static dyn Game, id: CellId) -> State {
+        State::new(Instance::create(game, &world(), id))
+    }
+
+    fn switch_by(author: &Identity) -> Command {
+        Command::Switch(Box::new(next::order(author, &world().founded_by(author.id()))))
+    }
+
+    fn entry(commands: Vec<Command>) -> group::Entry {
+        group::Entry { epoch: Epoch(1), payload: group::Payload::Data(encode(&Proposal { tick: Tick(1), commands })) }
+    }
+
+    fn apply(state: &mut State, command: Command) -> Result<(), Malformed> {
+        state.apply(&world(), Planted::default(), &entry(vec![command]), &mut Applied::default())
+    }
+
+    fn checkpoint(state: &mut State) -> group::Checkpoint {
+        let (bytes, chunks) = state.checkpoint();
+        group::LogSnapshot::first(group::Configuration::of_voters(&[]), bytes, chunks).checkpoint
+    }
+
+    #[test]
+    fn a_coordinator_can_neither_forge_an_order_nor_bring_an_earlier_one_back() {
+        let mut state = cell(&next::Next, CellId(0));
+        apply(&mut state, switch_by(&key(2))).unwrap();
+        assert_eq!((state.order(), state.version.0), (None, 0));
+        apply(&mut state, switch_by(&key(1))).unwrap();
+        let after = (state.rank(), state.version);
+        let earlier = Order::sign(&key(1), &world(), None, OrderTerms::first(rules::id())).unwrap();
+        for command in [Command::Switch(Box::new(earlier)), switch_by(&key(1))] {
+            apply(&mut state, command).unwrap();
+            assert_eq!((state.rank(), state.version), after);
+        }
+    }
+
+    #[test]
+    fn an_old_program_stops_only_at_a_genuine_order_and_finds_it_in_an_entry_or_a_checkpoint() {
+        let [mut old, mut new] = [cell(&rules::Driftmoor, CellId(0)), cell(&next::Next, CellId(0))];
+        assert_eq!(apply(&mut old, switch_by(&key(2))), Ok(()));
+        assert_eq!(apply(&mut old, switch_by(&key(1))), Err(Malformed));
+        apply(&mut new, switch_by(&key(1))).unwrap();
+        let order = [next::order(&key(1), &world())];
+        assert_eq!(orders_in(&checkpoint(&mut old), [entry(vec![switch_by(&key(1))])].iter()), order);
+        assert_eq!(orders_in(&checkpoint(&mut new), [].iter()), order);
+    }
+
+    /// A game's saved cell may well look the same under later rules.
+    #[test]
+    fn an_old_program_loads_no_checkpoint_of_later_rules() {
+        let mut state = cell(&rules::Driftmoor, CellId(0));
+        state.inherit_order(Some(next::order(&key(1), &world())));
+        assert!(State::load(&rules::Driftmoor, &checkpoint(&mut state)).is_none());
+        assert!(State::load(&next::Next, &checkpoint(&mut state)).is_some());
+    }
+
+    #[test]
+    fn an_avatar_of_later_rules_lands_only_once_its_destination_has_switched() {
+        let player = Contact::new(key(3).id(), NOWHERE);
+        let home = tree::home_of(&world(), player.id);
+        let [mut source, mut destination] = [home, CellId(1 - home.0)].map(|id| cell(&next::Next, id));
+        let start = Start { name: "Ada".into(), cell: home, beside: None };
+        apply(&mut source, switch_by(&key(1))).unwrap();
+        apply(&mut source, Command::Register { player, login: Login::default(), start }).unwrap();
+        let (action, (token, _)) =
+            (encode(&rules::Action::Sail { cell: destination.id() }), source.session(player.id).unwrap());
+        let request = RequestKey::new(wire::ActionId(1), None, &action);
+        apply(&mut source, Command::Depart { token, key: request, action }).unwrap();
+
+        let arrival = Command::Arrive(home, Box::new(source.border.delivery(TransferNumber::FIRST).unwrap().1));
+        for (command, has_landed) in [(arrival.clone(), false), (switch_by(&key(1)), false), (arrival, true)] {
+            apply(&mut destination, command).unwrap();
+            assert_eq!(destination.session(player.id).is_some(), has_landed);
         }
     }
 }
