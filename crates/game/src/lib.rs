@@ -88,6 +88,11 @@ pub trait Game: Send + Sync {
     /// Undoes [`Cell::view`] and [`View::save`].
     fn load_view(&self, view: &[u8]) -> Result<Box<dyn View>, Malformed>;
 
+    /// A view and a private part that a peer has kept on disk, perhaps under an earlier release, as this one has them.
+    fn recall(&self, view: Bytes, private: Bytes) -> Result<(Bytes, Bytes), Malformed> {
+        self.load_view(&view).map(|_| (view, private))
+    }
+
     /// A new player's avatar, as the first rules have it, for [`Cell::arrive`]. `name` is whatever the player typed.
     fn avatar(&self, player: PlayerId, name: &str) -> Bytes;
 

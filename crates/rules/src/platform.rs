@@ -72,6 +72,10 @@ impl Game for Driftmoor {
         Ok(Box::new(decode::<View>(view)?))
     }
 
+    fn recall(&self, view: Bytes, private: Bytes) -> Result<(Bytes, Bytes), Malformed> {
+        stored::scene_of_17(&view, &private).or_else(|_| decode::<View>(&view).map(|_| (view, private)))
+    }
+
     fn avatar(&self, player: PlayerId, name: &str) -> Bytes {
         Avatar::new(player, name).pack()
     }

@@ -27,6 +27,13 @@ pub(crate) fn load(bytes: &[u8]) -> Result<Cell, Malformed> {
     }
 }
 
+/// Converts a view and a private part that the release of rules 17 has kept.
+pub(crate) fn scene_of_17(view: &[u8], private: &[u8]) -> Result<(Bytes, Bytes), Malformed> {
+    let (slot, satchel, friends) = decode(private)?;
+    let private = crate::Private { slot, satchel, friends, catalog: Default::default() };
+    Ok((encode(&View::from(decode::<View17>(view)?)), encode(&private)))
+}
+
 #[derive(Serialize, Deserialize)]
 struct View17 {
     cell: CellId,

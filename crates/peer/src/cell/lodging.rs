@@ -74,7 +74,7 @@ mod tests {
 
     fn laden_with(player: PlayerId, kind: Kind) -> Traveller {
         let (far, late) = (CellId(1 << 20), 1 << 52);
-        let item = |n| Item { id: ItemId { cell: far, serial: late + n }, kind: kind };
+        let item = |n| Item { id: ItemId { cell: far, serial: late + n }, kind };
         let mut session = SessionRecord::new(Login::default(), "[2001:db8::1]:7470".parse().unwrap());
         for id in 0..RECORDED_ACTIONS as u64 {
             let saved = Outcome::Saved { cell: far, version: Version(1 << 34) };

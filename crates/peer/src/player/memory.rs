@@ -20,8 +20,12 @@ pub(crate) struct LastSeen {
 
 impl Player {
     /// Takes in the records of an earlier run.
-    pub fn recall(&mut self, last_seen: Option<&Bytes>, shown: Option<&Bytes>) {
-        self.last_seen = last_seen.and_then(|record| decode(record).ok());
+    pub fn recall(&mut self, game: &dyn game::Game, last_seen: Option<&Bytes>, shown: Option<&Bytes>) {
+        self.last_seen = last_seen.and_then(|record| {
+            let LastSeen { crossings, scene } = decode(record).ok()?;
+            let (view, private) = game.recall(scene.view, scene.private).ok()?;
+            Some(Box::new(LastSeen { crossings, scene: Scene { view, private, ..scene } }))
+        });
         self.viewers.shown.recall(shown.and_then(|record| decode(record).ok()).unwrap_or_default());
     }
 

@@ -86,6 +86,13 @@ fn replicas_with_different_checkpoints_and_entries_after_them_come_to_one_state(
     world.assert_plays_on(&FRIENDS);
 }
 
+#[test]
+fn a_player_whose_cell_does_not_answer_is_shown_it_as_the_release_last_saw_it() {
+    let world = World::reopened("loss-dated");
+    assert!(!world.replies(BO).iter().any(|reply| matches!(reply, Reply::Error { .. })));
+    assert!(world.replies(BO).iter().any(|reply| matches!(reply, Reply::View { .. })));
+}
+
 fn cut_the_power_during_the_first_starts(name: &str) {
     let mut world = World::stored(name);
     for millis in (0..20).map(|turn| 5 * turn * turn) {
