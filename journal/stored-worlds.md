@@ -5,7 +5,7 @@ rename back, the stored line had only the name, and `expel Ann` took the wrong p
 
 ## The folder
 
-[upgrades.md](upgrades.md) planned a profile that says "migrating". It proved needless: nothing is converted, so every mixture of old and new files is readable. A start replaces the
+The first design had a profile that says "migrating". It proved needless: nothing is converted, so every mixture of old and new files is readable. A start replaces the
 key, the profile and then the log, each by one rename, only so that the earlier program refuses them. New records go under new keys.
 
 ## Versions and renames
@@ -17,7 +17,7 @@ places unseen, so two names that both stay may not swap.
 
 Replicas of one stored cell have checkpoints at different entries: 1, 41 and 53 in the fixture `killed`. If the new program gave every line that it applied a key, they would disagree
 on which lines have one, and seal different pages. So the cell's state names its rules, and `Upgrade` changes them. The coordinator puts it at the head of its entries until it has been
-applied, which costs no entry or trip, and nothing in a cell that nobody visits. An order can later be a second command beside it.
+applied, which costs no entry or trip, and nothing in a cell that nobody visits. Later rules take an [order](upgrades.md).
 
 | a new cell begins under | why not |
 | --- | --- |

@@ -1,28 +1,33 @@
-# Upgrading a world while it runs: a design
+# Upgrading a world while it runs
 
-**Only a part is built:** stored data opens, and a cell switches its rules by an entry, with no order ([stored-worlds.md](stored-worlds.md)). Nothing else here is built or measured.
+**The problem.** With one recipe's time changed from 15 to 16 ticks, or one word of a description, the program refused `run`, `join`, `backup` and `new --from`.
+Players update when they please, or never. Entries are hash-chained and checkpoints are signed, so neither can be translated at a link or rewritten by a migration:
+whatever a replica computes can change only by an entry in its cell's log. [PATCHES.md](../docs/PATCHES.md) says what was built. The options below were weighed by argument,
+and only the chosen ones were built and measured.
 
-## What has a version
+## Orders
 
-| | who must agree | so it changes |
+| | for | against |
 | --- | --- | --- |
-| Messages | The two ends of a link | In the handshake |
-| The folder's files, and backups | One peer, with its past | At a start |
-| The game's rules, **and the platform's own `Command` and `State`** | Every replica of a cell, at every index | By an entry in that cell's log |
+| A chain, each order naming the last | The first design. | Two orders signed at once split the world, so one cell must serialize them, and a patch waits for that cell. Every peer keeps them all. |
+| **Each order is whole, and the highest rank holds** | Gossip is one number. A cell that slept through any number of orders takes one entry. | Of two patches at the same moment one is lost. |
 
-The last row is easy to get wrong. Entries are hash-chained and states are digested, so neither can be translated at a link or rewritten by a migration.
-So one number, the cell's *rules version*, names both the game's rules and the platform's state machine. A build carries every version that has been released.
+The rank is the rules, then a serial that only the founder signs, then the order's number, then its hash. So a dismissed deputy cannot outbid her, and no patch takes rules back.
 
-## Switching a cell
+## Tables
 
-An *upgrade order* names the world, a rules id and its predecessor. The founder signs it, or a key that the founder has signed for. Peers pass orders on
-to their partners. With no key there is no order, and the world runs on. A world that is founded from a backup has a new founder.
+| | cost |
+| --- | --- |
+| The whole catalog in each view and checkpoint | Kilobytes in each crossing. Its source is 14 kB. |
+| Its hash, and a store beside the cells | A replay, a backup, a thaw and the judge all need that store. |
+| **The entries that differ from the built-in catalog, in the view** | One byte without a patch. Under 80 for a new item, a changed recipe and a withdrawn one. At most 12 kB. |
 
-The coordinator proposes `Upgrade(order)` as an entry of its own. Like any command it is judged when it is applied: it counts if the signature holds and the
-predecessor is the cell's version. The cell is advanced to that tick by the old rules, saved, converted, and loaded by the new. The version is the first field
-of the checkpoint, so a replay begins under the rules that wrote it and changes where the log does. A cell that slept through two upgrades gets two entries.
+Items were named by their position, which means nothing in a cell that is behind, nor to the shell that writes JSON. An added item is instead its id, packed into 64 bits.
+So transfers need know nothing of patches: an unknown item is inert. The price is ids of 12 letters, and nine bytes in place of one.
 
-**When.** Partners tell each other the latest version that they can run. With a tenth of all peers never upgrading:
+## Releases
+
+A cell switches when seven of nine voters can run the rules. With a tenth of all peers never updating, by calculation:
 
 | wait for | groups of nine that must first replace somebody | spare voters just after |
 | --- | --- | --- |
@@ -30,48 +35,40 @@ of the checkpoint, so a replay begins under the rules that wrote it and changes 
 | **Seven** | **5%** | **2** |
 | Five | 0.1% | 0 |
 
-So: seven of nine, and in general a majority and half of the rest. Below that, laggards are replaced first, one at a time, as suspects are. In a small world, where
-nobody can replace them, they lose their votes as the absent do. Once an order is known, no laggard is recruited.
+A peer that is too old loses its seats just as an expelled one does, which took one predicate. Having it say that it is leaving would have been as short, but a leaver is no
+rendezvous peer, so a world whose only open peer is old would fall apart.
 
-A laggard that meets the entry stops applying, keeps its log, and says that it is too old. It must not take the entry for one that fails its check, and
-it raises no alarm of divergence. Its acknowledgments stay true, since they are only about its disk. It never campaigns.
+- **Births name no version.** A newborn begins under the first rules, and its first entry takes it through all the rest.
+- **Actions name no version.** They are only ever added, and a coordinator refuses one that is newer than its cell. An old one in flight is judged by the new rules.
+- **A traveller names its rules,** and lands only in a cell that has got as far. `Depart` does not abort if its source has switched since the reservation: the avatar waits a little.
+- **Messages grow at their end,** and the handshake names the oldest version that is spoken, so nothing is negotiated. A change that cannot be made so does not roll,
+  and the players of such a release get only a line in the log.
 
-## Traps in today's code
+`models/src/switch.rs` has 30,264 states, and fails without each of its five guards.
 
-- **An action in flight.** `Proposal::of` calls an entry malformed if the game cannot read an action in it, and every replica then halts. An action of the old rules
-  may well be proposed behind the switch. So an action carries its version, which a signature covers too, and is refused if that is not the cell's. A retry of one that was
-  saved is answered from the record before that check.
-- **`Skim` and `Peer` hold one `Game`.** A follower that skims must apply its log when it sees the entry.
-- **A birth.** Each founder of a cell creates its state by its own build's rules. `Beget` must name the version, which is the parent's.
-- **A crossing.** An avatar carries its version, and is converted on arrival, but only upward. So `Reserve` carries the source's orders, and a destination that is behind
-  switches first or refuses, while the source can still abort. `Depart` names the version that was reserved, and aborts if the source has switched since.
-  A cell never goes back, so a departed avatar can always land.
-- **Watchers.** The switch ends each feed, and watchers take a new view. Between a player's own upgrade and the order, they play by the old rules, so a build also carries
-  the page and the JSON of the version before its own, and the page reloads at a switch.
+## Measured
 
-## Messages
+`patch-day`, simulated with 400 of its 4,000 peers and the light model of QUIC, seed 1, one run, before the work on nearness:
 
-The handshake's protocol name now holds the wire version and the rules. It should list this wire version and the one before, and no rules. postcard does not describe itself, so
-a release keeps a frozen copy of each message type that it changed, and converts at the link. The records in `formats/` say which those are.
+| figure | | limit |
+| --- | --- | --- |
+| `seen_ms.p99` | 244 | 300 |
+| `saved_within_1s` | 0.9997 | 0.998 |
+| `stalled_players` | 0.0045 | 0.02 |
+| `cross_ms.p99` | 1,168 | 1,500 |
+| `old_rules_share`, `frozen.cells_at_end` | 0, 0 | 0.001, 0 |
 
-A refused handshake does not say who is behind. So one more protocol name, which never changes, answers only with the version and the orders. A player who is too old is shown that,
-and loses nothing, since the avatar is in the world.
+In the ten seconds after the order `seen_ms.p99` was 327, against 247 before and 229 after, and a peer sent 251 packets a second against 92: all laggards are replaced at once.
+Spreading that out has not been tried. A live run of 24 peers and two programs, with two coordinators losing power every ten seconds through the roll and the switch, broke no promise.
 
-## Folders
+## Wrong guesses
 
-1. Replace `profile` with one that has the new version and says "migrating". Older builds now refuse the folder.
-2. Write the new log as a draft, and rename it over the old, as a compaction does. Entries and checkpoints are copied as bytes.
-3. Replace `profile` again.
+- That an old program cannot read a checkpoint of later rules. A game's saved cell may look just the same, so the order at the checkpoint's end now decides.
+- That eight more bytes an item are free. The largest avatar grew to 2,110 bytes, and a full cell no longer fitted a message. Raising the limit from 18 to 22 MiB failed two tests
+  of `link`, for a reason that was not found. A cell that has taken an order lodges 4,400 avatars instead of 6,000.
+- That a view is never stored. A player's last scene is, and an upgraded player whose cell did not answer got an error in its place. `Game::recall` converts it.
 
-Each file names its own version, so after a power cut the next start repeats whichever step is missing. The log keeps its stamp and its anchor, so the rollback
-guard takes a migration for an ordinary start. Backups are converted as they are read, and never rewritten. Each release leaves a folder and a backup in the tests.
+## Not done
 
-## What the first release must already have
-
-A build cannot be taught afterwards, so these come before any release: the version in the checkpoint, in `Beget`, in actions and in avatars; the `Upgrade` entry and
-a laggard's way of stopping at it; the protocol name that never changes; and orders that are passed on by builds that cannot obey them.
-
-## How to test it
-
-`examples/marbles` is small enough to have three versions. In the simulator a peer's build is then a list of games, an upgrade is a restart with a longer list, and the
-swarm can draw both that and the orders. The judge replays each cell under the versions in its log. The test of two real builds needs a released one to start from.
+The built-in catalog's numbers and the limits are frozen with rules 18, so a later release cannot yet fold the patches into it. In a small world a friend who is too old gives
+up their replicas, and keeps only their copies of the world.
