@@ -79,7 +79,7 @@ impl Links {
     /// A message has just been sent by a forwarded path.
     pub(crate) fn seek_better_forwarder(&mut self, now: Time, slot: Slot) -> Option<()> {
         let link = &mut self.table[slot];
-        let round_trip = link.timing.mean().filter(|_| link.is_calm())?;
+        let round_trip = link.timing.mean().filter(|_| link.is_calm() && !self.transport.dialling.is_congested(now))?;
         let search = link.search.get_or_insert_default();
         search.messages = search.messages.saturating_add(1);
         (search.messages >= MESSAGES_A_LOOK && now >= search.next).then_some(())?;

@@ -34,6 +34,8 @@ const MIN_TRIAL: Duration = Duration::from_millis(500);
 const MIN_COLD_TRIAL: Duration = Duration::from_millis(1500);
 const MAX_PATIENCE: Duration = Duration::from_secs(2);
 const MAX_ADJOURNMENTS: u8 = 5;
+/// A forwarder that hears the peer may have no room for our call for half a minute, where all start together.
+const MAX_ADJOURNMENTS_IF_INTRODUCED: u8 = 20;
 /// With a queue this long our own router may be dropping the pings.
 const FULL_ROUTER: Duration = Duration::from_millis(100);
 /// A timer that fires this late shows that we were not running, and answers may be waiting unread.
@@ -206,7 +208,7 @@ impl Links {
                 self.report(now, slot, Health::Suspect);
             }
             (if is_last { last_gap } else { gap }, probes)
-        } else if may_adjourn && is_introduced {
+        } else if is_introduced && inquiry.adjournments < MAX_ADJOURNMENTS_IF_INTRODUCED {
             inquiry.adjournments += 1;
             (MIN_COLD_TRIAL, 0)
         } else if may_adjourn && self.adjourn(now, slot) {
@@ -224,7 +226,7 @@ impl Links {
         if is_late {
             self.seek(now, slot);
         }
-        let asked = if probes > 0 { self.probe_indirectly(now, slot, probes) } else { Vec::new() };
+        let asked = if probes > 0 && !is_introduced { self.probe_indirectly(now, slot, probes) } else { Vec::new() };
         if let Watch::Asking(inquiry) = &mut self.table[slot].watch {
             inquiry.forwarders.extend(asked);
             inquiry.next = now + wait;

@@ -281,7 +281,8 @@ impl Links {
 
     /// How long a question to a stranger is kept from leaving. Its handshake waits in that lane twice, and then the question.
     pub fn lookup_delay(&self, now: Time) -> Duration {
-        3 * self.transport.scheduler.age(now, Class::Lookup).min(transport::HANDSHAKE_TIMEOUT)
+        let wait = self.transport.scheduler.age(now, Class::Lookup).max(self.transport.dialling.delay(now));
+        3 * wait.min(transport::HANDSHAKE_TIMEOUT)
     }
 
     pub fn usage(&self) -> Usage {

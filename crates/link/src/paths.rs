@@ -187,7 +187,7 @@ impl Links {
         let link = &mut self.table[slot];
         link.retry = link.retry.map(|retry| Retry { last: now, gap: (retry.gap * 2).min(max_gap) });
         self.try_addresses(now, slot);
-        if is_urgent {
+        if is_urgent && !self.transport.dialling.is_congested(now) {
             self.probe_indirectly(now, slot, 1);
         }
     }

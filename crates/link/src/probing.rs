@@ -29,6 +29,9 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const SOON: Duration = Duration::from_millis(200);
 const GAP_A_PACKET: Duration = Duration::from_millis(1200);
 const LONGEST_GAP: Duration = Duration::from_secs(60);
+/// Loss and jitter keep readings from agreeing, and make it seem that another probe is needed. So each burst is paid for, at
+/// half the gap that it would have earned. This many of the same size may be owed, which is enough to measure a line twice.
+const CREDIT: u32 = 12;
 
 pub struct Probing {
     pub wake: Time,
@@ -44,6 +47,8 @@ pub struct Probing {
     pub overflowed_at: Time,
     /// The last burst was in the router between these times, so what left then says nothing of other queues.
     blind: (Time, Time),
+    /// The bursts that are yet to be paid for, as of that time, and how long each takes.
+    debt: (u32, Time, Duration),
 }
 
 struct Burst {
@@ -68,7 +73,19 @@ impl Probing {
             was_lost: false,
             overflowed_at: Time(0),
             blind: (Time(0), Time(0)),
+            debt: (0, Time(0), SOON),
         }
+    }
+
+    /// Pays for a burst, or says when it can.
+    fn afford(&mut self, now: Time) -> Result<(), Time> {
+        let (owed, since, each) = self.debt;
+        let paid = owed.min((now - since).div_duration_f32(each) as u32);
+        if owed - paid == CREDIT {
+            return Err(since + each + SOON);
+        }
+        self.debt = (owed - paid + 1, if paid == owed { now } else { since + each * paid }, each);
+        Ok(())
     }
 
     pub fn hides(&self, sent: Time) -> bool {
@@ -117,7 +134,11 @@ impl Links {
             asked if asked.is_empty() => {
                 self.probing.wake = if self.table.len() == 0 { Time::NEVER } else { now + PATIENCE }
             }
-            asked => self.send_burst(now, asked),
+            _ if self.transport.dialling.is_congested(now) && self.probing.was_lost => self.probing.wake = now + PATIENCE,
+            asked => match self.probing.afford(now) {
+                Ok(()) => self.send_burst(now, asked),
+                Err(affordable) => self.probing.wake = affordable,
+            },
         }
     }
 
@@ -130,6 +151,7 @@ impl Links {
         let bytes = (self.burst_time().as_micros() as u64 * u64::from(aim) / 8000) as u32;
         let packets = (bytes / PADDING.len() as u32).clamp(*PACKETS.start(), *PACKETS.end());
         let to_all = |frame: Frame| asked.iter().rev().map(move |&peer| (peer, frame.alone(Lane::Probe)));
+        self.probing.debt.2 = (GAP_A_PACKET * (packets + 1)).min(LONGEST_GAP) / 2;
         let padding = (asked[0], Frame::Padding.carrying(Lane::Probe, &PADDING, Blob::default()));
         let all =
             to_all(Frame::Mark).chain(std::iter::repeat_n(padding, packets as usize)).chain(to_all(Frame::Measure));

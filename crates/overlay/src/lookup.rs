@@ -6,6 +6,8 @@ use crate::{Distance, Key};
 
 /// A lookup has converged when the closest this many peers that it knows of have answered.
 pub const CLOSEST: usize = 20;
+/// A peer tells the [`CLOSEST`] to it when it moves, so it is enough to ask this many of them.
+const NEAREST_FEW: usize = 4;
 /// On the way, the closest this many candidates are asked at once, and the quickest answer leads on.
 const WIDTH: usize = 3;
 /// Among the peers closest to a cell's key, a fifth to a half are its hosts, so more are asked at once.
@@ -26,6 +28,8 @@ pub(crate) enum Goal {
     Join,
     Peers,
     PeersAtHand,
+    /// The peer whose key it is.
+    Peer,
     Cell(CellId),
 }
 
@@ -118,16 +122,20 @@ impl Lookup {
 
     /// Whether there are too few candidates left to converge.
     pub fn is_starved(&self) -> bool {
-        self.count(|progress| !matches!(progress, Progress::Slow | Progress::Failed)) < CLOSEST
+        self.count(|progress| !matches!(progress, Progress::Slow | Progress::Failed)) < self.wanted()
+    }
+
+    fn wanted(&self) -> usize {
+        if self.goal == Goal::Peer { NEAREST_FEW } else { CLOSEST }
     }
 
     /// Picks the peers to ask now. Within `radius` of the key lie about as many peers as a table has neighbours.
     ///
     /// Only the closest candidates hold the lookup's width: a query that has been overtaken blocks nothing.
     pub fn pick(&mut self, radius: Option<Distance>) -> Vec<Contact> {
-        let width = self.width(radius);
+        let (width, wanted) = (self.width(radius), self.wanted());
         let hopeful = self.candidates.iter_mut().filter(|c| !matches!(c.progress, Progress::Slow | Progress::Failed));
-        let front = hopeful.take(CLOSEST).filter(|candidate| !candidate.progress.has_answered()).take(width);
+        let front = hopeful.take(wanted).filter(|candidate| !candidate.progress.has_answered()).take(width);
         let picked = front.filter(|candidate| candidate.progress == Progress::Unasked).take(MAX_ASKED - self.asked);
         let picked: Vec<Contact> = picked
             .map(|candidate| {
@@ -166,11 +174,11 @@ impl Lookup {
         let waits_for_slow = match self.goal {
             Goal::Cell(_) => true,
             Goal::PeersAtHand => self.answers() < self.count(|progress| progress == Progress::Slow).min(CLOSEST),
-            _ => self.answers() < CLOSEST,
+            _ => self.answers() < self.wanted(),
         };
         let is_awaited = |progress| progress == Progress::Asked || (waits_for_slow && progress == Progress::Slow);
         let progress = self.candidates.iter().map(|candidate| candidate.progress);
-        !progress.filter(|&progress| progress.has_answered() || is_awaited(progress)).take(CLOSEST).any(is_awaited)
+        !progress.filter(|&progress| progress.has_answered() || is_awaited(progress)).take(self.wanted()).any(is_awaited)
     }
 
     pub fn leads(&self) -> Vec<Contact> {

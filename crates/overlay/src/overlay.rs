@@ -184,6 +184,11 @@ impl<V: Serialize> Overlay<V> {
         self.advance(now, place);
     }
 
+    /// Asks a peer's nearest neighbours how to reach it, and then asks the peer itself in that way.
+    pub fn find_peer(&mut self, now: Time, peer: PeerId) -> LookupId {
+        self.start(now, Key::of_peer(peer), Goal::Peer)
+    }
+
     /// Looks for the hosts of `cell`, and reports each as it is met. The first may be out of date, so the lookup goes
     /// on, gently, until it converges or is [`finish`](Self::finish)ed.
     pub fn find_cell(&mut self, now: Time, key: Key, cell: CellId) -> LookupId {

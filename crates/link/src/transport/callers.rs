@@ -108,7 +108,10 @@ impl Transport {
         match self.endpoint.receive(now, id, self.tokens.origin(source.path).0, datagram.quic) {
             Some(caller) if caller.tag() != self.credentials.first_connection_id(id) => {}
             Some(caller) => self.screen(now, Call { id, source, since: now, caller }),
-            None => self.reply(now, source, id, Reply::Reset(self.tokens.reset(id))),
+            None => {
+                self.dialling.hear_of(now, id);
+                self.reply(now, source, id, Reply::Reset(self.tokens.reset(id)))
+            }
         }
     }
 

@@ -166,7 +166,7 @@ pub enum Item {
     Forward {
         to: PeerId,
         class: Class,
-        probe: Option<Option<SocketAddr>>,
+        purpose: Purpose,
         datagram: Bytes,
     },
     /// The address is where the forwarder sees the sender.
@@ -188,6 +188,19 @@ pub enum Item {
     MtuProbeAck {
         in_fragments: bool,
     },
+    /// The forwarder has dropped a probe for want of room.
+    Busy,
+}
+
+/// Why a datagram is to be forwarded. A forwarder that is short of room begins nothing new, so that what has begun can end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// It is of an open session, or answers a call.
+    Traffic,
+    /// A ping or a call, which tries the forwarder out. With an address, that may dial the receiver.
+    Probe(Option<SocketAddr>),
+    /// The same, for a call that only a lookup waits for. That can ask somebody else.
+    Lookup(Option<SocketAddr>),
 }
 
 impl Item {

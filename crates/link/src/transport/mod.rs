@@ -20,6 +20,7 @@ mod backoff;
 mod callers;
 pub mod connection;
 mod datagram;
+mod dialling;
 mod fragments;
 mod halves;
 mod handshake;
@@ -44,8 +45,9 @@ use std::time::Duration;
 
 use callers::{Accounts, Call};
 use connection::{Endpoint, Event};
-use datagram::{Datagram, Item, SessionId};
+use datagram::{Datagram, Item, Purpose, SessionId};
 pub use datagram::{Echo, Stamp};
+use dialling::Dialling;
 use fragments::{Fragment, Reassembly};
 use handshake::Credentials;
 pub use meter::{Meter, kbit};
@@ -131,6 +133,7 @@ pub struct Transport {
     pub outgoing: Vec<(SocketAddr, Vec<u8>)>,
     /// When a peer of this world last called, or answered a call that we had given up.
     pub stray_at: Time,
+    pub dialling: Dialling,
     /// Its family is dialled first.
     pub own_addr: Option<SocketAddr>,
 
@@ -150,6 +153,8 @@ pub struct Transport {
     sweep_at: Time,
     /// When the last such handshake with each peer began.
     holes: Map<PeerId, Time>,
+    /// When a forwarder last said that it is in touch with each of those whom we are calling. It outlasts a dial.
+    introduced: Map<PeerId, Time>,
     /// Second copies, and when each is due.
     copies: VecDeque<(Time, SessionId, Class, Item)>,
     memory: usize,
@@ -180,6 +185,7 @@ impl Transport {
             reset_by: Vec::new(),
             outgoing: Vec::new(),
             stray_at: Time(0),
+            dialling: Dialling::new(),
             own_addr: None,
             me: identity.id(),
             credentials,
@@ -194,6 +200,7 @@ impl Transport {
             timers: BTreeSet::new(),
             sweep_at: Time::NEVER,
             holes: Map::default(),
+            introduced: Map::default(),
             copies: VecDeque::new(),
             memory: 0,
             load: Load::default(),
@@ -236,8 +243,8 @@ impl Transport {
             self.settle(now, id);
         } else if session.is_open() && by != session.path {
             let datagram = session.datagram(now, false, &wire::encode(&Item::Packet(packet.head)), &[]);
-            let probe = Some(to.via.is_none().then_some(to.addr));
-            self.queue_parcel(now, class, Parcel { path: by, to: Some(to.id), probe, datagram });
+            let purpose = Purpose::Probe(to.via.is_none().then_some(to.addr));
+            self.queue_parcel(now, class, Parcel { path: by, to: Some(to.id), purpose, datagram });
         } else {
             self.queue_item(now, id, class, &Item::Packet(packet.head));
         }
@@ -262,13 +269,13 @@ impl Transport {
         let to = &self.orient(*to);
         let how = Handshake::new(vec![Path::Direct(to.addr)], to.via.is_some());
         let mut session = Session::new(now, id, connection, to.addr, how, self.payer(Path::Direct(to.addr)));
-        session.peer = Some(to.id);
+        (session.peer, session.quic_due) = (Some(to.id), None);
         self.sessions.insert(id, session);
         self.peers.insert(to.id, smallvec![id]);
         self.usage.dials += 1;
         self.holes.insert(to.id, now);
         self.try_contact(now, id, to);
-        self.settle(now, id);
+        self.enqueue_dial(now, id);
         Some(id)
     }
 
@@ -299,9 +306,8 @@ impl Transport {
         }
         let packet = handshake.last_sent.clone();
         handshake.paths.extend((is_likely || packet.is_empty()).then_some(path));
-        let probe = Some(Some(session.addr).filter(|_| !handshake.is_hidden));
         if !packet.is_empty() {
-            let parcel = Parcel { path, to: session.peer, probe, datagram: session.datagram(now, false, &[], &packet) };
+            let parcel = Parcel { path, to: session.peer, purpose: session.purpose(), datagram: session.datagram(now, false, &[], &packet) };
             self.queue_parcel(now, Class::Lookup, parcel);
         }
     }
@@ -349,8 +355,11 @@ impl Transport {
 
     /// Whether this peer has yet to answer our call, and a forwarder has just said that it is there.
     pub fn is_introduced(&self, now: Time, peer: PeerId) -> bool {
-        let dial = self.peers.get(&peer).and_then(|sessions| sessions.last()).map(|id| &self.sessions[id].stage);
-        matches!(dial, Some(Stage::Handshake(handshake)) if handshake.introduced.is_some_and(|at| now - at < HANDSHAKE_TIMEOUT / 2))
+        self.introduced.get(&peer).is_some_and(|&at| now - at < HANDSHAKE_TIMEOUT)
+    }
+
+    fn is_dialling(&self, peer: PeerId) -> bool {
+        self.peers.get(&peer).and_then(|sessions| sessions.last()).is_some_and(|id| !self.sessions[id].is_open())
     }
 
     /// When we last passed on a datagram from this peer.
@@ -366,7 +375,7 @@ impl Transport {
     pub fn next_wake(&self) -> Time {
         let timer = self.timers.first().map_or(Time::NEVER, |&(at, _)| at);
         let copy = self.copies.front().map_or(Time::NEVER, |&(at, ..)| at);
-        timer.min(copy).min(self.sweep_at).min(self.scheduler.next_wake())
+        timer.min(copy).min(self.sweep_at).min(self.scheduler.next_wake()).min(self.dialling.next_wake())
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -375,6 +384,9 @@ impl Transport {
             let session = self.session(id);
             session.timer = Time::NEVER;
             if session.deadline() <= now {
+                if session.quic.is_dialler() {
+                    self.dialling.give_up(now, id);
+                }
                 self.forget(id);
             } else {
                 if session.quic.next_wake() <= now {
@@ -384,9 +396,10 @@ impl Transport {
                 self.settle(now, id);
             }
         }
+        self.begin_due_dials(now);
         while let Some((_, id, class, copy)) = self.copies.pop_front_if(|(at, ..)| *at <= now) {
-            // A full uplink has no room for second copies.
-            if self.sessions.contains_key(&id) && self.scheduler.wait(now, Class::Lookup).is_zero() {
+            let has_room = self.scheduler.wait(now, Class::Lookup).is_zero() && !self.dialling.is_congested(now);
+            if has_room && self.sessions.contains_key(&id) {
                 self.queue_item(now, id, class, &copy);
             }
         }
@@ -396,6 +409,7 @@ impl Transport {
             let idle = self.sessions.values().filter(|it| now - it.heard >= IDLE + SWEEP || is_spent(it));
             idle.map(|session| session.id).collect::<Vec<_>>().into_iter().for_each(|id| _ = self.forget(id));
             self.accounts.forget_the_paid(now);
+            self.introduced.retain(|_, at| now - *at < HANDSHAKE_TIMEOUT);
             self.holes.retain(|_, began| now - *began < HOLE);
             self.sweep_at = if self.sessions.is_empty() { Time::NEVER } else { now + SWEEP };
         }
@@ -441,11 +455,9 @@ impl Transport {
                     self.receive_from(now, source, &datagram)
                 }
                 Item::Witness(Some(peer)) => {
-                    let dial = self.peers.get(&peer).and_then(|sessions| sessions.last().copied());
-                    if let Some(Stage::Handshake(handshake)) = dial.map(|id| &mut self.session(id).stage) {
-                        handshake.introduced = Some(now);
-                    }
+                    self.introduced.extend(self.is_dialling(peer).then_some((peer, now)))
                 }
+                Item::Busy => self.dialling.struggle(now),
                 item => self.forward(now, from, item),
             }
         }
@@ -492,6 +504,7 @@ impl Transport {
                 Item::Forward { .. }
                 | Item::Forwarded { .. }
                 | Item::Witness(_)
+                | Item::Busy
                 | Item::Challenge(_)
                 | Item::Response(_) => {
                     others.push(item);
@@ -556,7 +569,11 @@ impl Transport {
     }
 
     fn opened(&mut self, now: Time, id: SessionId, peer: PeerId, source: Source) -> Result<(), Malformed> {
-        let path = self.session(id).first_path(source.path);
+        let session = &self.sessions[&id];
+        let path = session.first_path(source.path);
+        if let (Stage::Handshake(how), true) = (&session.stage, session.quic.is_dialler()) {
+            self.dialling.open(now, now - session.heard, 1 + u32::from(how.is_hidden), source.in_fragments);
+        }
         // A call in fragments is answered in fragments, so this handshake was only slow.
         if !source.in_fragments {
             self.session(id).mtu = PathMtu::wide();
@@ -569,6 +586,7 @@ impl Transport {
         }
         self.transfer_charge(id);
         self.usage.handshakes += 1;
+        self.introduced.remove(&peer);
         self.trace.note(|| Traced::Opened(peer));
         let mut others = self.peers.remove(&peer).unwrap_or_default();
         others.retain(|other| *other != id);

@@ -145,8 +145,9 @@ impl<T> Scheduler<T> {
 
     fn trickle_kbit(&self, class: Class) -> Option<u32> {
         let kbit = match class {
-            Class::Vote | Class::Commit | Class::Event => 0,
-            Class::Lookup => self.pace.kbit / TRICKLE,
+            Class::Vote | Class::Commit => 0,
+            // QUIC's repeats and acknowledgments go with the events, and no lane below gets far without them.
+            Class::Event | Class::Lookup => self.pace.kbit / TRICKLE,
             Class::View if self.hurried > 0 && !self.has_many_entries() => {
                 self.pace.kbit - self.pace.kbit / LEFT_BY_RELIEF
             }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use smallvec::{SmallVec, smallvec};
 use wire::{Contact, Packet, PeerId, Time};
 
-use super::datagram::{self, Header, Item, SessionId, Stamp};
+use super::datagram::{self, Header, Item, Purpose, SessionId, Stamp};
 use super::scheduler::time_to_send;
 use super::session::Stage;
 use super::tokens::Token;
@@ -34,8 +34,7 @@ pub struct Parcel {
     pub path: Path,
     /// Needed only on a path through a forwarder.
     pub to: Option<PeerId>,
-    /// Whether the forwarder is being tried out, and where it may dial the receiver.
-    pub probe: Option<Option<SocketAddr>>,
+    pub purpose: Purpose,
     pub datagram: Vec<u8>,
 }
 
@@ -95,44 +94,54 @@ impl Transport {
         for (to, &(class, queued)) in to.into_iter().cycle().zip(&load.dequeued) {
             self.trace.note(|| Traced::Dequeued { to, class, queued });
         }
-        let mut parcels = SmallVec::<[Parcel; 2]>::new();
-        if let Stage::Handshake(handshake) = &mut session.stage {
-            if !load.quic.is_empty() {
-                let is_first = std::mem::replace(&mut handshake.last_sent, load.quic.clone()).is_empty();
-                if is_first {
-                    session.heard = now;
-                } else if let Some(fallback) = handshake.fallback.take().filter(|it| !handshake.paths.contains(it)) {
-                    handshake.paths.truncate(MAX_PATHS - 1);
-                    handshake.paths.push(fallback);
-                }
-                if now - session.heard >= FRAGMENT_AFTER {
-                    session.mtu.narrow(now);
-                }
-                // A hidden peer's router would drop the first packet. One byte opens our own router just as well.
-                let punches = is_first && handshake.is_hidden && session.quic.is_dialler();
-                let dial = Some(session.addr).filter(|_| !handshake.is_hidden);
-                for path in handshake.paths.clone() {
-                    let is_punch = punches && matches!(path, Path::Direct(_));
-                    let datagram = if is_punch { vec![0] } else { session.datagram(now, false, &[], &load.quic) };
-                    // A forwarder's sessions know their own paths.
-                    let datagrams =
-                        if let Path::Direct(_) = path { session.fit(datagram) } else { smallvec![datagram] };
-                    parcels.extend(datagrams.into_iter().map(|datagram| Parcel {
-                        path,
-                        to,
-                        probe: dial.map(Some),
-                        datagram,
-                    }));
-                }
-            }
+        // Only QUIC minds being overtaken. A ping must not wait with a lookup or a copy.
+        let keeps_order = matches!(path, Path::Via(_)) && !load.quic.is_empty();
+        let class = if keeps_order { class.max(session.class_in_flight(now)) } else { class };
+        let parcels = if let Stage::Handshake(_) = session.stage {
+            self.handshake_parcels(now, id)
         } else {
             let mut datagrams = session.datagrams(now, &load.items, &load.quic);
             datagrams.extend(session.mtu_probes(now));
-            parcels.extend(datagrams.into_iter().map(|datagram| Parcel { path, to, probe: None, datagram }));
-        }
-        let class = if let Path::Via(_) = path { class.max(session.class_in_flight(now)) } else { class };
+            datagrams.into_iter().map(|datagram| Parcel { path, to, purpose: Purpose::Traffic, datagram }).collect()
+        };
         self.settle(now, id);
         parcels.into_iter().for_each(|parcel| self.dispatch(now, class, parcel));
+    }
+
+    /// The packet that a handshake has just loaded, for each of its paths.
+    fn handshake_parcels(&mut self, now: Time, id: SessionId) -> SmallVec<[Parcel; 2]> {
+        let (packet, mut parcels) = (self.load.quic.clone(), SmallVec::<[Parcel; 2]>::new());
+        let to = self.session(id).peer;
+        let (is_introduced, session) = (to.is_some_and(|to| self.is_introduced(now, to)), self.session(id));
+        let purpose = session.purpose();
+        let (Stage::Handshake(handshake), false) = (&mut session.stage, packet.is_empty()) else { return parcels };
+        let is_first = std::mem::replace(&mut handshake.last_sent, packet.clone()).is_empty();
+        if is_first {
+            session.heard = now;
+        } else if let Some(fallback) = handshake.fallback.take().filter(|it| !handshake.paths.contains(it)) {
+            handshake.paths.truncate(MAX_PATHS - 1);
+            handshake.paths.push(fallback);
+        }
+        if now - session.heard >= FRAGMENT_AFTER {
+            session.mtu.narrow(now);
+        }
+        // A hidden peer's router would drop the packet, and one byte opens our own just as well. The whole is worth trying only
+        // if its rendezvous peer turns out not to know it.
+        let punches = (is_first || is_introduced) && handshake.is_hidden && session.quic.is_dialler();
+        for path in handshake.paths.clone() {
+            let whole = session.datagram(now, false, &[], &packet);
+            let datagrams = match path {
+                Path::Direct(_) if punches => smallvec![vec![0]],
+                Path::Direct(_) => session.fit(whole),
+                // A forwarder's sessions know their own paths.
+                Path::Via(_) => smallvec![whole],
+            };
+            parcels.extend(datagrams.into_iter().map(|datagram| Parcel { path, to, purpose, datagram }));
+        }
+        // While we are dialling a forwarder, the first packet still waits for it.
+        let is_open = |peer| self.direct_session(peer).is_some_and(|(id, _)| self.sessions[&id].is_open());
+        parcels.retain(|it| is_first || !matches!(it.path, Path::Via(forwarder) if !is_open(forwarder)));
+        parcels
     }
 
     /// Queues a datagram that is made ahead of its turn, because it takes another path than its session or has none.
@@ -149,10 +158,10 @@ impl Transport {
             Reply::Quic(packet) => header.write(None, &packet),
             Reply::Reset(token) => header.write_reset(token),
         };
-        self.queue_parcel(now, Class::Lookup, Parcel { path: source.path, to: source.claimed, probe: None, datagram });
+        self.queue_parcel(now, Class::Lookup, Parcel { path: source.path, to: source.claimed, purpose: Purpose::Traffic, datagram });
     }
 
-    fn dispatch(&mut self, now: Time, class: Class, Parcel { path, to, probe, datagram }: Parcel) {
+    fn dispatch(&mut self, now: Time, class: Class, Parcel { path, to, purpose, datagram }: Parcel) {
         let forwarder = match path {
             Path::Direct(addr) => {
                 self.emit(now, Some(class), addr, datagram);
@@ -161,21 +170,25 @@ impl Transport {
             Path::Via(forwarder) => self.direct_session(forwarder),
         };
         let Some(((id, addr), to)) = forwarder.zip(to) else { return self.usage.dropped += 1 };
-        let item = Item::Forward { to, class, probe, datagram: datagram.into() };
+        let item = Item::Forward { to, class, purpose, datagram: datagram.into() };
         let session = self.session(id);
         if session.is_open() {
             for datagram in session.datagrams(now, &wire::encode(&item), &[]) {
                 self.emit(now, Some(class), addr, datagram);
             }
         } else {
+            // The call that it is to carry has had its turn.
+            self.begin_dial(now, id);
             self.queue_item(now, id, class, &item);
         }
     }
 
     /// Passes on a datagram for somebody else, if we can reach its receiver and spare the uplink.
     pub(super) fn forward(&mut self, now: Time, from: Contact, item: Item) {
-        let Item::Forward { to, class, probe, datagram } = item else { return };
-        if let Some((sender, _)) = self.direct_session(from.id).filter(|_| probe.is_some()) {
+        let Item::Forward { to, class, purpose, datagram } = item else { return };
+        let is_probe = purpose != Purpose::Traffic;
+        let prober = self.direct_session(from.id).filter(|_| is_probe).map(|(id, _)| id);
+        if let Some(sender) = prober {
             let is_known = self.direct_session(to).is_some_and(|(id, _)| {
                 let session = &self.sessions[&id];
                 session.is_open() && now - session.heard < IN_TOUCH
@@ -184,21 +197,21 @@ impl Transport {
         }
         // Our own group's business goes first. A forwarder that is half full takes on no more pairs.
         let class = class.max(Class::Event);
-        let depth = if probe.is_some() { FORWARD_DEPTH / 2 } else { FORWARD_DEPTH };
+        let depth = if is_probe { FORWARD_DEPTH / 2 } else { FORWARD_DEPTH };
         let cost = time_to_send(datagram.len() + 2 * datagram::OVERHEAD, self.scheduler.pace.kbit) * FORWARD_PARTS;
-        // A datagram that is kept until its sender repeats it would be forwarded twice.
         let fits = datagram.len() <= usize::from(quic::MTU) + datagram::OVERHEAD && to != from.id;
         if !fits
-            || self.scheduler.age(now, class) > if class.is_paced() { 2 * FORWARD_DEPTH } else { quic::INITIAL_RTT * 2 }
+            || self.scheduler.age(now, class) > longest_wait(purpose, class)
             || class == Class::Event && !self.forwarding.admit(now, cost, depth)
         {
+            prober.inspect(|&prober| self.queue_item(now, prober, Class::Event, &Item::Busy));
             return self.usage.dropped += 1;
         }
-        if let Some(Some(addr)) = probe {
+        if let Purpose::Probe(Some(addr)) | Purpose::Lookup(Some(addr)) = purpose {
             self.dial_for(now, from.id, &Contact::new(to, addr));
         }
         if let Some((receiver, _)) = self.direct_session(to) {
-            let sender = self.direct_session(from.id).filter(|_| probe.is_none());
+            let sender = self.direct_session(from.id).filter(|_| !is_probe);
             sender.inspect(|&(sender, _)| self.session(sender).forwarded = Some(now));
             self.usage.forwarded += datagram.len() as u64;
             self.trace.note(|| Traced::Forwarding(datagram.clone()));
@@ -217,5 +230,16 @@ impl Transport {
         self.usage.bytes_sent += datagram.len() as u64;
         self.outgoing.push((to, datagram));
         bytes
+    }
+}
+
+/// A forwarder drops what would wait longer in its lane.
+fn longest_wait(purpose: Purpose, class: Class) -> Duration {
+    match (purpose, class) {
+        // A datagram that is kept until its sender repeats it would be forwarded twice.
+        (Purpose::Lookup(_), _) | (_, Class::Event) => quic::INITIAL_RTT * 2,
+        // Lookups keep the lane about that long whenever they are too many, and must not cut a pair off.
+        (Purpose::Probe(_), Class::Lookup) => FORWARD_DEPTH,
+        _ => 2 * FORWARD_DEPTH,
     }
 }

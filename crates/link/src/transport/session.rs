@@ -14,7 +14,7 @@ use wire::{Bytes, Malformed, Packet, PeerId, Time};
 use super::backoff::Backoff;
 use super::callers::Payer;
 use super::connection::Connection;
-use super::datagram::{Cipher, Header, Item, LONGEST_HEADER, OVERHEAD, SessionId, Stamp};
+use super::datagram::{Cipher, Header, Item, LONGEST_HEADER, OVERHEAD, Purpose, SessionId, Stamp};
 use super::fragments;
 use super::halves::{Halves, LONGEST_FORWARDED, LONGEST_ITEMS};
 use super::mtu::PathMtu;
@@ -36,6 +36,8 @@ const MAX_QUEUED: usize = 2048;
 const QUIC_OVERHEAD: usize = 50;
 /// After a packet this long, QUIC may have another.
 const FULL_PACKET: usize = 1100;
+/// Longer than the packets of ordinary play.
+const LONG_PACKET: usize = 600;
 /// A clock that runs at another rate would spoil the round trip of an older echo.
 const MAX_ECHO_AGE: Duration = Duration::from_millis(500);
 
@@ -76,6 +78,8 @@ pub struct Session {
     counted: usize,
     /// The least urgent class of the datagrams that may still be on their way, and until when.
     in_flight: (Class, Time),
+    /// The class of the last long packet of new messages. QUIC does not say what it repeats, and a long repeat is most likely that.
+    last_long: Class,
     backoff: Backoff,
 }
 
@@ -94,15 +98,13 @@ pub struct Handshake {
     pub fallback: Option<Path>,
     /// The peer is behind a router that lets no stranger in, so nobody but its rendezvous peer should dial it for us.
     pub is_hidden: bool,
-    /// When a forwarder last said that it is in touch with the peer.
-    pub introduced: Option<Time>,
     /// QUIC's latest packet, for a path that is added later.
     pub last_sent: Vec<u8>,
 }
 
 impl Handshake {
     pub fn new(paths: Vec<Path>, is_hidden: bool) -> Self {
-        Self { paths, fallback: None, is_hidden, introduced: None, last_sent: Vec::new() }
+        Self { paths, fallback: None, is_hidden, last_sent: Vec::new() }
     }
 }
 
@@ -192,6 +194,7 @@ impl Session {
             lanes: Default::default(),
             counted: 0,
             in_flight: (Class::Vote, now),
+            last_long: Class::Lookup,
             backoff: Backoff::default(),
         })
     }
@@ -204,6 +207,11 @@ impl Session {
         if self.is_open() || self.is_unsent() { Time::NEVER } else { self.heard + HANDSHAKE_TIMEOUT }
     }
 
+    /// Whether a dial that has had to wait would still have something to carry.
+    pub fn is_wanted(&self, now: Time) -> bool {
+        now - self.began < MAX_WAIT || self.outbox.iter().any(|outgoing| !outgoing.is_stale(now))
+    }
+
     /// When bulk that is being held back may go on.
     pub fn resumes_at(&self, now: Time) -> Time {
         if now < self.backoff.next { self.backoff.next } else { Time::NEVER }
@@ -212,6 +220,21 @@ impl Session {
     /// Whether it is a handshake whose first packet still waits for its turn.
     pub fn is_unsent(&self) -> bool {
         matches!(&self.stage, Stage::Handshake(handshake) if handshake.last_sent.is_empty())
+    }
+
+    /// Whether it is a handshake that holds up something more urgent than itself.
+    pub fn is_awaited(&self) -> bool {
+        !self.is_open() && self.outbox.front().is_some_and(|first| first.class < Class::Lookup)
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        match &self.stage {
+            Stage::Handshake(handshake) if self.quic.is_dialler() => {
+                let dial = (!handshake.is_hidden).then_some(self.addr);
+                if self.is_awaited() { Purpose::Probe(dial) } else { Purpose::Lookup(dial) }
+            }
+            _ => Purpose::Traffic,
+        }
     }
 
     /// The path to open on, if the handshake's last packet `came` by this one. A caller has proved only those that we answered by.
@@ -256,12 +279,17 @@ impl Session {
     }
 
     pub fn queue_message(&mut self, now: Time, class: Class, packet: Packet, twice: bool) -> bool {
-        let copy = twice.then(|| packet.head.clone());
-        self.queue(Outgoing {
-            class,
-            since: now,
-            what: Unsent::Message { rest: stream::encode(packet), is_begun: false, copy },
-        })
+        let (copy, rest) = (twice.then(|| packet.head.clone()), stream::encode(packet));
+        // A question that is repeated while it waits for a handshake would be answered twice.
+        let is_same = |it: &&mut Outgoing| matches!(&it.what, Unsent::Message { rest: first, .. } if *first == rest);
+        if class == Class::Lookup
+            && !self.is_open()
+            && let Some(first) = self.outbox.iter_mut().find(is_same)
+        {
+            first.since = now;
+            return true;
+        }
+        self.queue(Outgoing { class, since: now, what: Unsent::Message { rest, is_begun: false, copy } })
     }
 
     fn queue(&mut self, outgoing: Outgoing) -> bool {
@@ -289,14 +317,13 @@ impl Session {
 
     /// Asks for a turn in each lane in which it has something to send, and brings the `memory` of all sessions up to date.
     pub fn enlist(&mut self, now: Time, scheduler: &mut Scheduler<Turn>, memory: &mut usize) {
-        let is_open = self.is_open();
+        let (is_open, is_awaited) = (self.is_open(), self.is_awaited());
         for (class, lane) in Class::ALL.into_iter().zip(&mut self.lanes) {
             let may_send = !class.is_paced() || now >= self.backoff.next;
             let ready = if is_open && may_send && !lane.is_blocked { lane.queued } else { 0 };
             scheduler.recount(class, std::mem::replace(&mut lane.counted, ready), ready);
             if (ready > 0 || may_send && self.quic_due == Some(class)) && !std::mem::replace(&mut lane.has_turn, true) {
                 let first = self.outbox.iter().find(|outgoing| outgoing.class == class);
-                let is_awaited = !is_open && self.outbox.front().is_some_and(|first| first.class < Class::Lookup);
                 // A message is finished before another is begun, unless its receiver has fallen silent.
                 let goes_on = first.is_some_and(Outgoing::is_begun) && now - self.heard < 3 * self.quic.rtt();
                 scheduler.push(now, class, Turn::Session(self.id), is_awaited || goes_on);
@@ -324,14 +351,23 @@ impl Session {
         load.quic.clear();
         load.dequeued.clear();
         let is_due = self.quic_due.take_if(|due| classes.contains(due)).is_some();
-        let has_written = self.is_open() && self.unload_outbox(now, classes, load)?;
-        if is_due || has_written {
+        let written = if self.is_open() { self.unload_outbox(now, classes, load)? } else { 0 };
+        if is_due || written > 0 {
             self.quic.transmit(now, &mut load.quic);
         }
         if !load.quic.is_empty() {
             let is_handshake = load.quic[0] & 0x80 != 0;
-            let carries = if is_handshake { Class::Lookup } else { class };
-            if (is_handshake || has_written) && carries >= self.class_in_flight(now) {
+            // Repeats of a copy must go as the copy does. At the game's pace, loss would make a peer send more.
+            let is_repeat = load.quic.len() > written + LONG_PACKET;
+            if written > LONG_PACKET {
+                self.last_long = class.max(self.class_in_flight(now));
+            }
+            let carries = match (is_handshake, is_repeat) {
+                (true, _) => Class::Lookup,
+                (false, true) => class.max(self.last_long),
+                (false, false) => class,
+            };
+            if (is_handshake || is_repeat || written > 0) && carries >= self.class_in_flight(now) {
                 self.in_flight = (carries, now + 2 * self.quic.rtt());
             }
             if class.is_paced() {
@@ -342,9 +378,7 @@ impl Session {
             }
             // A handshake's flight fits one datagram, and QUIC would send each repeat of it twice.
             let has_more = load.quic.len() >= FULL_PACKET && self.is_open();
-            // Repeats of a copy must not go on at the pace of an acknowledgment.
-            let next = if has_written { class } else { class.max(self.class_in_flight(now)) };
-            self.quic_due = self.quic_due.or(has_more.then_some(next));
+            self.quic_due = self.quic_due.or(has_more.then_some(carries));
         }
         Ok(())
     }
@@ -355,10 +389,10 @@ impl Session {
         if now < self.in_flight.1 { self.in_flight.0 } else { Class::Vote }
     }
 
-    /// Returns whether anything was written to a stream.
-    fn unload_outbox(&mut self, now: Time, classes: RangeInclusive<Class>, load: &mut Load) -> Result<bool, Malformed> {
+    /// Returns how much was written to streams.
+    fn unload_outbox(&mut self, now: Time, classes: RangeInclusive<Class>, load: &mut Load) -> Result<usize, Malformed> {
         let whole = self.quic.mtu() - QUIC_OVERHEAD;
-        let (mut room, mut has_written) = (whole, false);
+        let (mut room, mut all_written) = (whole, 0);
         let mut at = self.outbox.partition_point(|outgoing| outgoing.class < *classes.start());
         while let Some(outgoing) = self.outbox.get_mut(at).filter(|it| room > 0 && it.class <= *classes.end()) {
             let (class, len, is_stale) = (outgoing.class, outgoing.len(), outgoing.is_stale(now));
@@ -377,7 +411,7 @@ impl Session {
                     let written = self.quic.write(class, parts)?;
                     *rest = [rest[0].slice(written.min(first)..), rest[1].slice(written.saturating_sub(first)..)];
                     (lane.is_blocked, *is_begun) = (written == 0, *is_begun || written > 0);
-                    has_written |= written > 0;
+                    all_written += written;
                     if written == len {
                         load.copies
                             .extend(copy.take().map(|head| (class, Item::Copy { class, number: lane.written, head })));
@@ -400,7 +434,7 @@ impl Session {
             // Most sessions are silent most of the time, and should not keep the memory of their last burst.
             self.outbox = VecDeque::new();
         }
-        Ok(has_written)
+        Ok(all_written)
     }
 
     /// Makes a datagram that is to leave now. Only what goes by the session's own path is timed.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{PeerId, Time};
 
-use super::datagram::{Item, SessionId};
+use super::datagram::{Item, Purpose, SessionId};
 use super::sending::Parcel;
 use super::tokens::Token;
 use super::{Path, Transport};
@@ -61,6 +61,6 @@ impl Transport {
 
     fn send_by(&mut self, now: Time, id: SessionId, path: Path, item: &Item) {
         let datagram = self.session(id).datagram(now, false, &wire::encode(item), &[]);
-        self.queue_parcel(now, Class::Vote, Parcel { path, to: None, probe: None, datagram });
+        self.queue_parcel(now, Class::Vote, Parcel { path, to: None, purpose: Purpose::Traffic, datagram });
     }
 }

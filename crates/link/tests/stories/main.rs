@@ -1,5 +1,6 @@
 //! Short stories about a few peers on a small network, in virtual time.
 
+mod congestion;
 mod estimate;
 mod families;
 mod forwarded_paths;

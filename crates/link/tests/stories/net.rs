@@ -58,6 +58,8 @@ pub struct Net {
     pub nodes: Vec<Node>,
     /// The mean of an exponential delay, which keeps the order of each pair's datagrams.
     pub jitter: Duration,
+    /// A bottleneck that all share, with a second's queue: how long it takes over each byte, and when it will be idle.
+    pub core: (Duration, Time),
     /// Directed pairs.
     pub cuts: Set<(usize, usize)>,
     /// Those who hear only from whom they have sent to.
@@ -84,6 +86,7 @@ impl Net {
             now: Time(0),
             jitter: ms(2),
             nodes,
+            core: Default::default(),
             cuts: Set::default(),
             hidden: Set::default(),
             holes: Map::default(),
@@ -274,7 +277,9 @@ impl Net {
         let Some(to) = self.nodes.iter().position(|node| node.contact.addrs().any(|it| it == addr)) else { return };
         let Some(source) = self.nodes[from].contact.addrs().find(|it| it.is_ipv4() == addr.is_ipv4()) else { return };
         let fits = datagram.len() + HEADERS <= self.nodes[from].mtu.min(self.nodes[to].mtu);
-        if fits && self.gets_through(from, to) {
+        if fits && self.gets_through(from, to) && self.core.1 - self.now < ms(1000) {
+            self.core.1 = self.core.1.max(self.now) + self.core.0 * (datagram.len() + HEADERS) as u32;
+            let leaves = leaves.max(self.core.1);
             let jitter = self.jitter.mul_f64(-(1.0 - self.rng.f64()).ln());
             let (sender, receiver) = (&self.nodes[from], &self.nodes[to]);
             let arrives = leaves.max(sender.stalled_until) + self.distance(from, to) + jitter + receiver.downlink_wait;

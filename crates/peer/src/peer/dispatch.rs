@@ -104,7 +104,7 @@ impl Peer {
                 }
                 link::Output::Moved(contact) => admission::heard(net, contact),
                 // Its neighbours know the way. The lookup asks it too, and so calls it by that way.
-                link::Output::Seek(peer) => _ = net.overlay.find_peers(net.now, overlay::Key::of_peer(peer)),
+                link::Output::Seek(peer) => _ = net.overlay.find_peer(net.now, peer),
             }
         }
         stirred

@@ -1,0 +1,66 @@
+//! Loss beyond a peer's own line must not make it send more.
+
+use std::time::Duration;
+
+use driftmoor_link::{Class, Health};
+use wire::Blob;
+
+use crate::net::{Net, ms, stand_in};
+
+#[test]
+fn peers_that_start_together_behind_one_bottleneck_all_meet() {
+    for seed in 0..3 {
+        let mut net = Net::strangers(24, seed);
+        // 1 Mbit/s, which is enough once they have met.
+        net.core.0 = Duration::from_micros(8);
+        net.form((0..24).collect());
+        net.run(ms(90_000));
+        net.forget();
+        net.run(ms(10_000));
+        let has_met = |a: usize, b| a == b || net.health(a, b) != Health::Down && net.nodes[a].links.heard(net.id(b));
+        let met: usize = (0..24).map(|a| (0..24).filter(|&b| has_met(a, b)).count()).sum();
+        let kbit = net.nodes.iter().flat_map(|node| &node.sent).map(|(_, size, _)| size * 8).sum::<usize>() / 10_000;
+        assert!(met == 24 * 24 && kbit < 1000, "{met} have met, and all send {kbit} kbit/s, seed {seed}");
+    }
+}
+
+#[test]
+fn heavy_loss_does_not_keep_a_peer_probing_its_line() {
+    let mut net = Net::settled(9, 1);
+    let mut probing = |loss| {
+        net.nodes[0].loss = loss;
+        net.jitter = if loss > 0.0 { ms(30) } else { net.jitter };
+        net.run(ms(30_000));
+        let before = net.nodes[0].links.usage().probing;
+        net.run(ms(300_000));
+        net.nodes[0].links.usage().probing - before
+    };
+    let (calm, lossy) = (probing(0.0), probing(0.4));
+    assert!(lossy < 3 * calm, "{lossy} against {calm}");
+}
+
+#[test]
+fn a_question_that_is_repeated_during_a_handshake_arrives_once() {
+    let mut net = Net::strangers(2, 2);
+    ["where?", "who?", "where?"].into_iter().for_each(|it| net.send(0, 1, Class::Lookup, it, Blob::default()));
+    net.run(ms(1000));
+    assert!(net.inbox(1).iter().map(|(_, head, _)| head).eq(["where?", "who?"]));
+}
+
+#[test]
+fn what_a_forwarder_has_lost_of_a_copy_is_not_repeated_in_the_games_lane() {
+    let mut net = Net::settled(3, 3);
+    net.cut(0, 1);
+    net.run(ms(10_000));
+    let of_the_game = |net: &Net| net.nodes[2].links.usage().sent[Class::Event as usize];
+    let before = of_the_game(&net);
+    for _ in 0..10 {
+        net.cuts.insert((2, 1));
+        net.send(0, 1, Class::View, "a page", stand_in(100_000));
+        net.run(ms(300));
+        net.cuts.remove(&(2, 1));
+        net.run(ms(10_000));
+    }
+    assert_eq!(net.inbox(1).len(), 10);
+    assert!(of_the_game(&net) - before < 150_000, "{}", of_the_game(&net) - before);
+}
