@@ -21,6 +21,7 @@
 
 mod api;
 mod bucket;
+mod downlink;
 mod families;
 mod forwarders;
 mod frame;
@@ -55,6 +56,7 @@ pub use transport::{MAX_DATAGRAM, WorldFilter, connection, hostile};
 use wire::{Contact, Identity, PeerId, Rng, RulesId, Time, World};
 
 use crate::bucket::Bucket;
+use crate::downlink::Downlink;
 use crate::frame::Boot;
 use crate::link::Link;
 use crate::liveness::Liveness;
@@ -81,6 +83,7 @@ pub struct Links {
     liveness: Liveness,
     outside: Outside,
     uplink: Uplink,
+    downlink: Downlink,
     probing: Probing,
     line: Line,
     locating: Locating,
@@ -102,6 +105,7 @@ impl Links {
             liveness: Liveness::default(),
             outside: Outside::new(),
             uplink,
+            downlink: Downlink::default(),
             probing: Probing::new(),
             line: Line::default(),
             locating: Locating::default(),
@@ -257,6 +261,11 @@ impl Links {
     /// Whether somebody else in the home is filling the uplink.
     pub fn is_uplink_shared(&self) -> bool {
         self.uplink.is_shared()
+    }
+
+    /// When packets were last seen to queue on their way in.
+    pub fn downlink_queued_at(&self) -> Option<Time> {
+        self.downlink.queued_at
     }
 
     /// Gives the next `bytes` of views most of the uplink, however much else waits.

@@ -67,6 +67,8 @@ impl Links {
         let excess =
             link.timing.sample(now, echo, lateness, self.uplink.clear_since(now)).filter(|_| link.is_direct())?;
         let sample = Sample { peer: link.id(), sent: echo.sent, answered: now, excess };
+        let inward = echo.round_trip.saturating_sub(link.timing.floor()? + excess + lateness);
+        self.downlink.take_sample(now, link.id(), inward);
         if self.probing.hides(echo.sent) {
             return None;
         }

@@ -6,6 +6,7 @@ use group::Standing;
 use link::{Class, Condition};
 use wire::{Blob, CellId, ChunkRef, Contact, Hash, PeerId, Time};
 
+use super::window::ON_ITS_WAY;
 use super::{Ask, Chunks, Copy, Presence, Reader, Shun, Source};
 use crate::Note;
 use crate::message::{ChunkTalk, Message};
@@ -101,6 +102,7 @@ impl Chunks {
         match self.copies.iter().find_map(lacking) {
             Some((cell, chunk)) if matches!(talk, ChunkTalk::Have) && body.name() == chunk => {
                 net.note(Note::Copied { cell, bytes: body.len() as u64 });
+                self.window.take(net.now, chunk.len, net.links.downlink_queued_at());
                 self.store(net, chunk, body.clone());
             }
             // That is no reason to leave it alone: it may be the only holder of all the rest.
@@ -181,7 +183,10 @@ impl Chunks {
                 let engaged = asks.clone().count() >= SMALL_AT_ONCE || !asks.all(may_overlap) || is_shunned(holder);
                 // Where many say goodbye at once, there may be no other holder.
                 let answers = net.standing(holder.id) == Standing::Up || good == 0 && net.is_leaving(holder.id);
-                if self.asked.len() >= MAX_ASKED || engaged || !answers {
+                // An older ask is with a holder that is too slow to fill anything.
+                let coming = self.asked.iter().filter(|ask| ask.due - now > ASK_PATIENCE - ON_ITS_WAY);
+                let is_full = coming.map(|ask| ask.chunk.len).sum::<u32>() >= self.window.bytes;
+                if is_full || self.asked.len() >= MAX_ASKED || engaged || !answers {
                     continue;
                 }
                 let is_second_best =

@@ -4,6 +4,7 @@
 //! tomorrow, then takes its seat again for the price of what has changed.
 
 mod fetch;
+mod window;
 mod losses;
 
 use std::collections::VecDeque;
@@ -42,6 +43,7 @@ pub(crate) struct Chunks {
     /// Whether a chunk that a copy lacks may have been unpinned. Looking at them all is most of the work in a storm.
     recount: bool,
     asked: Vec<Ask>,
+    window: window::Window,
     shunned: Vec<Shun>,
     pub losses: Losses,
     wake: Option<Time>,
