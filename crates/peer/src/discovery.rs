@@ -30,6 +30,8 @@ pub struct Outlook {
     pub is_alone: bool,
     /// Whether this peer is to announce the world, and to look for other parts of it. One that is alone always is.
     pub is_announcer: bool,
+    /// Whether a search may be its only way to meet a stranger: it is hidden and has no rendezvous peer, or has yet to get in.
+    pub is_stranded: bool,
     /// Those who have a host name, and do not answer where they were.
     pub missing: Vec<NamedPeer>,
 }
@@ -53,6 +55,8 @@ impl SearchSchedule {
     /// A search is repeated after a gap that grows by half, from the first of these to the second.
     const FIRST_GAP: Duration = Duration::from_secs(2);
     const LONGEST_GAP: Duration = Duration::from_secs(60);
+    /// A newcomer cannot call a stranded member, and waits until that has read of it.
+    const LONGEST_IF_STRANDED: Duration = Duration::from_secs(15);
 
     pub fn new(now: Time) -> Self {
         Self { due: now + Self::HEAD_START, gap: Self::FIRST_GAP, was_alone: true, addr: None }
@@ -65,6 +69,10 @@ impl SearchSchedule {
         if has_moved || is_deserted {
             (self.due, self.gap) = (self.due.min(now + Self::FIRST_GAP), Self::FIRST_GAP);
         }
+        if outlook.is_stranded {
+            self.gap = self.gap.min(Self::LONGEST_IF_STRANDED);
+            self.due = self.due.min(now + self.gap);
+        }
         now >= self.due
     }
 
@@ -72,6 +80,13 @@ impl SearchSchedule {
     pub fn put_off(&mut self, now: Time, random: u8) {
         let jitter = self.gap * u32::from(random) / 1024;
         (self.due, self.gap) = (now + (self.gap - jitter), Self::LONGEST_GAP.min(self.gap * 3 / 2));
+    }
+
+    /// A search has ended that had to write the record again, since another peer had written over it. Of all who write together
+    /// only one is kept, so they part as on a shared wire.
+    pub fn collide(&mut self, now: Time, random: u8) {
+        self.gap = self.gap.max(Self::LONGEST_IF_STRANDED);
+        self.due = now + self.gap * u32::from(random) / 256;
     }
 }
 
@@ -146,6 +161,7 @@ mod tests {
             contacts: vec![Contact::new(PeerId([1; 32]), ([127, 0, 0, 1], port).into())],
             is_alone,
             is_announcer: true,
+            is_stranded: false,
             missing: Vec::new(),
         };
         let (mut now, mut rng) = (Time(0), wire::Rng::with_seed(1));
@@ -165,5 +181,6 @@ mod tests {
             assert!(searches_in(9, &change) >= 3);
             assert!((60..90).contains(&searches_in(3600, &change)));
         }
+        assert!((40..50).contains(&searches_in(600, &Outlook { is_stranded: true, ..outlook(2, true) })));
     }
 }

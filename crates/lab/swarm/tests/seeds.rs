@@ -53,11 +53,10 @@ fn every_scenario_that_once_failed_passes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 286: no_recovery: p25 is not in play")]
 fn many_newcomers_get_in_by_the_dht_in_good_time() {
     let seed = 2_400_297;
     if let Some(failure) = swarm(seed..=seed, Planted::default(), |_| ControlFlow::Continue(())).failures.get(&seed) {
-        panic!("known issue 286: {failure}");
+        panic!("{failure}");
     }
 }
 

@@ -13,7 +13,7 @@
 
 use std::cmp::Reverse;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
@@ -51,7 +51,7 @@ pub(super) async fn search(
 ) -> Option<()> {
     let mut rendezvous = Rendezvous::new(listen, entry, keys);
     let (mut schedule, mut named, mut worked) = (Schedule::new(), Vec::new(), true);
-    let mut paid_at = Instant::now();
+    let (mut paid_at, mut was_missing) = (Instant::now(), false);
     loop {
         let due = async {
             sleep_until(paid_at).await;
@@ -68,6 +68,10 @@ pub(super) async fn search(
         let round = rendezvous.round(today(), &outlook.contacts, &peer);
         let found = timeout(LONGEST_ROUND, round).await.ok().flatten();
         let sent = std::mem::take(rendezvous.sent.get_mut());
+        let is_missing = std::mem::take(rendezvous.is_missing.get_mut());
+        if std::mem::replace(&mut was_missing, is_missing) && is_missing {
+            schedule.collide();
+        }
         paid_at = began + max_kbit.map_or(Duration::ZERO, |kbit| Duration::from_millis(sent * 8) / kbit.max(1));
         peer.tell(Input::DhtRound { answered: found.is_some(), sent }).await?;
         if std::mem::replace(&mut worked, found.is_some()) && found.is_none() {
@@ -89,11 +93,14 @@ struct Rendezvous {
     refresh_at: Instant,
     /// Bytes in this round.
     sent: AtomicU64,
+    /// A record of this round did not say where this peer is.
+    is_missing: AtomicBool,
 }
 
 impl Rendezvous {
     fn new(listen: SocketAddr, entry: Vec<HostName>, keys: Keys) -> Self {
-        Self { listen, entry, keys, kept_nodes: Vec::new(), refresh_at: Instant::now(), sent: AtomicU64::new(0) }
+        let (sent, is_missing) = Default::default();
+        Self { listen, entry, keys, kept_nodes: Vec::new(), refresh_at: Instant::now(), sent, is_missing }
     }
 
     /// `contacts` begin with this peer's own. Returns the others that the records name, if the DHT answers.
@@ -158,7 +165,9 @@ impl Rendezvous {
         let own = self.own_contacts(me, node.info().await.public_address().map(|seen| *seen.ip()));
         let (seq, newest) = versions.first().cloned().unwrap_or_default();
         let named = merge(versions.into_iter().map(|(_, contacts)| contacts));
-        if is_stale || !own.iter().all(|contact| newest.contains(contact)) {
+        let is_missing = !own.iter().all(|contact| newest.contains(contact));
+        self.is_missing.fetch_or(is_missing, Ordering::Relaxed);
+        if is_stale || is_missing {
             // What others say of themselves is better than what we remember of them.
             let record = self.keys.encrypt(&merge([own, named.clone(), contacts.to_vec()]));
             self.sent.fetch_add(u64::from(outcome.valid_responses().min(HOLDERS)) * WRITE_BYTES, Ordering::Relaxed);
@@ -238,7 +247,7 @@ mod tests {
         while rounds < 2 {
             match mailbox.recv().await.unwrap() {
                 Mail::Outlook(asker) => {
-                    _ = asker.send(Outlook { contacts: vec![me], is_alone: true, is_announcer: true, missing: vec![] })
+                    _ = asker.send(Outlook { contacts: vec![me], is_alone: true, is_announcer: true, is_stranded: false, missing: vec![] })
                 }
                 Mail::Input(Input::DhtRound { sent, .. }) => (rounds, first) = (rounds + 1, first.max(sent)),
                 _ => {}

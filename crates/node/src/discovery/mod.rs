@@ -104,6 +104,10 @@ impl Schedule {
         Self { began: Instant::now(), schedule: SearchSchedule::new(Time(0)) }
     }
 
+    fn collide(&mut self) {
+        self.schedule.collide(Time(0) + self.began.elapsed(), crate::random::<1>()[0]);
+    }
+
     /// Waits until a search is both due and `wanted`.
     async fn next(&mut self, peer: &PeerHandle, wanted: impl Fn(&Outlook) -> bool) -> Option<Outlook> {
         loop {

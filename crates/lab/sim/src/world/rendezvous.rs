@@ -28,6 +28,7 @@ struct Searcher {
     schedule: SearchSchedule,
     step: Step,
     named: Vec<Contact>,
+    has_written: bool,
 }
 
 /// Each until the given time.
@@ -49,7 +50,7 @@ impl Rendezvous {
     }
 
     pub fn on_start(&mut self, now: Time, peer: PeerNo) {
-        let searcher = Searcher { schedule: SearchSchedule::new(now), step: Step::Resting(now), named: Vec::new() };
+        let searcher = Searcher { schedule: SearchSchedule::new(now), step: Step::Resting(now), named: Vec::new(), has_written: false };
         self.searchers.insert(peer, searcher);
     }
 
@@ -89,7 +90,11 @@ impl Searcher {
             }
             Step::Writing(until) if now >= until => {
                 let me = outlook.contacts[0];
-                if !self.named.contains(&me) {
+                let writes = !self.named.contains(&me);
+                if std::mem::replace(&mut self.has_written, writes) && writes {
+                    self.schedule.collide(now, rng.u8(..));
+                }
+                if writes {
                     record.clear();
                     for &contact in [me].iter().chain(&self.named).chain(&outlook.contacts) {
                         if record.len() < MAX_NAMED && record.iter().all(|named| named.id != contact.id) {
