@@ -36,7 +36,7 @@ const NOISE_MS_A_SECOND: u32 = 4;
 /// How long a queue is watched before it is believed. The answers that a stall has held back come closer together.
 const ROUND: Duration = Duration::from_millis(250);
 /// Shares of the capacity up to which copies may fill it, in percent. The share is halved by a queue and regained slowly.
-const SHARE: std::ops::RangeInclusive<f32> = 10.0..=70.0;
+const SHARE: std::ops::RangeInclusive<f32> = 9.0..=70.0;
 const SHARE_A_SECOND: f32 = 12.0;
 /// A line may have sagged unseen while it was idle. So copies begin at this rate, and go no faster than twice what has lately
 /// left without meeting a queue, as measured over that span.

@@ -105,11 +105,18 @@ fn beside_somebody_elses_upload_copies_trickle_and_afterwards_they_flow() {
         net.nodes[0].other_kbit = KBIT * 6 / 5;
         net.run(ms(8000));
         net.forget();
-        let before = net.nodes[0].links.backlog(Class::Repair);
-        net.run(ms(8000));
+        // A session that is pausing for loss is left out of the backlog at that moment.
+        let mut most_in_two_seconds = || {
+            let backlogs = (0..200).map(|_| {
+                net.run(ms(10));
+                net.nodes[0].links.backlog(Class::Repair)
+            });
+            backlogs.max()
+        };
+        let [before, _, _, after] = [(); 4].map(|()| most_in_two_seconds());
         let (links, share) = (&net.nodes[0].links, net.nodes[0].share(ms(8000)));
         assert!(links.is_uplink_shared() && share < 0.1, "{queue}: {share}, {:?}", links.own_vitals());
-        assert!(links.backlog(Class::Repair) < before);
+        assert!(after < before);
 
         net.nodes[0].other_kbit = 0;
         net.run(ms(10_000));
