@@ -65,7 +65,9 @@ pub(super) async fn search(
             }
         };
         let began = Instant::now();
-        let round = rendezvous.round(today(), &outlook.contacts, &peer);
+        // Those whom the last round named may have been written over since.
+        let contacts = merge([outlook.contacts, named.clone()]);
+        let round = rendezvous.round(today(), &contacts, &peer);
         let found = timeout(LONGEST_ROUND, round).await.ok().flatten();
         let sent = std::mem::take(rendezvous.sent.get_mut());
         let is_missing = std::mem::take(rendezvous.is_missing.get_mut());

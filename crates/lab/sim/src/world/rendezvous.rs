@@ -28,6 +28,7 @@ struct Searcher {
     schedule: SearchSchedule,
     step: Step,
     named: Vec<Contact>,
+    named_before: Vec<Contact>,
     has_written: bool,
 }
 
@@ -50,7 +51,7 @@ impl Rendezvous {
     }
 
     pub fn on_start(&mut self, now: Time, peer: PeerNo) {
-        let searcher = Searcher { schedule: SearchSchedule::new(now), step: Step::Resting(now), named: Vec::new(), has_written: false };
+        let searcher = Searcher { schedule: SearchSchedule::new(now), step: Step::Resting(now), named: Vec::new(), named_before: Vec::new(), has_written: false };
         self.searchers.insert(peer, searcher);
     }
 
@@ -85,7 +86,8 @@ impl Searcher {
                 true
             }
             Step::Reading(until) if now >= until => {
-                (self.step, self.named) = (Step::Writing(now + (WRITTEN - READ)), record.clone());
+                self.step = Step::Writing(now + (WRITTEN - READ));
+                self.named_before = std::mem::replace(&mut self.named, record.clone());
                 true
             }
             Step::Writing(until) if now >= until => {
@@ -96,7 +98,7 @@ impl Searcher {
                 }
                 if writes {
                     record.clear();
-                    for &contact in [me].iter().chain(&self.named).chain(&outlook.contacts) {
+                    for &contact in [me].iter().chain(&self.named).chain(&outlook.contacts).chain(&self.named_before) {
                         if record.len() < MAX_NAMED && record.iter().all(|named| named.id != contact.id) {
                             record.push(contact);
                         }
