@@ -62,6 +62,8 @@ pub struct Link {
     pub retry: Option<Retry>,
     pub search: Option<Box<ForwarderSearch>>,
     pub timing: Timing,
+    /// That of the direct path, while a forwarder stands in. Measured anew behind the queue that lost the pings, it would hide that.
+    pub direct_timing: Option<Box<Timing>>,
     /// When its bandwidth probe began to arrive, and how many packets of padding have.
     pub probed: Option<(Time, u8)>,
 }
@@ -93,6 +95,7 @@ impl Link {
             retry: None,
             search: None,
             timing: Timing::default(),
+            direct_timing: None,
             probed: None,
         }
     }

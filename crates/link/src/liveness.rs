@@ -262,7 +262,7 @@ impl Links {
         match link.card {
             Some(known) if known.boot != card.boot => {
                 // Its clock has begun again.
-                link.timing = Default::default();
+                (link.timing, link.direct_timing) = Default::default();
                 self.outputs.push_back(Output::Restarted(link.id()));
             }
             Some(known) if known.edition > card.edition => return,

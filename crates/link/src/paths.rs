@@ -94,7 +94,12 @@ impl Links {
     pub(crate) fn take_path(&mut self, now: Time, slot: Slot, path: Path) {
         let link = &mut self.table[slot];
         if link.path() != path {
-            (link.timing, link.unanswered, link.search) = (Timing::default(), 0, None);
+            let timing = match path {
+                Path::Direct(addr) => link.direct_timing.take().filter(|_| addr == link.contact.addr),
+                Path::Via(_) if link.is_direct() && link.timing.is_trusted() => { link.direct_timing = Some(Box::new(link.timing)); None }
+                Path::Via(_) => None,
+            };
+            (link.timing, link.unanswered, link.search) = (timing.map_or_else(Timing::default, |it| *it), 0, None);
         }
         (link.forwarder, link.retry) = match path {
             Path::Direct(addr) => {
@@ -160,7 +165,7 @@ impl Links {
     pub(crate) fn give_up(&mut self, now: Time, slot: Slot) {
         let link = &mut self.table[slot];
         (link.forwarder, link.retry, link.unanswered) = (None, Some(Retry { last: now, gap: FIRST_RETRY }), 0);
-        link.timing = Timing::default();
+        (link.timing, link.direct_timing) = Default::default();
         self.transport.disconnect(link.id());
     }
 
