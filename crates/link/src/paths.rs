@@ -96,7 +96,10 @@ impl Links {
         if link.path() != path {
             let timing = match path {
                 Path::Direct(addr) => link.direct_timing.take().filter(|_| addr == link.contact.addr),
-                Path::Via(_) if link.is_direct() && link.timing.is_trusted() => { link.direct_timing = Some(Box::new(link.timing)); None }
+                Path::Via(_) if link.is_direct() && link.timing.is_trusted() => {
+                    link.direct_timing = Some(Box::new(link.timing));
+                    None
+                }
                 Path::Via(_) => None,
             };
             (link.timing, link.unanswered, link.search) = (timing.map_or_else(Timing::default, |it| *it), 0, None);

@@ -134,7 +134,9 @@ impl Links {
             asked if asked.is_empty() => {
                 self.probing.wake = if self.table.len() == 0 { Time::NEVER } else { now + PATIENCE }
             }
-            _ if self.transport.dialling.is_congested(now) && self.probing.was_lost => self.probing.wake = now + PATIENCE,
+            _ if self.transport.dialling.is_congested(now) && self.probing.was_lost => {
+                self.probing.wake = now + PATIENCE
+            }
             asked => match self.probing.afford(now) {
                 Ok(()) => self.send_burst(now, asked),
                 Err(affordable) => self.probing.wake = affordable,

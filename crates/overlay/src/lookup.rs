@@ -178,7 +178,10 @@ impl Lookup {
         };
         let is_awaited = |progress| progress == Progress::Asked || (waits_for_slow && progress == Progress::Slow);
         let progress = self.candidates.iter().map(|candidate| candidate.progress);
-        !progress.filter(|&progress| progress.has_answered() || is_awaited(progress)).take(self.wanted()).any(is_awaited)
+        !progress
+            .filter(|&progress| progress.has_answered() || is_awaited(progress))
+            .take(self.wanted())
+            .any(is_awaited)
     }
 
     pub fn leads(&self) -> Vec<Contact> {

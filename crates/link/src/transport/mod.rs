@@ -307,7 +307,12 @@ impl Transport {
         let packet = handshake.last_sent.clone();
         handshake.paths.extend((is_likely || packet.is_empty()).then_some(path));
         if !packet.is_empty() {
-            let parcel = Parcel { path, to: session.peer, purpose: session.purpose(), datagram: session.datagram(now, false, &[], &packet) };
+            let parcel = Parcel {
+                path,
+                to: session.peer,
+                purpose: session.purpose(),
+                datagram: session.datagram(now, false, &[], &packet),
+            };
             self.queue_parcel(now, Class::Lookup, parcel);
         }
     }
@@ -454,9 +459,7 @@ impl Transport {
                     let source = Source { path: Path::Via(from.id), addr, claimed: Some(sender), in_fragments: false };
                     self.receive_from(now, source, &datagram)
                 }
-                Item::Witness(Some(peer)) => {
-                    self.introduced.extend(self.is_dialling(peer).then_some((peer, now)))
-                }
+                Item::Witness(Some(peer)) => self.introduced.extend(self.is_dialling(peer).then_some((peer, now))),
                 Item::Busy => self.dialling.struggle(now),
                 item => self.forward(now, from, item),
             }

@@ -158,7 +158,11 @@ impl Transport {
             Reply::Quic(packet) => header.write(None, &packet),
             Reply::Reset(token) => header.write_reset(token),
         };
-        self.queue_parcel(now, Class::Lookup, Parcel { path: source.path, to: source.claimed, purpose: Purpose::Traffic, datagram });
+        self.queue_parcel(
+            now,
+            Class::Lookup,
+            Parcel { path: source.path, to: source.claimed, purpose: Purpose::Traffic, datagram },
+        );
     }
 
     fn dispatch(&mut self, now: Time, class: Class, Parcel { path, to, purpose, datagram }: Parcel) {

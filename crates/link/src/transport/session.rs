@@ -390,7 +390,12 @@ impl Session {
     }
 
     /// Returns how much was written to streams.
-    fn unload_outbox(&mut self, now: Time, classes: RangeInclusive<Class>, load: &mut Load) -> Result<usize, Malformed> {
+    fn unload_outbox(
+        &mut self,
+        now: Time,
+        classes: RangeInclusive<Class>,
+        load: &mut Load,
+    ) -> Result<usize, Malformed> {
         let whole = self.quic.mtu() - QUIC_OVERHEAD;
         let (mut room, mut all_written) = (whole, 0);
         let mut at = self.outbox.partition_point(|outgoing| outgoing.class < *classes.start());

@@ -249,7 +249,13 @@ mod tests {
         while rounds < 2 {
             match mailbox.recv().await.unwrap() {
                 Mail::Outlook(asker) => {
-                    _ = asker.send(Outlook { contacts: vec![me], is_alone: true, is_announcer: true, is_stranded: false, missing: vec![] })
+                    _ = asker.send(Outlook {
+                        contacts: vec![me],
+                        is_alone: true,
+                        is_announcer: true,
+                        is_stranded: false,
+                        missing: vec![],
+                    })
                 }
                 Mail::Input(Input::DhtRound { sent, .. }) => (rounds, first) = (rounds + 1, first.max(sent)),
                 _ => {}

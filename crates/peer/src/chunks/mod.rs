@@ -4,8 +4,8 @@
 //! tomorrow, then takes its seat again for the price of what has changed.
 
 mod fetch;
-mod window;
 mod losses;
+mod window;
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -51,7 +51,13 @@ impl Rendezvous {
     }
 
     pub fn on_start(&mut self, now: Time, peer: PeerNo) {
-        let searcher = Searcher { schedule: SearchSchedule::new(now), step: Step::Resting(now), named: Vec::new(), named_before: Vec::new(), has_written: false };
+        let searcher = Searcher {
+            schedule: SearchSchedule::new(now),
+            step: Step::Resting(now),
+            named: Vec::new(),
+            named_before: Vec::new(),
+            has_written: false,
+        };
         self.searchers.insert(peer, searcher);
     }
 
