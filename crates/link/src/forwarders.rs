@@ -26,9 +26,11 @@ const PING_GAP: Duration = Duration::from_millis(400);
 const PINGS: u8 = 3;
 /// After a look that found nobody.
 const REST: Duration = Duration::from_secs(5);
-/// A forwarder counts as farther by the time that this many bits take on what its line can spare: 50 ms on an idle 1 Mbit/s, and
-/// 4 on 10. So pairs spread by capacity, and leave before it has to drop anything.
-const TOLL_BITS: u32 = 40_000;
+/// A forwarder counts as farther by the time that this many bits take on the room that it has: 60 ms on an idle 1 Mbit/s, and
+/// 6 on 10. So pairs spread by capacity, and leave before it has to drop anything.
+const TOLL_BITS: u32 = 20_000;
+/// It forwards up to a quarter of its uplink, so it has no room once it sends about this part in all.
+const FULL_AT_PARTS: u32 = 3;
 const UNMEASURED_KBIT: u32 = 2_000;
 /// Candidates that are remembered as no better.
 const MAX_REJECTED: usize = 8;
@@ -51,8 +53,9 @@ struct Trial {
 impl Link {
     fn toll(&self) -> Duration {
         let vitals = self.card.map(|card| card.vitals).unwrap_or_default();
-        let spare_kbit = if vitals.uplink_kbit == 0 { UNMEASURED_KBIT } else { vitals.spare_kbit.max(100) };
-        Duration::from_millis((TOLL_BITS / spare_kbit + 2 * u32::from(vitals.delay_ms)).into())
+        let uplink_kbit = if vitals.uplink_kbit == 0 { UNMEASURED_KBIT } else { vitals.uplink_kbit };
+        let room_kbit = (uplink_kbit / FULL_AT_PARTS).saturating_sub(vitals.busy_kbit()).max(100);
+        Duration::from_millis((TOLL_BITS / room_kbit + 2 * u32::from(vitals.delay_ms)).into())
     }
 
     fn forwarding_cost(&self) -> Option<Duration> {
@@ -95,13 +98,22 @@ impl Links {
             Some(_) => search.next = now + PING_GAP + 2 * round_trip,
             None => (search.messages, search.next) = (0, now + REST),
         }
+        self.refresh_vitals(now, self.table[slot].forwarder?);
         let Trial { forwarder, pings, .. } = trial?;
         if pings == 0 {
+            self.refresh_vitals(now, forwarder);
             let meet = Frame::Meet(self.contact(forwarder)?.into());
             self.transmit(now, slot, Class::Event, meet.alone(Lane::Prompt));
         }
         self.ping_by(now, slot, Path::Via(forwarder));
         Some(())
+    }
+
+    /// Only partners keep each other up to date. By old figures, every pair would choose the same forwarder.
+    fn refresh_vitals(&mut self, now: Time, peer: PeerId) {
+        if let Some(slot) = self.table.find(peer).filter(|&slot| now - self.table[slot].card_at > 2 * REST) {
+            self.ping(now, slot);
+        }
     }
 
     fn most_promising(&self, now: Time, target: &Link) -> Option<PeerId> {

@@ -68,7 +68,9 @@ impl Links {
             link.timing.sample(now, echo, lateness, self.uplink.clear_since(now)).filter(|_| link.is_direct())?;
         let sample = Sample { peer: link.id(), sent: echo.sent, answered: now, excess };
         let inward = echo.round_trip.saturating_sub(link.timing.floor()? + excess + lateness);
-        self.downlink.take_sample(now, link.id(), inward);
+        if let Some(queue) = self.downlink.take_sample(now, link.id(), inward) {
+            self.uplink.foreign_delay.note(now, queue);
+        }
         if self.probing.hides(echo.sent) {
             return None;
         }

@@ -12,6 +12,8 @@ const SAMPLE: u64 = 16;
 const HEAVY: u64 = 5;
 /// The gap between packets, unless there is none: from 5 Mbit/s down to 160 kbit/s.
 const GAP: std::ops::RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(64);
+/// A chunk would have left whole before its loss showed, and a forwarder has many such senders. So they get 1 Mbit/s each.
+pub const FORWARDED_COPY_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct Backoff {
@@ -26,17 +28,17 @@ pub struct Backoff {
 
 impl Backoff {
     /// Counts a packet of bulk. The session has so far `lost` this many of any kind.
-    pub fn count(&mut self, now: Time, lost: u64, round_trip: Duration) {
+    pub fn count(&mut self, now: Time, lost: u64, round_trip: Duration, least_gap: Duration) {
         if self.sent == 0 {
             (self.since, self.lost_before) = (now, lost);
         }
         self.sent += 1;
         if self.sent >= SAMPLE && now - self.since >= round_trip {
             self.gap = match (lost - self.lost_before) * HEAVY >= std::mem::take(&mut self.sent) {
-                true => (2 * self.gap).clamp(*GAP.start(), *GAP.end()),
+                true => (2 * self.gap.max(least_gap)).clamp(*GAP.start(), *GAP.end()),
                 false => Some(self.gap * 2 / 3).filter(|gap| GAP.contains(gap)).unwrap_or_default(),
             };
         }
-        self.next = now + self.gap;
+        self.next = now + self.gap.max(least_gap);
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use smallvec::{SmallVec, smallvec};
 use wire::{Bytes, Malformed, Packet, PeerId, Time};
 
-use super::backoff::Backoff;
+use super::backoff::{Backoff, FORWARDED_COPY_GAP};
 use super::callers::Payer;
 use super::connection::Connection;
 use super::datagram::{Cipher, Header, Item, LONGEST_HEADER, OVERHEAD, Purpose, SessionId, Stamp};
@@ -371,7 +371,9 @@ impl Session {
                 self.in_flight = (carries, now + 2 * self.quic.rtt());
             }
             if class.is_paced() {
-                self.backoff.count(now, self.quic.lost_packets(), self.quic.rtt());
+                let is_forwarded_copy = class.is_copy() && matches!(self.path, Path::Via(_));
+                let least_gap = FORWARDED_COPY_GAP * u32::from(is_forwarded_copy);
+                self.backoff.count(now, self.quic.lost_packets(), self.quic.rtt(), least_gap);
             }
             if load.quic.len() > fragments::PART && self.is_open() {
                 self.mtu.count(now, self.quic.lost_packets(), self.quic.rtt());

@@ -64,3 +64,19 @@ fn what_a_forwarder_has_lost_of_a_copy_is_not_repeated_in_the_games_lane() {
     assert_eq!(net.inbox(1).len(), 10);
     assert!(of_the_game(&net) - before < 150_000, "{}", of_the_game(&net) - before);
 }
+
+#[test]
+fn a_lasting_queue_on_the_way_in_is_told_to_partners_and_a_stall_is_not() {
+    for is_lasting in [false, true] {
+        let mut net = Net::settled(9, 4);
+        match is_lasting {
+            true => net.nodes[0].downlink_wait = ms(150),
+            false => net.stall(0, ms(150)),
+        }
+        for _ in 0..40 {
+            (1..9).for_each(|to| net.send(0, to, Class::Commit, "entry", Blob::default()));
+            net.run(ms(50));
+        }
+        assert_eq!(net.nodes[1].links.vitals(net.id(0)).unwrap().is_slow(), is_lasting);
+    }
+}

@@ -43,3 +43,20 @@ impl Window {
         self.bytes = bytes.clamp(*BYTES.start(), *BYTES.end());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_queue_halves_the_window_once_and_it_then_grows_slowly() {
+        const PAGE: u32 = 64 << 10;
+        let (mut window, queued) = (Window::default(), Time(1_000_000));
+        (0..32).for_each(|_| window.take(Time(0), PAGE, None));
+        assert_eq!(window.bytes, 8 * PAGE);
+        (0..8).for_each(|_| window.take(queued, PAGE, Some(queued)));
+        assert_eq!(window.bytes, 4 * PAGE);
+        (0..32).for_each(|_| window.take(queued + ON_ITS_WAY, PAGE, Some(queued)));
+        assert!((4 * PAGE + 1..5 * PAGE).contains(&window.bytes));
+    }
+}
