@@ -13,6 +13,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Fault tests that were changed](changed-tests.md)
 - [Stored worlds keep opening](stored-worlds.md)
 - [The checker: strict with evidence, silent without](checker.md)
+- [Congestion beyond our own line: loss must make a peer send less](congestion.md)
 - [A crowd among strangers](crowd-among-strangers.md)
 - [When a crowd loses its coordinator](crowd-failover.md)
 - [Crowds: 900 players on hosts with 2 Mbit/s](crowds.md)
@@ -378,7 +379,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 283: [`backup` took a running peer for a stopped one](bug-283-running-peer-taken-for-stopped.md)
 - 284: [Backups that raced all failed, and said that another had been saved](bug-284-racing-backups-all-fail.md)
 - 285: [`status` blamed a fork, or nothing, for a search that waited for another cell](bug-285-status-blames-a-fork.md)
-- 286: [Many newcomers to a world behind routers take over a minute to get in by the DHT (open)](bug-286-slow-way-in-by-the-dht.md)
+- 286: [Many newcomers to a world behind routers take over a minute to get in by the DHT](bug-286-slow-way-in-by-the-dht.md)
 - 287: [Old disks vouched for each other in seats that they had only prepared (partly open)](bug-287-old-disks-fill-prepared-seats.md)
 - 288: [`expel` spared in words whom it put out](bug-288-forecast-differs-from-the-expulsion.md)
 - 289: [`invites --json` passed a part for the whole](bug-289-invites-in-json-hid-a-gap.md)

@@ -671,3 +671,9 @@ A player's own peer now takes over its cell if it is a voter there, so a story c
 ### Three trips
 
 `breakdown::` knew beforehand that an action takes four trips. Its figures are now those of three, with the same tolerances.
+
+### Congestion
+
+- **`estimate::beside_somebody_elses_upload_…`** compared the backlog at two instants, 8 s apart. A session that is pausing for loss is left out of that figure, which so jumps by megabytes either way: it
+  failed while copies trickled, and could have passed while none did. It now compares the highest backlog in the first and the last 2 s of those eight.
+- **`seeds::many_newcomers_get_in_by_the_dht_in_good_time`** is no longer expected to fail. The simulator's model of the DHT got the two rules that the real search did.

@@ -1,0 +1,47 @@
+# Congestion beyond our own line: loss must make a peer send less
+
+**The problem.** `poor-lines` took over two minutes to get going, and 200 real peers on four cores never did. The scheduler paces only a peer's own uplink.
+Where a forwarder, a shared link or the processor was the bottleneck, nothing slowed down.
+
+## What fed it
+
+We counted each peer's bytes by purpose, in `poor-lines` with 200 peers and no crowd, from a cold start. Each row is one simulated run of one seed, and includes those above.
+
+| change | saved within 1 s, at 20, 30 and 40 s | lookups at 30 s, kbit/s a peer |
+| --- | --- | --- |
+| None | 0.69, 0.81, 0.85 | 856 |
+| Bandwidth probes are paid for. A repeated question is queued once. Rendezvous peers are held from the start. [Forwarders](forwarders.md). | 0.66 | 1,047 |
+| A search for a hidden peer asks 4 neighbours, not 20. Its rendezvous peer says that it is there. Forwarders drop new lookups first. The rendezvous peer is changed seldom. | 0.77, 0.91 | 402 |
+| Repeats go in the lane of what they repeat. A peer that a forwarder hears is waited for longer. | 0.86, 0.95, 0.99 | |
+| **Dials are paced** (`link/src/transport/dialling.rs`) | **0.92, 0.98, 1** | **198** |
+
+The changes within a row were not measured apart.
+
+- **Searches** were the largest part. The rendezvous peer, of all forwarders, never said that it knew the callee, so each slow call began a whole lookup, whose calls were slow too.
+- **Repeats of a copy** went in the game's lane once two round trips had passed. They overran the forwarder's quota, were dropped, and were repeated.
+- **Wrong guess: bandwidth probes.** They never settled under loss, but were a twentieth of the bytes, in simulation and on real peers. With 40% loss a peer probed 4.7 times as much as without.
+
+## Pacing dials
+
+On four overloaded cores each real peer made 30 to 50 dials in five seconds, and some eight sessions opened. `link/tests/stories/congestion.rs` has the same in virtual time:
+24 peers behind one link of 1 Mbit/s.
+
+| | pairs that have met after 70 s, of 576 | all send, Mbit/s |
+| --- | --- | --- |
+| No pacing | 427 | 7.0 |
+| A dial that is much slower than the quickest doubles the gap, up to 0.64 s | 467 | 5.9 |
+| The quickest counts as 200 ms at most, silence counts after two signs, the gap goes up to 2.5 s, and needless probes stop | 576 | 1.0 |
+
+The second row saw nothing, since in a standing queue the quickest dial is slow too.
+
+**What failed:** a longer timeout for handshakes under congestion. A peer whose line had come back slower then never recovered.
+
+## The downlink
+
+In `poor-lines` with its crowd, two thirds of the p99 was the coordinator's own downlink: 8 Mbit/s, with a queue of 700 ms. We blamed its copies, since eight holders each pace only their own line,
+and gave them a window (`peer/src/chunks/window.rs`). The queue stayed. A count then showed forwarders being offered 20 Mbit/s of others' copies: see [forwarders.md](forwarders.md).
+The window was kept, on the arithmetic alone. A lasting queue on the way in now also counts as the peer's delay, so that duties leave it.
+
+## A starved lane
+
+QUIC's repeats take their turns among the events, which had no trickle. While entries filled the line, the last lost packet of a snapshot waited 24 s. Events now get one.
