@@ -677,3 +677,5 @@ A player's own peer now takes over its cell if it is a voter there, so a story c
 - **`estimate::beside_somebody_elses_upload_…`** compared the backlog at two instants, 8 s apart. A session that is pausing for loss is left out of that figure, which so jumps by megabytes either way: it
   failed while copies trickled, and could have passed while none did. It now compares the highest backlog in the first and the last 2 s of those eight.
 - **`seeds::many_newcomers_get_in_by_the_dht_in_good_time`** is no longer expected to fail. The simulator's model of the DHT got the two rules that the real search did.
+`expulsions::one_who_came_while_the_signer_was_cut_off_…` demanded that friends who had just been restarted knew of the expulsion as soon as somebody else had an action saved, which can take a tenth of a second.
+They now have the minute from their restart that is promised, which is also the longest that the old test could wait.
