@@ -679,3 +679,8 @@ A player's own peer now takes over its cell if it is a voter there, so a story c
 - **`seeds::many_newcomers_get_in_by_the_dht_in_good_time`** is no longer expected to fail. The simulator's model of the DHT got the two rules that the real search did.
 `expulsions::one_who_came_while_the_signer_was_cut_off_…` demanded that friends who had just been restarted knew of the expulsion as soon as somebody else had an action saved, which can take a tenth of a second.
 They now have the minute from their restart that is promised, which is also the longest that the old test could wait.
+### Scenes that rested on luck
+
+- `repairs::cells_that_are_short_…` killed three peers who had 13 cells in common, and needed 10 of those to be three short at once. Certificates make a busy coordinator's removals take 3 s, by when some were repaired.
+  It now kills three who have the most in common. Its limits are the same.
+- `outsiders::an_honest_peer_that_a_liar_has_seated_…` tries up to six worlds for one whose host believes the lie. In the others it keeps its replica.

@@ -258,10 +258,15 @@ fn a_peer_without_a_seat_is_not_asked_for_a_later_one_in_a_world_that_has_shrunk
     assert!(!is_asked.load(Relaxed));
 }
 
-/// The liar has an old copy of the log, which stands for a record of epochs that is made to fit.
 #[test]
 fn an_honest_peer_that_a_liar_has_seated_is_not_the_second_word_that_erases_a_replica() {
-    let (mut sim, cell) = (Sim::story("peers.online = 22\nworld.cells_per_peer = 0.25\nworld.cell_kb = 0"), CellId(0));
+    assert!((1..=6).any(keeps_its_log), "no host believed the two");
+}
+
+/// The liar has an old copy of the log, which stands for a record of epochs that is made to fit. Returns whether it was believed.
+fn keeps_its_log(seed: u64) -> bool {
+    let keys = format!("seed = {seed}\npeers.online = 22\nworld.cells_per_peer = 0.25\nworld.cell_kb = 0");
+    let (mut sim, cell) = (Sim::story(&keys), CellId(0));
     sim.run_for(secs(10));
     let voters = sim.voters(cell);
     let (host, others) = (voters[0], sim.all_but(&voters));
@@ -284,12 +289,15 @@ fn an_honest_peer_that_a_liar_has_seated_is_not_the_second_word_that_erases_a_re
 
     sim.restart(host);
     let lies = [Lie::Coordinating { with: vec![sim.contact(dupe)] }, Lie::Superseded(old)];
-    assert!(lie_until(&mut sim, host, &lies, &|sim| replica(sim, host, cell).is_none()), "the host believes the two");
+    if !lie_until(&mut sim, host, &lies, &|sim| replica(sim, host, cell).is_none_or(|it| it.0 != old)) {
+        return false;
+    }
     assert_eq!(peer::stored::sleeping(&sim.shelf(host, cell)).pop(), Some(old));
 
     [liar, dupe, host].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
     voters.iter().for_each(|&voter| sim.restart(voter));
     sim.within(10, "it is taken up", |sim| replica(sim, host, cell).is_some_and(|(member, _)| member == old));
+    true
 }
 
 #[test]

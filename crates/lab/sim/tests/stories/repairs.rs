@@ -16,7 +16,16 @@ fn cells_that_are_short_of_several_voters_are_repaired_ahead_of_the_backlog() {
     let at_most = |sim: &Sim, voters| cells.iter().filter(|cell| sim.voters(**cell).len() <= voters).count();
     sim.run_for(secs(25));
     let mut most_at_once = 0;
-    for peer in (0..3).map(PeerNo) {
+    // Each is the one who has the most cells in common with those before.
+    let mut victims = vec![PeerNo(0)];
+    while victims.len() < 3 {
+        let groups =
+            cells.iter().map(|cell| sim.voters(*cell)).filter(|it| victims.iter().all(|peer| it.contains(peer)));
+        let seats = groups.collect::<Vec<_>>().concat();
+        victims
+            .extend(sim.all_but(&victims).into_iter().max_by_key(|peer| seats.iter().filter(|it| *it == peer).count()));
+    }
+    for peer in victims {
         sim.crash(peer, DiskFate::Kept);
         for _ in 0..6 {
             sim.run_for(secs(1) / 2);
