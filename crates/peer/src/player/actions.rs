@@ -355,6 +355,10 @@ impl Actions {
                 let far = open.far_cell(env);
                 let seek_until = open.taken + SEEK_WAY;
                 if let Some(far) = far.filter(|&far| now < seek_until && env.routes.coordinator(far).is_none()) {
+                    // In a world without unborn cells, a crowd that goes home would only bury the parents.
+                    if env.routes.has_missed_any {
+                        env.routes.seek_destination(&mut env.net, far);
+                    }
                     env.doubt(far);
                     wake = wake.min(seek_until);
                     continue;

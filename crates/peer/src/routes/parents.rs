@@ -112,6 +112,7 @@ impl Routes {
     /// One voter of the parent could name anybody, so the founders must still bear witness themselves.
     pub fn on_born(&mut self, net: &mut Net, teller: Contact, parent: CellId, child: CellId, founders: Hint) {
         if tree::parent(child) == Some(parent) && self.routes.get(&child).is_some_and(|it| it.missed.is_some()) {
+            self.has_missed_any = true;
             self.follow(net, child, teller, founders);
         }
     }
