@@ -47,3 +47,16 @@ The same three runs, whose players meet as many uploads as those of `shared-line
 A full router takes the first few packets of a burst. Six cells that repeated together sent the same few first each time, and one cell's hundred orders were all lost.
 
 **Tried and dropped:** believing a queue as soon as two partners' answers show that it is no stall. It gained about 70 ms, and the order still met the overflow.
+
+## A crowd
+
+A death costs a crowd of 400 on three continents 0.7 to 0.8 s until it commits again. A planned handover to a voter who had yet to dial the players cost it 2.6 s. So a named standby
+now dials them with a third of its uplink, and the notice lasts that long.
+
+An upload at a crowd's coordinator passed for the crowd's own load, so the order came after 1.2 to 2.9 s. A long queue beside a line that is a third unused now counts as somebody else's, and it comes after 0.7 s.
+With 150 players and two or three such uploads, `stalled_players` went from 0.67 and 0.19 to 0.45 and 0.005, and needless elections from none to 2 and 1.
+
+## What is left
+
+- An upload still costs its coordinator's players 1.3 s at best, and often 2. The order cannot leave before the router has overflowed. Only an election without it could be quicker, and that is a needless one.
+- A crowd that forms on weak hosts waits up to 5 s to get in.

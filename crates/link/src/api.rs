@@ -108,6 +108,8 @@ pub enum Stay {
 
 impl Vitals {
     pub(crate) const STRAINED_MS: u16 = 60;
+    /// No burst of a crowd's makes so long a queue.
+    const OVERRUN_MS: u16 = 240;
     /// Enough to follow a few busy cells, and to play.
     const STRAINED_KBIT: u32 = 400;
 
@@ -133,7 +135,13 @@ impl Vitals {
 
     /// The same, for a cause that would not follow its duties to another peer.
     pub fn is_slowed_by_others(&self) -> bool {
-        self.delay_ms.saturating_sub(self.load_ms) >= Self::STRAINED_MS
+        // An upload that has just begun passes for our own load, until a probe has got through.
+        let is_unexplained = self.is_overrun() && self.spare_kbit > self.uplink_kbit / 3;
+        self.delay_ms.saturating_sub(self.load_ms) >= Self::STRAINED_MS || is_unexplained
+    }
+
+    pub fn is_overrun(&self) -> bool {
+        self.delay_ms >= Self::OVERRUN_MS
     }
 
     /// Whether its line is in no state to carry others' traffic.

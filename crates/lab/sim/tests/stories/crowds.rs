@@ -84,6 +84,22 @@ fn the_tree_outlives_its_coordinator_and_nobody_needs_a_new_view() {
 }
 
 #[test]
+fn a_crowd_soon_leaves_a_relay_and_a_coordinator_whose_households_begin_to_upload() {
+    let mut sim =
+        Sim::story("players.actions_per_s = 1\npeers.online = 70\npeers.queue_ms = 500\nworld.cells_per_peer = 0.01");
+    sim.run_for(secs(20));
+    let relay = relays(&mut sim)[0];
+    sim.condition(relay, |line| line.upload = true);
+    sim.run_for(secs(4));
+    assert_eq!(sim.status(relay).feeding, 0);
+
+    let (coordinator, since) = (sim.coordinator(SQUARE).unwrap(), sim.now());
+    sim.condition(coordinator, |line| line.upload = true);
+    sim.within(2, "another coordinates", |sim| changes_of_coordinator(sim, since) == 1);
+    assert_eq!(sim.elections(SQUARE, since), 0);
+}
+
+#[test]
 fn a_crowd_plays_on_within_five_seconds_of_losing_its_coordinator_and_a_relay() {
     let mut sim = crowd();
     let (relay, coordinator) = (relays(&mut sim)[0], sim.coordinator(SQUARE).unwrap());

@@ -15,8 +15,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use group::Group;
+use link::{HANDSHAKE_BYTES, Vitals};
 use protocol::Committed;
-use wire::{Epoch, PlayerId, Time, Version};
+use wire::{Contact, Epoch, PlayerId, Set, Time, Version};
 
 use crate::cell::State;
 use crate::feed::{EventBatch, PARENT_TICKS};
@@ -36,6 +37,15 @@ const DISOWN_AGAIN: Duration = Duration::from_millis(500);
 /// A named standby asks for votes once its coordinator has been silent for this long, which outlasts a stall of the Wi-Fi.
 /// The verdict, on which a peer loses all its seats, takes much longer.
 const SILENCE: Duration = Duration::from_millis(210);
+
+/// The share of its uplink, in percent, with which a named standby dials the players that it has no session with.
+const DIAL_SHARE: u64 = 35;
+
+/// How long a standby with these vitals takes to open sessions with so many players.
+pub(in crate::host) fn time_to_dial(vitals: Vitals, players: usize) -> Duration {
+    let kbit = u64::from(vitals.uplink_kbit).max(1000) * DIAL_SHARE / 100;
+    Duration::from_micros((players * HANDSHAKE_BYTES) as u64 * 8000 / kbit)
+}
 
 /// Has the named standby of a cell with players give up on a silent coordinator. Returns when to look again.
 pub(in crate::host) fn mind_silence(net: &Net, group: &mut Group) -> Time {
@@ -65,6 +75,8 @@ pub(in crate::host) struct Standby {
     /// The players that this round has yet to probe, and how many it probes at each step.
     round: Vec<PlayerId>,
     stride: usize,
+    /// Those that it has dialled out of turn in this round.
+    dialled: Set<PlayerId>,
     step_at: Time,
     /// The epoch in which the log last moved, and when to disown its coordinator.
     vigil: Option<(Epoch, Time)>,
@@ -101,11 +113,19 @@ impl Standby {
         }
         if self.round.is_empty() {
             net.links.probe_soon(net.now);
+            self.dialled.clear();
             self.round = state.present().map(|player| player.id).collect();
             self.stride = crowd.div_ceil(ROUND.div_duration_f32(STEP) as usize);
         }
         let due = self.round.split_off(self.round.len().saturating_sub(steps * self.stride));
         due.into_iter().filter_map(|player| state.contact(player)).for_each(|player| net.check(player));
+        if group.is_standby() {
+            let affordable =
+                (STEP * steps as u32).div_duration_f32(time_to_dial(net.links.own_vitals(), 1)).ceil() as usize;
+            let is_cold = |it: &Contact| !net.links.is_warm(net.now, it.id) && self.dialled.insert(it.id);
+            let cold: Vec<_> = state.present().filter(is_cold).take(affordable).collect();
+            cold.into_iter().for_each(|player| net.check(player));
+        }
     }
 
     /// Returns when to look again.

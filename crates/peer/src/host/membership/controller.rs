@@ -18,6 +18,7 @@ use super::visitors::Visitors;
 use super::votes::{self, loss};
 use crate::coordinator::Coordinator;
 use crate::env::Env;
+use crate::host::leadership::standby::time_to_dial;
 use crate::message::OfferTalk;
 use crate::net::{Costs, Net, Peers, UNFIT_COST};
 use crate::placement::nearness::Site;
@@ -40,6 +41,8 @@ const WORTH_A_SEAT: u32 = 4;
 const LARGE_CROWDS_SEATS: usize = 4;
 /// What it counts against a successor to a large crowd that it is a little behind. A weak one would cost more.
 const BEHIND_COST: u32 = 50;
+/// And that the players have no sessions with it, when there is no time to open any.
+const UNREADY_COST: u32 = 50;
 /// So many times another's uplink.
 const MUCH_STRONGER: u32 = 3;
 /// When a crowd forms, the members measure their uplinks again. For this long their figures are not to be trusted.
@@ -50,6 +53,7 @@ const CROWD_ROUND: Duration = Duration::from_secs(1);
 const SETTLE_IN: Duration = Duration::from_secs(3);
 /// Players get so many round trips to open a session with the successor: a hidden one takes two handshakes.
 const NOTICE_TRIPS: u32 = 5;
+const LONGEST_NOTICE: Duration = Duration::from_secs(3);
 /// A handover costs the players less than waiting this long for our disk.
 const DISK_LAG: Duration = Duration::from_millis(200);
 /// Between one peer's handovers of cells without players. Hundreds at once would strain each successor, who would hand them on.
@@ -205,7 +209,9 @@ impl MembershipController {
         // And leavers are shed while the group needs them, since they will not wait for a coordinator that is at ease.
         let needs_leavers =
             || group.config().voters().any(|it| net.is_leaving(it.contact.id)) && leaving::would_stop(net, group);
-        if is_strained
+        let ours = net.links.own_vitals();
+        let is_crowded_out = crowd >= CROWD && ours.is_overrun() && ours.is_slowed_by_others();
+        if (is_strained || is_crowded_out)
             && watchers > 0
             && !is_pair
             && !needs_leavers()
@@ -214,7 +220,9 @@ impl MembershipController {
         {
             // Before any change of the configuration, which would have to pass the same queue.
             let own_cost = own_cost(&self.costs(net, group, crowd), net.me.id);
-            self.seek_relief(net, group, (watchers, crowd), own_cost);
+            // A crowd's cost leaves out what seems to be its own load.
+            let left_out = if is_crowded_out { 2 * u32::from(ours.load_ms) } else { 0 };
+            self.seek_relief(net, group, (watchers, crowd), own_cost + left_out);
         }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
         let has_slow_watcher = || {
@@ -343,21 +351,33 @@ impl MembershipController {
                 costs.of(peer) + BUSY_COST * u32::from(is_busy(peer))
             }
         };
+        let is_sudden = crowd > 0 && net.links.own_vitals().is_overrun();
+        let unready = |it: Contact| {
+            UNREADY_COST * u32::from(is_sudden && group.standby().is_some_and(|standby| standby.id != it.id))
+        };
         let best = group
             .config()
             .voters()
             .filter(fit)
             .filter_map(|it| Some((cost(it.contact.id).saturating_add(lag(it)?), it.id, it.contact)))
-            .min_by_key(|&(cost, voter, _)| (cost, voter));
+            .min_by_key(|&(cost, voter, contact)| (cost.saturating_add(unready(contact)), voter));
         if let Some((_, voter, contact)) = best.filter(|&(cost, ..)| good_enough(cost)) {
             let (ours, theirs) = (net.links.own_vitals(), net.vitals(contact.id));
             tracing::debug!(cell = self.cell.0, crowd, ?ours, ?theirs, "handing over");
-            let is_hurried = must_go
-                || self.disk_lag.is_some_and(|(_, since)| net.now - since >= DISK_LAG)
-                || !(1..CROWD).contains(&crowd);
-            let notice = if is_hurried { Duration::ZERO } else { net.links.typical_round_trip() * NOTICE_TRIPS };
-            group.hand_over_after(net.now, voter, notice);
+            group.hand_over_after(net.now, voter, self.notice(net, contact.id, crowd));
         }
+    }
+
+    /// How long before a handover the players and the successor should begin to open sessions with each other.
+    fn notice(&self, net: &Net, successor: PeerId, crowd: usize) -> Duration {
+        let ours = net.links.own_vitals();
+        // A crowd strains any line, and loses seconds to a successor that has yet to dial it.
+        let is_overrun = if crowd < LARGE_CROWD { ours.is_strained() } else { ours.is_overrun() };
+        let waits_for_disk = self.disk_lag.is_some_and(|(_, since)| net.now - since >= DISK_LAG);
+        if crowd == 0 || ours.condition != Condition::Well || is_overrun || waits_for_disk {
+            return Duration::ZERO;
+        }
+        (net.links.typical_round_trip() * NOTICE_TRIPS + time_to_dial(net.vitals(successor), crowd)).min(LONGEST_NOTICE)
     }
 
     fn next_change(&mut self, net: &mut Net, group: &Group, crowd: usize) -> Option<Change> {
