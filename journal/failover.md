@@ -56,6 +56,9 @@ now dials them with a third of its uplink, and the notice lasts that long.
 An upload at a crowd's coordinator passed for the crowd's own load, so the order came after 1.2 to 2.9 s. A long queue beside a line that is a third unused now counts as somebody else's, and it comes after 0.7 s.
 With 150 players and two or three such uploads, `stalled_players` went from 0.67 and 0.19 to 0.45 and 0.005, and needless elections from none to 2 and 1.
 
+Those elections took two epochs. In a story that failed likewise, a repeat of the order told the successor of one more committed entry, which ended its campaign with every vote granted.
+Such news now ends a campaign only if the log has a change of the configuration.
+
 ## What is left
 
 - An upload still costs its coordinator's players 1.3 s at best, and often 2. The order cannot leave before the router has overflowed. Only an election without it could be quicker, and that is a needless one.

@@ -399,7 +399,9 @@ impl Group {
     fn learn_committed(&mut self, committed: Tip) {
         if self.node.learn_committed(committed) {
             // A campaign under the configuration before must not go on.
-            self.step_down();
+            if !self.logged(self.last_index(), &[]).is_empty() {
+                self.step_down();
+            }
             if let Phase::Unconfirmed(confirmation) = &mut self.phase {
                 confirmation.hurry();
             }
