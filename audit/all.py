@@ -27,6 +27,7 @@ PARTS = {
     "single": ["run.py"],
     "trials": ["trial.py"],
     "overlap-small": ["overlap.py", "--peers=6", "--cells=16", "--lag=10", "--then-doctor", "--scenes", *AMONG_FRIENDS],
+    "overlap-disks": ["overlap.py", "--peers=6", "--cells=16", "--scenes", "founders_disk", "disk_of_two", "disk_of_three", "disk_of_four"],
     "overlap-branch": ["overlap.py", "--peers=14", "--branch=12", "--always-on=2", "--scenes", "volley", "mass_goodbye", "late_removal"],
     "single-small": ["run.py", "--peers=4", "--cells=16", "--rate=15"],
 }

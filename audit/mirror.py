@@ -28,7 +28,7 @@ class Mirror:
         self.buildings = {b["id"]: (b["design"], ids(b["items"])) for b in view["buildings"]}
         self.chat = [line["text"] for line in view["chat"]]
         self.mural, self.pages = view["mural"], list(view["pages"])
-        self.player = player
+        self.player, self.catalog = player, view.get("catalog")
         self.carried = ids(satchel["items"]) | ids(c["item"] for c in satchel["crafts"]) if satchel else set()
 
     def player_at(self, slot):
@@ -43,6 +43,7 @@ class Mirror:
             "chat": self.chat,
             "mural": self.mural,
             "pages": self.pages,
+            "catalog": self.catalog,
         }
 
     def _hand(self, slot, gains=(), loses=()):
@@ -83,6 +84,8 @@ class Mirror:
             self.offers.pop(who, None)
         elif name == "said":
             self.chat = (self.chat + [e["text"]])[-CHAT_LINES:]
+        elif name == "patched":
+            self.catalog = e["catalog"]
         elif name == "painted":
             self.mural = e["mural"]
         elif name in ("arrived", "returned"):

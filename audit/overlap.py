@@ -5,8 +5,8 @@ Where run.py makes one fault and heals it, this lets faults land in one another,
 large to small and back, and plays the larger game. After every heal each player must save, each cell must answer, and each
 group must be whole.
 
-Exits with 0 if every promise held, 1 if one did not, and 2 if the audit could not be done. A seed fixes the scenes and their
-dice, but not the scheduling of real processes.
+Exits with 0 if every promise held, 1 if one did not, and 2 if the audit could not be done or a check examined nothing.
+A seed fixes the scenes and their dice, but not the scheduling of real processes.
 """
 
 import sys
@@ -26,7 +26,7 @@ from pathlib import Path
 
 import record
 import run
-from overlapping import backups, comings, crashes, thaws  # noqa: F401 (they add to SCENES)
+from overlapping import backups, comings, crashes, disks, orders, shortcuts, thaws  # noqa: F401 (they add to SCENES)
 from overlapping.falsify import doctor
 from overlapping.judge import judge
 from overlapping.scene import SCENES
@@ -36,12 +36,13 @@ from world import Stuck, within
 
 def thaw_option(options):
     """A program from before there was a choice always has thaws."""
-    usage = subprocess.run([options.binary, "new", "--help"], capture_output=True, text=True).stdout
+    usage = subprocess.run([options.earlier or options.binary, "new", "--help"], capture_output=True, text=True).stdout
     return ["--thaws"] if options.thaws and "--thaws" in usage else []
 
 
 async def play(world, options):
     schedule = options.scenes or random.Random(options.seed).sample(list(SCENES), len(SCENES))
+    schedule = sorted(schedule, key=lambda name: (name != "earlier_folders", name != "rival_births"))  # These need a young world.
     world.recorder.note("run", seed=options.seed, peers=options.peers, thaws=options.thaws, schedule=schedule)
     world.peers.append(world.new_peer())
     world.peers[0].start("new", "--local", "--sandbox", f"--cells={options.cells}", *thaw_option(options))
@@ -107,6 +108,9 @@ def main():
     parser.add_argument("--scenes", nargs="+", choices=list(SCENES), metavar="S", help=f"default: each of {', '.join(SCENES)}")
     parser.add_argument("--minutes", type=float, help="begin no scene after this long")
     parser.add_argument("--binary", default=os.environ.get("DRIFTMOOR"), help="default: $DRIFTMOOR")
+    parser.add_argument("--earlier", default=os.environ.get("DRIFTMOOR_EARLIER"), help="an earlier release, for `earlier_folders`")
+    parser.add_argument("--next", default=os.environ.get("DRIFTMOOR_NEXT"), help="driftmoor-next, for `release`")
+    parser.add_argument("--sync", type=int, default=5, metavar="MS", help="what each sync takes beyond the disk's own time")
     parser.add_argument("--out", type=Path, help="keep the record and the peers' logs here")
     parser.add_argument("--check", type=Path, metavar="RECORD", help="judge a saved record again")
     parser.add_argument("--doctor", type=Path, metavar="RECORD", help="show that each check fails once this record is falsified")
@@ -116,6 +120,8 @@ def main():
         return judge(options.check) if options.check else doctor(options.doctor)
     if not options.binary:
         parser.error("name the peer's program in DRIFTMOOR")
+    if options.scenes and "earlier_folders" not in options.scenes:
+        options.earlier = None
     with tempfile.TemporaryDirectory(prefix="driftmoor-overlap-") as root:
         root = Path(root)
         try:

@@ -190,9 +190,12 @@ class Player:
         while fields is None:
             (name,) = self.rng.choices(list(self.mix), self.mix.values())
             fields = self._choose(name, action_id)
-        self.actions[action_id] = {name: fields}
+        self._send_act(action_id, {name: fields})
+
+    def _send_act(self, action_id, action):
+        self.actions[action_id] = action
         self.under_way.add(action_id)
-        self.send({"type": "act", "id": action_id, "action": {name: fields}})
+        self.send({"type": "act", "id": action_id, "action": action})
 
     def _choose(self, name, action_id):
         """The fields of an action of that name that looks legal, or None."""

@@ -23,6 +23,7 @@ LISTEN, PUBLIC, HTTP = 4100, 4101, 4102
 ADDRESSES = 80
 HEADERS = 28  # Of IPv4 and UDP.
 MAPPING_S = 30
+OCEAN_S = 0.07
 
 
 def main(net, seed):
@@ -38,7 +39,7 @@ def main(net, seed):
         poller.register(s, select.EPOLLIN)
     poller.register(0, select.EPOLLIN)
     cuts, noise, held, pending = set(), 0, [], b""
-    hidden, mappings, sent, lags = set(), {}, Counter(), {}
+    hidden, mappings, sent, lags, overseas = set(), {}, Counter(), {}, set()
 
     def deliver(source, target, data):
         try:
@@ -57,7 +58,7 @@ def main(net, seed):
                 for order in map(json.loads, lines):
                     if order:
                         cuts, noise, hidden = set(map(tuple, order["cuts"])), order["noise"], set(order["hidden"])
-                        lags = order["lags"]
+                        lags, overseas = order["lags"], set(order["overseas"])
                     print(json.dumps(sent), flush=True)
                 continue
             s, target = by_fd[fd]
@@ -74,7 +75,7 @@ def main(net, seed):
                 if source not in sockets or (source, target) in cuts:
                     continue
                 luck = rng.random() / noise if noise else 3
-                if lag := lags.get(source) or lags.get(target):
+                if lag := OCEAN_S * ((source in overseas) != (target in overseas)) or lags.get(source) or lags.get(target):
                     heapq.heappush(held, (time.monotonic() + lag, source, target, data))
                 elif luck >= 2:
                     deliver(source, target, data)

@@ -201,7 +201,7 @@ async def back_up(world, rng):
 
 async def refound(world, file, folder, cells):
     """The ledgers of these cells in a new world. It has another history, so nothing of it goes into the record."""
-    places = [f"--dir={folder}", f"--marks={folder}.marks", f"--state={folder}.marks"]
+    places = [f"--dir={folder}", f"--marks={folder}.marks", f"--state={folder}.marks", "--dht=off", "--lan=off", "--map-port=never"]
     process = spawn([world.binary, "new", "--local", "--from", str(file), *places], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     world.ending.append(process)
 

@@ -9,7 +9,7 @@ from collections import Counter
 
 import rulings
 from history import History
-from overlapping import answers, progress
+from overlapping import answers, judge, orders, progress
 from trials.clients import miscounted
 
 
@@ -72,6 +72,20 @@ class Checks(unittest.TestCase):
         for epochs, complaints in (((1, 1, 2), 0), ((1, 3, 2), 1)):
             h = questions("look", *({"scene": {"cell": 0, "epoch": epoch, "stale": None}} for epoch in epochs))
             self.assertEqual(len(list(answers.epochs_only_rise(h))), complaints)
+
+    def test_a_check_that_examined_nothing_fails_the_run_unless_its_scene_was_left_out(self):
+        h = history({"k": "fault", "name": "expel"})
+        h.examined.update(["one_history"])
+        idle = set(judge.unexamined(h))
+        self.assertLessEqual({"saved_means_saved", "the_expelled_do_not_play"}, idle)
+        self.assertFalse({"one_history", "backups_hold_the_world"} & idle)
+
+    def test_a_patch_that_goes_back_or_was_never_ordered_is_caught(self):
+        for numbers, complaints in (((1, 1, 2), 0), ((1, 2, 1), 1), ((1, 2, 3), 1)):
+            views = ({"rules": 18, "catalog": f"Audit patch {number}."} for number in numbers)
+            h = questions("look", *({"scene": {"cell": 0, "version": version, "view": view}} for version, view in enumerate(views)))
+            h.notes["patch"] = [{"number": 1}, {"number": 2}]
+            self.assertEqual(len(list(orders.orders_only_advance(h))), complaints)
 
     def test_a_writing_is_there_as_often_as_it_was_saved_or_may_have_been(self):
         told = {"<x>": Counter(saved=2, unknown=1, refused=4)}

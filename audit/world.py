@@ -100,7 +100,7 @@ class Peer:
         with open(self.log, "a") as log:
             print(f"--- started at {self.world.recorder.now()} s", file=log, flush=True)
             options = [*options, f"--dir={self.folder}", f"--marks={self.marks}", f"--state={self.marks}",
-                       "--log-format=json", "--map-port=never", *["--always-on"] * self.always_on]
+                       "--log-format=json", "--map-port=never", "--dht=off", "--lan=off", *["--always-on"] * self.always_on]
             self.process = spawn([self.world.binary, *command, *options], stdout=subprocess.DEVNULL, stderr=log)
 
     def send_signal(self, number):
@@ -163,6 +163,7 @@ class World:
         # Addresses of its own, whatever the seed, so that audits can run side by side.
         self.net = f"127.{random.SystemRandom().randrange(64, 250)}.{random.SystemRandom().randrange(250)}"
         self.peers, self.everybody, self.ending, self.groups = [], [], [], {}
+        self.overseas = []  # The peers that are an ocean away from the rest.
         (self.root / "logs").mkdir()
         command = [sys.executable, "-B", proxy.__file__, self.net, str(seed)]
         self.proxy = spawn(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -184,7 +185,8 @@ class World:
     def network(self, cuts=(), noise=0, hidden=(), lags=None):
         """`cuts` are pairs (from, to) of peers, and `lags` the seconds that a peer's line takes. In force on return."""
         lags = {p.host: seconds for p, seconds in (lags or {}).items()}
-        self._order(cuts=[(a.host, b.host) for a, b in cuts], noise=noise, hidden=[p.host for p in hidden], lags=lags)
+        self._order(cuts=[(a.host, b.host) for a, b in cuts], noise=noise, hidden=[p.host for p in hidden], lags=lags,
+                    overseas=[p.host for p in self.overseas])  # fmt: skip
         cuts = [f"{a.name}>{b.name}" for a, b in cuts]
         self.recorder.note("network", cuts=cuts, noise=noise, hidden=[p.name for p in hidden], lags=lags)
 

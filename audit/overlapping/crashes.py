@@ -163,7 +163,7 @@ async def restart_storm(world, rng):
 async def old_disk(world, rng):
     """One voter comes back old or empty among a cut-off minority, for long enough to promise."""
     _, group = world.target(rng)
-    turncoat = next((p for p in group if p.old), None) or rng.choice([p for p in group if p is not world.peers[0]])
+    turncoat = next((p for p in group if p.old), None) or rng.choice(group)
     await world.keep_copy(turncoat)
     small = [p for p in group if p is not turncoat][: len(group) // 2]
     small += rng.sample(others(world, group), len(others(world, group)) // 2)

@@ -28,7 +28,12 @@ class Player(player.Player):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.home = self.held_since = None
+        self.stays = None  # The cell that it is to sail to, and not to leave.
         self.tasks.append(asyncio.create_task(self._correspond()))
+
+    def shout(self, count):
+        for action_id in itertools.islice(player.action_ids, max(0, count) if self.socket else 0):
+            self._send_act(action_id, {"say": {"text": f"audit {action_id} ".ljust(200, "!")}})
 
     def _hear(self, m):
         if m["type"] == "peek":  # It may be older than what was seen, and is not the player's cell.
@@ -64,6 +69,10 @@ class Player(player.Player):
 
     def _choose(self, name, action_id):
         rng, m, world = self.rng, self.mirror, self.peer.world
+        if self.stays is not None and self.at[0] != self.stays:
+            return {"cell": self.stays} if name == "sail" else None
+        if self.stays is not None and name in ("sail", "cross"):
+            return None
         have = Counter(self.kinds.get(item) for item in m.carried)
         of = lambda *designs: sorted(n for n, (design, _) in m.buildings.items() if design in designs)
         can = lambda what: all(have[kind] >= n for kind, n in RECIPES[what].items())

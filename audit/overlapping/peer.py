@@ -12,6 +12,7 @@ from line import Line
 from world import spawn
 
 from .game import Player
+from .power import Unsynced
 
 
 class Peer(audit_world.Peer):
@@ -20,6 +21,7 @@ class Peer(audit_world.Peer):
         self.always_on, self.advertises = number <= world.always_on, number == 1 or number % 4 >= world.hidden
         self.state, self.old, self.line = world.root / f"{self.name}.state", None, Line(self.folder)
         self.paused, self.leaving, self.invite, self.rejoins = False, None, None, False
+        self.binary, self.unsynced = world.binary, Unsynced(self.folder)
         self.player.tasks.append(self.line.task)
 
     def new_player(self):
@@ -35,12 +37,17 @@ class Peer(audit_world.Peer):
             print(f"--- started at {self.world.recorder.now()} s", file=log, flush=True)
             options = [*options, *self.world.options, f"--dir={self.folder}", f"--marks={self.marks}", f"--state={self.state}", "--log-format=json",
                        "--map-port=never", "--dht=off", "--lan=off", *["--always-on"] * self.always_on]  # fmt: skip
-            self.process = spawn([self.world.binary, *command, *options], stdout=subprocess.DEVNULL, stderr=log)
+            environment = {**os.environ, **self.unsynced.environment(self.world.sync_ms)}
+            self.process = spawn([self.binary, *command, *options], stdout=subprocess.DEVNULL, stderr=log, env=environment)
+
+    def reboot(self):
+        self.note("power_cut", lost=self.unsynced.lose())
+        super().reboot()
 
     async def cli(self, *words):
         places = {"DRIFTMOOR_DIR": str(self.folder), "DRIFTMOOR_MARKS": str(self.marks), "DRIFTMOOR_STATE": str(self.state)}
         options = {"capture_output": True, "text": True, "timeout": 180, "env": {**os.environ, **places}}
-        done = await asyncio.to_thread(subprocess.run, [self.world.binary, *words], **options)
+        done = await asyncio.to_thread(subprocess.run, [self.binary, *words], **options)
         return done.returncode, done.stdout + done.stderr
 
     @property

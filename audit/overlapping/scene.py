@@ -1,7 +1,6 @@
 """What the scenes share. Each is followed by a heal.
 
-No scene goes beyond docs/GUARANTEES.md: at most one disk is old or lost between two heals, and only while each of its groups
-has five voters.
+No scene goes beyond docs/GUARANTEES.md: at most one disk is old or lost at a time, and never that of a cell's only voter.
 """
 
 from asyncio import sleep

@@ -27,6 +27,8 @@ class World(audit_world.World):
         self.always_on, self.cells, self.homesteads, self.is_cut, self.disk_spent = options.always_on, options.cells, set(), False, False
         self.lag, self.options, self.hosts = options.lag / 1000, options.peer_option, itertools.count(80, -1)
         self.hidden, self.branch = options.hidden, options.branch
+        self.this_binary, self.earlier_binary, self.next_binary = options.binary, options.earlier, options.next
+        self.binary, self.sync_ms, self.is_fragile = options.earlier or options.binary, options.sync, False
 
     def new_peer(self):
         self.everybody.append(Peer(self, len(self.everybody) + 1))
@@ -119,7 +121,7 @@ class World(audit_world.World):
         self.network()
         for peer in rng.sample(self.peers, len(self.peers)):
             if not peer.runs:
-                await peer.back(reboot=rng.random() < 0.25)
+                await peer.back(reboot=rng.random() < 0.25 and not self.is_fragile)
                 await sleep(rng.choice((0, 0, 0.2, 1)))
         await self.settle()
 
@@ -127,7 +129,7 @@ class World(audit_world.World):
         since, began = next(action_ids), time.monotonic()
         self.recorder.note("healed", peers=[p.name for p in self.peers])
         for peer in self.peers:
-            peer.player.lure = []
+            peer.player.lure, peer.player.stays = [], None
         silent = works = whole = None
         while True:
             await sleep(1)
@@ -149,7 +151,7 @@ class World(audit_world.World):
             for peer in self.running:
                 peer.log.with_suffix(f".status-{self.recorder.now():.0f}").write_text(json.dumps(statuses.get(peer.name)) + "\n" + (await peer.cli("status"))[1])
             raise Stuck(f"cells {silent} are silent, {idle} have saved nothing, and the groups of {sorted(partial)} are not whole")
-        self.disk_spent = False
+        self.disk_spent = self.is_fragile = False
         self.recorder.note("settled")
 
     async def plateau(self, must=(), why=""):
@@ -173,23 +175,28 @@ class World(audit_world.World):
         self.say(f"    with {len(statuses)} running, silent: {silent}" + f"; owed: {list(must)[:9]}" * bool(must) + f"; idle: {idle}" * bool(idle))
         return silent, statuses
 
-    async def spoil_disk(self, peer, rng, old=0.7):
-        """An empty or an old disk, once between two heals, and only for a member of groups of five or more."""
+    async def spoil_disk(self, peer, rng, old=0.7, fewest=5):
+        """An empty or an old disk, once between two heals, and only if each of its groups has so many voters. Returns whether it was done."""
         status = (await self.survey()).get(peer.name)
-        if self.disk_spent or peer is self.peers[0] or not status or any(0 < len(h["voters"]) < 5 for h in status["hosted"]):
-            return
-        self.disk_spent = True
+        sizes = [len(h["voters"]) for h in status["hosted"] if peer.name in h["voters"]] if status else [0]
+        if self.disk_spent or min(sizes, default=fewest) < fewest:
+            return False
+        # The rest of a group under five are a bare majority, which a reboot would leave waiting.
+        self.disk_spent, self.is_fragile = True, min(sizes, default=0) < 5
+        peer.note("spoiled", voters=min(sizes, default=0))
         peer.stop()
         await peer.gone()
+        peer.unsynced.forget()
         if peer.old and rng.random() < old:
             peer.restore(peer.old)
             peer.old = None
         else:
-            peer.rejoins = rng.random() < 0.5
+            peer.rejoins = rng.random() < 0.5 and bool(peer.invite)
             peer.wipe(["key"] if peer.rejoins else ["key", "profile", "chunks"])
         if rng.random() < 0.6:
             peer.reboot()
             rng.random() < 0.5 and shutil.rmtree(peer.state, ignore_errors=True)
+        return True
 
     async def keep_copy(self, peer):
         if peer.runs and not peer.old:

@@ -54,9 +54,12 @@ class Friend:
         self.stage.lines.append(Line(self.folder))
         return self.stage.lines[-1]
 
+    def places(self):
+        return [f"--marks={self.marks}", f"--state={self.state}", f"--name={self.name}",
+                f"--listen={self.listen or self.host + ':4100'}", f"--http={self.host}:4102", "--dht=off", "--lan=off", "--map-port=never"]  # fmt: skip
+
     def start(self, *command, under=()):
-        options = [f"--dir={self.folder}", f"--marks={self.marks}", f"--state={self.state}", f"--name={self.name}",
-                   f"--listen={self.listen or self.host + ':4100'}", f"--http={self.host}:4102", "--dht=off", "--lan=off", "--map-port=never"]  # fmt: skip
+        options = [f"--dir={self.folder}", *self.places()]
         with open(self.log, "a") as log:
             self.process = spawn([*under, self.binary, *map(str, command or ["run"]), *options, *self.options], stdout=log, stderr=log)
         self.stage.processes.append(self.process)
