@@ -67,6 +67,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [A peer with several addresses](addresses.md)
 - [A path that drops long packets](narrow-paths.md)
 - [Somebody else's upload, in the lab](shared-lines.md)
+- [Shorter crossings, and births that fewer wait for](shorter-crossings.md)
 - [The simulator](simulator.md)
 - [Spread: peers that fail together](spread.md)
 - [Why players stalled in ordinary homes](stalls.md)

@@ -1,4 +1,4 @@
-//! Asking the parent about a cell that no lookup finds.
+//! Asking the parent about a cell that no lookup has found.
 //!
 //! A cell that is needed is born. One that only an expelled peer claims to host is not, but nor is that peer believed if the
 //! cell, or any above it, is unborn.

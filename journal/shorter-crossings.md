@@ -1,0 +1,52 @@
+# Shorter crossings, and births that fewer wait for
+
+**Problem.** A crossing took eleven trips and three syncs. A first sail to an unborn island took three lookups in a row, an election and some polling, and was at times refused after four seconds.
+
+All figures are `cross_ms`, p50 / p99, from single simulated runs with 60 KB cells. Each has 400 to 1,500 crossings, so a p99 rests on a handful.
+
+## Crossings
+
+| each on top of the last | trips | `evening` | `worldwide` |
+| --- | --- | --- | --- |
+| Before (500 and 600 peers; the rest have 300) | 11 | 351 / 652 | 782 / 1,564 |
+| The player asks the destination too, over a connection that is kept open. Each step is sent twice. A commit of the last 5 s stands for the reservation | 8 or 10 | 292 / 536 | 602 / 1,168 |
+| Groups and forwarders near their players, which is a change of its own | 8 or 10 | 245 / 474 | 425 / 1,068 |
+| **Only a commit of the last 80 ms stands for it** | 10, and 8 into a busy cell | 275 / 481 | 461 / 1,000 |
+| The target | 6 | 230 / 400 | 350 / 1,000 |
+
+The target is missed. The three parts of the second row were not measured apart. The last row prices the memory at 30 ms in `evening`.
+
+**What failed.** The plan was to answer from memory unless pings had shown a voter missing. But a coordinator learns of five deaths only after some 350 ms. A fault test killed a majority,
+and 230 ms later its coordinator let a player depart for the frozen cell. Nothing was lost, but that crossing should have been refused, and the player would have waited until the cell resumed.
+Some such window always exists, between the answer and the arrival. We chose not to triple it.
+
+**A wrong guess:** that the view would be the slow part. In the five traces of border crossings that we read, it came before the avatar, so the feed is unchanged.
+
+**The cost.** A player who has stayed 12 s pings four coordinators every 12 s, unless in a crowd. Each such cell greets its neighbours every 90 s.
+
+### What could still be done, none of it built
+
+- *Voters answer the traveller* for the arrival, as they answer watchers: one trip less. They need connections to the player by then, and the session reply must come with the draft.
+- *The source freezes the avatar while it asks,* and delivers as soon as the answer comes: two trips less, with a fresh answer. A later coordinator must then deliver, and only the first may abort.
+  That one could do both, so this does not go with certificates.
+- *Certified deliveries* need add no trip. A voter applies a `Depart` to a second state when it logs it, and signs the delivery with its acknowledgment, so that committing yields the certificate.
+  A later coordinator collects the signatures again. Receipts are signed likewise, off the player's path. Followers of small cells would have to load the state that they now put off applying.
+
+## Births
+
+A world of 1,000 cells that grows from 2 to 200 peers in 80 s:
+
+| each on top of the last | p50 / p99 |
+| --- | --- |
+| Before | 516 / 4,024 |
+| All that is listed below, together with the crossings above and quicker joins | 364 / 1,372 |
+| One who sails from a crowd, and so looks for the way alone, asks the parent at once too | 354 / 888 |
+
+- **Neighbours are born ahead,** once somebody has stayed 12 s. Most visits last three, and would each beget three more cells. Among fewer than nine they are not, since all would host them.
+- **The parent is asked while the lookup runs,** and is given the peers that it has found.
+- **The search for founders waits for no silent minority** ([263](bug-263-first-sail-is-refused.md)), and the call for founders not for the last two, who are recruited later.
+- **The parent's entry puts the best coordinator first.** It stands at once, as after a handover, and holds the offer until it has won. To appoint it without a vote would save two trips more,
+  but a birth that an earlier release had begun could then have two coordinators in one epoch.
+- The parent's word on the founders stays hearsay, or one of its voters could divert a traveller to any of its children.
+
+A first sail still waits for its birth, about 0.8 s here. With more peers the lookups are longer.
