@@ -43,8 +43,9 @@ The same three runs, whose players meet as many uploads as those of `shared-line
 | That, and the scheduler spaces all datagrams (dropped) | 0.028, 0.020, 0.128 | 4, 4, 7 |
 | Repeated to all every 80 ms, and voters pass it on | 0.009, 0.020, 0.088 | 5, 7, 5 |
 | Sent reliably, repeated to one voter every 25 ms, and passed on | 0.047, 0.029, 0.049 | 6, 0, 1 |
+| That, with the mend under "A crowd" and with other changes | 0.019, 0.029, 0.108 | 2, 1, 4 |
 
-A full router takes the first few packets of a burst. Six cells that repeated together sent the same few first each time, and one cell's hundred orders were all lost.
+The rows differ by less than the seeds do. Traces chose among them: a full router takes the first few packets of a burst. Six cells that repeated together sent the same few first each time, and one cell's hundred orders were all lost.
 
 **Tried and dropped:** believing a queue as soon as two partners' answers show that it is no stall. It gained about 70 ms, and the order still met the overflow.
 
@@ -57,9 +58,10 @@ An upload at a crowd's coordinator passed for the crowd's own load, so the order
 With 150 players and two or three such uploads, `stalled_players` went from 0.67 and 0.19 to 0.45 and 0.005, and needless elections from none to 2 and 1.
 
 Those elections took two epochs. In a story that failed likewise, a repeat of the order told the successor of one more committed entry, which ended its campaign with every vote granted.
-Such news now ends a campaign only if the log has a change of the configuration.
+Such news now ends a campaign only if the log has a change of the configuration. The first seed then had 0.28, and still two handovers that took two epochs, which we did not trace.
 
 ## What is left
 
-- An upload still costs its coordinator's players 1.3 s at best, and often 2. The order cannot leave before the router has overflowed. Only an election without it could be quicker, and that is a needless one.
+- After an upload has begun it still takes 1.3 to 2.3 s to move a cell, and `shared-line` misses its 0.02. The order cannot leave before the router has overflowed. Only an election without it could be quicker, and that is a needless one.
 - A crowd that forms on weak hosts waits up to 5 s to get in.
+- The cost in packets was not measured apart from other changes.
