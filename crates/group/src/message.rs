@@ -180,6 +180,13 @@ impl Message {
         self.entries().iter().zip(1..).map(move |(entry, nth)| (Index(after.saturating_add(nth)), entry))
     }
 
+    /// For appends that travel together, and carry their common entries once.
+    pub fn replace_entries(&mut self, others: Vec<Entry>) {
+        if let Body::Append { entries, .. } = &mut self.body {
+            *entries = others;
+        }
+    }
+
     /// How far it says that the sender's disk has the log.
     pub fn acknowledged(&self) -> Option<Index> {
         if let Body::Appended { index, .. } = self.body { Some(index) } else { None }

@@ -56,6 +56,15 @@ impl Thrift {
 }
 
 impl Group {
+    /// Without thrift, all followers who keep up are sent the same entries at the same time. It lasts for this epoch.
+    pub fn set_thrifty(&mut self, is_thrifty: bool) {
+        if let Phase::Coordinating(reign) = &mut self.phase
+            && std::mem::replace(&mut reign.is_thrifty, is_thrifty) != is_thrifty
+        {
+            self.stop_batching();
+        }
+    }
+
     /// Takes an append into its receiver's batch, or else gives it back to be sent.
     pub(crate) fn batch(&mut self, now: Time, to: MemberId, append: Body) -> Option<Body> {
         let Phase::Coordinating(reign) = &mut self.phase else { return Some(append) };
@@ -65,7 +74,7 @@ impl Group {
         let is_new = is_routine && last == self.node.last_index();
         let race = Thrift::Racing { entry: last, began: now, finishers: Vec::new() };
         let Thrift::On(batching) = &mut reign.thrift else {
-            if is_new && matches!(reign.thrift, Thrift::Off) && reign.resigns_at.is_none() {
+            if is_new && reign.is_thrifty && matches!(reign.thrift, Thrift::Off) && reign.resigns_at.is_none() {
                 reign.thrift = race;
             }
             return Some(append);

@@ -45,6 +45,17 @@ impl Histogram {
         self.max = self.max.max(other.max);
     }
 
+    /// Leaves out so many of the infinite samples.
+    pub fn without_infinities(mut self, count: u64) -> Self {
+        let infinite = (f32::INFINITY.to_bits() >> DROPPED) as u16;
+        let all = self.buckets.remove(&infinite).unwrap_or(0);
+        let left = all.saturating_sub(count * WHOLE);
+        self.weight -= all - left;
+        self.buckets.extend((left > 0).then_some((infinite, left)));
+        let highest = self.buckets.keys().max().map_or(0.0, |&bucket| f32::from_bits(u32::from(bucket) << DROPPED));
+        Self { max: self.max.min(highest.into()), ..self }
+    }
+
     /// Makes each sample stand for `times` as many.
     pub fn scale(&mut self, times: u64) {
         self.buckets.values_mut().chain([&mut self.weight]).for_each(|weight| *weight *= times);
@@ -118,6 +129,10 @@ mod tests {
         assert_eq!((histogram.percentiles([990])[0], histogram.max()), (Some(64.0), Some(f64::INFINITY)));
         histogram.add(f64::INFINITY);
         assert_eq!(histogram.percentiles([990])[0], Some(f64::INFINITY));
+        assert_eq!(
+            [1, 2].map(|count| histogram.clone().without_infinities(count).max()),
+            [Some(f64::INFINITY), Some(64.0)]
+        );
     }
 
     #[test]

@@ -32,6 +32,8 @@ pub(crate) enum Measure {
     SeenByAnother,
     SeenAtHome,
     Ack,
+    /// Until an action in a crowd was refused as overloaded.
+    Overloaded(Setting),
     Cross,
     Join,
     Failover,

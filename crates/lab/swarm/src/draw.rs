@@ -97,6 +97,8 @@ pub fn draw(seed: u64) -> Scenario {
         Dice(dice::rng(seed, "swarm friends", &[])).shrink_to_friends(&mut scenario);
     } else if seed.is_multiple_of(LARGE_CROWD_ONE_IN) {
         Dice(dice::rng(seed, "swarm crowd", &[])).gather_large_crowd(&mut scenario);
+    } else if seed >= HABITS && seed % LARGE_CROWD_ONE_IN == LARGE_CROWD_ONE_IN / 2 {
+        Dice(dice::rng(seed, "swarm overload", &[])).overload_a_cell(&mut scenario);
     }
     if seed % SMALL_WORLDS >= HABITS {
         Dice(dice::rng(seed, "swarm habits", &[])).add_habits(&mut scenario);
@@ -216,7 +218,19 @@ impl Dice {
     /// Grows the world, and calls most of it into one cell before the faults begin. Those that were aimed at the most
     /// popular cell now hit the crowd's.
     fn gather_large_crowd(&mut self, scenario: &mut Scenario) {
-        let (cells, players) = (scenario.cells(), LARGE_CROWD as u32 + self.0.u32(20..=40));
+        let players = LARGE_CROWD as u32 + self.0.u32(20..=40);
+        self.gather(scenario, players, None);
+    }
+
+    /// The same with a small crowd, so busy that its followers pass entries on and its players are held to a rate.
+    fn overload_a_cell(&mut self, scenario: &mut Scenario) {
+        let (players, actions_per_s) = (self.0.u32(36..=44), self.one_of(&[8.0, 15.0, 25.0]));
+        scenario.peers.uplink_mbit = vec![(1.0, 2.0)];
+        self.gather(scenario, players, Some(actions_per_s));
+    }
+
+    fn gather(&mut self, scenario: &mut Scenario, players: u32, actions_per_s: Option<f64>) {
+        let cells = scenario.cells();
         scenario.peers.online = players + self.0.u32(..=20);
         scenario.world.cells_per_peer = f64::from(cells) / f64::from(scenario.peers.online);
         scenario.players.actions_per_s = scenario.players.actions_per_s.min(1.0);
@@ -227,7 +241,7 @@ impl Dice {
             aim.filter(|aim| **aim == CellChoice::Popular(1)).into_iter().for_each(|aim| *aim = CellChoice::Crowd);
         }
         let (over, lasts) = (self.span(2_000..=15_000), self.span(45_000..=90_000));
-        let kind = Kind::Crowd { players, over, actions_per_s: None, host_uplink_mbit: None };
+        let kind = Kind::Crowd { players, over, actions_per_s, host_uplink_mbit: None };
         scenario.events.push(Event { at: Span::secs(0), lasts: Some(lasts), every: None, until: None, kind });
     }
 

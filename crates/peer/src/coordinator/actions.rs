@@ -6,7 +6,7 @@ use wire::{Bytes, Contact, Signature};
 use super::{CROWDED_QUEUE, Coordinator, Desk, FULL_QUEUE};
 use crate::Rare;
 use crate::cell::{Command, RECORDED_ACTIONS, Recall, RequestKey};
-use crate::message::Answer;
+use crate::message::{Answer, Load};
 
 impl Coordinator {
     /// There is no `action` if it was meant for another cell.
@@ -38,14 +38,16 @@ impl Coordinator {
         }
 
         // After a failover every player sends what has piled up, and that is no overload.
-        let crowded = CROWDED_QUEUE + 2 * self.audience.len();
+        // Under a heavy load a refusal from here would cost half of what the action does, and the announced rate soon ends the queue.
+        let is_light = self.capacity.load() == Load::Light;
+        let crowded = if is_light { CROWDED_QUEUE + 2 * self.audience.len() } else { FULL_QUEUE };
         let allowance = [RECORDED_ACTIONS, 2, 0]
             [usize::from(self.queue.len() >= crowded.min(FULL_QUEUE)) + usize::from(self.queue.len() >= FULL_QUEUE)];
         let undecided = self.undecided.get(&token).map_or(&[][..], Vec::as_slice);
         if undecided.contains(&key) {
             return;
         }
-        if undecided.len() >= allowance {
+        if !self.capacity.admits(net.now, player.id, undecided.len() < allowance) {
             return net.answer(&player, cell, Answer::Overloaded(key));
         }
         let why = if action.is_some() { Refusal::TooNew } else { Refusal::LeftTheCell };

@@ -17,7 +17,9 @@ impl Coordinator {
     pub fn on_applied(&mut self, desk: &mut Desk, before: Version, Applied { events, facts, .. }: Applied) {
         self.committed_at = Some(desk.env.net.now);
         if !self.audience.is_empty() {
-            let batch = EventBatch::new(self.epoch, before, desk.state.game.tick(), events);
+            let mut batch = EventBatch::new(self.epoch, before, desk.state.game.tick(), events);
+            batch.load = self.capacity.load();
+            self.capacity.published += wire::encoded_len(&batch);
             let Env { net, chunks, feeds, .. } = &mut *desk.env;
             let view = self.audience.needs_signatures().then(|| desk.state.game.cell().view());
             // If the root's replicated view is not at `before`, it starts afresh from the state after the batch.

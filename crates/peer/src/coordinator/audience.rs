@@ -29,6 +29,8 @@ const RESUMING: Duration = Duration::from_millis(250);
 /// A coordinator is chosen for the crowd that there will be after this many reviews, since a handover costs more the
 /// later it comes.
 const FORESIGHT: usize = 60;
+/// And the tree is built for that after this many, which is how long a change of it takes to show.
+const TREE_FORESIGHT: u32 = 3;
 /// No newcomer is let in while every parent has this much of views still to send.
 const SWAMPED_BACKLOG: Duration = Duration::from_millis(600);
 /// Complaints within one review that end a relay's duty.
@@ -54,8 +56,22 @@ pub(super) struct Audience {
     /// Since the last review, and as a smoothed rate.
     streamed: usize,
     pub stream_kbit: u32,
+    pub offered: Offered,
+    /// All that this peer had sent promptly by the last review, and the smoothed rate of what is not this cell's events.
+    sent: u64,
+    other_kbit: u32,
+    /// What the weakest relay of a full tree could give, as of the last review.
+    pub relay_kbit: u32,
     /// The number of watchers at the last review, and sixteen times its smoothed growth a review.
     growth: (usize, isize),
+}
+
+/// What a crowd's actions would come to if all were taken: in all copies of the log, and in one stream of events.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Offered {
+    pub log_kbit: u32,
+    pub stream_kbit: u32,
+    pub is_heavy: bool,
 }
 
 struct Watcher {
@@ -86,6 +102,10 @@ impl Audience {
             resumed: now,
             streamed: 0,
             stream_kbit: 0,
+            offered: Offered::default(),
+            sent: sent_promptly(net),
+            other_kbit: 0,
+            relay_kbit: u32::MAX,
         };
         audience.roll.sort_by_key(|&player| net.links.is_warm(now, player));
         audience.tree.root = net.links.own_vitals();
@@ -139,6 +159,10 @@ impl Audience {
 
     pub fn is_swamped(&self, net: &Net) -> bool {
         self.tree.least_backlog(net.now) > SWAMPED_BACKLOG
+    }
+
+    pub fn is_calling_roll(&self) -> bool {
+        !self.roll.is_empty()
     }
 
     pub fn is_enrolled(&self, peer: PeerId) -> bool {
@@ -264,16 +288,25 @@ impl Audience {
         // A mean that began at zero would make the relays that a new coordinator inherits look needless.
         let mean = if self.reviews == 0 && self.has_relays() { kbit } else { self.stream_kbit };
         self.stream_kbit = (mean * 3 + kbit).div_ceil(4);
+        let sent = sent_promptly(net) - std::mem::replace(&mut self.sent, sent_promptly(net));
+        let other_kbit = ((sent * 8 / span.as_millis() as u64) as u32).saturating_sub(kbit * self.direct() as u32);
+        self.other_kbit = (self.other_kbit * 2 + other_kbit) / 3;
         (self.reviewed, self.reviews, self.streamed) = (net.now, self.reviews + 1, 0);
         let (relays, complaints) = (self.tree.relays().len(), self.complaints.len());
-        tracing::debug!(cell = self.cell.0, watchers = self.len(), direct = self.direct(), relays, complaints, kbit, usage = ?net.links.usage());
+        tracing::debug!(cell = self.cell.0, watchers = self.len(), direct = self.direct(), relays, complaints, kbit, other_kbit, usage = ?net.links.usage());
         self.complaints.clear();
         self.growth = (self.len(), self.growth_now());
-        // Until the roll has been called, the relays look idle. And a cell that has been slowed down looks cheap.
+        // Until the roll has been called, the relays look idle.
         if self.roll.is_empty() {
             config.members.iter().for_each(|member| self.tree.excuse(member.contact.id));
             // One quiet second moves nobody.
             let stream_kbit = self.stream_kbit.max(mean).max(least_stream_kbit(self.len()));
+            // A cell that has been slowed down looks cheap, and a tree that was built for that would keep it slow.
+            let Offered { log_kbit, stream_kbit: offered_kbit, is_heavy } = self.offered;
+            let coming = self.growth.1.max(0) as u32 * TREE_FORESIGHT / 16;
+            let stream_kbit = stream_kbit.max(offered_kbit + offered_kbit * coming / self.len().max(1) as u32);
+            (self.tree.other_kbit, self.tree.is_heavy) = (self.other_kbit.max(log_kbit), is_heavy);
+            self.relay_kbit = self.tree.relay_kbit();
             self.tree.root = net.links.own_vitals();
             self.tree.rebalance(net.now, net.links.own_vitals().uplink_kbit, stream_kbit);
         }
@@ -303,6 +336,10 @@ impl Audience {
             net.send(contact, Message::Feed(self.cell, FeedTalk::Assign { epoch: self.epoch, parent, relay, pass }));
         }
     }
+}
+
+fn sent_promptly(net: &Net) -> u64 {
+    net.links.usage().sent[..=Class::Event as usize].iter().sum()
 }
 
 fn least_stream_kbit(watchers: usize) -> u32 {

@@ -12,7 +12,7 @@ use crate::net::Net;
 
 /// An action waits this long for each watcher, up to the limit.
 const SPACING_EACH: Duration = Duration::from_micros(200);
-const MAX_SPACING: Duration = Duration::from_millis(25);
+pub(super) const MAX_SPACING: Duration = Duration::from_millis(25);
 /// Shares of the uplink, in percent: for all that the cell sends, and for the mere headers of its entries and events.
 const SHARE: u64 = 80;
 const HEADER_SHARE: u64 = 25;
@@ -43,6 +43,7 @@ const LONGEST_WAIT: Duration = Duration::from_millis(250);
 
 pub(super) struct Budget {
     proposed: Time,
+    pub max_spacing: Duration,
     spaced_until: Time,
     /// When the cell's share will have carried all that it has sent.
     sent_by: Time,
@@ -56,7 +57,15 @@ pub(super) struct Budget {
 
 impl Budget {
     pub fn new(now: Time) -> Self {
-        Self { proposed: now, spaced_until: now, sent_by: now, called_by: now, turns_end: now, bulky: Map::default() }
+        Self {
+            proposed: now,
+            max_spacing: MAX_SPACING,
+            spaced_until: now,
+            sent_by: now,
+            called_by: now,
+            turns_end: now,
+            bulky: Map::default(),
+        }
     }
 
     pub fn last_proposal(&self) -> Time {
@@ -94,7 +103,7 @@ impl Budget {
     pub fn charge_entry(&mut self, net: &Net, bytes: usize, members: usize, children: usize, watchers: usize) {
         let headers = time_to_send(net, PACKET_OVERHEAD * (members + children), HEADER_SHARE);
         self.proposed = net.now;
-        self.spaced_until = net.now + (SPACING_EACH * watchers as u32).min(MAX_SPACING).max(headers);
+        self.spaced_until = net.now + (SPACING_EACH * watchers as u32).min(self.max_spacing).max(headers);
         self.charge(net, (bytes + PACKET_OVERHEAD) * members);
     }
 

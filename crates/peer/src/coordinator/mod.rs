@@ -10,6 +10,8 @@ mod applied;
 mod audience;
 mod births;
 mod budget;
+mod capacity;
+mod cascade;
 mod drafts;
 mod invites;
 mod neighbours;
@@ -35,6 +37,8 @@ use wire::{CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Tick, Time
 use self::audience::Audience;
 use self::births::Birth;
 use self::budget::Budget;
+use self::capacity::Capacity;
+use self::cascade::Cascade;
 use self::drafts::Drafts;
 use self::neighbours::Neighbours;
 use self::outbox::CellOutbox;
@@ -95,6 +99,8 @@ pub(crate) struct Coordinator {
     /// When the queue must be proposed, even if it is empty. Commands that nobody waits for do not bring this forward.
     propose_by: Time,
     budget: Budget,
+    capacity: Capacity,
+    pub cascade: Cascade,
     drafts: Drafts,
     /// The tick of the last proposal.
     stamped: Tick,
@@ -127,6 +133,8 @@ impl Coordinator {
             queue: VecDeque::new(),
             propose_by: Time::NEVER,
             budget: Budget::new(now),
+            capacity: Capacity::default(),
+            cascade: Cascade::default(),
             drafts: Drafts::default(),
             stamped: desk.state.game.tick(),
             proposed_order: Default::default(),
@@ -277,6 +285,7 @@ impl Coordinator {
     /// Does what is due, and returns when more will be.
     pub fn tend(&mut self, desk: &mut Desk) -> Time {
         self.send_drafts(desk);
+        self.review_capacity(desk);
         if let Some(lapsed) = self.audience.review(&mut desk.env.net, desk.group.config()) {
             lapsed.into_iter().for_each(|player| self.log_out(desk, player));
             let crew = self.audience.crew();

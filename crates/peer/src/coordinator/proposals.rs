@@ -13,11 +13,11 @@ const QUIET: Duration = Duration::from_secs(1);
 const QUIET_RELAYED: Duration = Duration::from_millis(150);
 const MAX_ENTRY_BYTES: usize = 8 << 10;
 /// Proposed and not yet committed.
-const MAX_BACKLOG: u64 = 24;
+pub(super) const MAX_BACKLOG: u64 = 24;
 
 impl Coordinator {
     pub(super) fn submit(&mut self, now: Time, command: Command) {
-        self.queue.push_back(command);
+        self.submit_casually(now, command);
         self.propose_by = now;
     }
 
@@ -39,6 +39,7 @@ impl Coordinator {
 
     /// For a command that nobody waits for. It rides on the next entry.
     pub(super) fn submit_casually(&mut self, now: Time, command: Command) {
+        self.capacity.offered += wire::encoded_len(&command);
         self.queue.push_back(command);
         self.propose_by = self.propose_by.min(now + QUIET);
     }
@@ -78,8 +79,9 @@ impl Coordinator {
         let proposal = Proposal { tick: desk.clock.tick_at(now), commands };
         let data = encode(&proposal);
 
-        let members = desk.group.config().members.len() - 1;
-        self.budget.charge_entry(&desk.env.net, data.len(), members, self.audience.direct(), self.audience.len());
+        let copies = self.cascade.copies(desk.group);
+        self.capacity.proposed += data.len();
+        self.budget.charge_entry(&desk.env.net, data.len(), copies, self.audience.direct(), self.audience.len());
         self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 

@@ -1,7 +1,8 @@
 //! Who feeds whom in one cell: a tree under the coordinator, as shallow as the uplinks allow.
 //!
-//! Every watcher hangs from the root while the root has room. Beyond that, watchers near it with strong uplinks become
-//! relays. A relay stays one after its player has moved on: in a crowd somebody leaves every few milliseconds, and the
+//! Every watcher hangs from the root while the root has room. Beyond that, strong watchers near the root become relays,
+//! since they are on the way to everybody, and each leaf hangs where events reach it soonest.
+//! A relay stays one after its player has moved on: in a crowd somebody leaves every few milliseconds, and the
 //! tree would never rest.
 //!
 //! The tree outlives its root. The relays' places are in the cell's state, from which a new coordinator [inherits]
@@ -28,6 +29,14 @@ const SETTLED: Duration = Duration::from_millis(400);
 const MEMBERS_AS_CHILDREN: u32 = 19;
 /// However cheap the events, each child costs a packet a batch and delays the next child.
 const MAX_CHILDREN: u32 = 36;
+/// But the root may have one for each so many kbit/s. Its last child then waits some 12 ms, which is less than any relay adds.
+const ROOT_KBIT_EACH: u32 = 130;
+const MAX_ROOT_CHILDREN: u32 = 100;
+/// What passing through a relay adds to the distance, and the round trip that is taken for peers who have no location yet.
+const RELAYING_MS: u32 = 10;
+const UNKNOWN_MS: u32 = 100;
+/// Ways that differ by less than this are as good as each other.
+const PRECISION_MS: u32 = 5;
 /// Taken for an uplink that has not been measured.
 const UNKNOWN_KBIT: u32 = 2_000;
 /// Relays that one rebalancing lifts, and leaves that it brings back to the root, so that a tree unfolds gently.
@@ -49,6 +58,9 @@ pub(super) struct Tree {
     now: Time,
     /// What one child costs its parent.
     stream_kbit: u32,
+    /// What the root sends beside these events. Unless the load is heavy, room is kept for more.
+    pub other_kbit: u32,
+    pub is_heavy: bool,
     /// Nodes whose parent or duty has changed since this was last emptied.
     pub changed: Vec<PeerId>,
 }
@@ -92,6 +104,8 @@ impl Tree {
             root_busy_until: Time(0),
             now: Time(0),
             stream_kbit: 1,
+            other_kbit: 0,
+            is_heavy: false,
             changed: Vec::new(),
         }
     }
@@ -102,6 +116,13 @@ impl Tree {
 
     pub fn root_children(&self) -> u32 {
         self.root_children
+    }
+
+    /// What a relay could give if the strongest quarter of the watchers had to be relays.
+    pub fn relay_kbit(&self) -> u32 {
+        let mut uplinks: Vec<_> = self.nodes.values().map(|it| it.vitals.uplink_kbit).filter(|&it| it > 0).collect();
+        uplinks.sort_unstable();
+        uplinks.get(uplinks.len() * 3 / 4).map_or(u32::MAX, |kbit| kbit / 100 * RELAY_SHARE)
     }
 
     /// How soon a newcomer could be sent its view.
@@ -265,13 +286,6 @@ impl Tree {
         self.root.round_trip_ms(&node.vitals).unwrap_or(node.vitals.remoteness_ms.into())
     }
 
-    /// What this parent would add to a node's round trip from the root.
-    fn detour_ms(&self, parent: Parent, peer: PeerId) -> u32 {
-        let (Some(relay), node) = (parent.map(|relay| &self.nodes[&relay]), &self.nodes[&peer]) else { return 0 };
-        let way_ms = relay.vitals.round_trip_ms(&node.vitals).map_or(0, |ms| ms + self.remoteness_ms(relay));
-        way_ms.saturating_sub(self.remoteness_ms(node))
-    }
-
     /// A watcher overseas is the last to see an event anyway, so one near the root makes the second hop in its place.
     fn lift_the_farthest(&mut self) {
         let leaves = |is_relayed: bool| {
@@ -280,7 +294,7 @@ impl Tree {
             leaves.map(|(&peer, node)| (self.remoteness_ms(node), peer, node.parent))
         };
         if let Some(((far_ms, far, relay), (near_ms, near, _))) = leaves(true).max().zip(leaves(false).min())
-            && near_ms + LONG_WAY_MS.max(self.detour_ms(relay, near)) < far_ms
+            && near_ms + LONG_WAY_MS.max((2 * self.delay_ms(relay, near)).saturating_sub(near_ms)) < far_ms
         {
             self.hang(far, None);
             self.hang(near, relay);
@@ -330,9 +344,8 @@ impl Tree {
         let backlog = |parent| if newcomer { self.busy_until(parent) - self.now } else { Duration::ZERO };
         let fullness = |parent: Parent| self.load(parent) * 100 / self.slots(parent).max(1);
         let ready = self.parents().filter(free).filter(|&parent| backlog(parent) < BUSY);
-        let best = ready.min_by_key(|&parent| {
-            (self.depth(parent), self.detour_ms(parent, peer) / LONG_WAY_MS, backlog(parent), fullness(parent))
-        });
+        let best =
+            ready.min_by_key(|&parent| (self.delay_ms(parent, peer) / PRECISION_MS, backlog(parent), fullness(parent)));
         let others = self.parents().filter(|&parent| Some(parent) != avoid);
         let least_bad = others.min_by_key(|parent| (fullness(*parent).max(99), backlog(*parent)));
         let parent = best.or_else(|| self.promote(peer).map(Some)).or(least_bad);
@@ -366,7 +379,12 @@ impl Tree {
         let relays_under = |parent| self.relays_under(parent, Some(relay));
         let allowed = |parent: &Parent| Some(*parent) != avoid && !self.ancestors(*parent).any(|above| above == relay);
         let rank = |parent: &Parent| {
-            (relays_under(*parent) >= self.slots(*parent), self.depth(*parent), relays_under(*parent))
+            (
+                relays_under(*parent) >= self.slots(*parent),
+                self.depth(*parent),
+                self.delay_ms(*parent, relay) / PRECISION_MS,
+                relays_under(*parent),
+            )
         };
         let parent = self.parents().filter(allowed).min_by_key(rank).flatten();
         let sinks = self.depth(parent) >= self.depth(Some(relay));
@@ -419,6 +437,15 @@ impl Tree {
         self.ancestors(parent).count()
     }
 
+    /// How long an event would take from the root to `peer`, by way of `parent`.
+    fn delay_ms(&self, parent: Parent, peer: PeerId) -> u32 {
+        let hop_ms = |from: &Vitals| from.round_trip_ms(&self.nodes[&peer].vitals).unwrap_or(UNKNOWN_MS) / 2;
+        match parent.map(|relay| (relay, &self.nodes[&relay])) {
+            Some((relay, node)) => self.delay_ms(node.parent, relay) + RELAYING_MS + hop_ms(&node.vitals),
+            None => hop_ms(&self.root),
+        }
+    }
+
     fn load(&self, parent: Parent) -> u32 {
         parent.map_or(self.root_children, |relay| self.nodes[&relay].children)
     }
@@ -435,7 +462,12 @@ impl Tree {
             Some(relay) => self.nodes.get(&relay).map_or(0, |node| self.relay_slots(node).max(2)),
             None => {
                 let streams = self.streams_in(self.root_kbit, ROOT_SHARE);
-                streams.saturating_sub(MEMBERS_AS_CHILDREN).clamp(4, MAX_CHILDREN)
+                let others =
+                    (self.other_kbit / self.stream_kbit).max(if self.is_heavy { 0 } else { MEMBERS_AS_CHILDREN });
+                // In a crowd that needs relays anyway, more children of the root would only hold those up.
+                let widest = (self.root_kbit / ROOT_KBIT_EACH).clamp(MAX_CHILDREN, MAX_ROOT_CHILDREN);
+                let most = (2 * widest).saturating_sub(self.nodes.len() as u32).clamp(MAX_CHILDREN, widest);
+                streams.saturating_sub(others).clamp(4, most)
             }
         }
     }
@@ -526,6 +558,22 @@ mod tests {
         }
         assert_eq!(deepest_within_budget(&tree), 2);
         assert!((0..120).filter(is_overseas).all(|n| tree.place_of(peer(n)) == Some((None, false))));
+    }
+
+    #[test]
+    fn sixty_need_no_relay_under_a_root_with_an_ordinary_uplink() {
+        assert_eq!(deepest_within_budget(&crowd(60)), 1);
+    }
+
+    #[test]
+    fn a_leaf_hangs_from_the_relay_that_is_on_its_way() {
+        let at =
+            |x| Vitals { location: Some(link::Location { x, height: 15, ..Default::default() }), ..Vitals::default() };
+        let mut tree = Tree { root: at(0), ..Tree::new() };
+        tree.rebalance(Time(0), 1_000, 50);
+        (0..).zip([-30, -15, 15, 30]).for_each(|(n, x)| tree.inherit(peer(n), at(x), None));
+        (4..12).for_each(|n| tree.join(Time(0), peer(n), at(40), 0, None));
+        assert!((4..12).all(|n| [Some(peer(2)), Some(peer(3))].contains(&tree.nodes[&peer(n)].parent)));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use protocol::Committed;
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, Epoch, Hash, Tick, Version};
 
-use crate::message::SealedBatch;
+use crate::message::{Load, SealedBatch};
 
 /// Recent batches are kept for a child or a client that has missed some: this many at least, which is a long while
 /// in a quiet cell, and in a busy one those of the last few seconds. A parent keeps more, since a relay that has to be
@@ -27,6 +27,7 @@ pub(crate) struct EventBatch {
     /// The version before the first event.
     pub after: Version,
     pub tick: Tick,
+    pub load: Load,
     events: Vec<(Cause, Bytes)>,
     /// Of the view after the last event, in a signed batch. By it a watcher checks the view that a relay gave it.
     pub digest: Option<[u8; 16]>,
@@ -48,7 +49,7 @@ impl EventBatch {
             ago => Cause::Earlier(ago, it.action),
         };
         let events = events.into_iter().map(|it| (cause(&it), it.event)).collect();
-        Self { epoch, after, tick, events, digest: None }
+        Self { epoch, after, tick, load: Load::Light, events, digest: None }
     }
 
     pub fn version(&self) -> Version {
@@ -82,6 +83,8 @@ pub(crate) struct ReplicatedView {
     pub version: Version,
     pub tick: Tick,
     pub epoch: Epoch,
+    /// As of the latest batch.
+    pub load: Load,
     /// Oldest first, without a gap, and ending at `version`.
     recent: VecDeque<Recent>,
 }
@@ -96,7 +99,7 @@ pub(crate) struct Recent {
 
 impl ReplicatedView {
     pub fn new(view: Box<dyn View>, version: Version, tick: Tick, epoch: Epoch) -> Self {
-        Self { view, version, tick, epoch, recent: VecDeque::new() }
+        Self { view, version, tick, epoch, load: Load::Light, recent: VecDeque::new() }
     }
 
     /// Whether a batch can be taken, and tells anything new.
@@ -108,6 +111,7 @@ impl ReplicatedView {
     pub fn take(&mut self, batch: EventBatch, sealed: SealedBatch) {
         let after = if self.recent.is_empty() { batch.after } else { self.version };
         (self.tick, self.epoch) = (self.tick.max(batch.tick), self.epoch.max(batch.epoch));
+        self.load = batch.load;
         let events: Arc<[_]> = batch.into_events().filter(|committed| committed.version > after).collect();
         for committed in events.iter() {
             if committed.version > self.version {

@@ -1,5 +1,6 @@
 //! The cells that this peer hosts: making, waking, driving and erasing their replicas.
 
+mod cascade;
 mod chores;
 mod dispatch;
 mod leadership;

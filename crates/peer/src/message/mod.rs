@@ -3,11 +3,13 @@
 
 mod admission;
 mod answer;
+mod append;
 mod bans;
 mod chunk;
 mod comparison;
 mod copies;
 mod feed;
+mod load;
 mod names;
 mod order;
 mod poll;
@@ -24,11 +26,13 @@ pub(crate) use self::admission::{
     AdmissionTalk, Admittance, Application, Expulsion, ExpulsionId, InviteRequest, MAX_EXPULSION_BYTES, Ticket, Turn,
 };
 pub(crate) use self::answer::{Answer, Greeting, SessionReply};
+pub(crate) use self::append::{AppendTalk, SIGNED_APPEND};
 pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, Moderators, Ruling};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
 pub(crate) use self::feed::{FeedTalk, SealedBatch};
+pub(crate) use self::load::{Load, RateLimit};
 pub(crate) use self::names::kinds;
 pub(crate) use self::order::OrderTalk;
 pub(crate) use self::poll::{Known, PollTalk};
@@ -72,6 +76,7 @@ pub(crate) enum Message {
     Bans(BanTalk),
     Successor(SuccessorTalk),
     Order(OrderTalk),
+    Append(CellId, AppendTalk),
 }
 
 /// What a sender must have shown for its message to count.
@@ -103,7 +108,7 @@ impl Message {
             // Silence would tell an old folder that it is current, and the answer is only a number.
             Self::Poll(_, PollTalk::Ask(_)) => Needs::Nothing,
             Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
-            Self::Group(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
+            Self::Group(..) | Self::Append(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
             Self::Request(_, request) => request.needs(),
             Self::Route(_, talk) => match talk {
@@ -202,7 +207,7 @@ impl Message {
             | Self::Providers(_)
             | Self::Admission(_)
             | Self::Bans(_) => None,
-            Self::Copies(_) | Self::Successor(_) | Self::Order(_) => None,
+            Self::Copies(_) | Self::Successor(_) | Self::Order(_) | Self::Append(..) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }

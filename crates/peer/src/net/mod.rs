@@ -128,7 +128,11 @@ impl Net {
         if !self.later_fields.is_empty() && matches!(message, Message::Request(..)) {
             head = [&head, self.later_fields].concat().into();
         }
-        let longest = if matches!(message, Message::Group(..)) { LONGEST_FOR_GROUP } else { LONGEST_PROMPT };
+        let longest = if matches!(message, Message::Group(..) | Message::Append(..)) {
+            LONGEST_FOR_GROUP
+        } else {
+            LONGEST_PROMPT
+        };
         let class = if head.len() + body.len() > longest { class.max(Class::View) } else { class };
         // Among a few, everybody has a place for us in its table, and would only ask.
         let is_greeting = matches!(message, Message::Overlay(_)) && self.overlay.len() < FEW_REMEMBERED;
@@ -353,7 +357,7 @@ fn class_of(message: &Message) -> Class {
         Message::Offer(_, OfferTalk::Room { .. }) => Class::Vote,
         // A peer that can bear nothing else can still play.
         Message::Request(_, CellRequest::Act { .. } | CellRequest::Enter(_) | CellRequest::Stay) => Class::Vote,
-        Message::Group(..) | Message::Request(_, CellRequest::FromCell { .. }) => Class::Commit,
+        Message::Group(..) | Message::Append(..) | Message::Request(_, CellRequest::FromCell { .. }) => Class::Commit,
         Message::Copies(_) | Message::Successor(_) | Message::Order(_) => Class::Lookup,
         Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,

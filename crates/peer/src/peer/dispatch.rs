@@ -160,6 +160,11 @@ impl Peer {
             Message::Providers(None) => env.net.serve_providers(from),
             Message::Providers(Some(table)) => env.take_providers(table),
             Message::Group(cell, message) => host.on_group(env, from, cell, message),
+            Message::Append(cell, talk) => {
+                if let Some((coordinator, append)) = host.unwrap_append(&mut env.net, from, cell, talk) {
+                    self.dispatch(coordinator, Message::Group(cell, append), body);
+                }
+            }
             Message::Compare(cell, comparison) => host.on_comparison(env, from, cell, comparison),
             Message::Request(cell, request) => host.on_request(env, from, cell, request),
             Message::Seat(cell, talk) => host.on_seat(env, from, cell, talk),

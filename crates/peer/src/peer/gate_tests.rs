@@ -27,7 +27,10 @@ const OPEN: [(&str, &str); 6] = [
         "Chunk Lack, Chunk Busy, Feed Unsubscribe, Feed Batch, Feed Snapshot, Feed Attachment, Feed Draft, \
         Successor Heard",
     ),
-    ("only from a member of the configuration", "Group, Offer Retiring, Offer Room, Feed Notify, Feed Receipt"),
+    (
+        "only from a member of the configuration",
+        "Group, Append Share, Append Shared, Offer Retiring, Offer Room, Feed Notify, Feed Receipt",
+    ),
     ("silence would mislead", "Poll Ask"),
     ("only from a founder", "Offer Woken"),
 ];

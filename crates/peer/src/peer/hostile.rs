@@ -192,6 +192,10 @@ pub fn is_of_a_group(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Group(..)))
 }
 
+pub fn is_a_shared_append(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Append(_, crate::message::AppendTalk::Shared { .. })))
+}
+
 pub fn is_a_lineage(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Admission(AdmissionTalk::Lineage(..))))
 }

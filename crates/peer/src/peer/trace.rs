@@ -7,7 +7,7 @@ use wire::{ActionId, CellId, Index, Version, decode};
 use super::Peer;
 use crate::cell::{Command, Proposal, RequestKey};
 use crate::feed::EventBatch;
-use crate::message::{CellRequest, FeedTalk, Message};
+use crate::message::{AppendTalk, CellRequest, FeedTalk, Message};
 
 impl Peer {
     /// For the simulator, which then calls [`take_trace`](Self::take_trace) after each datagram and each flush.
@@ -49,6 +49,9 @@ impl Gist {
     pub fn of(message: &[u8]) -> Option<(CellId, Self)> {
         match decode(message).ok()? {
             Message::Request(cell, CellRequest::Act { key, .. }) => Some((cell, Self::Action(ActionKey(key)))),
+            Message::Append(cell, AppendTalk::Share { own: Some(own), .. }) => {
+                Some((cell, Self::within_a_group(&own)?))
+            }
             Message::Group(cell, message) => Some((cell, Self::within_a_group(&message)?)),
             Message::Feed(cell, FeedTalk::Batch(sealed)) => {
                 let batch: EventBatch = decode(&sealed.batch).ok()?;

@@ -13,6 +13,7 @@ use wire::{ActionId, Bytes, CellId, Signature, Time, World};
 
 use super::crossing::Surroundings;
 use super::ids::Ids;
+use super::pace::Pace;
 use super::standby::Standby;
 use crate::ClientId;
 use crate::cell::{RECORDED_ACTIONS, RequestKey, SIGNED_ACTION, signed_form};
@@ -52,6 +53,9 @@ pub(super) struct Actions {
     pub standby: Option<Standby>,
     /// Since when there has been a way to send them.
     way_since: Option<Time>,
+    pace: Pace,
+    /// How many have been opened.
+    taken: usize,
     /// From when to when every one has come to nothing all the same.
     failing: Option<(Time, Time)>,
     /// Where the last crossing led, if that could not be reached.
@@ -71,6 +75,7 @@ struct Open {
     meant_for: Option<CellId>,
     signature: Option<Signature>,
     askers: Vec<ClientId>,
+    number: usize,
     taken: Time,
     /// When it was last sent, unless that is known to have come to nothing.
     sent: Option<Time>,
@@ -81,6 +86,8 @@ struct Open {
     was_put_off: bool,
     /// The standby has had a copy since it was last sent.
     is_hedged: bool,
+    /// Its only copy went by itself, and the transport would not notice its loss.
+    is_unacknowledged: bool,
     /// Copies that this request sent, and that may have been proposed.
     at_large: u32,
     /// An earlier request may have sent copies too. Nobody knows how many, nor which copy a refusal is for.
@@ -126,6 +133,8 @@ impl Actions {
             surroundings: Surroundings::default(),
             standby: None,
             way_since: None,
+            pace: Pace::default(),
+            taken: 0,
             failing: None,
             unreached: None,
             told_left: None,
@@ -186,7 +195,9 @@ impl Actions {
         let key = self.ids.key_of(client, &asked);
         let has_a_past = asked.retry || self.ids.has_a_past(key);
         let refusal = |why| if has_a_past { Outcome::Unknown } else { Outcome::Refused { why } };
-        let is_full = self.open.len() >= MAX_OPEN;
+        // A crossing may wait for seconds, while later actions are saved and push its id out of the session record.
+        let is_pressed = |open: &Open| open.way.is_some() && self.taken - open.number >= MAX_OPEN;
+        let is_full = self.open.len() >= MAX_OPEN || self.open.values().any(is_pressed);
         let outcome = match self.open.get_mut(&key) {
             Some(open) if open.askers.len() < MAX_ASKERS => return open.askers.push(client),
             Some(_) => Outcome::Unknown,
@@ -200,6 +211,8 @@ impl Actions {
                 refusal(Refusal::IdTaken)
             }
             None if is_full => refusal(Refusal::Overloaded),
+            // A player can always leave a full cell, and a retry cannot be refused.
+            None if intent.way.is_none() && !has_a_past && !self.pace.admits(net.now) => refusal(Refusal::Overloaded),
             None => {
                 // If this retries a request that is still open, neither can now be sure that nothing was sent.
                 let twin = self.open.get_mut(&RequestKey { is_any_sender: !key.is_any_sender, ..key });
@@ -212,6 +225,7 @@ impl Actions {
                     way: intent.way,
                     meant_for: asked.cell.or(self.ids.meant_for(key)),
                     askers: vec![client],
+                    number: self.taken,
                     taken: net.now,
                     sent: None,
                     patience: SEND_AGAIN,
@@ -219,9 +233,11 @@ impl Actions {
                     doubted: false,
                     was_put_off: false,
                     is_hedged: false,
+                    is_unacknowledged: false,
                     at_large: 0,
                     has_a_past,
                 };
+                self.taken += 1;
                 self.open.insert(key, open);
                 return self.ids.note(key, client, true);
             }
@@ -289,6 +305,12 @@ impl Actions {
         self.ids.last = self.ids.last.max(id);
         for key in self.keys_of(id).collect::<Vec<_>>() {
             if self.ids.is_sole(key) && game.answers(&committed.event, &self.open[&key].action) {
+                // One that was sent before it was lost on the way.
+                let sent = self.open[&key].sent.filter(|_| self.open[&key].is_unacknowledged);
+                self.open
+                    .values_mut()
+                    .filter(|it| it.is_unacknowledged && it.sent < sent)
+                    .for_each(|it| it.sent = None);
                 self.conclude(net, key, Outcome::Saved { cell, version: committed.version });
             } else {
                 // The session record knows whose it was.
@@ -340,6 +362,7 @@ impl Actions {
         let Ok((cell, login)) = way else { return (wake, spoke) };
         self.standby.take_if(|standby| !standby.is_current(env, cell));
         self.standby.iter_mut().for_each(|standby| standby.keep_session_open(env));
+        self.pace.follow(&env.feeds, cell);
         // A crossing holds up those behind it, whose five seconds may have begun before its own: it may be a retry.
         let deadlines = self.open.values().filter(|open| open.way.is_some()).map(|open| open.deadline());
         let (mut crossings, most_pressing) = (0, deadlines.min());
@@ -364,7 +387,10 @@ impl Actions {
                     continue;
                 }
                 let way = far.and_then(|far| env.routes.hint(far)).cloned().map(Box::new);
-                let left = env.request(cell, open.request(now, (cell, login), key, deadline, way));
+                let act = open.request(now, (cell, login), key, deadline, way);
+                let is_once = self.pace.is_heavy && !crossing && open.put_to[0].is_none();
+                let left =
+                    if is_once { env.routes.request_once(&mut env.net, cell, act) } else { env.request(cell, act) };
                 open.is_hedged = false;
                 if let Some(to) = open.way.and_then(|way| way.end(Grid::of(&env.net.world), cell))
                     && open.sent.is_none()
@@ -375,6 +401,8 @@ impl Actions {
                 }
                 open.patience = if left && open.sent.is_some() && !crossing { open.patience * 2 } else { SEND_AGAIN };
                 (open.sent, open.doubted, open.at_large) = (Some(now), crossing, open.at_large + u32::from(left));
+                // Probes for all that are merely slow would make a busy cell slower.
+                (open.is_unacknowledged, open.doubted) = (is_once, open.doubted || is_once);
                 if open.put_to[0] != Some(cell) {
                     open.put_to = [Some(cell), open.put_to[0]];
                 }

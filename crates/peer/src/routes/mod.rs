@@ -173,6 +173,16 @@ impl Routes {
         true
     }
 
+    /// The same, without an acknowledgment by the transport. Its sender must repeat it soon if it goes unanswered.
+    pub fn request_once(&mut self, net: &mut Net, cell: CellId, request: CellRequest) -> bool {
+        let Some(coordinator) = self.coordinator(cell).filter(|it| net.standing(it.id) == Standing::Up) else {
+            return self.request(net, cell, request);
+        };
+        self.renew(net, cell);
+        net.send_once(&coordinator, Message::Request(cell, request));
+        true
+    }
+
     /// What was kept back from this peer can go now.
     pub fn on_admitted(&mut self, net: &mut Net, peer: PeerId) {
         let led = self.routes.iter_mut().filter(|(_, route)| route.hint.coordinator.is_some_and(|it| it.id == peer));

@@ -66,6 +66,12 @@ impl Player {
             }
             Outcome::Refused { why } => {
                 tally.reason("refusals", &why, 1);
+                if let Measure::Seen(setting) = tally.seen(due, cell, 0)
+                    && why == api::Refusal::Overloaded
+                    && !crossing
+                {
+                    tally.measure(due, Measure::Overloaded(setting), at.ms_since(due));
+                }
                 self.time_failure(occasion, Count::Refused, tally);
                 return scope;
             }

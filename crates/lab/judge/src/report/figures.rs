@@ -49,6 +49,16 @@ impl<'a> Sheet<'a> {
         distribution(&self.sum(|measure| matches!(measure, Measure::Seen(setting) if wanted(setting))))
     }
 
+    fn overloaded(&self, wanted: impl Fn(Setting) -> bool) -> Histogram {
+        self.sum(|measure| matches!(measure, Measure::Overloaded(setting) if wanted(setting)))
+    }
+
+    /// Without what was refused as overloaded. Every other failure still counts as infinitely slow.
+    fn taken(&self, wanted: impl Fn(Setting) -> bool) -> Value {
+        let seen = self.sum(|measure| matches!(measure, Measure::Seen(setting) if wanted(setting)));
+        distribution(&seen.without_infinities(self.overloaded(wanted).count()))
+    }
+
     fn figures(&self) -> Value {
         let [saved, against_rules, refused, unanswered, excused] =
             [Count::Saved, Count::AgainstRules, Count::Refused, Count::Unanswered, Count::Excused]
@@ -63,6 +73,9 @@ impl<'a> Sheet<'a> {
             "by_another_ms": self.of_measure(Measure::SeenByAnother),
             "at_home_seen_ms": self.of_measure(Measure::SeenAtHome),
             "crowd_seen_ms": self.seen(|it| it.crowd.is_some()),
+            "taken_seen_ms": self.taken(|it| it.crowd.is_some()),
+            "final_taken_seen_ms": self.taken(|it| it.crowd.is_some() && it.last_minute),
+            "overloaded_ms": distribution(&self.overloaded(|it| it.crowd.is_some())),
             "others_seen_ms": self.seen(|it| it.crowd.is_none()),
             "final_seen_ms": self.seen(|it| it.last_minute),
             "ack_ms": self.of_measure(Measure::Ack),

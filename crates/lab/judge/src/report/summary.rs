@@ -11,7 +11,7 @@ use crate::breakdown::BANDS;
 const PROOFS: usize = 5;
 /// A part of the breakdown that is nowhere this long gets no line of its own.
 const LEAST_PART_MS: f64 = 1.0;
-const DISTRIBUTIONS: [&str; 26] = [
+const DISTRIBUTIONS: [&str; 28] = [
     "seen_ms",
     "seen_by_all_ms",
     "bystander_seen_ms",
@@ -21,6 +21,8 @@ const DISTRIBUTIONS: [&str; 26] = [
     "others_seen_ms",
     "final_seen_ms",
     "crowd_back_ms",
+    "taken_seen_ms",
+    "overloaded_ms",
     "recovered_seen_ms",
     "ack_ms",
     "cross_ms",

@@ -11,6 +11,7 @@ use crate::host::membership::controller::MembershipController;
 use crate::host::recovery::orphans::ask_about_history;
 use crate::io::diverged_key;
 use crate::message::Message;
+use crate::sizes::CROWD;
 use crate::{Edit, Key, Note, Rare};
 
 /// With this many voters an entry waits for a lost packet only if four are lost at once, so the transport need not
@@ -26,13 +27,26 @@ impl Replica {
                 env.net.links.anticipate(to.id);
             }
         }
+        self.coordinator().inspect(|coordinator| coordinator.cascade.send(&mut env.net, cell, &self.group, outputs));
+        // In a crowd a short append would overtake a long one, which goes reliably, and both would have to be sent again.
+        let is_crowded = self.coordinator().is_some_and(|coordinator| coordinator.crowd() >= CROWD);
+        let is_busy = self.coordinator().is_some_and(|it| it.is_heavily_loaded() && !it.awaits_relief);
         for output in outputs.drain(..) {
             if let Output::Send(to, message) = &output {
                 self.accompany(&mut env.net, to, message);
             }
             match output {
+                // A member that is catching up would take all of a busy uplink from the events.
                 Output::Send(to, message)
-                    if message.is_routine() && self.group.config().voters().count() >= VOTERS_TO_SPARE =>
+                    if is_busy
+                        && message.numbered_entries().last().is_some_and(|(last, _)| last < self.group.applied()) =>
+                {
+                    env.net.send_as(link::Class::Lookup, &to, Message::Group(cell, message), Default::default())
+                }
+                Output::Send(to, message)
+                    if message.is_routine()
+                        && !is_crowded
+                        && self.group.config().voters().count() >= VOTERS_TO_SPARE =>
                 {
                     env.net.send_once(&to, Message::Group(cell, message));
                 }

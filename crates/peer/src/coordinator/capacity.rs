@@ -1,0 +1,193 @@
+//! How much a crowd's cell can carry, and the rate that it announces to players who offer more.
+//!
+//! What fills a cell is bytes: of the log on its coordinator's uplink, and of events on the relays'. Both are measured as they are
+//! offered, so the rate is set before queues have grown. `journal/overload.md` has the arithmetic.
+
+use std::time::Duration;
+
+use wire::{Map, PlayerId, Set, Time};
+
+use super::audience::Offered;
+use super::budget::MAX_SPACING;
+use super::proposals::MAX_BACKLOG;
+use super::{Coordinator, Desk};
+use crate::cell::RECORDED_ACTIONS;
+use crate::message::{Load, RateLimit};
+use crate::sizes::CROWD;
+
+/// About as long as it takes until an announced rate shows in what arrives.
+const WINDOW: Duration = Duration::from_millis(250);
+/// The share of the uplink that the log and the events may fill. The rest is for newcomers and bursts.
+const USABLE: f32 = 0.7;
+/// What the headers of forty entries and batches a second take of that, though never more than a third.
+const HEADERS_KBIT: f32 = 700.0;
+/// The coordinator sends a majority its own copies of the log once copies for all would fill the second share of what is usable,
+/// and until they would fill only the first.
+const HEAVY: (f32, f32) = (0.35, 0.55);
+/// And likewise not even a majority. That costs each commit a hop.
+const VERY_HEAVY: (f32, f32) = (0.78, 0.92);
+/// An entry of this size is worth its headers, and a larger one would only take longer to gather, and to pass each hop.
+const ENTRY_KBIT: f32 = 18.0;
+const LEAST_SPACING: Duration = Duration::from_millis(15);
+/// The headers and signatures of forty batches a second, and what the packets after a batch's first add to its events.
+const SEALS_KBIT: f32 = 50.0;
+const PACKETS: f32 = 1.08;
+/// With one, a follower's death would stop all commits.
+const LEAST_COPIES: usize = 2;
+/// With fewer children to the root, or to a relay, the tree would be too deep to show an action within half a second.
+const LEAST_FAN_OUT: f32 = 4.0;
+/// A cell is full after so many windows in a row, which the actions that pile up in a stall do not last. A far overfilled one counts twice.
+const FULL_AFTER: u32 = 4;
+/// It is then held at this fill, so that it can recover from a hitch.
+const STEADY: f32 = 0.98;
+/// A queue of this many seconds is the ordinary wait for the next entry.
+const ORDINARY_QUEUE_S: f32 = 0.06;
+/// In a window the interval changes by at most these factors, and the limit is lifted when it is below that many milliseconds.
+const RELAXING: f32 = 0.95;
+const TIGHTENING: f32 = 1.12;
+const LIFTED_MS: f32 = 20.0;
+/// Past this interval ordinary play is refused too, and a stronger coordinator is the likelier cure. So it grows only by that factor.
+const HARSH_MS: (f32, f32) = (400.0, 1.05);
+
+#[derive(Default)]
+pub(super) struct Capacity {
+    /// In this window: when it began, the bytes of commands and of those proposed, the bytes of events, and the actions.
+    began: Time,
+    pub offered: usize,
+    pub proposed: usize,
+    pub published: usize,
+    actions: usize,
+    turned_away: usize,
+    actors: Set<PlayerId>,
+    /// Smoothed, and as offered.
+    log_kbit: f32,
+    /// The bytes of events and of log in the last few seconds.
+    lately: (f32, f32),
+    is_heavy: bool,
+    is_very_heavy: bool,
+    overfilled: u32,
+    has_just_filled: bool,
+    interval_ms: Option<f32>,
+    /// How long the queue is, in seconds. Players are slowed by that share more, until it has drained.
+    queue_s: f32,
+    limits: Map<PlayerId, RateLimit>,
+}
+
+impl Capacity {
+    pub fn load(&self) -> Load {
+        match self.interval_ms {
+            Some(interval_ms) => Load::Full { interval_ms: (interval_ms * (1.0 + self.queue_s)) as u16 },
+            None if self.is_heavy => Load::Heavy,
+            None => Load::Light,
+        }
+    }
+
+    /// Counts a new action, unless its player's peer flouts the announced rate.
+    pub fn admits(&mut self, now: Time, player: PlayerId, has_room: bool) -> bool {
+        let interval = self.load().interval() * 3 / 4;
+        let is_admitted =
+            interval.is_zero() || self.limits.entry(player).or_default().admits(now, interval, RECORDED_ACTIONS as u32);
+        if is_admitted {
+            self.actions += 1;
+            self.turned_away += usize::from(!has_room);
+            self.actors.insert(player);
+        }
+        is_admitted && has_room
+    }
+
+    /// `fill` is what the window of `span_ms` brought, over what the cell can carry. Players who ask for less than the rate
+    /// lose nothing, and the rest get equal shares.
+    fn steer(&mut self, fill: f32, span_ms: f32) {
+        self.overfilled = if fill > 1.0 { self.overfilled + ((fill * fill) as u32).min(2) } else { 0 };
+        let least = if self.queue_s > 0.0 { 1.0 } else { RELAXING };
+        let (interval_ms, longest_ms) = match self.interval_ms {
+            // What arrives now was sent before the players heard of the limit.
+            Some(_) if std::mem::take(&mut self.has_just_filled) => return,
+            Some(ms) => (ms * (fill / STEADY).cbrt().clamp(least, TIGHTENING), HARSH_MS.0.max(ms * HARSH_MS.1)),
+            None if self.overfilled >= FULL_AFTER => {
+                self.has_just_filled = true;
+                (fill * span_ms * self.actors.len() as f32 / self.actions.max(1) as f32, HARSH_MS.0)
+            }
+            None => return,
+        };
+        self.interval_ms = Some(interval_ms.min(longest_ms)).filter(|&ms| ms >= LIFTED_MS);
+    }
+}
+
+impl Coordinator {
+    pub fn is_heavily_loaded(&self) -> bool {
+        self.capacity.is_heavy
+    }
+
+    /// It needs no timer, since a cell with any load is tended many times in a window.
+    pub(super) fn review_capacity(&mut self, desk: &mut Desk) {
+        let (net, capacity) = (&desk.env.net, &mut self.capacity);
+        if net.now - capacity.began < WINDOW {
+            return;
+        }
+        let (uplink_kbit, followers) =
+            (net.links.own_vitals().uplink_kbit as f32, desk.group.config().members.len() - 1);
+        if self.audience.len() < CROWD || uplink_kbit == 0.0 {
+            (*capacity, self.cascade) = (Capacity { began: net.now, ..Capacity::default() }, Default::default());
+            self.audience.offered = Offered::default();
+            desk.group.set_thrifty(true);
+            return;
+        }
+        let span_ms = (net.now - capacity.began).as_millis() as f32;
+        let taken = (capacity.actions - capacity.turned_away + CROWD) as f32 / (capacity.actions + CROWD) as f32;
+        let log_kbit = capacity.offered as f32 / taken * 8.0 / span_ms;
+        capacity.log_kbit += (log_kbit - capacity.log_kbit) / if log_kbit > capacity.log_kbit { 3.0 } else { 6.0 };
+        capacity.lately =
+            (capacity.lately.0 * 0.9 + capacity.published as f32, capacity.lately.1 * 0.9 + capacity.proposed as f32);
+        let event_ratio = capacity.lately.0 / capacity.lately.1.max(1.0);
+
+        let spacing = Duration::from_secs_f32((ENTRY_KBIT / capacity.log_kbit.max(1.0)).min(1.0));
+        self.budget.max_spacing = spacing.clamp(LEAST_SPACING, MAX_SPACING);
+        let haste = MAX_SPACING.div_duration_f32(self.budget.max_spacing);
+        let majority = desk.group.config().majority() - 1;
+        let usable_kbit = USABLE * uplink_kbit - (HEADERS_KBIT * haste).min(USABLE * uplink_kbit / 3.0);
+        // Each of these is the share of the whole that one kbit/s of log takes.
+        let at_root = |copies: usize| (copies as f32 + LEAST_FAN_OUT * event_ratio) / usable_kbit;
+        let exceeds =
+            |copies, (low, high), did: bool| capacity.log_kbit * at_root(copies) > if did { low } else { high };
+        (capacity.is_heavy, capacity.is_very_heavy) = (
+            exceeds(followers, HEAVY, capacity.is_heavy) || capacity.interval_ms.is_some(),
+            exceeds(majority, VERY_HEAVY, capacity.is_very_heavy)
+                || capacity.overfilled > 1
+                || capacity.interval_ms.is_some(),
+        );
+        let wished = match (capacity.is_heavy, capacity.is_very_heavy) {
+            (_, true) => LEAST_COPIES,
+            (true, _) => majority.max(LEAST_COPIES),
+            _ => followers,
+        };
+        self.cascade.review(net, desk.group, wished, capacity.log_kbit as u32);
+        let copies = self.cascade.copies(desk.group);
+
+        let unrelayed_kbit = usable_kbit / (self.audience.len() as f32 + 2.0 * copies as f32);
+        let at_relays = event_ratio / unrelayed_kbit.max(self.audience.relay_kbit as f32 / LEAST_FAN_OUT);
+        let mut fill = log_kbit * at_root(copies).max(at_relays);
+        // Whatever the arithmetic has missed shows as a queue. Behind slow disks there is always one, and it does no harm.
+        let queue_s = self.queue.len() as f32 / (capacity.actions + CROWD) as f32 / taken * span_ms / 1000.0;
+        let is_held_by_uplink = capacity.is_heavy && desk.group.backlog() < MAX_BACKLOG - MAX_BACKLOG / 4;
+        capacity.queue_s = if is_held_by_uplink { (queue_s - ORDINARY_QUEUE_S).clamp(0.0, 1.0) } else { 0.0 };
+        // What is held back for the queue's sake is no sign of room.
+        fill *= 1.0 + 1.25 * capacity.queue_s;
+        // Each player whom a new coordinator calls brings all that has piled up.
+        if capacity.interval_ms.is_some() || !self.audience.is_calling_roll() {
+            capacity.steer(fill, span_ms);
+        }
+        let events_kbit = capacity.log_kbit * event_ratio * PACKETS;
+        self.audience.offered = Offered {
+            log_kbit: (capacity.log_kbit * copies as f32) as u32,
+            stream_kbit: (events_kbit + (SEALS_KBIT * haste).min(4.0 * events_kbit)) as u32,
+            is_heavy: capacity.is_heavy,
+        };
+        let (queue, load) = (self.queue.len(), capacity.load());
+        tracing::debug!(cell = self.cell.0, uplink_kbit, log_kbit, event_ratio, copies, fill, queue, ?load);
+
+        (capacity.began, capacity.offered, capacity.proposed, capacity.published) = (net.now, 0, 0, 0);
+        (capacity.actions, capacity.turned_away, capacity.actors) = Default::default();
+        capacity.limits.retain(|&player, _| capacity.interval_ms.is_some() && desk.state.game.is_present(player));
+    }
+}

@@ -1,0 +1,38 @@
+# Overload in one cell
+
+**The problem.** `frenzy` offers one cell 4,500 actions a second. It could save 3,000, and saved 1,500. Its coordinator sent about 530 bytes for each action.
+
+## The floor
+
+With the lab's mix an action is about 40 bytes in the log: 8 of fingerprint, 8 of signature on average, and the rest the action and its ids. Its event is about 20 in a batch.
+
+| bytes that the coordinator sends for an action | before | four copies | two copies |
+| --- | --- | --- | --- |
+| The packet that acknowledges the request | 70 | 0 | 0 |
+| The log | 8 x 40 | 160 | 80 |
+| Events, to the fewest children that keep the tree shallow | 4 x 20 | 80 | 80 |
+| In all, without packet headers | 470 | 240 | 160 |
+
+The floor is 60: one copy of each. But then one death stops everything, and each halving of a fan-out is another hop.
+
+## The design
+
+- **Followers pass entries on** (`coordinator/cascade.rs`). The coordinator signs each member's own append, so the group's protocol is unchanged.
+- **Requests go unacknowledged** under a heavy load. The event is the acknowledgment.
+- **The tree is sized by what is offered,** and the root by what it really sends beside the events.
+- **A full cell announces an interval,** in its signed batches, and each player's peer has a token bucket. A refusal from the coordinator is a packet, half of what the action would cost.
+- **A leaf hangs where events reach it soonest,** by the peers' locations, and the root of a small crowd has up to 100 children. Neither was measured by itself.
+
+Not built: packing the entry, which would save about 3 bytes of 40; and followers who make the events from their own state, which would take the root's 80 bytes away.
+
+## Wrong guesses
+
+- **A repeat by a timer.** Unacknowledged requests were sent again after 1.5 smoothed answer times, measured from the last copy. That never grew, so under a queue every action went twice.
+  Repeats and refusals took 1.5 of 5.7 Mbit/s. Now a later action's event shows the loss.
+- **That a slowed cell's stream says what a child costs.** Fewer, larger batches look cheap, the root took more children, and the cell slowed further.
+- **A token bucket kept as a time.** Each lengthening of the interval gave every player a token at once.
+- **That only appends with the same entries need go by way of a follower.** The others overtook them, and thrifty replication made many differ. Four planned copies cost more than six.
+- **That a member who makes progress keeps up.** A recruit's catching up went through a follower, and filled its uplink.
+- **That a plan should stand until it breaks.** One spike left a third copy for good, and a full cell at 82% of its best rate.
+
+At twenty actions a second, a sixth of the players never arrived. Their crossings waited while forty later actions pushed them out of the session record, and ended unknown.
