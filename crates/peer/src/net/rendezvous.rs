@@ -104,4 +104,5 @@ fn may_serve(net: &Net, peer: PeerId) -> bool {
         && vitals.condition == Condition::Well
         && !vitals.reach.is_hidden()
         && net.links.is_direct(peer)
+        && !net.lineages.is_expelled(peer)
 }
