@@ -41,7 +41,9 @@ impl RendezvousPeers {
     pub fn tend(&mut self, net: &mut Net) {
         let reach = net.links.own_vitals().reach;
         // After a restart others call by the contact that they remember, before we have found out whether we still need it.
-        let (is_hidden, may_be_hidden) = (reach.is_hidden(), reach != Reach::Open);
+        // Among a few, all are partners anyway.
+        let is_hidden = reach.is_hidden();
+        let may_be_hidden = is_hidden || reach == Reach::Unknown && !net.is_small_world();
         let unfit: Vec<_> = self.held.extract_if(.., |&mut peer| !may_be_hidden || !may_serve(net, peer)).collect();
         if self.near.take_if(|near| unfit.contains(near)).is_some() {
             self.next_look = net.now;
