@@ -45,3 +45,8 @@ The window was kept, on the arithmetic alone. A lasting queue on the way in now 
 ## A starved lane
 
 QUIC's repeats take their turns among the events, which had no trickle. While entries filled the line, the last lost packet of a snapshot waited 24 s. Events now get one.
+
+## The model of QUIC
+
+Under 15% loss its copies were a sixth slower than quinn's. It counted a lost packet once for each frame, and so slowed down sooner. The slowest tenth still differed by 11%:
+both often took that loss for heavy by chance, and a few long slowdowns made the figure. One loss in each sample is now let off.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use wire::Time;
 
 /// The loss is judged over at least this many packets and a round trip, and is heavy if one in so many was lost.
+/// One loss is let off, or chance alone would make a loss of 15% look heavy in every fifth sample.
 const SAMPLE: u64 = 16;
 const HEAVY: u64 = 5;
 /// The gap between packets, unless there is none: from 5 Mbit/s down to 160 kbit/s.
@@ -34,7 +35,7 @@ impl Backoff {
         }
         self.sent += 1;
         if self.sent >= SAMPLE && now - self.since >= round_trip {
-            self.gap = match (lost - self.lost_before) * HEAVY >= std::mem::take(&mut self.sent) {
+            self.gap = match (lost - self.lost_before).saturating_sub(1) * HEAVY >= std::mem::take(&mut self.sent) {
                 true => (2 * self.gap.max(least_gap)).clamp(*GAP.start(), *GAP.end()),
                 false => Some(self.gap * 2 / 3).filter(|gap| GAP.contains(gap)).unwrap_or_default(),
             };

@@ -195,8 +195,10 @@ impl Sent {
 
     fn detect_losses(&mut self, now: Time, streams: &mut Streams) {
         while self.in_flight.front().and_then(|oldest| self.lost_at(oldest)).is_some_and(|at| at <= now) {
-            self.lost += 1;
-            self.in_flight.pop_front().and_then(|lost| lost.piece).into_iter().for_each(|piece| streams.queue(piece));
+            let Some(InFlight { number, piece, .. }) = self.in_flight.pop_front() else { break };
+            // A packet counts once, however many frames it had.
+            self.lost += u64::from(self.in_flight.front().is_none_or(|next| next.number != number));
+            piece.into_iter().for_each(|piece| streams.queue(piece));
         }
         if self.in_flight.is_empty() {
             self.in_flight = VecDeque::new();
