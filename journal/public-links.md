@@ -32,4 +32,5 @@ and another would apply them anew under the new rule, to a different state. So t
 
 With one link, only the founder and a spare machine are outside its branch. So every birth in reach chose them, and no group ever dropped them. Now a branch that has over nine peers in ten has no quota
 beyond 90 online, and a candidate from the routing table must be near the key. Simulated, with 500 joining 20 in 30 s, the busiest peer went from 513 of 875 cells to 192, where the median has 12.
-Those are the first peers, who founded the early cells.
+Once neighbours were born ahead it had 305 of 1,982. Branches were weighed every ten seconds, in which 170 more had come. Weighing them as soon as the world is large left 218,
+where the median has 19, though other changes came between those two runs. The first peers keep five seats of each early cell, since a group moves only until four members are near its key.

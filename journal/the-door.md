@@ -50,3 +50,15 @@ The queue is two counters, and each applicant keeps a signed ticket. Turns by th
 
 A list of open islands would be one more special cell. Instead a newcomer asks the nearest peers that its lookups have met, over connections that are open anyway, and takes the first island with room.
 With four asked, more than half of 30 newcomers began an island of their own. With ten, 13 did.
+
+## Launches
+
+With quicker births as well, at reduced sizes:
+
+| | `join_ms` p50 / p99 | `stalled_players` | `cross_ms` p99 |
+| --- | --- | --- | --- |
+| `launch`'s first 500 joins, before | 3,320 / 9,824 | 0.17 | infinite |
+| after | 1,140 / 2,600 | 0.004 | 1,868 |
+| `own/worldwide-launch` at a fifth, its first 100 s | 2,720 / 11,840 | 0.12 | 2,832 |
+
+`launch` still misses its line for crossings, and the second run misses both of its own. Seven of its eight joins of over 8 s began in the first seven seconds. We have not traced them.

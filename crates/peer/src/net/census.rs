@@ -24,7 +24,8 @@ pub(crate) struct Census {
     due: Time,
     taken: u64,
     /// See [`pervasive`](crate::placement::pervasive).
-    pub(super) pervasive: Vec<Branch>,
+    /// `None` in a world that was small when they were last weighed.
+    pub(super) pervasive: Option<Vec<Branch>>,
 }
 
 impl Census {

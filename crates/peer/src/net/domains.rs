@@ -24,7 +24,7 @@ impl Net {
     pub fn domains(&self, contact: Contact) -> Domains {
         let provider = self.providers.table.provider_of(self.freshen(contact).addr.ip());
         let mut branches = self.branches(contact.id);
-        branches.retain(|branch| !self.census.pervasive.contains(branch));
+        branches.retain(|branch| self.census.pervasive.as_ref().is_none_or(|it| !it.contains(branch)));
         Domains { provider, branches, location: self.vitals(contact.id).location.filter(|_| self.is_located()) }
     }
 
@@ -37,8 +37,12 @@ impl Net {
     pub fn weigh_branches(&mut self) {
         let table = self.overlay.contacts().into_iter().take(self.overlay.len());
         let shown = table.filter_map(|it| self.lineage(it.id)).map(branches_of);
-        self.census.pervasive =
-            if self.overlay.population() > MOST_PEERS_BORNE { pervasive(shown) } else { Vec::new() };
+        self.census.pervasive = (self.overlay.population() > MOST_PEERS_BORNE).then(|| pervasive(shown));
+    }
+
+    /// In a launch, every second until the next weighing would give the outsiders dozens of seats more.
+    pub fn has_become_large(&self) -> bool {
+        self.census.pervasive.is_none() && self.overlay.population() > MOST_PEERS_BORNE
     }
 
     /// Those who could host the cell, closest first and as yet of equal load: the peers that a lookup has `found`, and

@@ -57,7 +57,10 @@ impl Peer {
             let Net { lineages, links, overlay, .. } = net;
             lineages.sweep(|peer| links.heard(peer) || overlay.is_in_touch(peer));
         }
-        if self.rounds.is_multiple_of(ROUNDS_A_WEIGHING) || net.now - net.booted < CHORES * ROUNDS_A_WEIGHING {
+        if self.rounds.is_multiple_of(ROUNDS_A_WEIGHING)
+            || net.now - net.booted < CHORES * ROUNDS_A_WEIGHING
+            || net.has_become_large()
+        {
             net.weigh_branches();
         }
         self.habit.count_round();
