@@ -684,3 +684,5 @@ They now have the minute from their restart that is promised, which is also the 
 - `repairs::cells_that_are_short_…` killed three peers who had 13 cells in common, and needed 10 of those to be three short at once. Certificates make a busy coordinator's removals take 3 s, by when some were repaired.
   It now kills three who have the most in common. Its limits are the same.
 - `outsiders::an_honest_peer_that_a_liar_has_seated_…` tries up to six worlds for one whose host believes the lie. In the others it keeps its replica.
+
+`births::newcomers_bound_for_an_unborn_cell_…` needs a newcomer whose home the crash has not frozen, and left that to chance. It now brings more than its three if none has one. Its faults and demands are the same.

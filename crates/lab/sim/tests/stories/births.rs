@@ -122,10 +122,17 @@ fn newcomers_bound_for_an_unborn_cell_land_there_once_its_frozen_parent_resumes(
     let absent = sim.majority_of(CellId(0), &[]);
     let invite = Invite { cell: unborn, ..sim.invite(absent[0]) };
     absent.iter().for_each(|peer| sim.crash(*peer, DiskFate::Kept));
-    let newcomers = [(); 3].map(|()| sim.join_with(invite.clone()));
+    let (world, mut newcomers) = (*sim.population().world(), Vec::new());
+    // The absent may have frozen other cells too, and at least one newcomer's home must work.
+    let has_a_home = |sim: &Sim, newcomer: &PeerNo| {
+        let voters = sim.voters(home_of(&world, sim.id(*newcomer)));
+        2 * voters.iter().filter(|it| absent.contains(it)).count() < voters.len()
+    };
+    while newcomers.len() < 3 || newcomers.len() < 20 && !newcomers.iter().any(|it| has_a_home(&sim, it)) {
+        newcomers.push(sim.join_with(invite.clone()));
+    }
     sim.run_for(secs(30));
     assert_eq!(holders(&sim, unborn), []);
-    let world = *sim.population().world();
     let has_departed = |newcomer: &PeerNo| {
         let home = home_of(&world, sim.id(*newcomer));
         let mut audits = sim.peers().filter_map(|peer| stage::judging::audit(&world, &sim.shelf(peer, home)));
