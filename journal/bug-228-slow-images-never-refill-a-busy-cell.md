@@ -37,5 +37,9 @@ The test is `a_cell_that_overruns_each_voter_in_turn_…`. Three voters lost, 40
 So it costs time where the handovers would have ended well, and there a player waits over 5 s up to two more times. A coordinator whose line turns bad in those minutes hands over only to a much stronger one.
 The tester's own round was not traced, and was not run again.
 
-**What is left.** Where the players leave nothing of any voter's line, the images do not get through, and the group stays short until they ease off: `so_does_one_whose_players_leave_nothing_of_any_line` is expected to fail.
+**The third fix.** Where the players left nothing of any voter's line, the group stayed short. We took it that the images did not get through, but a count showed that none had ever been queued: the coordinator never
+got as far as a recruit. Lookups were guaranteed a twelfth of the line, reckoned as if each datagram were full, and got about a quarter of that. Their trickle now goes by bytes (`link/src/transport/scheduler.rs`).
+`so_does_one_whose_players_leave_nothing_of_any_line` passes. The cell's announced rate came in at the same time, and the two were not measured apart.
+
+**What is left.** Such a repair still takes over four minutes.
 Having every member keep the entries that follow a recruit's image made slow repairs up to three times as quick, but the players then waited 15 s while it caught up, so it was not kept.

@@ -50,3 +50,18 @@ QUIC's repeats take their turns among the events, which had no trickle. While en
 
 Under 15% loss its copies were a sixth slower than quinn's. It counted a lost packet once for each frame, and so slowed down sooner. The slowest tenth still differed by 11%:
 both often took that loss for heavy by chance, and a few long slowdowns made the figure. One loss in each sample is now let off.
+
+## What is left
+
+One simulated run each, smaller and shorter than the files:
+
+| | others' p99 | crowd's p99 | saved within 1 s | stalled | needless elections |
+| --- | --- | --- | --- | --- | --- |
+| `poor-lines`, 500 peers for 150 s, before the herd of forwarders was mended | 1,124 | 3,896 | 0.805 | 0.54 | 9 |
+| The same for 100 s, after | 262 | **980** | over 0.995 | 0.004 | 1 |
+| `own/line-classes`, 300 peers for 110 s | under 800 | **1,188** | over 0.99 | 0.056 | 3 |
+
+- **Both crowds miss their lines,** of 550 and 1,000. In `poor-lines` that is ten seconds of the gathering, mostly on the coordinator's downlink, and the p99 is about 410 afterwards.
+- **Repairs in `poor-lines`** took 32 s at the median. The run ended too soon to show their p99.
+- **200 real peers on four cores still do not get going.** They ran once before and once after, in the dev profile, on cores that other work shared. Packets that the machine dropped fell from about one for each that it
+  carried to one for 4.5. But the peers alone used 3.5 cores, and under an eighth of the actions were saved within a second. The audit got no answer from 706 of 1,000 cells, where it had been 984. Where that processor time goes is not known.

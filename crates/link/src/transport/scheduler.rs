@@ -51,6 +51,7 @@ pub struct Scheduler<T> {
     /// Drains at that image's share. A turn comes only between two datagrams, so a mere pause after each could give it no more than half.
     relief: Bucket,
     lanes: [Lane<T>; LANES],
+    serving: Class,
 }
 
 struct Lane<T> {
@@ -59,13 +60,16 @@ struct Lane<T> {
     bytes: usize,
     /// Since when it has had something to send and no turn.
     since: Time,
+    /// What its last turn put on the wire.
+    taken: usize,
 }
 
 impl<T> Scheduler<T> {
     pub fn new(pace: Pace) -> Self {
-        let lanes = std::array::from_fn(|_| Lane { turns: VecDeque::new(), bytes: 0, since: Time(0) });
+        let lanes =
+            std::array::from_fn(|_| Lane { turns: VecDeque::new(), bytes: 0, since: Time(0), taken: MTU.into() });
         let (router, budget, relief) = Default::default();
-        Self { pace, router, budget, draining_until: Time(0), hurried: 0, relief, lanes }
+        Self { pace, router, budget, draining_until: Time(0), hurried: 0, relief, lanes, serving: Class::Vote }
     }
 
     /// The front is for one that is in the middle of a message, or that holds up something more urgent.
@@ -109,7 +113,7 @@ impl<T> Scheduler<T> {
             self.hurried -= 1;
         }
         let lane = &mut self.lanes[class as usize];
-        lane.since = now;
+        (lane.since, lane.taken, self.serving) = (now, 0, class);
         Some((class, lane.turns.pop_front()?.1))
     }
 
@@ -160,7 +164,9 @@ impl<T> Scheduler<T> {
 
     fn trickles_at(&self, class: Class) -> Time {
         let Some(kbit) = self.trickle_kbit(class) else { return Time::NEVER };
-        let pause = time_to_send(MTU.into(), kbit);
+        // Most of a lookup's datagrams are short. At the pace of long ones, a thin and full line could never recruit.
+        let taken = if class == Class::Lookup { self.lanes[class as usize].taken } else { usize::MAX };
+        let pause = time_to_send(taken.min(MTU.into()), kbit);
         let due =
             if self.is_hurried(class) { self.relief.falls_to(pause) } else { self.lanes[class as usize].since + pause };
         due.max(self.opens_at(Class::Commit, Duration::ZERO))
@@ -168,6 +174,7 @@ impl<T> Scheduler<T> {
 
     /// Accounts for bytes that have left.
     pub fn charge(&mut self, now: Time, bytes: usize) {
+        self.lanes[self.serving as usize].taken += bytes;
         self.router.pour(now, time_to_send(bytes, self.pace.kbit), Duration::MAX);
         if self.pace.copying_kbit > 0 {
             self.budget.pour(now, time_to_send(bytes, self.pace.copying_kbit), LONGEST_DEBT);

@@ -143,7 +143,8 @@ fn a_cell_that_overruns_each_voter_in_turn_stays_with_one_until_it_has_replaced_
 }
 
 #[test]
-#[should_panic(expected = "known issue 228: it is still short of voters")]
 fn so_does_one_whose_players_leave_nothing_of_any_line() {
-    assert!(voters_of_an_overrun_cell(20.0).0 >= 9, "known issue 228: it is still short of voters");
+    let (voters, sim) = voters_of_an_overrun_cell(20.0);
+    assert!(voters >= 9, "still only {voters}");
+    sim.assert_promises_kept();
 }
