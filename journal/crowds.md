@@ -86,7 +86,7 @@ whose turn would come after its four seconds is not repeated at all. Simulated, 
 | Before, seed 1, at two commits | 32,754; 57,887 | 1; 1 | 260, inf; 1,676, inf |
 | **With turns,** seeds 1 and 2 | 1,038; 421 | 0; 0 | 248, 2,312; 227, 652 |
 
-What happens when a crowd loses its coordinator is in [crowd-failover.md](crowd-failover.md).
+A crowd that acts faster than its cell can bear is in [overload.md](overload.md). What happens when a crowd loses its coordinator is in [crowd-failover.md](crowd-failover.md).
 
 ## Two ways to spread events
 

@@ -25,6 +25,24 @@ The floor is 60: one copy of each. But then one death stops everything, and each
 
 Not built: packing the entry, which would save about 3 bytes of 40; and followers who make the events from their own state, which would take the root's 80 bytes away.
 
+## What each gained
+
+All simulated, with the light model of QUIC, and one seed each. The small copy of `frenzy` has 300 players who gather in 20 s, on lines a third as fast. Its last ten seconds:
+
+| 1,500 offered a second | saved a second | what was taken: p50 / p99 ms |
+| --- | --- | --- |
+| All of it, before the mend of catching up | 1,520 | 232 / 353 |
+| The same, but the coordinator sends every copy | 1,119 | 205 / 292 |
+| The same, but requests are acknowledged | 1,536 | 247 / 536 |
+| **All of it** | 1,543 | 222 / 310 |
+
+Over the whole of that run `crowd_seen_ms` went from 946 / infinite, with 3,011 refused, to 212 / 336 with none. The tree's sizing and the announced rate were not measured alone.
+
+`frenzy` itself, before the last three mends below: **190 / 269,** none refused, 4,600 saved a second. The coordinator sent about 290 bytes for each, with five children. Ten actions a second were not run at that size.
+
+The small copy at 22 a second, three times what it can take, saves 2,240 to 2,400 a second. Once all have arrived, the p99 of what is taken was 516, 392 and 726 in three slices of ten seconds.
+**While they arrive it is about 3 s, which misses the 500 ms.** Newcomers' views and handshakes are not in the arithmetic, and a new coordinator has to find the rate afresh.
+
 ## Wrong guesses
 
 - **A repeat by a timer.** Unacknowledged requests were sent again after 1.5 smoothed answer times, measured from the last copy. That never grew, so under a queue every action went twice.
@@ -33,6 +51,7 @@ Not built: packing the entry, which would save about 3 bytes of 40; and follower
 - **A token bucket kept as a time.** Each lengthening of the interval gave every player a token at once.
 - **That only appends with the same entries need go by way of a follower.** The others overtook them, and thrifty replication made many differ. Four planned copies cost more than six.
 - **That a member who makes progress keeps up.** A recruit's catching up went through a follower, and filled its uplink.
+- **That only its stale appends should wait behind the events.** Its newest overtook them, so it was sent them all again, for as long as the load lasted.
 - **That a plan should stand until it breaks.** One spike left a third copy for good, and a full cell at 82% of its best rate.
 
 At twenty actions a second, a sixth of the players never arrived. Their crossings waited while forty later actions pushed them out of the session record, and ended unknown.

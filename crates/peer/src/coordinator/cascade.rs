@@ -18,8 +18,6 @@ const FOLLOWER_SHARE: (u32, u32) = (52, 65);
 const SHUNNED_FOR: Duration = Duration::from_secs(20);
 /// A change of way makes appends overtake each other once, and Raft mends that within fewer reviews than this.
 const REVIEWS_BEHIND: usize = 3;
-/// A member that lacks more entries is catching up. It shares none with anybody, and would only fill a follower's uplink.
-const MAX_LAG: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct Cascade {
@@ -89,8 +87,9 @@ impl Cascade {
 
     fn fit_members(&mut self, net: &Net, group: &Group) -> Vec<PeerId> {
         let others = || group.config().members.iter().filter(|member| member.contact.id != net.me.id);
+        // One that is catching up shares no entries with anybody, and would only fill a follower's uplink.
         let behind: Vec<_> = others()
-            .filter(|it| !group.keeps_up(net.now, it.id) || group.lag_of(it.id) > MAX_LAG)
+            .filter(|it| !group.keeps_up(net.now, it.id) || group.is_catching_up(it.id))
             .map(|it| it.contact.id)
             .collect();
         self.behind.retain(|peer| behind.contains(peer));

@@ -98,7 +98,7 @@ fn a_cell_that_is_offered_three_times_too_much_keeps_its_rate_shares_it_fairly_a
 }
 
 #[test]
-fn a_full_cell_that_loses_its_coordinator_and_a_follower_is_soon_as_full_again() {
+fn a_full_cell_that_loses_its_coordinator_and_a_follower_is_soon_as_full_again_and_replaces_them_meanwhile() {
     let mut sim = crowd();
     let before = saved(&talk(&mut sim, |_| 20.0, |_| ()));
     let coordinator = sim.coordinator(SQUARE).unwrap();
@@ -107,6 +107,8 @@ fn a_full_cell_that_loses_its_coordinator_and_a_follower_is_soon_as_full_again()
     let waits = talk(&mut sim, |_| 20.0, |_| ());
     assert!(saved(&waits) * 3 >= before * 2, "{} after {before}", saved(&waits));
     assert!(waits.values().all(|it| it.open == 0));
+    (0..2).for_each(|_| _ = talk(&mut sim, |_| 20.0, |_| ()));
+    assert_eq!(sim.voters(SQUARE).into_iter().filter(|&voter| sim.is_running(voter)).count(), 9);
     sim.assert_promises_kept();
 }
 

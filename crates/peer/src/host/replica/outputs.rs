@@ -36,10 +36,13 @@ impl Replica {
                 self.accompany(&mut env.net, to, message);
             }
             match output {
-                // A member that is catching up would take all of a busy uplink from the events.
+                // A member that is catching up would take all of a busy uplink from the events. Its later appends must not
+                // overtake those that wait, or it would be sent them all again, for ever.
                 Output::Send(to, message)
                     if is_busy
-                        && message.numbered_entries().last().is_some_and(|(last, _)| last < self.group.applied()) =>
+                        && message.progress().is_some()
+                        && (self.group.is_catching_up(message.addressee())
+                            || env.net.links.has_backlog_for(to.id, link::Class::Lookup)) =>
                 {
                     env.net.send_as(link::Class::Lookup, &to, Message::Group(cell, message), Default::default())
                 }
