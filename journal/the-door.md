@@ -60,5 +60,6 @@ With quicker births as well, at reduced sizes:
 | `launch`'s first 500 joins, before | 3,320 / 9,824 | 0.17 | infinite |
 | after | 1,140 / 2,600 | 0.004 | 1,868 |
 | `own/worldwide-launch` at a fifth, its first 100 s | 2,720 / 11,840 | 0.12 | 2,832 |
+| the same, asking for an unborn parent at once too. Other changes came between | 2,624 / 6,448 | 0.11 | 3,192 |
 
-`launch` still misses its line for crossings, and the second run misses both of its own. Seven of its eight joins of over 8 s began in the first seven seconds. We have not traced them.
+`launch` still misses its line for crossings, and `worldwide-launch` its line for stalls. Its slowest joins had waited for lookups to miss their homes' parents.

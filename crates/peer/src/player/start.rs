@@ -76,7 +76,7 @@ impl Beginning {
 
     fn seek_birth(&self, env: &mut Env) {
         if self.is_home_unborn && !self.admission.is_queued() {
-            env.routes.presume_unborn(&mut env.net, self.home);
+            env.routes.seek_destination(&mut env.net, self.home);
         }
     }
 

@@ -118,6 +118,7 @@ fn a_wave_waits_in_a_queue_of_which_its_clients_are_told_and_which_outlives_its_
     sim.within(5, "its client is told", |sim| sim.was_told(late, since, is_queued));
 
     let door = home_of(sim.population().world(), sim.id(FOUNDER));
+    sim.within(1, "no handover is under way", |sim| sim.coordinator(door).is_some());
     let coordinator = sim.coordinator(door).unwrap();
     sim.leave(coordinator);
     sim.within(30, "its turn", |sim| sim.admission(late) == Admission::Admitted);
