@@ -686,3 +686,7 @@ They now have the minute from their restart that is promised, which is also the 
 - `outsiders::an_honest_peer_that_a_liar_has_seated_…` tries up to six worlds for one whose host believes the lie. In the others it keeps its replica.
 
 `births::newcomers_bound_for_an_unborn_cell_…` needs a newcomer whose home the crash has not frozen, and left that to chance. It now brings more than its three if none has one. Its faults and demands are the same.
+
+### A deposed coordinator that must not know
+
+`planted::accepting_a_deposed_coordinator_is_caught` lost its scene once failovers were quick: a follower's answer told the deposed one of the new epoch before it spoke. Group messages to it are now dropped until then. Its demands are the same.

@@ -28,4 +28,5 @@ Without churn, 2,574 of 2,576 are saved at 2 s: one was against the rules, and o
 ## Wrong guesses
 
 - That the timeouts were all. A pre-vote that waits for a write reaches the others after the next candidate's turn, so the order of turns was lost.
+- That a handover is cheap. Once coordinators followed their players, each crossing was followed by one, which at 2 s outlasted an action's ten seconds. It must now save half a sync.
 - That a player's deadlines could stretch too. The stale mark is promised within five seconds whatever the disks do. So the view is marked, and the actions go on.

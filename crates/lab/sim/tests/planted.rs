@@ -109,10 +109,12 @@ fn restore(sim: &mut Sim, deposed: PeerNo) {
 fn accepting_a_deposed_coordinator_is_caught() {
     is_caught(Bug::AcceptDeposedCoordinator, &[Kind::ForkedHistory, Kind::LostAck], ONE_CELL, |sim| {
         let (deposed, successor) = depose_unawares(sim);
-        sim.intercept(
-            move |_, from, to, _| if (from, to) == (successor, deposed) { Verdict::Drop } else { Verdict::Pass },
-        );
-        // The others have given up their sessions with it, and what it sent on those would be lost.
+        // The others may have given up their sessions with it. While those open again, nothing may tell it of the new epoch.
+        let speaks_at = sim.now() + seconds(2);
+        sim.intercept(move |now, from, to, packet| {
+            let would_tell = from == successor || now < speaks_at && peer::hostile::is_of_a_group(&packet.head);
+            if to == deposed && would_tell { Verdict::Drop } else { Verdict::Pass }
+        });
         sim.run_for(seconds(2));
         sim.send(deposed, say("under the old rule"));
         restore(sim, deposed);

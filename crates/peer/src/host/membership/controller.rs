@@ -27,6 +27,8 @@ use crate::sizes::{CROWD, GROUP_SIZE, LARGE_CROWD};
 /// A better placed voter takes over if it would save this many milliseconds, which is more than its figures waver by,
 /// and one more for every so many players who would have to find it.
 const WORTH_A_HANDOVER: (u32, u32) = (6, 30);
+/// Where most disks take longer than this to sync, it must save more.
+const QUICK_SYNC: Duration = Duration::from_millis(60);
 /// A peer that sends this much is given no more small cells, and one that sends half as much again hands some on. So few
 /// have more than a sagging line could carry. A larger cell would take that very load along, and come back.
 const BUSY_KBIT: u32 = 300;
@@ -326,7 +328,9 @@ impl MembershipController {
         let is_due = self.overrun_at.is_some_and(|at| HOLD_FOR_REPAIR.contains(&(net.now - at)));
         let sets_back = watchers > SMALL_CELL && would_set_back_a_repair(net, group);
         if group.lateness(&Peers { net, crowd }) < TOO_LATE_TO_HAND_OVER && !(sets_back && is_due) {
-            self.hand_over(net, group, crowd, |cost| cost + margin(watchers) < to_beat);
+            // An election is two writes in series, in which nothing is saved.
+            let for_disks = net.links.typical_sync().saturating_sub(QUICK_SYNC).as_millis() as u32 / 2;
+            self.hand_over(net, group, crowd, |cost| cost + margin(watchers) + for_disks < to_beat);
             if sets_back && group.is_handing_over() && net.links.own_vitals().is_strained() {
                 self.overrun_at.get_or_insert(net.now);
             }
