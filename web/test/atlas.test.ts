@@ -22,7 +22,7 @@ test("it calls a homestead by its title, and can still break the world after a r
     await expect.poll(async () => isSaved(await client.act(action))).toBe(true);
   await page.getByRole("heading", { name: `Haven cell ${cell}` }).waitFor();
 
-  world = await world.restart();
+  world = await world.restart(() => button(page, "Heal").waitFor({ state: "detached" }));
   await button(page, "Heal").click();
   await expect.poll(() => world.survey?.news).toMatch(/^Restarted/);
   expect(faults).toEqual([]);

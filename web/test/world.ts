@@ -93,8 +93,9 @@ export class World {
     await expect.poll(() => this.here && this.survey?.cells.filter(({ voters }) => voters.length !== 9)).toEqual([]);
   }
 
-  async restart(): Promise<World> {
+  async restart(meanwhile?: () => Promise<void>): Promise<World> {
     await this.quit();
+    await meanwhile?.();
     return World.start(this.survey!.peers.length, { dir: this.dir });
   }
 
