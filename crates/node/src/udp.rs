@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use link::connection::SessionId;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 
@@ -23,7 +23,8 @@ const SESSIONS: usize = 4096;
 
 pub struct Udp {
     socket: mio::net::UdpSocket,
-    state: UdpSocketState,
+    /// `None` where the system refuses the options, as Wine does. It then chooses the address to send from.
+    state: Option<UdpSocketState>,
     pub addr: SocketAddr,
     buffer: Vec<u8>,
     sources: Sources,
@@ -32,7 +33,9 @@ pub struct Udp {
 impl Udp {
     pub fn bind(addr: SocketAddr) -> Result<Self> {
         let (socket, addr) = sockets::bind_for_peers(addr)?;
-        let state = UdpSocketState::new((&socket).into()).context("cannot set up the UDP socket")?;
+        let state = UdpSocketState::new((&socket).into())
+            .inspect_err(|error| tracing::debug!(%error, "a plain UDP socket"))
+            .ok();
         let options = socket2::SockRef::from(&socket);
         let _ = options.set_recv_buffer_size(SOCKET_BUFFER).and(options.set_send_buffer_size(SOCKET_BUFFER));
         os::ignore_icmp_errors(&socket);
@@ -43,11 +46,10 @@ impl Udp {
 
     /// Gives `take` the next datagram or few, and says how many that were. One that could not be read counts too.
     pub fn receive(&mut self, mut take: impl FnMut(SocketAddr, &[u8])) -> usize {
-        let (buffers, mut metas) = (&mut [IoSliceMut::new(&mut self.buffer)], [RecvMeta::default()]);
-        if let Err(error) = self.socket.try_io(|| self.state.recv((&self.socket).into(), buffers, &mut metas)) {
-            return os::is_about_one_datagram(&error).into();
-        }
-        let [RecvMeta { addr: mut from, len, stride, dst_ip, .. }] = metas;
+        let (mut from, len, stride, dst_ip) = match self.read() {
+            Ok(read) => read,
+            Err(error) => return os::is_about_one_datagram(&error).into(),
+        };
         from.set_ip(from.ip().to_canonical());
         let datagrams = self.buffer[..len].chunks(stride.max(1));
         for datagram in datagrams.clone() {
@@ -57,6 +59,17 @@ impl Udp {
             take(from, datagram);
         }
         datagrams.len().max(1)
+    }
+
+    /// The sender, the length of all and of each, and our own address.
+    fn read(&mut self) -> io::Result<(SocketAddr, usize, usize, Option<IpAddr>)> {
+        let Some(state) = &self.state else {
+            return self.socket.recv_from(&mut self.buffer).map(|(len, from)| (from, len, len, None));
+        };
+        let (buffers, mut metas) = (&mut [IoSliceMut::new(&mut self.buffer)], [RecvMeta::default()]);
+        self.socket.try_io(|| state.recv((&self.socket).into(), buffers, &mut metas))?;
+        let [RecvMeta { addr, len, stride, dst_ip, .. }] = metas;
+        Ok((addr, len, stride, dst_ip))
     }
 
     /// A datagram that the kernel will not take is lost like any other.
@@ -78,8 +91,9 @@ impl Udp {
     }
 
     fn send_from(&self, src_ip: Option<IpAddr>, destination: SocketAddr, contents: &[u8]) -> io::Result<()> {
+        let Some(state) = &self.state else { return self.socket.send_to(contents, destination).map(drop) };
         let transmit = Transmit { destination, ecn: None, contents, segment_size: None, src_ip };
-        self.state.try_send((&self.socket).into(), &transmit)
+        state.try_send((&self.socket).into(), &transmit)
     }
 
     pub fn source(&mut self) -> &mut impl mio::event::Source {
