@@ -634,6 +634,7 @@ that nothing is lost with no owner's help. Beyond those:
 - `ended_in` and `the_messages_of_a_finished_transfer_…` take the first seed in which no handover spoils the scene. The second makes all its demands of every seed that it tries.
 - `small_worlds::nor_is_it_among_a_dozen` was expected to fail, and passes.
 - `outsiders::an_honest_peer_that_a_liar_has_seated_…` lies every 1.02 s and not every second, or the lie could always come at the same useless moment.
+- `interrupted_crossings::` and `transfers::back_from_the_destination` take the first seed in which the destination can lose its majority while the source keeps its own. The seed is chosen before any fault.
 - `births::assert_prepared_seats_wait` lets the root settle on its coordinator before it sets its scene, which a handover had come to spoil. The faults and the demands are the same. Its demands are the same.
 ### The queue at the door
 

@@ -21,9 +21,13 @@ use crate::telling::{Journey, Telling, secs};
 const GLANCE: Duration = Duration::from_micros(200);
 
 fn at_the_border() -> (Sim, Journey) {
-    let mut sim = Sim::story("peers.online = 10\nworld.cells_per_peer = 0.4\nworld.cell_kb = 20");
-    let journey = sim.journey();
-    (sim, journey)
+    let scene = |seed| {
+        let mut sim =
+            Sim::story(&format!("seed = {seed}\npeers.online = 10\nworld.cells_per_peer = 0.4\nworld.cell_kb = 20"));
+        let journey = sim.try_journey()?;
+        sim.destinations_majority_but(&journey, None).map(|_| (sim, journey))
+    };
+    (1..20).find_map(scene).expect("the scene is not set")
 }
 
 /// Every instant from the request until the source has forgotten the avatar.

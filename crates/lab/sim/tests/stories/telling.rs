@@ -64,6 +64,8 @@ pub trait Telling {
     fn majority_of(&mut self, cell: CellId, spared: &[PeerNo]) -> Vec<PeerNo>;
     /// A bare majority of the destination's voters, with as few of the source's as may be, and none of its parties.
     fn destinations_majority(&mut self, journey: &Journey) -> Vec<PeerNo>;
+    /// `None` if the source would lose its majority too.
+    fn destinations_majority_but(&mut self, journey: &Journey, spared: Option<PeerNo>) -> Option<Vec<PeerNo>>;
     /// A journey in which the traveller and the two coordinators are three different peers.
     fn try_journey(&mut self) -> Option<Journey>;
     fn journey(&mut self) -> Journey {
@@ -184,13 +186,17 @@ impl Telling for Sim {
     }
 
     fn destinations_majority(&mut self, journey: &Journey) -> Vec<PeerNo> {
-        let spared = [Some(journey.traveller), self.coordinator(journey.from)];
+        self.destinations_majority_but(journey, None).expect("the source would lose its majority too")
+    }
+
+    fn destinations_majority_but(&mut self, journey: &Journey, spared: Option<PeerNo>) -> Option<Vec<PeerNo>> {
+        let spared = [Some(journey.traveller), self.coordinator(journey.from), spared];
         let (source, mut hosts) = (self.voters(journey.from), self.voters(journey.to));
         let majority = hosts.len() / 2 + 1;
         hosts.retain(|host| !spared.contains(&Some(*host)));
         hosts.sort_by_key(|host| source.contains(host));
-        assert!(!source.contains(&hosts[0]), "the source would lose its majority too");
-        hosts[..majority].to_vec()
+        let hosts = hosts.get(..majority)?;
+        (2 * hosts.iter().filter(|host| source.contains(host)).count() < source.len()).then(|| hosts.to_vec())
     }
 
     fn try_journey(&mut self) -> Option<Journey> {

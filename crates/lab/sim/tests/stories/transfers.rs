@@ -49,17 +49,22 @@ fn a_player_whose_destination_cannot_answer_is_back_in_play_within_five_seconds_
 }
 
 /// The traveller has just come back from the destination, which has therefore just committed.
-fn back_from_the_destination() -> (Sim, Journey) {
-    let mut sim = Sim::story("peers.online = 40\nworld.cells_per_peer = 1");
-    sim.run_for(secs(30));
-    let journey = sim.journey();
-    [journey.to, journey.from].into_iter().for_each(|cell| sim.travel(journey.traveller, cell));
-    (sim, journey)
+/// With it come a majority of the destination's voters, without its coordinator.
+fn back_from_the_destination() -> (Sim, Journey, Vec<PeerNo>) {
+    let scene = |seed| {
+        let mut sim = Sim::story(&format!("seed = {seed}\npeers.online = 40\nworld.cells_per_peer = 1"));
+        sim.run_for(secs(30));
+        let journey = sim.journey();
+        [journey.to, journey.from].into_iter().for_each(|cell| sim.travel(journey.traveller, cell));
+        let coordinator = sim.coordinator(journey.to);
+        sim.destinations_majority_but(&journey, coordinator).map(|hosts| (sim, journey, hosts))
+    };
+    (1..20).find_map(scene).expect("the scene is not set")
 }
 
 #[test]
 fn a_destination_that_has_just_committed_answers_without_another_write() {
-    let (mut sim, journey) = back_from_the_destination();
+    let (mut sim, journey, _) = back_from_the_destination();
     let talker = sim.all_but(&[journey.traveller])[0];
     (sim.cell_of(talker) != Some(journey.to)).then(|| sim.travel(talker, journey.to));
     for _ in 0..25 {
@@ -76,9 +81,7 @@ fn a_destination_that_has_just_committed_answers_without_another_write() {
 
 #[test]
 fn but_not_if_its_majority_has_died_since_though_nobody_misses_it_yet() {
-    let (mut sim, journey) = back_from_the_destination();
-    let spared = [journey.from, journey.to].map(|cell| sim.coordinator(cell).unwrap());
-    let hosts = sim.majority_of(journey.to, &[journey.traveller, spared[0], spared[1]]);
+    let (mut sim, journey, hosts) = back_from_the_destination();
     hosts.iter().for_each(|host| sim.crash(*host, DiskFate::Kept));
     sim.run_for(Duration::from_millis(150));
     let refused = Outcome::Refused { why: Refusal::DestinationUnavailable };
