@@ -691,3 +691,9 @@ They now have the minute from their restart that is promised, which is also the 
 ### A deposed coordinator that must not know
 
 `planted::accepting_a_deposed_coordinator_is_caught` lost its scene once failovers were quick: a follower's answer told the deposed one of the new epoch before it spoke. Group messages to it are now dropped until then. Its demands are the same.
+### The audit
+
+- **`friends_move_to_a_new_world`** had an old folder follow by an invite whose only address was that of a peer which had just left, with the DHT off. Nothing promises that. It now takes
+  the invite from a member who is online, and demands the same.
+- **Every reboot in `overlap.py`** now also loses the log's unsynced writes, each sync takes 5 ms longer, and the founder's disk may be the spoiled one. A heal reboots nobody
+  after a disk was spoiled in a group under five, which no earlier scene did: the rest are then a bare majority.

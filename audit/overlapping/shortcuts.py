@@ -117,10 +117,10 @@ async def ocean(world: World, rng: Random) -> None:
     world.network()
     cell, elsewhere = rng.sample(sorted(world.groups), 2)
     await sleep(15)
-    for players in (world.overseas, others(world, world.overseas)) * 2:
+    for players in (world.overseas, others(world, world.overseas), world.overseas):
         await asyncio.gather(gather(players[:WATCHERS], cell), gather(others(world, players), elsewhere))
-        for _ in range(2):
-            await sleep(rng.uniform(3, 9))
+        for _ in range(4):
+            await sleep(rng.uniform(3, 12))
             voters = await voters_now(world, cell, rng)
             world.say(f"    near the players, coordinator first: {''.join('01'[p in players] for p in voters)}")
             await cut_power(rng.sample(voters, rng.randint(0, min(2, (len(voters) - 1) // 2))))

@@ -81,7 +81,7 @@ async def friends_move_to_a_new_world(stage):
         cell = (await friend.write("<in the old world>"))["cell"]
         stage.expect("K7", "the two worlds do not talk", "new world" not in await friend.logbook(cell) and "old world" not in await founder.logbook(cell))
     await asyncio.gather(heirs[1].leave(), friends[1].leave())
-    await friends[1].start("join", new_invite).plays()
+    await friends[1].start("join", await heirs[2].invite()).plays()  # The first names only a peer that has left.
     has_followed = "new world" in await friends[1].logbook(before[friends[1]][0])
     stage.expect("K7", "an old folder follows by a new invite, with its avatar", has_followed and await friends[1].items() == before[friends[1]][1])
 
