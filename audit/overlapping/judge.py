@@ -55,6 +55,7 @@ def judge(path):
     print(f"\nSaved: {dict(saved)}\n{len(thaws)} cells were seen with promises; disks: {dict(Counter(n['what'] for n in h.notes['disk']))}")
     signals, cuts = Counter(n["signal"] for n in h.notes["signal"]), [n["lost"] for n in h.notes["power_cut"]]
     print(f"Signals: {dict(signals)}; {len(cuts)} power cuts, of which {sum(lost > SEAL for lost in cuts)} lost a commit under way")
+    print(f"Refusals: {dict(Counter(r.outcome[1]['why'] for a in h.actions.values() for r in a.answered('refused')))}")
     print(f"Spoiled, with the voters of its smallest group: {[(n['peer'], n['voters']) for n in h.notes['spoiled']]}")
     code = check.judge(h, CHECKS)
     for name in (idle := unexamined(h)):

@@ -112,6 +112,10 @@ async def earlier_folders(world: World, rng: Random) -> None:
     """An earlier release loses its power everywhere, with actions and crossings under way. This one takes over."""
     if world.binary != world.earlier_binary:
         return world.recorder.note("not_checked", what="an earlier release's folders, which takes --earlier")
+    if world.has_thaws:
+        _, voters = world.target(rng)
+        await cut_power(voters[: len(voters) // 2 + 1])
+        await sleep(22)  # Until the rest have promised.
     for peer in rng.sample(world.peers, len(world.peers) // 3):
         peer.stop()
         await press(world.peers, rng.uniform(0.1, 0.5))

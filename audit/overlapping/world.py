@@ -26,7 +26,7 @@ class World(audit_world.World):
         super().__init__(options.binary, root, recorder, options.seed, options.rate)
         self.always_on, self.cells, self.homesteads, self.is_cut, self.disk_spent = options.always_on, options.cells, set(), False, False
         self.lag, self.options, self.hosts = options.lag / 1000, options.peer_option, itertools.count(80, -1)
-        self.hidden, self.branch = options.hidden, options.branch
+        self.hidden, self.branch, self.has_thaws = options.hidden, options.branch, options.thaws
         self.this_binary, self.earlier_binary, self.next_binary = options.binary, options.earlier, options.next
         self.binary, self.sync_ms, self.is_fragile = options.earlier or options.binary, options.sync, False
 

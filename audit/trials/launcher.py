@@ -123,5 +123,5 @@ async def nothing_is_sent_beyond_the_world(stage):
     await sleep(70)  # Broadcasts go about once a minute.
     await bo.leave()
     sent = [line for line in trace.read_text().splitlines() if re.search(r"\b(send\w*|connect)\(", line)]
-    addresses = {found for line in sent for found in re.findall(r'(?:inet_addr\(|AF_INET6, )"([^"]+)"', line)}
+    addresses = {found for line in sent for found in re.findall(r'(?:sin_addr=inet_addr\(|AF_INET6, )"([^"]+)"', line)}
     stage.expect("S6", "with discovery off, all packets go to the world's own peers", addresses - {bo.host} == {ada.host}, addresses)
