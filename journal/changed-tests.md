@@ -699,3 +699,4 @@ They now have the minute from their restart that is promised, which is also the 
   after a disk was spoiled in a group under five, which no earlier scene did: the rest are then a bare majority.
 - **`nothing_is_sent_beyond_the_world`** took every address in a traced call for a destination. A peer now names its own source address, in a field beside which the kernel's unused `ipi_addr` is 0.0.0.0.
   The trial now reads the socket addresses, which is where every destination is.
+- The swarm's waiver read disks by this release's rules, and so found no avatar on its way out of a frozen cell that had switched to the next. It reads them as the judge does.

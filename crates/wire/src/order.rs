@@ -113,7 +113,8 @@ mod tests {
     /// A founder, her deputy, her world, and the order that names him.
     fn studio() -> (Identity, Identity, World, Order) {
         let [ann, bo] = [1, 2].map(|byte| Identity::from_secret([byte; 32]));
-        let (world, mut terms) = (World::new([7; 32], 1, 9).founded_by(ann.id()), OrderTerms::first(RULES));
+        let world = World { admission: crate::Admission::Relaxed, ..World::new([7; 32], 1, 9) };
+        let (world, mut terms) = (world.founded_by(ann.id()), OrderTerms::first(RULES));
         terms.charter.deputies.push(bo.id());
         let order = Order::sign(&ann, &world, None, terms).unwrap();
         (ann, bo, world, order)

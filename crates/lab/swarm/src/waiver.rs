@@ -66,13 +66,13 @@ fn dependants(sim: &Sim, lost: &[CellId], players: &[PeerNo]) -> Vec<PeerNo> {
     let leads_of = |cell| {
         let replicas = serving(sim, cell)
             .into_iter()
-            .filter_map(|voter| stored::leads(&rules::Driftmoor, world, &sim.shelf(voter, cell)));
+            .filter_map(|voter| stored::leads(&next::Next, world, &sim.shelf(voter, cell)));
         replicas.max_by_key(|(committed, _)| *committed).map(|(_, leads)| leads)
     };
     let leads: Vec<_> = (0..world.cells).map(CellId).map(leads_of).collect();
     // A home may hear where an avatar went before it has arrived, and only the cell that it left can deliver it.
     let outbound = |cell: &CellId| {
-        let replicas = sim.peers().filter_map(|peer| stored::audit(&rules::Driftmoor, world, &sim.shelf(peer, *cell)));
+        let replicas = sim.peers().filter_map(|peer| stored::audit(&next::Next, world, &sim.shelf(peer, *cell)));
         replicas.max_by_key(|(committed, _)| *committed).map_or(Vec::new(), |(_, audit)| audit.outbound)
     };
     let undelivered: Vec<_> = lost.iter().flat_map(outbound).map(|it| it.player).collect();

@@ -166,6 +166,12 @@ impl Host {
         partners
     }
 
+    /// Whether any of its cells has a coordinator. A peer that hosts none need only know somebody.
+    pub fn is_in_touch(&self, net: &Net) -> bool {
+        self.replicas.values().any(|replica| replica.group.coordinator().is_some())
+            || self.replicas.is_empty() && !net.overlay.is_empty()
+    }
+
     pub fn is_partner(&self, peer: PeerId) -> bool {
         self.replicas.keys().any(|&cell| self.has_member(cell, peer))
     }

@@ -89,6 +89,13 @@ impl Peer {
         let (Env { game, net, .. }, mut terms, mut changes) = (&self.env, self.terms(), Vec::new());
         let Amendment { tables, release, download, deputies } = amendment;
         game.opens(terms.charter.rules).map_err(|_| protocol::Refusal::TooOld.to_string())?;
+        // An order replaces all before it, so one that is signed in ignorance of the last would undo that.
+        if !self.host.is_in_touch(net) {
+            return Err(
+                "this peer is not in touch with the world, and may have missed an order. Try again once it plays"
+                    .into(),
+            );
+        }
         let charter = &mut terms.charter;
         if release == Some(true) && charter.rules != game.id() {
             changes.push(format!("rules: were {}, are {}", charter.rules.version, game.id().version));
