@@ -105,7 +105,15 @@ impl Net {
         let is_borne = self.overlay.population() <= MOST_PEERS_BORNE;
         let Some(branch) = is_borne.then(|| minority::dominant(&branches())).flatten() else { return Vec::new() };
         let is_new = |contact: &Contact| peers.iter().all(|peer| peer.id != contact.id);
-        self.online().filter(|it| is_new(it) && !self.branches(it.id).contains(&branch)).collect()
+        let is_outsider = |it: &Contact| is_new(it) && !self.branches(it.id).contains(&branch);
+        // One who has returned may be a fellow in other groups long before the next census finds it.
+        let is_in_touch = |&peer: &PeerId| {
+            self.lineages.is_admitted(peer) && self.links.is_warm(self.now, peer) && self.standing(peer) == Standing::Up
+        };
+        let in_touch = self.lineages.known().map(Lineage::peer).filter(is_in_touch);
+        let (all, mut seen) =
+            (self.online().chain(in_touch.filter_map(|it| self.links.contact(it))), wire::Set::default());
+        all.filter(|it| is_outsider(it) && seen.insert(it.id)).collect()
     }
 
     fn online(&self) -> impl Iterator<Item = Contact> {
