@@ -74,7 +74,8 @@ impl Call {
         let silent = self.asked.iter().filter(is_awaited).count();
         match (net.now - self.since).saturating_sub(net.slowness()) {
             _ if have == 0 => false,
-            _ if net.now >= self.closes_at => true,
+            // Among few, the last to answer may be the outsider without whom one branch has the majority.
+            _ if net.now >= self.closes_at && !net.needs_outsiders(self.founders.iter().map(|(_, it)| it.id)) => true,
             _ if silent == 0 && have == self.asked.len() => true,
             _ if silent == 0 && self.spares.is_empty() => true,
             waited if waited < PREPARE => false,
