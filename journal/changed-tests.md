@@ -666,7 +666,7 @@ A player's own peer now takes over its cell if it is a voter there, so a story c
 `gate_tests` lists five more kinds that get through. Pages and the list of moderators are signed. The three that compare bans also count from an expelled or banned peer, which must be able to learn that a ban was lifted.
 ### A named standby
 
-- `small_worlds::longest_failover` timed from the crash, so most of what it compared was the wait for the next routine ping. It now times from the first probe of the victim. Its limits are the same.
+- `small_worlds::longest_failover` timed from the crash, so most of what it compared was the wait for the next routine ping. It now times from the first ping of the victim. Its limits are the same.
 - `transfers::the_messages_of_a_finished_transfer_…` replayed its packets to a peer that had since handed the destination over. It now also replays them to the present coordinator.
 - `wider` had a checkpoint signed in the name of a voter whose log lacked it (seed 894), which no voter does, and which rightly outdates that disk. It now takes one only if a majority could have signed.
 ### Three trips

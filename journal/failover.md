@@ -54,8 +54,11 @@ The rows differ by less than the seeds do. Traces chose among them: a full route
 A death costs a crowd of 400 on three continents 0.7 to 0.8 s until it commits again. A planned handover to a voter who had yet to dial the players cost it 2.6 s. So a named standby
 now dials them with a third of its uplink, and the notice lasts that long.
 
-An upload at a crowd's coordinator passed for the crowd's own load, so the order came after 1.2 to 2.9 s. A long queue beside a line that is a third unused now counts as somebody else's, and it comes after 0.7 s.
+An upload at a crowd's coordinator passed for the crowd's own load, so the order came after 1.2 to 2.9 s. We tried handing over at once on a long queue beside a line that is a third unused, and it came after 0.7 s.
 With 150 players and two or three such uploads, `stalled_players` went from 0.67 and 0.19 to 0.45 and 0.005, and needless elections from none to 2 and 1.
+
+When all nine hosts sagged together, that rule passed the crowd through five of them. Even one such handover, before the others had measured themselves, kept the crowd from playing within 15 s, so the rule was dropped.
+The standby had also spent its budget of bandwidth probes, on one every ten seconds, so it alone still claimed a good line and was chosen twice. It now measures once.
 
 Those elections took two epochs. In a story that failed likewise, a repeat of the order told the successor of one more committed entry, which ended its campaign with every vote granted.
 Such news now ends a campaign only if the log has a change of the configuration. The first seed then had 0.28, and still two handovers that took two epochs, which we did not trace.
@@ -63,5 +66,6 @@ Such news now ends a campaign only if the log has a change of the configuration.
 ## What is left
 
 - After an upload has begun it still takes 1.3 to 2.3 s to move a cell, and `shared-line` misses its 0.02. The order cannot leave before the router has overflowed. Only an election without it could be quicker, and that is a needless one.
+- An upload at a crowd's coordinator stalls a fifth to two thirds of all players.
 - A crowd that forms on weak hosts waits up to 5 s to get in.
 - The cost in packets was not measured apart from other changes.

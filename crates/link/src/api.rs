@@ -14,6 +14,11 @@ pub const HANDSHAKE_BYTES: usize = 2500;
 /// For tests: sees each packet before it is encrypted, and says whether it may go. The others are [`Output::Diverted`].
 pub type Filter = Box<dyn Fn(&Contact, &Packet) -> bool + Send + Sync>;
 
+/// For such tests.
+pub fn is_ping(packet: &Packet) -> bool {
+    matches!(crate::frame::take(&mut packet.head.clone()), Some(crate::frame::Frame::Ping { .. }))
+}
+
 /// What a message is for, most urgent first.
 ///
 /// The first four are *prompt*: they leave at once unless the uplink is overloaded. The others are *paced*: they take

@@ -48,7 +48,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Stay, Usage, Vitals};
+pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Stay, Usage, Vitals, is_ping};
 pub use location::Location;
 pub use messages::Care;
 pub use trace::Traced;

@@ -3,6 +3,8 @@
 use protocol::Outcome;
 use wire::{ActionId, Bytes, CellId, Contact, Epoch, Index, MemberId, PlayerId, Tick, Version};
 
+pub use link::is_ping;
+
 pub use crate::cell::RequestKey;
 use crate::cell::{
     Contents, Delivery, Founding, Instance, Login, Report, SessionRecord, State, TransferNumber, Traveller,

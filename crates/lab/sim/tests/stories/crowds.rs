@@ -86,7 +86,7 @@ fn the_tree_outlives_its_coordinator_and_nobody_needs_a_new_view() {
 #[test]
 fn a_crowd_soon_leaves_a_relay_and_a_coordinator_whose_households_begin_to_upload() {
     let mut sim =
-        Sim::story("players.actions_per_s = 1\npeers.online = 70\npeers.queue_ms = 500\nworld.cells_per_peer = 0.01");
+        Sim::story("players.actions_per_s = 1\npeers.online = 120\npeers.queue_ms = 500\nworld.cells_per_peer = 0.005");
     sim.run_for(secs(20));
     let relay = relays(&mut sim)[0];
     sim.condition(relay, |line| line.upload = true);

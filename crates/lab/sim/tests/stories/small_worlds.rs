@@ -7,7 +7,7 @@ use driftmoor_sim::{Sim, Verdict};
 use rules::Action;
 use stage::scenario::DiskFate;
 use stage::{Order, PeerNo};
-use wire::{CellId, Data, Lane};
+use wire::{CellId, Data};
 
 use crate::telling::{Telling, is_saved, secs};
 
@@ -292,7 +292,7 @@ fn longest_failover(pauses: usize) -> Duration {
         let first_probe = Arc::new(OnceLock::new());
         let noting = first_probe.clone();
         sim.intercept(move |now, _, to, packet| {
-            if to == victim && packet.lane == Lane::Probe {
+            if to == victim && peer::hostile::is_ping(packet) {
                 noting.get_or_init(|| now);
             }
             Verdict::Pass

@@ -2,7 +2,7 @@
 //!
 //! Two things would cost a successor more than its uplink has: a snapshot for every watcher that missed the old
 //! coordinator's last events, and a handshake with every player. So each follower of a crowd keeps the last few seconds
-//! of events, and the first in line keeps a connection open to every player, and its figure for its uplink fresh.
+//! of events, and the first in line keeps a connection open to every player.
 //!
 //! A crowd's group is drawn from its players, so it may share no member with the coordinator's other groups, and get none of their
 //! alarms. But its log moves all the time, and a follower probes the coordinator as soon as that pauses.
@@ -112,7 +112,10 @@ impl Standby {
             return;
         }
         if self.round.is_empty() {
-            net.links.probe_soon(net.now);
+            // Only the first time. One in each round would leave no probes to spare for when the line sags.
+            if self.stride == 0 {
+                net.links.probe_soon(net.now);
+            }
             self.dialled.clear();
             self.round = state.present().map(|player| player.id).collect();
             self.stride = crowd.div_ceil(ROUND.div_duration_f32(STEP) as usize);

@@ -211,9 +211,7 @@ impl MembershipController {
         // And leavers are shed while the group needs them, since they will not wait for a coordinator that is at ease.
         let needs_leavers =
             || group.config().voters().any(|it| net.is_leaving(it.contact.id)) && leaving::would_stop(net, group);
-        let ours = net.links.own_vitals();
-        let is_crowded_out = crowd >= CROWD && ours.is_overrun() && ours.is_slowed_by_others();
-        if (is_strained || is_crowded_out)
+        if is_strained
             && watchers > 0
             && !is_pair
             && !needs_leavers()
@@ -222,9 +220,7 @@ impl MembershipController {
         {
             // Before any change of the configuration, which would have to pass the same queue.
             let own_cost = own_cost(&self.costs(net, group, crowd), net.me.id);
-            // A crowd's cost leaves out what seems to be its own load.
-            let left_out = if is_crowded_out { 2 * u32::from(ours.load_ms) } else { 0 };
-            self.seek_relief(net, group, (watchers, crowd), own_cost + left_out);
+            self.seek_relief(net, group, (watchers, crowd), own_cost);
         }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
         let has_slow_watcher = || {
