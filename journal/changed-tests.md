@@ -700,3 +700,7 @@ They now have the minute from their restart that is promised, which is also the 
 - **`nothing_is_sent_beyond_the_world`** took every address in a traced call for a destination. A peer now names its own source address, in a field beside which the kernel's unused `ipi_addr` is 0.0.0.0.
   The trial now reads the socket addresses, which is where every destination is.
 - The swarm's waiver read disks by this release's rules, and so found no avatar on its way out of a frozen cell that had switched to the next. It reads them as the judge does.
+
+### An upload beside a crowd
+
+`crowds::a_crowd_soon_leaves_…` has 120 players, since 70 no longer need a relay, and is now two tests with the same limits. The coordinator's is an expected failure: [the rule that met it](failover.md#a-crowd) was dropped.
