@@ -697,6 +697,8 @@ They now have the minute from their restart that is promised, which is also the 
   the invite from a member who is online, and demands the same.
 - **Every reboot in `overlap.py`** now also loses the log's unsynced writes, each sync takes 5 ms longer, and the founder's disk may be the spoiled one. A heal reboots nobody
   after a disk was spoiled in a group under five, which no earlier scene did: the rest are then a bare majority.
+- **`chaos`** wiped the founder and started it on a new address, with discovery off (seed 8201). It had no invite and knew nobody, and nobody knew where it was, so it never played again, and `status` said why.
+  A wiped founder now comes back on its old address. Before the founder's disk could be spoiled, the case did not arise.
 - **`nothing_is_sent_beyond_the_world`** took every address in a traced call for a destination. A peer now names its own source address, in a field beside which the kernel's unused `ipi_addr` is 0.0.0.0.
   The trial now reads the socket addresses, which is where every destination is.
 - The swarm's waiver read disks by this release's rules, and so found no avatar on its way out of a frozen cell that had switched to the next. It reads them as the judge does.

@@ -77,7 +77,8 @@ class Peer(audit_world.Peer):
             await self.gone()
             if reboot and self.marks.exists():
                 self.reboot()
-            if moves and not self.rejoins and (number := next(self.world.hosts)) > 60:
+            knows_somebody = self.invite or (self.folder / "log").exists()  # A wiped founder can only be called.
+            if moves and knows_somebody and not self.rejoins and (number := next(self.world.hosts)) > 60:
                 self.host = f"{self.world.net}.{number}"
             self.process or self.start()
 
