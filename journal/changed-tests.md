@@ -706,3 +706,4 @@ They now have the minute from their restart that is promised, which is also the 
 ### An upload beside a crowd
 
 `crowds::a_crowd_soon_leaves_…` has 120 players, since 70 no longer need a relay, and is now two tests with the same limits. The coordinator's is an expected failure: [the rule that met it](failover.md#a-crowd) was dropped.
+- `breakdown::after_a_coordinators_death_…` had no action left that fell into a failover. Its players act more often.

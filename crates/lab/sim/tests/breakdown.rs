@@ -111,7 +111,9 @@ fn a_thin_line_takes_its_time_over_each_of_three_packets_of_100_to_250_bytes() {
 
 #[test]
 fn after_a_coordinators_death_the_slowest_wait_to_be_sent_to_the_next() {
-    let run = Explained::of("event = [{ at = '5s', kind = 'crash', who = { of = 'coordinators', count = 3 } }]");
+    let run = Explained::of(
+        "players.actions_per_s = 3\nevent = [{ at = '5s', kind = 'crash', who = { of = 'coordinators', count = 3 } }]",
+    );
     let [total, held, redirect] = ["", "held", "redirect"].map(|cause| run.ms("slowest_percent", "", cause));
     assert!(total > 150.0 && redirect > 0.0 && held + redirect > 0.8 * (total - 65.0), "{}", run.0.summary());
     run.expect("p50", "", "redirect", 0.0..0.001);

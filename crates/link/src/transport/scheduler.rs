@@ -112,8 +112,10 @@ impl<T> Scheduler<T> {
             self.relief.pour(now, time_to_send(MTU.into(), kbit), 2 * time_to_send(MTU.into(), kbit));
             self.hurried -= 1;
         }
+        // Only a turn that was taken from somebody is counted by its bytes.
+        let is_contended = self.lanes[..class as usize].iter().any(|lane| !lane.turns.is_empty());
         let lane = &mut self.lanes[class as usize];
-        (lane.since, lane.taken, self.serving) = (now, 0, class);
+        (lane.since, lane.taken, self.serving) = (now, if is_contended { 0 } else { MTU.into() }, class);
         Some((class, lane.turns.pop_front()?.1))
     }
 

@@ -17,8 +17,12 @@ const PREPARED_SEAT: u64 = 8;
 
 /// Nine cells, and the child of the root that has the fewest voters in common with its custodians.
 pub fn world() -> (Sim, CellId) {
+    world_with("")
+}
+
+fn world_with(keys: &str) -> (Sim, CellId) {
     let shape = "duration = '1500s'\npeers.online = 45\nworld.cells_per_peer = 0.2\nworld.thaws = true";
-    let mut sim = Sim::story(&format!("{shape}\nplayers.zipf = 0\nplayers.actions_per_s = 0.2"));
+    let mut sim = Sim::story(&format!("{keys}\n{shape}\nplayers.zipf = 0\nplayers.actions_per_s = 0.2"));
     sim.run_for(secs(10));
     let children = (1..9).map(CellId).filter(|&cell| cell != MIDDLE);
     let cell = children.min_by_key(|&cell| shared(&sim, cell, ROOT) + shared(&sim, cell, MIDDLE)).unwrap();
@@ -498,8 +502,9 @@ fn has_in_care(sim: &mut Sim, custodian: CellId, ward: CellId) -> bool {
     wards.unwrap().iter().any(|(it, _)| *it == ward)
 }
 
-/// Four voters promise, and one of them goes for good. So the thaw is still open when the cell runs again.
-fn pass_through_an_outage(sim: &mut Sim, cell: CellId, custodian: CellId, meanwhile: impl FnOnce(&mut Sim)) {
+/// Four voters promise, and one of them goes for good. Returns whether the thaw is still open when the cell runs again.
+#[must_use]
+fn pass_through_an_outage(sim: &mut Sim, cell: CellId, custodian: CellId, meanwhile: impl FnOnce(&mut Sim)) -> bool {
     let mut voters = sim.voters(cell);
     voters.sort_by_key(|voter| sim.voters(custodian).contains(voter));
     kill(sim, &voters[..5]);
@@ -509,14 +514,18 @@ fn pass_through_an_outage(sim: &mut Sim, cell: CellId, custodian: CellId, meanwh
     restart(sim, &voters[..5]);
     sim.within(20, "the outage ends", |sim| runs(sim, cell));
     sim.run_for(secs(8));
-    assert!(has_in_care(sim, custodian, cell), "the scene is not set");
+    has_in_care(sim, custodian, cell)
 }
 
 #[test]
 fn the_root_and_the_middle_cell_each_thaw_though_they_froze_with_a_thaw_of_the_other_open() {
     for (first, second) in [(ROOT, MIDDLE), (MIDDLE, ROOT)] {
-        let (mut sim, _) = world();
-        pass_through_an_outage(&mut sim, first, second, |_| {});
+        // Not every outage leaves a thaw open.
+        let mut worlds = (1..=8).map(|seed| world_with(&format!("seed = {seed}")).0);
+        let set = worlds.find_map(|mut sim| {
+            pass_through_an_outage(&mut sim, first, second, |_| {}).then_some(sim)
+        });
+        let mut sim = set.expect("the scene is not set");
         let mut voters = sim.voters(second);
         voters.sort_by_key(|voter| !sim.voters(first).contains(voter));
         kill(&mut sim, &voters[3..]);
@@ -539,10 +548,11 @@ fn a_thaw_is_called_off_though_the_holders_of_its_log_are_none_of_the_voters() {
         sim.run_for(secs(15));
     }
     sim.judge();
-    pass_through_an_outage(&mut sim, cell, ROOT, |sim| {
+    let is_open = pass_through_an_outage(&mut sim, cell, ROOT, |sim| {
         restart(sim, &nearest);
         sim.run_for(secs(10));
     });
+    assert!(is_open, "the scene is not set");
     sim.within(80, "the thaw is called off", |sim| !has_in_care(sim, ROOT, cell));
     sim.assert_promises_kept();
 }
