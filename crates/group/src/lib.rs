@@ -98,7 +98,7 @@ pub trait Liveness {
     fn is_copying_to(&self, _peer: PeerId) -> bool {
         false
     }
-    /// Whether chunks for anybody wait for this peer's uplink.
+    /// Whether chunks for anybody wait for this peer's uplink, or are about to.
     fn is_copying(&self) -> bool {
         false
     }

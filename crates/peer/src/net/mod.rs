@@ -104,6 +104,8 @@ pub(crate) struct Net {
     pub later_fields: &'static [u8],
     /// Once this peer has been asked to quit.
     pub goodbye: Option<Goodbye>,
+    /// Until when a recruit that was invited may yet ask for its first chunk.
+    pub expects_copying_until: Time,
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
@@ -411,7 +413,8 @@ impl Liveness for Peers<'_> {
     }
 
     fn is_copying(&self) -> bool {
-        [Class::Rescue, Class::Repair].into_iter().any(|class| self.net.links.backlog(class) > 0)
+        self.net.now < self.net.expects_copying_until
+            || [Class::Rescue, Class::Repair].into_iter().any(|class| self.net.links.backlog(class) > 0)
     }
 
     fn cost(&self, peer: PeerId, config: &group::Configuration) -> u32 {
@@ -447,6 +450,7 @@ impl Net {
             backlog: Backlog::default(),
             census: Census::default(),
             goodbye: None,
+            expects_copying_until: Time(0),
             quests,
             signals,
             effects,

@@ -84,6 +84,7 @@ impl Peer {
             backlog: Default::default(),
             census: Default::default(),
             goodbye: None,
+            expects_copying_until: Time(0),
             quests: Default::default(),
             signals: Default::default(),
             effects: Vec::new(),

@@ -57,6 +57,8 @@ pub(super) struct Showing<'a> {
     /// The last session request that this includes all before, unless it is stale.
     pub fresh: u32,
     pub stale: Option<Staleness>,
+    /// Events are coming in. So if it is stale, it is about to be current again.
+    pub is_moving: bool,
     pub position: Position,
     pub epoch: Epoch,
     /// False while a new attachment is on its way.
@@ -226,19 +228,21 @@ impl Viewers {
         self.looks.retain(|&(client, tag, request)| {
             let subscriber = self.subscribers.get(&client);
             let backward = |it: &Showing| subscriber.is_some_and(|subscriber| is_behind(it.position, &subscriber.seen));
-            let answer = match verdict(request).filter(|(showing, stale)| stale.is_none() || !backward(showing)) {
-                Some((showing, stale)) => {
-                    shown = Some((showing.position.cell, showing.extent()));
-                    Reply::Look { tag, scene: show(net, showing, stale) }
-                }
-                None if now >= request.since + LOOK_DEADLINE => {
-                    Reply::Error { tag: Some(tag), message: wait.to_string() }
-                }
-                None => {
-                    await_next(request);
-                    return true;
-                }
-            };
+            let is_premature = |it: &Showing| it.is_moving && now < request.since + EXPLAIN;
+            let answer =
+                match verdict(request).filter(|(it, stale)| stale.is_none() || !backward(it) && !is_premature(it)) {
+                    Some((showing, stale)) => {
+                        shown = Some((showing.position.cell, showing.extent()));
+                        Reply::Look { tag, scene: show(net, showing, stale) }
+                    }
+                    None if now >= request.since + LOOK_DEADLINE => {
+                        Reply::Error { tag: Some(tag), message: wait.to_string() }
+                    }
+                    None => {
+                        await_next(request);
+                        return true;
+                    }
+                };
             // A subscription shows as much as a current look, but may stay behind a stale one.
             if subscriber.is_some() && !matches!(&answer, Reply::Look { scene, .. } if scene.stale.is_some()) {
                 net.reply(client, answer);
@@ -355,8 +359,16 @@ mod tests {
         let serve = |viewers: &mut Viewers, net: &mut Net, position, stale, replicated: Option<&ReplicatedView>| {
             let history = replicated.map(|replicated| History { replicated, since: Version(0) });
             let scene = || panic!("a view of {position:?} was shown");
-            let showing =
-                Showing { fresh: 1, stale, position, epoch: Epoch(1), complete: true, history, scene: &scene };
+            let showing = Showing {
+                fresh: 1,
+                stale,
+                is_moving: false,
+                position,
+                epoch: Epoch(1),
+                complete: true,
+                history,
+                scene: &scene,
+            };
             viewers.serve(net, Some(showing), Wait::Joining, Staleness::OutOfTouch);
         };
         viewers.subscribe(net.now, ClientId(1), 1, Some(at(41)), Vec::new());

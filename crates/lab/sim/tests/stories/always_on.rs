@@ -62,7 +62,7 @@ fn a_friend_who_has_missed_a_minute_of_play_votes_again_within_seconds() {
 #[test]
 fn friends_whom_the_groups_dropped_while_the_world_was_large_soon_vote_again() {
     // On the thin line that the spare has drawn, they are in time only if they copy from each other too.
-    come_back_and_vote("", std::env::var("LIM").map_or(9500, |it| it.parse().unwrap()));
+    come_back_and_vote("", 9500);
     come_back_and_vote("peers.uplink_mbit = [[1.0, 10.0]]", 6500);
 }
 

@@ -197,7 +197,9 @@ fn a_laggard_cannot_show_a_returning_player_the_satchel_of_its_earlier_stay() {
     let mut sim = Sim::story("peers.online = 5\nworld.cells_per_peer = 0.8");
     sim.run_for(secs(15));
     let (player, home, coordinator) = sim.guest();
-    let abroad = wire::CellId((home.0 + 1) % 4);
+    // A cell that the deafened player coordinated could not take the avatar in.
+    let mut others = (1..4).map(|step| wire::CellId((home.0 + step) % 4));
+    let abroad = others.find(|&cell| sim.coordinator(cell) != Some(player)).expect("the scene is not set");
     let spared = [player, coordinator, sim.coordinator(abroad).unwrap()];
     let laggards = sim.all_but(&spared)[..1].to_vec();
 

@@ -522,9 +522,7 @@ fn the_root_and_the_middle_cell_each_thaw_though_they_froze_with_a_thaw_of_the_o
     for (first, second) in [(ROOT, MIDDLE), (MIDDLE, ROOT)] {
         // Not every outage leaves a thaw open.
         let mut worlds = (1..=8).map(|seed| world_with(&format!("seed = {seed}")).0);
-        let set = worlds.find_map(|mut sim| {
-            pass_through_an_outage(&mut sim, first, second, |_| {}).then_some(sim)
-        });
+        let set = worlds.find_map(|mut sim| pass_through_an_outage(&mut sim, first, second, |_| {}).then_some(sim));
         let mut sim = set.expect("the scene is not set");
         let mut voters = sim.voters(second);
         voters.sort_by_key(|voter| !sim.voters(first).contains(voter));

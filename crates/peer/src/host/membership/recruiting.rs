@@ -31,6 +31,8 @@ const LOOKUPS_AT_ONCE: (usize, usize) = (8, 16);
 const TRIES_FOR_A_BUSY_PEER: u32 = 4;
 const NEXT_TURN: Duration = Duration::from_millis(100);
 const INVITE_AGAIN: Duration = Duration::from_secs(3);
+/// A recruit that lacks chunks has asked for one by then.
+const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(2);
 /// A recruit that has not answered for this long, or has not finished in this long, is given up.
 pub(super) const RECRUIT_SILENCE: Duration = Duration::from_secs(7);
 const RECRUIT_PATIENCE: Duration = Duration::from_secs(180);
@@ -502,6 +504,7 @@ impl Recruiter {
                     voters.retain(is_free);
                 }
                 let invite = SeatTalk::Invite { chunks: group.checkpoint().chunks.to_vec(), voters, ahead, tick };
+                net.expects_copying_until = now + FIRST_REQUEST_WITHIN;
                 net.send(&recruit.contact, Message::Seat(self.cell, invite));
             }
             place += usize::from(!lost);
