@@ -100,11 +100,8 @@ fn a_lone_voter_whose_disk_is_set_back_just_after_it_recruited_another_takes_its
 #[test]
 fn a_transfer_to_a_cell_whose_voters_cannot_meet_ends_once_an_open_peer_is_back() {
     let seed = THAWS + 3_100_272;
-    // They may take a cell's majority too. So they strike other victims, until nothing is excused.
-    let is_set = (seed..seed + 12).any(|victims| {
-        let trial = trial(&Scenario { seed: victims, ..draw(seed) }, Planted::default());
-        assert!(trial.failure.is_none(), "{victims}: {:?}", trial.failure);
-        trial.waiver.open_peer.is_some() && trial.waiver.cells.is_empty()
-    });
-    assert!(is_set, "the scene is not set");
+    let findings = swarm(seed..=seed, Planted::default(), |_| ControlFlow::Continue(()));
+    assert!(findings.failures.is_empty() && findings.lacked_an_open_peer.contains(&seed), "{findings:?}");
+    // They take the root's majority too. No other cell is excused.
+    assert!(findings.waivers.values().flat_map(|it| it.cells.keys()).all(|cell| cell.0 == 0), "{findings:?}");
 }
