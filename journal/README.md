@@ -78,6 +78,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The swarm: routers, crowds, and what a lost cell excuses](swarm.md)
 - [Thawing a cell whose voters are never online together](thaw.md)
 - [A large world thaws by default](thaws-by-default.md)
+- [Groups near their players](nearness.md)
 - [Entries to all followers, or to the quickest majority first](thrifty-replication.md)
 - [Transfers: an avatar is in exactly one cell](transfers.md)
 - [The real transport in the simulator](transport-in-the-simulator.md)
