@@ -724,3 +724,19 @@ These keep their seeds and limits, and are expected to fail. Each is a step back
 - Swarm seed 2000684: a lone voter's disk is set back half a second after it admitted a recruit, who has only the last certificate. Bug 278's scenario runs with other victims meanwhile.
   The older certificates wait for the copies, since sent at once they cost two returning friends most of a second on a thin line. Holding them for 8 s froze 2 of the group's random histories, and was dropped.
   The mend is to let a recruit ask for them, and to give it no vote in a pair before it has them.
+
+### What a second reader found looser than at `aef3d4e`
+
+None of these has been restored yet.
+
+| test | how | to restore it |
+| --- | --- | --- |
+| `forgeries::assert_nothing_is_lost` | It restarts the founder on a `Forked` alarm. | Delete that `if`. |
+| `invitations::the_worlds_secret_…` | Leavers are forgotten in 180 s, not 30. | Assert the 18 contacts at once. |
+| `small_worlds::longest_failover` | It times from the first ping, so a pause that delays the ping goes unseen. | Time from the crash. |
+| `expulsions::one_who_came_while_…` | All know within 60 s, not by the first save. | Assert it at the save. |
+| `custodians::a_log_that_only_its_own_…` | It is vacuous, since `stored::wards` lists only thaws that have begun. | List the others too. |
+| `left_behind` | Orphans leave the disk in 25 s, not 5. | Wait 5 s. |
+| `forks::one_from_before_the_epoch_history_…` | It demands that the member is replaced, not that it catches up. | Keep a twin that is expected to fail. |
+| the swarm's `leap` | Its only test went with the eras. | Give it another. |
+| all seeded worlds | They start `settled`, under the same limits. | Set `placement = "blind"` in the older gate runs. |

@@ -66,3 +66,17 @@ The peer uses fourth powers, whose root is the same on every platform.
 
 **A wrong guess: a new coordinator can learn its players afresh.** For five seconds it knew none, and handed the cell back to the middle of the voters. A quarter of lone players' groups had not arrived after a minute.
 It now takes those whom it finds for regulars, and in its first minute asks up to 30 ms more of a handover.
+
+## All of it together
+
+Alternately with `b260fecd`, which has the new lab and the old peer, on seeds 810401 to 810403, by the [manual's method](../docs/PERFORMANCE.md#acting-crossing-joining-and-failing-over). The new peer is `67d2eb34`.
+Its groups start settled, and the old peer's where its own rule puts them.
+
+| `seen_ms` p50 / p99 | before | after |
+| --- | --- | --- |
+| `worldwide`, 4,000 | 293 / 578, 291 / 586, 289 / 554 | 131 / 287, 129 / 277, 130 / 285 |
+| `affinity = 0`, 1,000 | 287 / 542, 292 / 548, 303 / 538 | 137 / 309, 138 / 310, 135 / 319 |
+| `households`, 1,000 | 164 / 261, 164 / 262, 163 / 258 | 104 / 163, 103 / 163, 103 / 164 |
+| `evening`, 1,000 | 128 / 173, 128 / 176, 128 / 175 | 79 / 121, 78 / 123, 79 / 118 |
+
+No run broke a promise or froze a cell. In `worldwide` the price is 113 packets a second for 74, and twice the copying for each lost byte.
