@@ -78,5 +78,7 @@ Its groups start settled, and the old peer's where its own rule puts them.
 | `affinity = 0`, 1,000 | 287 / 542, 292 / 548, 303 / 538 | 137 / 309, 138 / 310, 135 / 319 |
 | `households`, 1,000 | 164 / 261, 164 / 262, 163 / 258 | 104 / 163, 103 / 163, 103 / 164 |
 | `evening`, 1,000 | 128 / 173, 128 / 176, 128 / 175 | 79 / 121, 78 / 123, 79 / 118 |
+| `evening`, live at 400: `aef3d4e` and `151d47a5` | 135 / 192, 133 / 190, 137 / 189 | 83 / 127, 85 / 127, 82 / 131 |
 
 No run broke a promise or froze a cell. In `worldwide` the price is 113 packets a second for 74, and twice the copying for each lost byte.
+Live, the median peer takes 1.5% of a core for 1.0%. The second live pair ran on a contended machine.
