@@ -30,7 +30,8 @@ async fn a_new_item_is_crafted_without_a_restart_cannot_be_taken_back_and_outliv
     assert_fails(world.cli(0, &["patch", &before]).await, 1, "glider is gone from the items");
     assert!(world.cli(2, &["releases"]).await.out.contains("(100%)"));
 
-    assert_eq!(world.cli(0, &["backup", &backup]).await.code, 0);
+    let backed_up = world.cli(0, &["backup", &backup]).await;
+    assert_eq!(backed_up.code, 0, "{backed_up:?}");
     let heir = world.add(&["new", "--local", "--from", &backup]).await;
     assert!(world.cli(heir, &["tables"]).await.out.contains("glider"));
 }
