@@ -69,9 +69,11 @@ pub struct Uplink {
     drained_at: Time,
     /// With when it began, or was last judged.
     silence: (Silence, Time),
-    /// How long packets have lately had to wait behind our own, in the router or for the scheduler, and behind others'.
+    /// How long packets have lately had to wait in the router, behind our own and behind others'.
     pub own_delay: Peak,
     pub foreign_delay: Peak,
+    /// And events for the scheduler. That speaks against more duties, but delays no ping once it has drained.
+    pub backlog: Peak,
 }
 
 /// The worst of recent delays.
@@ -140,6 +142,7 @@ impl Uplink {
             silence: (Silence::Harmless, now),
             own_delay: Peak::default(),
             foreign_delay: Peak::default(),
+            backlog: Peak::default(),
         }
     }
 
@@ -184,6 +187,7 @@ impl Uplink {
         self.queue == Queue::Foreign
     }
 
+    /// In the router.
     pub fn delay(&self, now: Time) -> Duration {
         self.own_delay.get(now).max(self.foreign_delay.get(now))
     }

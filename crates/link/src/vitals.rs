@@ -100,7 +100,7 @@ impl Links {
         let wait = self.transport.scheduler.wait(now, Class::Event);
         self.line.waiting_since = self.line.waiting_since.or(Some(now)).filter(|_| !wait.is_zero());
         if self.line.waiting_since.take_if(|since| now - *since >= STANDING).is_some() {
-            self.uplink.own_delay.note(now, wait);
+            self.uplink.backlog.note(now, wait);
             self.review_uplink(now);
         }
         if self.uplink.judge_silence(now, self.transport.stray_at, &self.transport.meter) {
@@ -148,7 +148,8 @@ impl Links {
     pub(crate) fn review_uplink(&mut self, now: Time) {
         self.transport.scheduler.pace = self.uplink.pace(now);
         let Self { line, uplink, .. } = self;
-        let (own_ms, foreign_ms) = (millis(uplink.own_delay.get(now)), millis(uplink.foreign_delay.get(now)));
+        let own_ms = millis(uplink.own_delay.get(now).max(uplink.backlog.get(now)));
+        let foreign_ms = millis(uplink.foreign_delay.get(now));
         let delay_ms = own_ms.max(foreign_ms).saturating_add(((line.loss - 2.0 * LOSSY) * RETRY_MS) as u16);
         let load_ms = own_ms.saturating_sub(foreign_ms);
         let uplink_kbit = uplink.known_kbit();

@@ -1,7 +1,7 @@
 use driftmoor_link::{Class, Condition, Health, Output};
 use wire::{Blob, Contact, Time};
 
-use crate::net::{Net, ms, quantile};
+use crate::net::{Net, ms, quantile, stand_in};
 
 #[test]
 fn all_partners_learn_of_a_silent_death_in_about_a_second() {
@@ -23,6 +23,20 @@ fn a_peer_that_speaks_to_everybody_and_then_dies_is_noticed_no_later() {
     net.kill(0);
     net.run(ms(2000));
     assert_eq!(net.reports(Health::Down), 28);
+}
+
+#[test]
+fn a_backlog_that_has_drained_holds_up_no_verdict() {
+    let mut net = Net::settled(9, 1);
+    let two_seconds = net.nodes[1].kbit as usize * 250;
+    (0..20).for_each(|n| net.send(1, 2 + n % 7, Class::Event, "a burst", stand_in(two_seconds / 20)));
+    net.run(ms(3000));
+    assert!(net.nodes[1].links.own_vitals().is_overrun(), "the burst made no backlog");
+    net.kill(0);
+    net.run(ms(5000));
+    let (first, own) =
+        ((2..9).filter_map(|n| net.reported(n, 0, Health::Down)).min(), net.reported(1, 0, Health::Down));
+    assert!(own.is_some_and(|own| own - first.unwrap() < ms(300)), "at {own:?}, and another at {first:?}");
 }
 
 #[test]
