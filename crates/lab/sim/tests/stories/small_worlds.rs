@@ -276,49 +276,58 @@ fn an_island_that_was_born_just_before_a_crash_ages_while_its_host_is_away() {
     assert!(passed >= 950, "only {passed} tenths of a second have passed");
 }
 
-/// Over each of four voters as the victim, after two others have been paused so many times each.
-fn longest_failover(pauses: usize) -> Duration {
-    let failover = |victim| {
+/// How long a crashed voter keeps its votes: from the crash, and from the first ping that it misses.
+fn failover(sim: &mut Sim, victim: PeerNo) -> [Duration; 2] {
+    sim.crash(victim, DiskFate::Kept);
+    let (crashed, first_probe) = (sim.now(), Arc::new(OnceLock::new()));
+    let noting = first_probe.clone();
+    sim.intercept(move |now, _, to, packet| {
+        if to == victim && peer::hostile::is_ping(packet) {
+            noting.get_or_init(|| now);
+        }
+        Verdict::Pass
+    });
+    sim.within(10, "it has lost its votes", |sim| {
+        sim.judge();
+        born(sim).iter().all(|&cell| !sim.voters(cell).contains(&victim))
+    });
+    [crashed, *first_probe.get().unwrap()].map(|since| sim.now() - since)
+}
+
+/// The longest over each of four voters as the victim, after two others have had so many `turns` each at being paused.
+/// Among so few the first ping can take seconds, so the crash comes at several moments.
+fn longest_failover(turns: usize, pauses: bool) -> [Duration; 2] {
+    let mut longest = [Duration::ZERO; 2];
+    for (victim, delay) in (0..4).flat_map(|victim| (0..4).map(move |delay| (PeerNo(victim), secs(delay) / 2))) {
         let mut sim = world_of(4);
         let paused = &sim.all_but(&[victim])[..2];
-        for &voter in paused.iter().cycle().take(2 * pauses) {
-            sim.pause(voter);
+        for &voter in paused.iter().cycle().take(2 * turns) {
+            pauses.then(|| sim.pause(voter));
             sim.run_for(secs(2));
-            sim.resume(voter);
+            pauses.then(|| sim.resume(voter));
             sim.run_for(secs(1));
         }
-        sim.crash(victim, DiskFate::Kept);
-        // Among so few, the wait for the first probe is up to three seconds, by pure luck.
-        let first_probe = Arc::new(OnceLock::new());
-        let noting = first_probe.clone();
-        sim.intercept(move |now, _, to, packet| {
-            if to == victim && peer::hostile::is_ping(packet) {
-                noting.get_or_init(|| now);
-            }
-            Verdict::Pass
-        });
-        let is_shed = |sim: &mut Sim| born(sim).iter().all(|&cell| !sim.voters(cell).contains(&victim));
-        sim.within(10, "it has lost its votes", is_shed);
-        sim.now() - *first_probe.get().unwrap()
-    };
-    (0..4).map(PeerNo).map(failover).max().unwrap()
-}
-
-#[test]
-#[should_panic(expected = "and without pauses")]
-fn one_pause_of_the_voters_does_not_hold_up_the_next_failover() {
-    let (usual, after_pauses) = (longest_failover(0), longest_failover(1));
-    assert!(after_pauses < usual + secs(3) / 4, "it took {after_pauses:?}, and without pauses {usual:?}");
-}
-
-#[test]
-#[should_panic(expected = "and without pauses")]
-fn nor_do_several_that_are_seconds_apart() {
-    let usual = longest_failover(0);
-    for pauses in [2, 3] {
-        let after_pauses = longest_failover(pauses);
-        assert!(after_pauses < usual + secs(3) / 4, "it took {after_pauses:?}, and without pauses {usual:?}");
+        sim.run_for(delay);
+        let took = failover(&mut sim, victim);
+        longest = [0, 1].map(|it| longest[it].max(took[it]));
     }
+    longest
+}
+
+fn assert_pauses_hold_up_nothing(turns: usize) {
+    let (usual, after_pauses) = (longest_failover(turns, false), longest_failover(turns, true));
+    let is_as_quick = [0, 1].iter().all(|&it| after_pauses[it] < usual[it] + secs(3) / 4);
+    assert!(is_as_quick, "it took {after_pauses:?}, and without pauses {usual:?}");
+}
+
+#[test]
+fn one_pause_of_the_voters_does_not_hold_up_the_next_failover() {
+    assert_pauses_hold_up_nothing(1);
+}
+
+#[test]
+fn nor_do_several_that_are_seconds_apart() {
+    [2, 3].into_iter().for_each(assert_pauses_hold_up_nothing);
 }
 
 /// Whether every first try to reach an island that nobody has entered is saved.
