@@ -85,7 +85,7 @@ impl Report {
         copy("run.", "machine_busy");
         match case {
             Case::Seen if self.has_events => copy("final_", "seen_ms.count seen_ms.p50 seen_ms.p99"),
-            Case::Seen => {
+            Case::Seen | Case::Alone | Case::Continents => {
                 copy("", "seen_ms.count seen_ms.p50 seen_ms.p99 ack_ms.p50 ack_ms.p99 elections uplink_share.max")
             }
             Case::Failover => copy("", "failover_ms.count failover_ms.p50 failover_ms.max"),

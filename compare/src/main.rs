@@ -20,16 +20,19 @@ use results::{Results, System};
 use stage::scenario::Span;
 use stage::{Overrides, Population, Scenario};
 
-/// Compares Driftmoor with etcd on the same emulated home links. It takes about 25 minutes, and wants a quiet machine
+/// Compares Driftmoor with etcd on the same emulated home links. It takes about 35 minutes, and wants a quiet machine
 #[derive(Parser)]
 struct Options {
     /// Gets comparison.json, comparison.md, and a folder of logs for each run
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// How often each system runs each case. A round's number is its seed
+    /// How often each system runs each case. Each round has the next seed
     #[arg(long, default_value_t = 3)]
     rounds: u64,
-    #[arg(long, value_delimiter = ',', default_value = "seen,failover,idle")]
+    /// The first round's
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, value_delimiter = ',', default_value = "seen,alone,continents,failover,idle")]
     cases: Vec<Case>,
     /// The numbers of players for which `seen_ms` is compared
     #[arg(long, value_delimiter = ',', default_value = "20,175,900", value_parser = clap::value_parser!(u32).range(9..10_000))]
@@ -48,6 +51,8 @@ struct Options {
 #[derive(Clone, Copy, ValueEnum)]
 enum Case {
     Seen,
+    Alone,
+    Continents,
     Failover,
     Idle,
 }
@@ -62,15 +67,15 @@ fn compare(options: &Options) -> Result<()> {
     fs::create_dir_all(&options.out).with_context(|| format!("cannot make {}", options.out.display()))?;
     let calibration = etcd::calibrate(&options.out)?;
     let mut results = Results::new(&options.out, version, calibration);
-    for seed in 1..=options.rounds {
+    for seed in options.seed..options.seed + options.rounds {
         for &case in &options.cases {
             let sizes = match case {
                 Case::Seen => options.players.iter().copied().map(Some).collect(),
-                Case::Failover | Case::Idle => vec![None],
+                _ => vec![None],
             };
             for peers in sizes {
                 let overrides = Overrides { peers, seed: Some(seed), duration: options.duration, cell_kb: None };
-                if let Err(error) = run_both(case, &Scenario::parse(case.scenario(), overrides)?, &lab, &mut results) {
+                if let Err(error) = run_both(case, &case.stage(overrides)?, &lab, &mut results) {
                     results.fail(format!("{error:#}"))?;
                 }
             }
@@ -90,11 +95,11 @@ fn run_both(case: Case, scenario: &Scenario, lab: &Lab, results: &mut Results) -
     let report = lab.play(&played, &folder)?;
     results.add(&name, seed, System::Driftmoor, report.figures(case))?;
 
-    let recruit = report.coordinator.filter(|_| matches!(case, Case::Seen));
+    let recruit = report.coordinator.filter(|_| case.times_actions());
     let layout = Layout::new(&Population::new(scenario), etcd::members(&Population::new(&played), recruit));
     let run = |task| etcd::run(scenario, &layout, task, &folder);
     let figures = match case {
-        Case::Seen => run(Task::Seen(Watchers::All))?,
+        Case::Seen | Case::Alone | Case::Continents => run(Task::Seen(Watchers::All))?,
         Case::Failover => etcd::failovers(report.failovers(), || run(Task::Failover))?,
         Case::Idle => run(Task::Idle)?,
     };
@@ -109,14 +114,33 @@ impl Case {
     fn scenario(self) -> &'static str {
         match self {
             Self::Seen => include_str!("../scenarios/seen.toml"),
+            Self::Alone => include_str!("../scenarios/alone.toml"),
+            Self::Continents => include_str!("../scenarios/continents.toml"),
             Self::Failover => include_str!("../scenarios/failover.toml"),
             Self::Idle => include_str!("../scenarios/idle.toml"),
         }
     }
 
+    /// Where the lone player would start as a voter, it takes the next seed that no other round can have.
+    fn stage(self, overrides: Overrides) -> Result<Scenario> {
+        let scenario = Scenario::parse(self.scenario(), overrides)?;
+        let population = Population::new(&scenario);
+        let votes = |player| etcd::members(&population, None).contains(&player);
+        if matches!(self, Self::Alone) && etcd::players(&population).any(votes) {
+            return self.stage(Overrides { seed: Some(scenario.seed + (1 << 16)), ..overrides });
+        }
+        Ok(scenario)
+    }
+
+    fn times_actions(self) -> bool {
+        matches!(self, Self::Seen | Self::Alone | Self::Continents)
+    }
+
     fn name(self, players: u32) -> String {
         match self {
             Self::Seen => format!("{players} players"),
+            Self::Alone => "one player".into(),
+            Self::Continents => "three continents".into(),
             Self::Failover => "failover".into(),
             Self::Idle => "idle".into(),
         }

@@ -43,6 +43,11 @@ pub fn members(population: &Population, recruit: Option<PeerNo>) -> Vec<PeerNo> 
     members
 }
 
+/// An always-on home has none.
+pub fn players(population: &Population) -> impl Iterator<Item = PeerNo> {
+    population.first().filter(|home| !population.is_always_on(*home))
+}
+
 impl Layout {
     /// The leader is the best placed of the members whose uplinks can bear the log, or else of the strongest.
     pub fn new(population: &Population, mut members: Vec<PeerNo>) -> Self {
@@ -89,10 +94,13 @@ impl Homes<'_> {
         self.0.traits(home).uplink_mbit * 1e6 / 8.0
     }
 
+    fn players(&self) -> f64 {
+        players(self.0).count() as f64
+    }
+
     /// What this home can afford to send for each action of any player's.
     fn bytes_a_put(&self, home: PeerNo) -> f64 {
-        let scenario = self.0.scenario();
-        PLANNED_SHARE * self.uplink_bytes(home) / (f64::from(scenario.peers.online) * scenario.players.actions_per_s)
+        PLANNED_SHARE * self.uplink_bytes(home) / (self.players() * self.0.scenario().players.actions_per_s)
     }
 
     /// On average: to the leader, to a majority's disks, and out again. A leader does nothing else while it syncs.
@@ -100,8 +108,8 @@ impl Homes<'_> {
         let saved = |member: &PeerNo| 2.0 * self.trip_ms(leader, *member) + self.fsync_ms(*member);
         let mut saved: Vec<_> = members.iter().map(saved).collect();
         saved.sort_by(f64::total_cmp);
-        let trips: f64 = self.0.first().map(|player| self.trip_ms(player, leader)).sum();
-        2.0 * trips / f64::from(self.0.scenario().peers.online) + saved[members.len() / 2] + self.fsync_ms(leader)
+        let trips: f64 = players(self.0).map(|player| self.trip_ms(player, leader)).sum();
+        2.0 * trips / self.players() + saved[members.len() / 2] + self.fsync_ms(leader)
     }
 
     /// Each player watches the member by way of which events reach it soonest, of those that have room. When none
@@ -111,7 +119,7 @@ impl Homes<'_> {
         let room_at = |(index, home): (usize, &PeerNo)| ((self.bytes_a_put(*home) - own(index)) / WATCHER_BYTES) as u32;
         let room: Vec<u32> = members.iter().enumerate().map(room_at).collect();
         let mut seated = vec![0; members.len()];
-        let watches = self.0.first().map(|player| {
+        let watches = players(self.0).map(|player| {
             let way_ms = |member| {
                 let syncing = if member == members[0] { 0.0 } else { self.fsync_ms(member) };
                 self.trip_ms(members[0], member) + syncing + self.trip_ms(member, player)
@@ -154,6 +162,17 @@ mod tests {
             let layout = layout(case, 20);
             assert_eq!(layout.members.len(), 9);
             assert!((50..150).contains(&layout.heartbeat_ms) && layout.election_ms >= 5 * layout.heartbeat_ms);
+        }
+    }
+
+    #[test]
+    fn the_lone_player_is_no_member_in_any_round_and_alone_watches() {
+        for seed in 1..=10 {
+            let scenario = Case::Alone.stage(Overrides { seed: Some(seed), ..Overrides::default() }).unwrap();
+            let population = Population::new(&scenario);
+            let layout = Layout::new(&population, members(&population, None));
+            assert_eq!(layout.watches, [layout.leader()]);
+            assert!(players(&population).all(|player| !layout.members.contains(&player)));
         }
     }
 

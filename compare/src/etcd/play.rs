@@ -19,7 +19,7 @@ use wire::Time;
 use super::cluster::Cluster;
 use super::grpc::{Answers, Client, WatchResponse};
 use super::net::Network;
-use super::{Layout, Task};
+use super::{Layout, Task, players};
 use crate::results::{Figures, median};
 
 /// With its key of two bytes, an event has the nine that Driftmoor's average (`journal/crowds.md`).
@@ -69,7 +69,7 @@ impl Run<'_> {
             Watchers::All => self.layout.watches.len(),
             Watchers::Few => self.layout.watches.len().min(self.layout.room),
         };
-        let writers = self.connect(self.population.first().map(|_| self.layout.leader())).await?;
+        let writers = self.connect(players(self.population).map(|_| self.layout.leader())).await?;
         let readers = self.connect(self.layout.watches[..watching].iter().copied()).await?;
         let streams = gather(readers.into_iter().map(|reader| async move { reader.watch().await })).await?;
 
@@ -111,7 +111,7 @@ impl Run<'_> {
     /// noticing that the leader is dead, as Driftmoor's peers must.
     async fn failover(&mut self) -> Result<Figures> {
         let (population, leader) = (self.population, self.layout.leader());
-        let writers = population.first().map(|player| self.layout.nearest_follower(population, player));
+        let writers = players(population).map(|player| self.layout.nearest_follower(population, player));
         let mut writers = self.connect(writers).await?;
         let actions = self.act(&writers, self.clock.now()..self.clock.now() + WARMUP + LONGEST_FAILOVER);
         let before = self.begin_timing(self.clock.now() + WARMUP).await;
@@ -165,14 +165,14 @@ impl Run<'_> {
             client.status().await?;
             Ok(client)
         };
-        gather(self.population.first().zip(members).map(connect)).await
+        gather(players(self.population).zip(members).map(connect)).await
     }
 
     /// Has every player act at random during this span, never waiting for an answer.
     fn act(&self, writers: &[Client], span: Range<Time>) -> Actions {
         let (actions, clock) = (Actions::default(), self.clock);
         let rate = self.population.scenario().players.actions_per_s;
-        for (player, writer) in self.population.first().zip(writers.iter().cloned()) {
+        for (player, writer) in players(self.population).zip(writers.iter().cloned()) {
             let (mut rng, mut due, actions) = (self.population.rng("puts", player), span.start, actions.clone());
             tokio::spawn(async move {
                 loop {
