@@ -63,9 +63,20 @@ The standby had also spent its budget of bandwidth probes, on one every ten seco
 Those elections took two epochs. In a story that failed likewise, a repeat of the order told the successor of one more committed entry, which ended its campaign with every vote granted.
 Such news now ends a campaign only if the log has a change of the configuration. The first seed then had 0.28, and still two handovers that took two epochs, which we did not trace.
 
+## A backlog that had drained
+
+The outside check saw failovers of 4 to 5 s just after a voter's restart. A peer remembered its longest delay for ten seconds, and waited that much longer at every step of an inquiry.
+That is right for a queue in the router, which cannot be seen and comes back. But the same figure held the scheduler's backlog, which is known exactly, and which a partner's ping overtakes anyway.
+The two are now kept apart. After a burst of two seconds a peer had not convicted a dead partner within 5 s, and now does within 0.3 s of the others.
+We did not stage the check's own case again: twelve plain restarts on real processes, before the mend, were each followed by a failover of 0.4 to 0.9 s.
+
+**Wrong guess:** that pauses had come to slow a failover again, since two tests said 2.0 s against 1.2. They read the voters once a second, and their control crashed its victim in a world
+so young that pings were still frequent. Timed exactly from the first missed ping, it takes 1.3 s after pauses and 1.0 without.
+
 ## What is left
 
 - After an upload has begun it still takes 1.3 to 2.3 s to move a cell, and `shared-line` misses its 0.02. The order cannot leave before the router has overflowed. Only an election without it could be quicker, and that is a needless one.
-- An upload at a crowd's coordinator stalls a fifth to two thirds of all players.
+- An upload at a crowd's coordinator stalls a fifth to two thirds of all players. In six seeds with 120 players the successor was elected after 1.0 to 2.9 s, and the longest silence was 0.7 to 2.0 s.
+  Even an order given after 0.6 s took 1.2 s more to get through the router.
 - A crowd that forms on weak hosts waits up to 5 s to get in.
 - The cost in packets was not measured apart from other changes.
