@@ -58,7 +58,7 @@ def main(net, seed):
                 for order in map(json.loads, lines):
                     if order:
                         cuts, noise, hidden = set(map(tuple, order["cuts"])), order["noise"], set(order["hidden"])
-                        lags, overseas = order["lags"], set(order["overseas"])
+                        lags, overseas = order["lags"], set(order.get("overseas", ()))
                     print(json.dumps(sent), flush=True)
                 continue
             s, target = by_fd[fd]
