@@ -145,6 +145,8 @@ impl Peer {
                 let elsewhere = message.cell().filter(|_| hint.is_none());
                 let is_trusted = admission::is_trusted(&mut env.net, from);
                 env.net.overlay.receive_from(env.net.now, from, is_trusted, message, |_| hint);
+                // Its last words would put it back into the table.
+                env.net.is_leaving(from.id).then(|| env.net.overlay.lost(from.id));
                 self.host_names.tell(&mut env.net, &from);
                 elsewhere.inspect(|&cell| self.direct_newcomer(from, cell));
             }
