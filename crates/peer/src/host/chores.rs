@@ -37,7 +37,6 @@ impl Host {
             self.look_for_kin(env, self.toured);
             self.review_birth(env, self.toured);
             self.mend_from_sleeping(env, self.toured);
-            self.retire_sleeping(env, self.toured);
         }
         for _ in 0..if self.suspect_disk { SCRUB.1 } else { SCRUB.0 } {
             self.scrub(env);

@@ -42,8 +42,7 @@ impl Returned {
         let invite = sim.invite(inviter);
         sim.restart_with(AWAY, invite);
         sim.within(400, "its orphans have stopped", |sim| !old.iter().any(|&it| runs(sim, it)));
-        // One that gave way to a new seat goes when the tour comes by.
-        sim.run_for(secs(25));
+        sim.run_for(secs(5));
         assert!(old.len() > 16, "the scene is not set");
         Self { sim, others, old }
     }

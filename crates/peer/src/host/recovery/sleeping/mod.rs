@@ -258,5 +258,8 @@ impl Host {
     pub(in crate::host) fn tend_sleeping(&mut self, env: &mut Env) {
         self.call_rolls(&mut env.net);
         self.seek_successors(env);
+        for cell in Vec::from_iter(self.sleeping.keys().copied().filter(|it| self.replicas.contains_key(it))) {
+            self.retire_beside_replica(env, cell);
+        }
     }
 }

@@ -151,8 +151,8 @@ impl Host {
         }
     }
 
-    /// The tour has come to a cell's replica, which may be the later log itself.
-    pub(in crate::host) fn retire_sleeping(&mut self, env: &mut Env, cell: CellId) {
+    /// The cell's replica may be the later log itself.
+    pub(super) fn retire_beside_replica(&mut self, env: &mut Env, cell: CellId) {
         let Some((logs, replica)) = self.sleeping.get_mut(&cell).zip(self.replicas.get(&cell)) else { return };
         let (later, config) = (&replica.group, replica.group.config());
         if later.coordinator().is_none() || !env.chunks.has_all(&replica.chunks()) {
