@@ -23,6 +23,17 @@ An invite with a limit lists every key, or one that applied twice would count tw
 In `benches/one_link.rs`, 50,000 simulated peers came by one short invite to a world of 100, at 20 a second, and left once admitted. All were, and the founder could then invite again.
 Admission took 400 ms at the median and 550 at p99, in steps of 50, for the first 5,000 as for the last.
 
+## Company for the first strangers
+
+A stranger asks the near peers that its lookups have met, about seven. The first strangers met almost only the 40 listed guests, who all stand on the maker's island, so they started alone.
+In `public_links::strangers_start_in_small_company_…`, 30 strangers took 15 to 24 islands over eight seeds, and in three of those most were alone.
+
+Now the peer that lets a stranger in names the four before it, until it has let in 40. By then strangers are half of any sample, and a large launch pays nothing. They take 6 to 8 islands over nine seeds.
+One who finds no company waits up to 220 ms for those four.
+
+A peer that has only just been dialled has no round trip in its link yet. Taking that for far gained little: 14 to 22 islands. Timing its answer put a stranger on the wrong continent in two seeds of eight.
+The session's own estimate does neither.
+
 ## A trap
 
 The first plan changed how `Use` is applied. But a wave that meets the old wall leaves entries that were refused as they were applied. One replica would have them behind its checkpoint,

@@ -217,6 +217,11 @@ impl Links {
         link.timing.mean().max(link.timing.floor().map(|floor| floor + Duration::from_millis(queues_ms)))
     }
 
+    /// The same, or else what the session has measured, which a peer that has only just answered has already.
+    pub fn rough_rtt(&self, peer: PeerId) -> Option<Duration> {
+        self.rtt(peer).or_else(|| self.transport.rtt(peer))
+    }
+
     /// How much longer than usual its answers may take, because it or this peer is short of processor time.
     pub fn lateness(&self, now: Time, peer: PeerId) -> Duration {
         self.table.find(peer).map_or(Duration::ZERO, |slot| self.allowance(now, slot))

@@ -221,6 +221,10 @@ impl Transport {
         self.peers.contains_key(&peer)
     }
 
+    pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
+        self.peers.get(&peer)?.iter().map(|id| &self.sessions[id]).rfind(|it| it.is_open()).map(|it| it.quic.rtt())
+    }
+
     /// How many peers are behind a path that drops long datagrams.
     pub fn narrow_paths(&self) -> usize {
         self.peers.values().filter(|all| all.iter().any(|id| self.sessions[id].mtu.is_surely_narrow())).count()

@@ -108,9 +108,12 @@ impl Coordinator {
     }
 
     pub(super) fn answer_application(&self, desk: &mut Desk, applicant: Contact, maker: PeerId, code: CodeId) {
-        if let Some(verdict) =
-            verdict(desk, applicant.id, maker, code).or_else(|| public_link(desk, maker, code).map(Ok))
-        {
+        let verdict = verdict(desk, applicant.id, maker, code).or_else(|| {
+            let mut admittance = public_link(desk, maker, code)?;
+            admittance.introduced = desk.env.net.lineages.introductions.welcome(applicant);
+            Some(Ok(admittance))
+        });
+        if let Some(verdict) = verdict {
             desk.env.net.answer(&applicant, self.cell, Answer::Admission(verdict));
         }
     }
@@ -118,9 +121,14 @@ impl Coordinator {
 
 fn public_link(desk: &Desk, maker: PeerId, code: CodeId) -> Option<Box<Admittance>> {
     let (chain, invite) = desk.state.invites.find(maker, code)?;
-    invite
-        .is_public()
-        .then(|| Box::new(Admittance { maker: chain.clone(), stub: invite.stub.clone(), is_stranger: true }))
+    invite.is_public().then(|| {
+        Box::new(Admittance {
+            maker: chain.clone(),
+            stub: invite.stub.clone(),
+            is_stranger: true,
+            introduced: Vec::new(),
+        })
+    })
 }
 
 /// `None` if the invite would admit this key, and has yet to.
@@ -135,7 +143,12 @@ fn verdict(desk: &Desk, applicant: PeerId, maker: PeerId, code: CodeId) -> Optio
         return Some(if is_expelled {
             Err(Rejection::Expelled)
         } else {
-            Ok(Box::new(Admittance { maker: lineage.chain(), stub: invite.stub.clone(), is_stranger: false }))
+            Ok(Box::new(Admittance {
+                maker: lineage.chain(),
+                stub: invite.stub.clone(),
+                is_stranger: false,
+                introduced: Vec::new(),
+            }))
         });
     }
     let is_closed = above.is_some() || expulsions.closes(branch);

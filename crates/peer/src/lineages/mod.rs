@@ -8,6 +8,7 @@ pub(crate) mod bans;
 mod expulsions;
 #[cfg(test)]
 mod family;
+mod introductions;
 mod tree;
 
 use std::time::Duration;
@@ -18,6 +19,7 @@ pub(crate) use self::bans::Bans;
 #[cfg(test)]
 pub(crate) use self::expulsions::StoredExpulsions;
 pub(crate) use self::expulsions::{Expulsions, Scope};
+pub(crate) use self::introductions::{INTRODUCED, Introductions};
 
 /// As many as a peer can have links.
 const MAX_ACQUAINTANCES: usize = 8192;
@@ -33,6 +35,7 @@ pub(crate) struct Lineages {
     pub own: Option<Lineage>,
     pub expulsions: Expulsions,
     pub bans: Bans,
+    pub introductions: Introductions,
     others: Map<PeerId, Acquaintance>,
 }
 

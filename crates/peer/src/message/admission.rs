@@ -1,7 +1,7 @@
 //! Invites, lineages and expulsions.
 
 use serde::{Deserialize, Serialize};
-use wire::{Chain, CodeId, Hash, PeerId, Permit, Signature, Stub};
+use wire::{Chain, CodeId, Contact, Hash, PeerId, Permit, Signature, Stub};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Application {
@@ -23,6 +23,8 @@ pub(crate) struct Admittance {
     pub stub: Stub,
     /// The invite is a public link, which does not list this guest.
     pub is_stranger: bool,
+    /// Strangers who came just before it, and may want company.
+    pub introduced: Vec<Contact>,
 }
 
 /// An applicant's place in a cell's queue, which the applicant keeps so that the cell need not.

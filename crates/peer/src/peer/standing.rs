@@ -102,7 +102,7 @@ impl Peer {
         let (net, Some(applicant)) = (&mut self.env.net, self.applicant.as_mut().filter(|it| it.cell == cell)) else {
             return;
         };
-        let Admittance { maker, stub, is_stranger } = match verdict {
+        let Admittance { maker, stub, is_stranger, introduced } = match verdict {
             Ok(granted) => *granted,
             Err(why) => {
                 applicant.on_rejected(net.now, why);
@@ -117,7 +117,7 @@ impl Peer {
         self.applicant = None;
         self.adopt(lineage);
         if is_stranger {
-            self.player.start_among_strangers(&mut self.env);
+            self.player.start_among_strangers(&mut self.env, &introduced);
         }
     }
 

@@ -10,6 +10,7 @@ use wire::{CellId, Contact, Invite, PeerId, Time};
 
 use crate::cell::{Start, tree};
 use crate::env::Env;
+use crate::lineages::INTRODUCED;
 use crate::message::{CellRequest, Greeting, Hint, Message, RouteTalk};
 
 /// How long a newcomer waits to hear where others are now.
@@ -36,7 +37,8 @@ pub(super) struct Beginning {
 
 enum Stage {
     AskingTheInviter(PeerId, Time),
-    AskingStrangers(Vec<PeerId>, Time),
+    /// With how long each is waited for.
+    AskingStrangers(Vec<(PeerId, Time)>, Time),
     /// A stranger's word is not enough: an avatar that set out for a frozen cell would wait for it.
     Checking(CellId, PeerId, Time),
     Chosen,
@@ -81,15 +83,22 @@ impl Beginning {
     }
 
     /// It has come by a public link, whose maker is nothing to it. The peers that its lookups have met are a sample of all.
-    pub fn among_strangers(&mut self, env: &mut Env) {
+    pub fn among_strangers(&mut self, env: &mut Env, introduced: &[Contact]) {
         let net = &mut env.net;
         let timed = net.lineages.known().filter_map(|it| Some((net.links.rtt(it.peer())?, it.peer())));
         let mut near = Vec::from_iter(timed.filter(|&(rtt, peer)| rtt <= NEAR && net.lineages.is_admitted(peer)));
         near.sort_unstable();
-        let asked = Vec::from_iter(near.into_iter().filter_map(|(_, peer)| net.links.contact(peer)).take(ASKED));
-        asked.iter().for_each(|it| net.send(it, Message::Route(self.home, RouteTalk::WhereAreYou { sought: None })));
+        let met = near.into_iter().filter_map(|(_, peer)| net.links.contact(peer)).take(ASKED);
+        let unmet = introduced.iter().take(INTRODUCED).filter(|it| net.links.rtt(it.id).is_none());
+        // One who is near needs no longer for a handshake and an answer.
+        let unmet = unmet.map(|&it| (it, 2 * NEAR));
+        let asked = Vec::from_iter(met.map(|it| (it, PATIENCE)).chain(unmet));
+        for (peer, _) in &asked {
+            net.send(peer, Message::Route(self.home, RouteTalk::WhereAreYou { sought: None }));
+        }
         (self.start.cell, self.start.beside) = (self.home, None);
-        self.stage = Stage::AskingStrangers(asked.iter().map(|it| it.id).collect(), net.now + PATIENCE);
+        let awaited = asked.into_iter().map(|(peer, patience)| (peer.id, net.now + patience));
+        self.stage = Stage::AskingStrangers(awaited.collect(), net.now + PATIENCE);
     }
 
     pub fn on_greeting(&mut self, env: &mut Env, from: Contact, cell: CellId, greeting: Greeting) {
@@ -98,9 +107,10 @@ impl Beginning {
             Stage::AskingTheInviter(inviter, _) if *inviter == from.id => {
                 (self.start.cell, self.stage) = (cell, Stage::Chosen)
             }
-            Stage::AskingStrangers(asked, until) if asked.contains(&from.id) => {
-                asked.retain(|it| *it != from.id);
-                if (1..COMPANY).contains(&players) && hint.coordinator.is_some() {
+            Stage::AskingStrangers(asked, until) if asked.iter().any(|(it, _)| *it == from.id) => {
+                asked.retain(|(it, _)| *it != from.id);
+                let is_near = env.net.links.rough_rtt(from.id).is_some_and(|rtt| rtt <= NEAR);
+                if is_near && (1..COMPANY).contains(&players) && hint.coordinator.is_some() {
                     self.stage = Stage::Checking(cell, from.id, *until);
                 }
             }
@@ -139,12 +149,12 @@ impl Beginning {
             Stage::Checking(cell, beside, _) if env.routes.vouched(now, cell).is_some_and(is_led) => {
                 (self.start.cell, self.start.beside) = (cell, Some(beside))
             }
-            Stage::AskingStrangers(ref asked, _) if asked.is_empty() => {}
-            Stage::AskingTheInviter(_, until) | Stage::AskingStrangers(_, until) | Stage::Checking(.., until)
-                if now < until =>
+            Stage::AskingStrangers(ref asked, _)
+                if let Some(until) = asked.iter().map(|&(_, until)| until).max().filter(|&it| now < it) =>
             {
                 return Some(until);
             }
+            Stage::AskingTheInviter(_, until) | Stage::Checking(.., until) if now < until => return Some(until),
             _ => {}
         }
         self.stage = Stage::Chosen;

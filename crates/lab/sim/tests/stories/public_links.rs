@@ -89,8 +89,7 @@ fn strangers_start_in_small_company_from_their_own_continent_and_a_friend_beside
         let stranger = admit(&mut sim, &link);
         islands.entry(sim.cell_of(stranger)).or_default().push(stranger);
     }
-    let alone = islands.values().filter(|company| company.len() == 1).count();
-    assert!(islands.len() >= 4 && alone < 15, "{islands:?}");
+    assert!((4..=15).contains(&islands.len()), "{islands:?}");
     for (island, company) in &islands {
         assert_eq!(*island, Some(home_of(sim.population().world(), sim.id(company[0]))));
         let region = |peer: &PeerNo| sim.population().traits(*peer).region;
