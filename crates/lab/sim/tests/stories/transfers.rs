@@ -7,7 +7,7 @@ use driftmoor_sim::{Sim, Verdict};
 use peer::Rare;
 use peer::backup::{Losses, Snapshot, Survey};
 use rules::Action;
-use stage::scenario::DiskFate;
+use stage::scenario::{DiskFate, Nat};
 use stage::{PeerNo, judging};
 use wire::{ActionId, CellId};
 
@@ -272,4 +272,39 @@ fn a_new_world_from_folders_that_have_not_noted_the_end_of_a_transfer_loses_noth
         let new = survey.refound(world.succeeded_by([2; 32]), |_| true);
         assert_eq!((new.avatars[&sim.id(traveller)], new.losses), (to, Losses::default()));
     }
+}
+
+/// Bug 293. Every cell keeps its majority, but voters behind symmetric routers reach each other only through an open peer.
+#[test]
+fn a_transfer_between_cells_whose_voters_cannot_meet_ends_once_one_open_peer_is_back() {
+    let is_open = |sim: &Sim, peer: PeerNo| sim.population().traits(peer).nat == Nat::Open;
+    let scene = |seed| {
+        let peers = "peers = { online = 16, nat = [[0.2, 'open'], [0.8, 'symmetric']] }";
+        let mut sim = Sim::story(&format!("seed = {seed}\n{peers}\nworld.cells_per_peer = 0.25\nworld.cell_kb = 10"));
+        let journey = sim.try_journey().filter(|it| !is_open(&sim, it.traveller))?;
+        let open = Vec::from_iter(sim.peers().filter(|&it| is_open(&sim, it)));
+        // The delivery must cross the network to be held up.
+        (open.len() < 5 && sim.coordinator(journey.from) != sim.coordinator(journey.to)).then_some((sim, journey, open))
+    };
+    // A world that is drawn with no open peer at all never starts, and the second is one.
+    let (mut sim, journey, open) = (3..20).find_map(scene).expect("the scene is not set");
+    let world = *sim.population().world();
+    let is_under_way = |sim: &Sim| {
+        let audits = sim.peers().filter_map(|peer| judging::logged_audit(&world, &sim.shelf(peer, journey.from)));
+        audits.max_by_key(|(index, _)| *index).is_some_and(|(_, audit)| !audit.outbound.is_empty())
+    };
+    sim.intercept(
+        |_, _, _, it| if peer::hostile::delivers_an_avatar(&it.head) { Verdict::Drop } else { Verdict::Pass },
+    );
+    sim.saves(journey.traveller, journey.crossing.clone());
+    open.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.run_for(secs(60));
+    assert!(is_under_way(&sim) && sim.cells_that_lack_an_open_peer().contains(&journey.to), "the scene is not set");
+
+    sim.restart(open[0]);
+    sim.within(70, "the transfer ends", |sim| !is_under_way(sim));
+    sim.gets_through(15, journey.traveller);
+    assert_eq!(sim.whereabouts(&journey), journey.to);
+    sim.assert_promises_kept();
 }
