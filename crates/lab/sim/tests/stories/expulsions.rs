@@ -229,10 +229,13 @@ fn one_who_came_while_the_signer_was_cut_off_waits_for_the_makers_home_helps_it_
     absent[..needed].iter().for_each(|&peer| sim.restart(peer));
     sim.within(60, "it is let in again", |sim| sim.admission(fellow) == api::Admission::Admitted);
     absent[needed..].iter().for_each(|&peer| sim.restart(peer));
+    // The fellow's save needs none of these, and can be over before they have shaken hands with anybody.
+    let (late, running): (Vec<PeerNo>, Vec<_>) = friends.iter().partition(|it| absent[needed..].contains(it));
     let since = sim.now();
     sim.gets_through(60, fellow);
-    let left = secs(60).saturating_sub(sim.now() - since);
-    assert!(sim.run_until(left, |sim| friends.iter().all(|&peer| knows(sim, peer, &expelled))));
+    assert!(running.iter().all(|&peer| knows(&sim, peer, &expelled)));
+    let left = secs(1).saturating_sub(sim.now() - since);
+    assert!(sim.run_until(left, |sim| late.iter().all(|&peer| knows(sim, peer, &expelled))));
     sim.assert_promises_kept();
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use api::{Admission, Trouble};
+use api::Admission;
 use driftmoor_sim::{Sim, Verdict};
 use peer::hostile::{self, Forgery, Lie};
 use stage::scenario::DiskFate;
@@ -90,14 +90,10 @@ pub fn displace(sim: &mut Sim, liar: PeerNo, victim: PeerNo, cell: CellId, to: M
     })
 }
 
-/// The liars leave. No owner is asked for anything, but a player who has been in a false cell has to restart.
+/// The liars leave, and no owner is asked for anything.
 fn assert_nothing_is_lost(mut sim: Sim, liars: [PeerNo; 2], last_words: &str) {
     liars.into_iter().for_each(|liar| sim.crash(liar, DiskFate::Kept));
     sim.run_for(secs(40));
-    if sim.status(FOUNDER).alarms.iter().any(|it| it.trouble == Trouble::Forked) {
-        sim.crash(FOUNDER, DiskFate::Kept);
-        sim.restart(FOUNDER);
-    }
     sim.gets_through(60, FOUNDER);
     assert!(sim.look(FOUNDER).view.chat.iter().any(|it| it.text == last_words));
 }
@@ -289,6 +285,8 @@ fn a_fellow_that_a_stranger_has_misled_neither_dismisses_the_others_nor_overwrit
         sim.gets_through(10, FOUNDER);
         assert!(is_saved(sim.say(FOUNDER, "saved later")));
         sim.run_for(secs(1));
+        // Or it and the founder would rightly go on, and change the configuration.
+        sim.within(30, "it has lost its vote", |sim| replica(sim, FOUNDER, island).unwrap().1.voters.len() == 2);
         others.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
         let (own, shelf) = (seat(&sim, FOUNDER, island).unwrap(), sim.shelf(FOUNDER, island));
         let before = replica(&sim, FOUNDER, island);
