@@ -350,7 +350,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 251: [A stranger kept a cell from ever being born (open for two witnesses)](bug-251-false-adoption.md)
 - 252: [Fewer than 1,024 expulsions were kept (open beyond 4,500 inviters)](bug-252-fewer-expulsions-were-kept.md)
 - 253: [A caller whom a lonely peer had dialled gave it a false address](bug-253-dialled-caller-names-the-address.md)
-- 254: [A replica from before the annals raises a false alarm (open)](bug-254-false-alarm-beyond-the-annals.md)
+- 254: [A replica from before the annals raises a false alarm](bug-254-false-alarm-beyond-the-annals.md)
 - 255: [An expelled only guest's new key played while the maker's home was silent](bug-255-new-key-while-the-home-is-silent.md)
 - 256: [A player who met his own copy had every item twice](bug-256-copies-that-meet-double-their-items.md)
 - 257: [`expel` on a full disk did not say why it failed](bug-257-expel-on-a-full-disk.md)

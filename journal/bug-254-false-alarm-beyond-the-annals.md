@@ -1,4 +1,4 @@
-# 254. A replica from before the annals raises a false alarm (open)
+# 254. A replica from before the annals raises a false alarm
 
 **Found by** a reader of the documents. It came with the fix of bug 82.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The annals no longer reach its position, and what cannot be checked counts as another history.
 
-**Why it is open.** [Nothing that the group still has tells it from another history](unavoidable.md#a-replica-from-before-the-annals). To set it aside in silence would hide a true fork, with its saved actions, which is bug 82 again.
+**Why it stayed open.** [Nothing that the group still has tells it from another history](unavoidable.md#a-replica-from-before-the-annals). To set it aside in silence would hide a true fork, with its saved actions, which is bug 82 again.
 
-**Test.** `forks::so_does_one_from_before_the_annals` is expected to fail.
+**Fix.** Since logs are kept by seat, one that is too old to compare is neither overwritten nor called forked. Its group replaces the member, and the log sleeps.
+
+**Test.** `forks::one_from_before_the_epoch_history_keeps_its_log_raises_no_alarm_and_is_replaced`.

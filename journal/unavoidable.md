@@ -110,9 +110,9 @@ A replica returns whose last entry is older than all the elections that its grou
 - In one past, it was merely away, and should catch up.
 - In the other, it has a second history, with saved actions that are nowhere else. It must be kept, and its owner told.
 
-Any election may begin a second history, so the group would have to remember each, and an image must fit a message. A saved action comes first, so the replica is kept and raises `forked`.
+Any election may begin a second history, so the group would have to remember each, and an image must fit a message. A saved action comes first, so the replica is kept, and never catches up.
 
-`forks::so_does_one_from_before_the_annals` shows the false alarm, and is expected to fail.
+It used to raise `forked` too. Now its group replaces the member without an alarm, as `forks::one_from_before_the_epoch_history_…` shows.
 
 ## A new key or a fellow guest
 
