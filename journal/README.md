@@ -307,7 +307,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 208: [A player who had gone on was led back to the end that was given up](bug-208-led-back-to-the-lost-end.md)
 - 209: [An era was drawn hours ahead of the date](bug-209-era-hours-ahead.md)
 - 210: [A cell that was handed back without its birth went on](bug-210-cell-handed-back-without-its-birth.md)
-- 211: [Beyond a few friends, a cell that was born in a lost end stays in use (open)](bug-211-cell-of-a-lost-end-stays-in-use.md)
+- 211: [Beyond a few friends, a cell that was born in a lost end stays in use](bug-211-cell-of-a-lost-end-stays-in-use.md)
 - 212: [A cell froze though three of the five voters that the faults had met were running](bug-212-demoted-voter-not-recalled.md)
 - 213: [A replica that had been left behind could take minutes to find that out](bug-213-orphan-looked-by-chance.md)
 - 214: [`look` went backward after a full disk and a crash](bug-214-look-after-a-full-disk.md)
@@ -337,9 +337,9 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 238: [A cell that was not handed back with its parent could not be reached, and `status` showed nothing](bug-238-missed-child-showed-nothing.md)
 - 239: [A child took the owner's word before its parent, or after it](bug-239-child-took-the-word-first.md)
 - 240: [A log that two strangers had stopped while it was outdated never ran again](bug-240-outlived-outdated-log.md)
-- 241: [A seat that a liar had returned made a false log first-hand (partly open)](bug-241-returned-seat.md)
+- 241: [A seat that a liar had returned made a false log first-hand](bug-241-returned-seat.md)
 - 242: [An old copy kept a member from making the one that counts](bug-242-no-second-copy.md)
-- 243: [A false cell stays after the liar has gone (partly open)](bug-243-false-cell-stays.md)
+- 243: [A false cell stays after the liar has gone](bug-243-false-cell-stays.md)
 - 244: [A guest's one word locked a player out while her cell changed its coordinator](bug-244-lock-out-during-an-election.md)
 - 245: [Five honest newcomers in a week locked a small world's regulars out](bug-245-newcomers-lock-the-regulars-out.md)
 - 246: [After one honest newcomer, an accepted loss never reached the other friend](bug-246-held-log-hides-an-accepted-loss.md)
@@ -347,7 +347,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 248: [A home that was ahead after a partial loss stopped its player at a false fork](bug-248-home-ahead-of-its-avatar.md)
 - 249: [Two pauses of one voter slowed the next failover](bug-249-two-pauses-slow-a-failover.md)
 - 250: [A stranger's false era shuts a player out (open)](bug-250-false-era.md)
-- 251: [A stranger kept a cell from ever being born (open for two witnesses)](bug-251-false-adoption.md)
+- 251: [A stranger kept a cell from ever being born](bug-251-false-adoption.md)
 - 252: [Fewer than 1,024 expulsions were kept (open beyond 4,500 inviters)](bug-252-fewer-expulsions-were-kept.md)
 - 253: [A caller whom a lonely peer had dialled gave it a false address](bug-253-dialled-caller-names-the-address.md)
 - 254: [A replica from before the annals raises a false alarm](bug-254-false-alarm-beyond-the-annals.md)
@@ -383,7 +383,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 284: [Backups that raced all failed, and said that another had been saved](bug-284-racing-backups-all-fail.md)
 - 285: [`status` blamed a fork, or nothing, for a search that waited for another cell](bug-285-status-blames-a-fork.md)
 - 286: [Many newcomers to a world behind routers take over a minute to get in by the DHT](bug-286-slow-way-in-by-the-dht.md)
-- 287: [Old disks vouched for each other in seats that they had only prepared (partly open)](bug-287-old-disks-fill-prepared-seats.md)
+- 287: [Old disks vouched for each other in seats that they had only prepared](bug-287-old-disks-fill-prepared-seats.md)
 - 288: [`expel` spared in words whom it put out](bug-288-forecast-differs-from-the-expulsion.md)
 - 289: [`invites --json` passed a part for the whole](bug-289-invites-in-json-hid-a-gap.md)
 - 290: [A letter went to whoever's key began with the word](bug-290-any-word-began-a-key.md)

@@ -1,4 +1,4 @@
-# 211. Beyond a few friends, a cell that was born in a lost end stays in use (open)
+# 211. Beyond a few friends, a cell that was born in a lost end stays in use
 
 **Found by** the developer of [bug 170](bug-170-cell-born-in-a-lost-end.md).
 
@@ -13,3 +13,5 @@ A child that no such search finds can still be born twice: nothing tells it from
 
 **Tests.** `given_up::beyond_a_few_friends_a_cell_that_was_born_in_the_lost_end_is_born_anew_too` is expected to fail. So is
 `partial_losses::a_child_whose_hosts_are_away_when_its_birth_is_given_up_is_not_born_again`, which shows the second birth.
+
+**Since then.** It went with `vouch --accept-loss`, as did its tests: see [successor worlds](successor-worlds.md).

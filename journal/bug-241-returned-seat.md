@@ -1,4 +1,4 @@
-# 241. A seat that a liar had returned made a false log first-hand (partly open)
+# 241. A seat that a liar had returned made a false log first-hand
 
 **Found by** a tester of admission, with an altered peer among real ones.
 
@@ -24,3 +24,5 @@ We let that word count once a majority had answered and every other voter had sa
 
 **Open.** A host that first meets such a seat after that week takes its word at first hand. A mark for the life of the seat would leave an honest peer unable to dismiss anybody for good.
 `forgeries::nor_does_it_speak_at_first_hand_a_week_later` is expected to fail.
+
+**Since then.** Certificates have mended both: `forgeries::nor_does_it_a_week_later` and `two_voters_who_were_lied_to_go_on_…` pass.

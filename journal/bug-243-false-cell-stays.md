@@ -1,4 +1,4 @@
-# 243. A false cell stays after the liar has gone (partly open)
+# 243. A false cell stays after the liar has gone
 
 **Found by** a tester of admission, with an altered peer among real ones.
 
@@ -28,3 +28,5 @@ With fewer, one old disk could have its owner give up a true newcomer's history.
 
 A tester found one more way, with an altered peer among real ones: a false root disowns the cell first, as in bug 241. A disowned log bears no witness, so there is no alarm, and `vouch --accept-loss` confirms the false log.
 By reading, it must not: the voters of a cell that an accepted loss has truly disowned would say just the same of its second birth.
+
+**Since then.** Certificates have mended it: `forgeries::so_they_do_if_the_third_voter_never_comes` and `cells_that_a_false_root_has_disowned_…` pass.

@@ -1,4 +1,4 @@
-# 251. A stranger kept a cell from ever being born (open for two witnesses)
+# 251. A stranger kept a cell from ever being born
 
 **Found by** a reader of the documents. It came with the adoption of bug 211.
 
@@ -16,3 +16,5 @@ Neither the route nor the coordinator's own replica counts.
 
 **What is left.** Two keys still do it, as would one with a peer that it has seated in a cell of its own making. [No design can mend that](unavoidable.md#two-witnesses-of-a-child-that-was-never-born) without
 giving honest cells a second birth. `partial_losses::nor_do_two_who_bear_each_other_out` is expected to fail.
+
+**Since then.** It went with `vouch --accept-loss`, as did its tests: see [successor worlds](successor-worlds.md).

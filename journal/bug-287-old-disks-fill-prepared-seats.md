@@ -1,4 +1,4 @@
-# 287. Old disks vouched for each other in seats that they had only prepared (partly open)
+# 287. Old disks vouched for each other in seats that they had only prepared
 
 **Found by** one tester in the code, and shown by another on real processes. It is a child of [bug 3](bug-03-old-folders-vouch-for-each-other.md).
 
@@ -18,3 +18,5 @@ At first `--accept-loss` cleared them too. A tester lost the writing again that 
 Removing `Seats::take_owners_word` should mend it, and owners would then repeat the word once the cell wakes. That is not done, and there is no expected failure.
 
 **Not shown.** By reading, a log that was set aside and is taken up in mid-run also begins as after a reboot. Nobody has built a scene in which that does harm.
+
+**Since then.** `vouch --not-a-copy` is gone, and with it the part that was open: see [successor worlds](successor-worlds.md).

@@ -679,7 +679,7 @@ A player's own peer now takes over its cell if it is a voter there, so a story c
   failed while copies trickled, and could have passed while none did. It now compares the highest backlog in the first and the last 2 s of those eight.
 - **`seeds::many_newcomers_get_in_by_the_dht_in_good_time`** is no longer expected to fail. The simulator's model of the DHT got the two rules that the real search did.
 `expulsions::one_who_came_while_the_signer_was_cut_off_…` demanded that friends who had just been restarted knew of the expulsion as soon as somebody else had an action saved, which can take a tenth of a second.
-They now have the minute from their restart that is promised, which is also the longest that the old test could wait.
+They got the minute from their restart that is promised, and have [since been held to a second](#what-a-second-reader-found-looser-than-at-aef3d4e).
 ### Scenes that rested on luck
 
 - `repairs::cells_that_are_short_…` killed three peers who had 13 cells in common, and needed 10 of those to be three short at once. Certificates make a busy coordinator's removals take 3 s, by when some were repaired.
@@ -710,10 +710,14 @@ They now have the minute from their restart that is promised, which is also the 
 
 ### Scenes that rested on one seed
 
-- `custodians::the_root_and_the_middle_cell_…` tries up to eight worlds for one whose outage leaves a thaw open.
-- `clients::a_laggard_cannot_show_…` sailed to a cell that the deafened player coordinated. It picks another.
-- `seeds::a_transfer_to_a_cell_whose_voters_cannot_meet_…` now loses the root's majority too. The root is excused, which is **looser**: twelve draws of its victims all recovered, but none lacked an open peer without an excuse.
-- `public_links::strangers_start_in_small_company_…` allowed 30 strangers 15 islands, a figure fitted to one run, and they took 18. It now demands that most have company, which is **looser**.
+Checked by somebody who made none of these changes.
+
+| the change | verdict |
+| --- | --- |
+| `custodians::the_root_and_the_middle_cell_…` tries up to eight worlds for one whose outage leaves a thaw open. | **Sound.** A world is passed over only where the old test said "the scene is not set", and the outage must still end within 20 s in each. The faults and the 45 s after that are the same. |
+| `clients::a_laggard_cannot_show_…` sailed to a cell that the deafened player coordinated. It picks another. | **Sound.** It is picked before any fault, and no assertion was changed. |
+| `seeds::a_transfer_to_a_cell_whose_voters_cannot_meet_…` now loses the root's majority too, and excuses the root. | **Looser, and made up for.** The excuse is true, but it could hide the very transfer. Blind placement gave the old scene in one build and not in the next. So `transfers::a_transfer_between_cells_whose_voters_cannot_meet_…` sets it by construction: a delivery is under way as every open peer crashes, one comes back, and nothing is excused. The seed's test stays. |
+| `public_links::strangers_start_in_small_company_…` allowed 30 strangers 15 islands, and they took 18. It demanded only that most have company. | **Looser, and restored.** The test was right: even the looser demand failed in three seeds of eight. [The peer was mended](public-links.md#company-for-the-first-strangers), and they take 6 to 8. |
 
 ### Failures that are listed and not mended
 
@@ -727,16 +731,19 @@ These keep their seeds and limits, and are expected to fail. Each is a step back
 
 ### What a second reader found looser than at `aef3d4e`
 
-None of these has been restored yet.
+A restored test that passes may do so by luck, so the first five were also run with six or eight seeds.
 
-| test | how | to restore it |
+| test | how it was looser | now |
 | --- | --- | --- |
-| `forgeries::assert_nothing_is_lost` | It restarts the founder on a `Forked` alarm. | Delete that `if`. |
-| `invitations::the_worlds_secret_…` | Leavers are forgotten in 180 s, not 30. | Assert the 18 contacts at once. |
-| `small_worlds::longest_failover` | It times from the first ping, so a pause that delays the ping goes unseen. | Time from the crash. |
-| `expulsions::one_who_came_while_…` | All know within 60 s, not by the first save. | Assert it at the save. |
-| `custodians::a_log_that_only_its_own_…` | It is vacuous, since `stored::wards` lists only thaws that have begun. | List the others too. |
-| `left_behind` | Orphans leave the disk in 25 s, not 5. | Wait 5 s. |
-| `forks::one_from_before_the_epoch_history_…` | It demands that the member is replaced, not that it catches up. | Keep a twin that is expected to fail. |
-| the swarm's `leap` | Its only test went with the eras. | Give it another. |
-| all seeded worlds | They start `settled`, under the same limits. | Set `placement = "blind"` in the older gate runs. |
+| `forgeries::assert_nothing_is_lost` | It restarted the founder on a `Forked` alarm. | **Restored.** No restart was needed any more. |
+| `invitations::the_worlds_secret_…` | Leavers were forgotten in 180 s, not 30. | **Restored, and the peer mended.** A leaver's last lookups put it back into the tables of those who had just heard its goodbye. About one peer in four still listed one after 30 s, and now one in 25 does. So the guest's count still has some luck in it, as at `aef3d4e`: a goodbye is not said to those with whom no session is in use. It held in seven seeds of eight. |
+| `custodians::a_log_that_only_its_own_…` | It passed also if no thaw had begun. | **Restored,** and it still demands that the voter has promised. |
+| `left_behind`, now `sleeping_logs::` | Orphans left the disk in 25 s, not 5. | **Restored, and the peer mended.** A log that had given way to a new seat waited for the tour of the replicas. It is now looked at every second. |
+| `expulsions::one_who_came_while_…` | All knew within 60 s, not by the first save. | **Tightened.** The test is younger than `aef3d4e`, and its first form was wrong: the save takes 155 ms and needs none of the four who have just been restarted, who know after 300. Those now have one second, and all others must know at the save. |
+| `forks::one_from_before_the_epoch_history_…` | It demands that the member is replaced, not that it catches up. | **Not restored.** The old test was an expected failure, which stopped at its false alarm and so held the group to nothing. To catch up would be to overwrite a log that [may be a second history](unavoidable.md#a-replica-from-before-the-annals), which the design forbids. The new test passes, and any alarm fails it. |
+| `small_worlds::longest_failover` | It times from the first ping, so a pause that delays the ping goes unseen. | To restore it, time from the crash. |
+| the swarm's `leap` | Its only test went with the eras. | To restore it, give it another. |
+| all seeded worlds | They start `settled`, under the same limits. | To restore it, set `placement = "blind"` in the older gate runs. |
+
+`forgeries::a_fellow_that_a_stranger_has_misled_…` failed in four seeds of eight. The friend who was away still had a vote, so it and the founder rightly went on, with all that was saved, and changed the
+configuration that the test compares. It now waits until that friend has lost its vote, as it had on the test's own seed. Its demands are the same.

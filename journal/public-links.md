@@ -26,7 +26,7 @@ Admission took 400 ms at the median and 550 at p99, in steps of 50, for the firs
 ## Company for the first strangers
 
 A stranger asks the near peers that its lookups have met, about seven. The first strangers met almost only the 40 listed guests, who all stand on the maker's island, so they started alone.
-In `public_links::strangers_start_in_small_company_…`, 30 strangers took 15 to 24 islands over eight seeds, and in three of those most were alone.
+In `public_links::strangers_start_in_small_company_…`, 30 strangers took 15 to 24 islands over eight seeds, and in three of those half or more were alone.
 
 Now the peer that lets a stranger in names the four before it, until it has let in 40. By then strangers are half of any sample, and a large launch pays nothing. They take 6 to 8 islands over nine seeds.
 One who finds no company waits up to 220 ms for those four.
