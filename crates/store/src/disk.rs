@@ -13,7 +13,7 @@ use peer::{Batch, Edit, Guard, Input, Key, Limits};
 use wire::{Blob, Bytes, ChunkRef, Hash, Set};
 
 use crate::error::{At, Error};
-use crate::guard::{self, Witnesses};
+use crate::guard::{self, RollbackGuard};
 use crate::log::salvage::{Remains, chunks_to_keep};
 use crate::place::Place;
 use crate::quota::{Quota, taken_by};
@@ -81,7 +81,7 @@ impl Disk {
             log.commit(&Vec::from_iter(records.iter().map(|(key, value)| Edit::Put(*key, value.clone()))))
                 .at(folder)?;
         }
-        let (witnesses, guard) = Witnesses::open(folder, outside, &mut records).at(folder)?;
+        let (witnesses, guard) = RollbackGuard::open(folder, outside, &mut records).at(folder)?;
         let chunks = Chunks::of(folder);
         // The limit counts a file once for each of its names.
         if limit.is_none() {
@@ -137,7 +137,7 @@ impl Disk {
     }
 }
 
-fn keep_log(mut log: Log, mut witnesses: Witnesses, waiting: &Receiver<Vec<Batch>>, done: impl Fn(Input)) {
+fn keep_log(mut log: Log, mut witnesses: RollbackGuard, waiting: &Receiver<Vec<Batch>>, done: impl Fn(Input)) {
     let mut scrubbed = Instant::now();
     let scrub = |log: &mut Log| log.scrub().unwrap_or_else(|error| tracing::error!(%error, "cannot mend the log"));
     loop {

@@ -33,7 +33,7 @@ pub struct Outside {
 }
 
 /// Keeps all the witnesses in step with a running peer's log.
-pub(crate) struct Witnesses {
+pub(crate) struct RollbackGuard {
     folder: PathBuf,
     outside: Outside,
     /// The anchor that the log has named in this run, and since when.
@@ -44,7 +44,7 @@ pub(crate) struct Witnesses {
     next: Option<Anchor>,
 }
 
-impl Witnesses {
+impl RollbackGuard {
     /// Takes the anchor's record out of `records`, and says what the witnesses know.
     pub fn open(folder: &Path, outside: Outside, records: &mut Vec<(Key, Bytes)>) -> io::Result<(Self, Guard)> {
         let recorded = records.extract_if(.., |(key, _)| *key == stored::anchor_key()).last();

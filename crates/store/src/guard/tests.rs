@@ -11,7 +11,7 @@ const A_WHILE: Duration = Duration::from_millis(30);
 
 struct Run {
     log: Log,
-    witnesses: Witnesses,
+    witnesses: RollbackGuard,
     copied: bool,
 }
 
@@ -19,11 +19,12 @@ impl Run {
     fn start(folder: &Path) -> Self {
         notice_a_move(folder).unwrap();
         let (log, records) = Log::open(folder).unwrap();
-        let (witnesses, guard) = Witnesses::open(folder, Outside::default(), &mut Vec::from_iter(records.0)).unwrap();
+        let (witnesses, guard) =
+            RollbackGuard::open(folder, Outside::default(), &mut Vec::from_iter(records.0)).unwrap();
         Self { log, witnesses, copied: guard.copied }
     }
 
-    /// One that is made when a new anchor is due. The power may fail before [`Witnesses::keep`].
+    /// One that is made when a new anchor is due. The power may fail before [`RollbackGuard::keep`].
     fn commit(&mut self, is_finished: bool) {
         self.log.commit(&[self.witnesses.last_edit().unwrap()]).unwrap();
         if is_finished {
