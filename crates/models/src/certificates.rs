@@ -5,7 +5,8 @@
 //! has no vote in its victim's configuration. It shows any of them to anybody, so that needs no step.
 //!
 //! An election, and an append with its answer, are one step each. Old disks are in [`restart`](crate::restart): a certificate
-//! only ever makes a member ignore a message, which that model allows already.
+//! only ever makes a member ignore a message, which that model allows already. But an old disk goes on from any change that it
+//! has signed as one of two voters or alone, so here a liar may also ask for signatures on changes that it has made up.
 
 use std::collections::BTreeSet;
 
@@ -14,6 +15,7 @@ use stateright::{Model, Property};
 pub const ONLY_COMMITTED: &str = "what a member would accept is in every later coordinator's log";
 pub const NOTHING_INVENTED: &str = "no member would accept a configuration that only the liar has signed";
 pub const ALWAYS_CERTIFIED: &str = "committing a change yields its certificate";
+pub const OWN_WORD_HOLDS: &str = "what one of two voters has signed a change of is committed";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Guard {
@@ -29,6 +31,8 @@ pub enum Guard {
     EitherSide,
     /// but only where a candidate may be elected by it.
     OnlyAhead,
+    /// One of at most two voters signs a change of them only if it believes that they are the voters.
+    BelievedPair,
 }
 
 /// A bit for each member that votes.
@@ -104,6 +108,10 @@ fn can_go_ahead(before: Voters) -> bool {
     before.count_ones() > 2
 }
 
+fn depends_on(voters: Voters, member: usize) -> bool {
+    voters.count_ones() <= 2 && voters >> member & 1 == 1
+}
+
 impl Member {
     fn tip(&self) -> (u8, usize) {
         (self.log.last().map_or(1, |entry| entry.0), self.log.len())
@@ -131,14 +139,21 @@ impl Certificates {
         self.last(&member.log[..member.committed])
     }
 
+    /// What a member signs as it acknowledges the last entry of `log`.
+    fn statements(&self, state: &State, signer: usize, log: &[(u8, Voters)]) -> Vec<Statement> {
+        let Member { epoch, committed, .. } = state.members[signer];
+        let is_own_epoch = log.last().is_some_and(|entry| entry.0 == epoch) || !self.has(Guard::OwnEpochEntry);
+        let may_sign = |before: Configuration| {
+            before.index <= committed || !depends_on(before.voters, signer) || !self.has(Guard::BelievedPair)
+        };
+        let all = self.configurations(log);
+        let pending = all.windows(2).filter(|pair| is_own_epoch && pair[1].index > committed && may_sign(pair[0]));
+        pending.map(|pair| Statement { before: pair[0], after: pair[1], epoch }).collect()
+    }
+
     fn sign(&self, state: &mut State, signer: usize, through: usize) {
-        let Member { epoch, log, committed, .. } = &state.members[signer];
-        if log[through - 1].0 == *epoch || !self.has(Guard::OwnEpochEntry) {
-            let all = self.configurations(&log[..through]);
-            let pending = all.windows(2).filter(|pair| pair[1].index > *committed);
-            let signed = pending.map(|pair| (Statement { before: pair[0], after: pair[1], epoch: *epoch }, signer));
-            state.signatures.extend(signed);
-        }
+        let signed = self.statements(state, signer, &state.members[signer].log[..through]);
+        state.signatures.extend(signed.into_iter().map(|statement| (statement, signer)));
     }
 
     fn signers(&self, state: &State, of: Statement) -> Voters {
@@ -186,6 +201,20 @@ impl Certificates {
                 let mut lies = (0..self.members).map(|member| Statement { before, after: after(member), epoch: 1 });
                 !lies.any(|lie| self.accepts(own, lie, !own.voters | voter))
             })
+        })
+    }
+
+    /// Of what each member has signed, and of what it would if a liar appended any two changes to its log.
+    fn own_word_holds(&self, state: &State) -> bool {
+        state.members.iter().enumerate().all(|(at, member)| {
+            let lies = (0..self.members).flat_map(|toggle| {
+                let (last, mut log) = (self.last(&member.log).voters, member.log.clone());
+                log.extend([(member.epoch, last ^ 1 << toggle), (member.epoch, last)]);
+                self.statements(state, at, &log)
+            });
+            let signed = state.signatures.iter().filter(|(_, by)| *by == at).map(|&(statement, _)| statement);
+            let committed = self.configurations(&member.log[..member.committed]);
+            signed.chain(lies).all(|it| !depends_on(it.before.voters, at) || committed.contains(&it.before))
         })
     }
 
@@ -301,6 +330,7 @@ impl Model for Certificates {
             Property::always(ONLY_COMMITTED, Self::only_committed),
             Property::always(NOTHING_INVENTED, Self::nothing_invented),
             Property::always(ALWAYS_CERTIFIED, Self::always_certified),
+            Property::always(OWN_WORD_HOLDS, Self::own_word_holds),
             Property::sometimes("a successor collects a certificate again", |model: &Self, state: &State| {
                 let inherits = |member: &Member, it: &Statement| {
                     member.log.get(it.after.index - 1).is_some_and(|entry| entry.0 < it.epoch)

@@ -1,6 +1,8 @@
 //! Certificates show only what is committed, committing always yields one, and that needs every guard.
 
-use driftmoor_models::certificates::{ALWAYS_CERTIFIED, Certificates, Guard, NOTHING_INVENTED, ONLY_COMMITTED};
+use driftmoor_models::certificates::{
+    ALWAYS_CERTIFIED, Certificates, Guard, NOTHING_INVENTED, ONLY_COMMITTED, OWN_WORD_HOLDS,
+};
 use driftmoor_models::{refute, verify};
 
 const THREE: Certificates = Certificates { members: 3, voters: 0b111, epochs: 4, entries: 3, without: None };
@@ -31,6 +33,7 @@ fn without_any_one_guard_a_promise_breaks() {
         (Guard::OwnVoters, THREE, NOTHING_INVENTED),
         (Guard::EitherSide, FOUR, ALWAYS_CERTIFIED),
         (Guard::OnlyAhead, THREE, ONLY_COMMITTED),
+        (Guard::BelievedPair, THREE, OWN_WORD_HOLDS),
     ] {
         refute(guard, Certificates { without: Some(guard), ..model }, promise);
     }
