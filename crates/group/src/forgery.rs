@@ -75,6 +75,14 @@ impl Message {
         Self { epoch, body, ..Self::forged(to, false) }
     }
 
+    /// The same liar's changes, in a row after the entry at `end`. It says that none is committed.
+    pub fn forged_changes(to: MemberId, end: (Epoch, Index), epoch: Epoch, changes: &[Change]) -> Self {
+        let entries = changes.iter().map(|&change| Entry { epoch, payload: Payload::Change(Box::new(change)) });
+        let after = Tip { epoch: end.0, index: end.1 };
+        let body = Body::Append { after, entries: entries.collect(), committed: Index(0) };
+        Self { config: Index(0), epoch, body, ..Self::forged(to, false) }
+    }
+
     /// The same liar says that all up to this entry is committed, and claims no later configuration.
     pub fn forged_commit(to: MemberId, committed: Index) -> Self {
         Self { config: Index(0), body: Body::Heartbeat { committed }, ..Self::forged(to, false) }

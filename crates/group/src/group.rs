@@ -177,7 +177,10 @@ impl Group {
         if !self.screen(sender, &mut message) {
             return;
         }
-        let certificate = message.evidence.take().and_then(|evidence| evidence.checkpoint);
+        let mut certificate = message.evidence.take().and_then(|evidence| evidence.checkpoint);
+        if let Some(countersigned) = certificate.take_if(|_| message.snapshot().is_none()) {
+            self.keep_countersignature(sender, message.from, &countersigned);
+        }
         certificate.iter().for_each(|it| self.seek_proof_of_age(Some(it)));
         self.obey(now, sender, message, peers);
         self.certify_commits();

@@ -192,7 +192,8 @@ impl Group {
         let start = |steps: &[Step]| {
             let next = steps.iter().position(|step| step.before.index == from.config);
             let skip = steps.iter().rposition(|step| step.before.index <= latest && from.can_skip_to(step));
-            skip.filter(|&skip| next.is_none_or(|next| next + WORTH_A_SKIP <= skip)).or(next)
+            let own = || steps.iter().position(|step| step.before.index > from.config && step.needed(from.member));
+            skip.filter(|&skip| next.is_none_or(|next| next + WORTH_A_SKIP <= skip)).or(next).or_else(own)
         };
         Some(self.chain.excerpt(start, |step| step.after.get(from.member).is_none())?.for_one_at(from.config))
     }
@@ -205,7 +206,8 @@ impl Group {
     /// Believes as much of it as leads on from [`certified`](Self::certified). Anybody may bring it.
     pub fn take_proof(&mut self, proof: &Proof) {
         if proof.is_sound() {
-            proof.follow(&self.signer, self.certified()).into_iter().for_each(|step| self.extend_chain(step));
+            let steps = proof.follow(&self.signer, Some(self.me), self.certified());
+            steps.into_iter().for_each(|step| self.extend_chain(step));
             self.seek_proof_of_age(None);
         }
     }

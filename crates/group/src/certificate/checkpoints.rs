@@ -44,6 +44,10 @@ impl CheckpointCertificate {
     pub fn is_sound(&self) -> bool {
         self.signatures.is_sound()
     }
+
+    pub(super) fn statement(&self) -> Statement {
+        Statement::Checkpoint(self.index, self.hash)
+    }
 }
 
 impl Round {
@@ -100,8 +104,7 @@ impl Group {
     }
 
     pub(crate) fn is_certified(&self, certificate: &CheckpointCertificate) -> bool {
-        let statement = Statement::Checkpoint(certificate.index, certificate.hash);
-        self.believed().any(|config| certificate.signatures.certify(&self.signer, statement, config))
+        self.believed().any(|config| certificate.signatures.certify(&self.signer, certificate.statement(), config))
     }
 
     /// From the coordinator, with the `verdict` once there is one.

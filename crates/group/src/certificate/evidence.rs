@@ -21,7 +21,7 @@ pub(crate) struct Evidence {
     pub proof: Proof,
     /// With an acknowledgment, for each change in it that has no certificate yet.
     pub signatures: Vec<(Index, Signature)>,
-    /// With a snapshot.
+    /// With a snapshot. As a pair settles, it has only the sender's signature.
     pub checkpoint: Option<CheckpointCertificate>,
 }
 
@@ -197,7 +197,10 @@ impl Group {
         }
         let sign =
             |it: &Logged| (it.after.index, self.signer.sign(Statement::change(&it.before, &it.after, message.epoch)));
-        evidence.signatures = self.signed_by(message).iter().map(sign).collect();
+        // An old disk would go on from a pair that it has signed for, so a liar must not be able to make one up.
+        let may_sign = |it: &&Logged| !it.before.depends_on(self.me) || self.believes(&it.before);
+        evidence.signatures = self.signed_by(message).iter().filter(may_sign).map(sign).collect();
+        evidence.checkpoint = evidence.checkpoint.or_else(|| self.countersign_checkpoint(message));
         message.evidence = (evidence != Evidence::default()).then(|| Box::new(evidence));
     }
 

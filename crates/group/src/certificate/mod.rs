@@ -77,6 +77,15 @@ impl Signer {
 }
 
 impl Signatures {
+    /// Unchecked.
+    fn of(&self, member: MemberId) -> Option<Signature> {
+        self.0.iter().find(|(by, _)| *by == member).map(|&(_, signature)| signature)
+    }
+
+    fn include_own(&self, signer: &Signer, me: MemberId, statement: Statement) -> bool {
+        self.of(me).is_some_and(|signature| signer.verifies(signer.peer(), statement, &signature))
+    }
+
     /// One for each voter that has any, unchecked.
     fn of_voters<'a>(&'a self, config: &'a Configuration) -> impl Iterator<Item = (PeerId, &'a (MemberId, Signature))> {
         config.voters().filter_map(|voter| Some((voter.contact.id, self.0.iter().find(|(id, _)| *id == voter.id)?)))

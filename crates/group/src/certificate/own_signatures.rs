@@ -1,8 +1,15 @@
 //! Finding a member's own signature on something that its log lacks, which shows its disk to be an old copy.
+//!
+//! It also lets one of two voters catch up, whom the other cannot replace, and whose old disk the other's chain may not reach.
+//! Such a voter signs a change only of a configuration that it believes, so it can believe that again on its own word. And as a
+//! pair settles each signs the checkpoint for the other, since those who certified it may be unknown to an old disk.
+
+use wire::{Contact, MemberId};
 
 use super::proof::Step;
 use super::{CheckpointCertificate, Signatures, Statement};
-use crate::Group;
+use crate::message::Body;
+use crate::{Configuration, Group, Message};
 
 impl Group {
     pub(crate) fn has_signed_a_later_change(&self) -> bool {
@@ -12,18 +19,36 @@ impl Group {
             let was_written = before.index > last || before.depends_on(self.me) && after.depends_on(self.me);
             link.index > last
                 && was_written
-                && self.is_among(&link.signatures, Statement::change(before, after, link.epoch))
+                && link.signatures.include_own(&self.signer, self.me, Statement::change(before, after, link.epoch))
         };
         self.chain.last_link() > Some(last) && self.chain.latest(usize::MAX).steps().iter().any(is_lost)
     }
 
     pub(crate) fn has_signed_later_checkpoint(&self, certificate: &CheckpointCertificate) -> bool {
         certificate.index > self.last_index()
-            && self.is_among(&certificate.signatures, Statement::Checkpoint(certificate.index, certificate.hash))
+            && certificate.signatures.include_own(&self.signer, self.me, certificate.statement())
     }
 
-    fn is_among(&self, signatures: &Signatures, statement: Statement) -> bool {
-        let own = signatures.0.iter().find(|(signer, _)| *signer == self.me);
-        own.is_some_and(|(_, signature)| self.signer.verifies(self.signer.peer(), statement, signature))
+    /// Our signature alone on our checkpoint, if `message` may settle a pair and the certificate lacks that.
+    pub(super) fn countersign_checkpoint(&self, message: &Message) -> Option<CheckpointCertificate> {
+        let pair = self.certified();
+        let may_settle = pair.unsettled && pair.depends_on(self.me) && pair.depends_on(message.to);
+        if !may_settle || !matches!(message.body, Body::Append { .. } | Body::Appended { .. }) {
+            return None;
+        }
+        let certificate = self.chain.of_checkpoint(self.checkpoint().index)?;
+        let own = || Signatures(vec![(self.me, self.signer.sign(certificate.statement()))]);
+        certificate.signatures.of(self.me).is_none().then(|| CheckpointCertificate { signatures: own(), ..certificate })
+    }
+
+    /// Adds the sender's signature to our checkpoint's certificate.
+    pub(crate) fn keep_countersignature(&mut self, sender: Contact, member: MemberId, theirs: &CheckpointCertificate) {
+        let Some(mut ours) = self.chain.of_checkpoint(theirs.index) else { return };
+        let is_wanted = ours.signatures.of(member).is_none() && ours.signatures.0.len() < Configuration::MAX;
+        let signature = theirs.signatures.of(member).filter(|_| is_wanted);
+        if let Some(signature) = signature.filter(|it| self.signer.verifies(sender.id, ours.statement(), it)) {
+            ours.signatures.0.push((member, signature));
+            self.chain.set_checkpoint(&ours, &mut self.outputs);
+        }
     }
 }

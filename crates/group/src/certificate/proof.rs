@@ -2,7 +2,8 @@
 //!
 //! A link that changes the believed configuration needs a majority of it, or of the next where that
 //! [could have elected](can_go_ahead). A link may also *skip* to a later configuration, if its signers include a majority of the
-//! believed one: an honest one among them has applied that later one, and so has seen its certificate.
+//! believed one: an honest one among them has applied that later one, and so has seen its certificate. A member's own
+//! signature does as well, where it was one of two voters or alone: see [`own_signatures`](super::own_signatures).
 
 use serde::{Deserialize, Serialize};
 use wire::{Epoch, Index, MemberId, PeerId};
@@ -67,11 +68,22 @@ impl Step {
         Link { before: Some(self.before), ..self.link }
     }
 
-    fn leads_on_from(&self, signer: &Signer, believed: &Configuration) -> bool {
+    /// Whether it could not be committed without this member, who would then go on from it.
+    pub(super) fn needed(&self, member: MemberId) -> bool {
+        self.before.depends_on(member) && self.link.signatures.of(member).is_some()
+    }
+
+    /// `me` is the verifier's seat, if it has one.
+    fn leads_on_from(&self, signer: &Signer, me: Option<MemberId>, believed: &Configuration) -> bool {
         let Self { before, link, after } = self;
         let statement = Statement::change(before, after, link.epoch);
         let has_majority = |config| link.signatures.certify(signer, statement, config);
-        (before == believed || before.index > believed.index && has_majority(believed))
+        let is_own_word = |me| {
+            self.needed(me)
+                && before.on_peer(signer.peer()).is_some_and(|it| it.id == me)
+                && link.signatures.include_own(signer, me, statement)
+        };
+        (before == believed || before.index > believed.index && (has_majority(believed) || me.is_some_and(is_own_word)))
             && (has_majority(before) || can_go_ahead(before, after) && has_majority(after))
     }
 }
@@ -107,11 +119,11 @@ impl Proof {
     }
 
     /// The steps that are certified, from `believed` on.
-    pub(super) fn follow(&self, signer: &Signer, believed: &Configuration) -> Vec<Step> {
+    pub(super) fn follow(&self, signer: &Signer, me: Option<MemberId>, believed: &Configuration) -> Vec<Step> {
         let mut steps = Vec::<Step>::new();
         for link in self.0.iter().filter(|link| link.index > believed.index) {
             let last = steps.last().map_or(believed, |last| &last.after);
-            match link.step_from(Some(last)).filter(|step| step.leads_on_from(signer, last)) {
+            match link.step_from(Some(last)).filter(|step| step.leads_on_from(signer, me, last)) {
                 Some(step) => steps.push(step),
                 None => break,
             }
@@ -124,7 +136,7 @@ impl Proof {
     pub fn on_its_own_word(&self, signer: &Signer) -> Option<(Vec<PeerId>, Configuration)> {
         let first = self.0.first().filter(|_| self.is_sound())?;
         let start = first.before.as_ref().filter(|start| first.signatures.name_a_majority(start))?;
-        let end = self.follow(signer, start).pop()?.after;
+        let end = self.follow(signer, None, start).pop()?.after;
         Some((first.signatures.of_voters(start).map(|(peer, _)| peer).collect(), end))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! * Only a member of a believed configuration is heard.
 //! * A change is taken for committed only with its certificate, and so is a dismissal.
-//! * A snapshot's state is taken only with its checkpoint's certificate. Without that its entries may still be of use.
+//! * A snapshot's state is taken only with its checkpoint's certificate, or our own signature. Without that its entries may still be of use.
 
 use wire::{Contact, Index, PeerId};
 
@@ -167,7 +167,7 @@ impl Group {
             .is_none_or(|it| self.believes(&it.after))
     }
 
-    fn believes(&self, config: &crate::Configuration) -> bool {
+    pub(super) fn believes(&self, config: &crate::Configuration) -> bool {
         self.believed().any(|it| it == config) || self.chain.is_unsigned(config)
     }
 
@@ -188,8 +188,8 @@ impl Group {
         if theirs == ours || snapshot.tip().index < self.applied() {
             return true;
         }
-        if theirs.index >= ours.index && certificate.is_some_and(|it| it.hash == theirs.hash() && self.is_certified(it))
-        {
+        let is_proven = |it| self.is_certified(it) || self.has_signed_later_checkpoint(it);
+        if theirs.index >= ours.index && certificate.is_some_and(|it| it.hash == theirs.hash() && is_proven(it)) {
             return true;
         }
         let shared = theirs.index.max(self.applied());

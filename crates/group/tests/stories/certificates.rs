@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftmoor_group::{Change, Configuration, LogSnapshot, Message, Proof};
 use wire::{Epoch, Index, MemberId};
 
-use crate::crew::{Crew, Letter, contact, seat, signer};
+use crate::crew::{Crew, Disk, Letter, contact, seat, signer};
 
 const A_WHILE: Duration = Duration::from_secs(20);
 const LATER: Epoch = Epoch(50);
@@ -219,6 +219,73 @@ fn one_whom_no_chain_reaches_keeps_its_log_and_loses_its_seat() {
     crew.change('A', Change::Remove(seat('C')));
     crew.run_for(A_WHILE);
     assert_eq!((crew.group('C').snapshot(), crew.group('C').coordinator()), (before, None));
+}
+
+/// A's backup is of five voters. Three whom it does not know then certify a checkpoint, and A and F end up as a pair, of whom F never gets the
+/// certificates from before its time.
+fn pair_with_a_short_chain(recruiter: char) -> (Crew, Disk) {
+    let mut crew = Crew::of("ABCDE");
+    crew.assert_agreed("ABCDE");
+    let backup = crew.backup('A');
+    crew.hold(|letter| letter.is("Past") || letter.is("CheckpointSigned") && "AB".contains(letter.from));
+    for (old, new) in "CDE".chars().zip("XYZ".chars()) {
+        recruit(&mut crew, 'A', new);
+        crew.change('A', Change::Remove(seat(old)));
+    }
+    crew.hand_over('A', 'X');
+    crew.coordinator_among("X");
+    call_for_checkpoint(&mut crew, 'X');
+    crew.hand_over('X', 'B');
+    "XYZ".chars().for_each(|name| crew.change('B', Change::Remove(seat(name))));
+    if recruiter == 'B' {
+        recruit(&mut crew, 'B', 'F');
+    }
+    crew.coordinator_among("B");
+    crew.hand_over('B', 'A');
+    crew.coordinator_among("A");
+    crew.change('A', Change::Remove(seat('B')));
+    if recruiter == 'A' {
+        recruit(&mut crew, 'A', 'F');
+    }
+    // More than are sent unasked.
+    (0..5).for_each(|_| crew.change('A', Change::Settle));
+    crew.assert_agreed("AF");
+    crew.crash("BCDEXYZ");
+    (crew, backup)
+}
+
+#[test]
+fn one_of_a_pair_whose_old_disk_no_chain_reaches_goes_on_from_its_own_signatures() {
+    for recruiter in "AB".chars() {
+        let (mut crew, backup) = pair_with_a_short_chain(recruiter);
+        crew.crash("A");
+        crew.restore('A', backup);
+        crew.assert_agreed("AF");
+    }
+}
+
+#[test]
+fn its_own_signature_shows_nothing_where_it_was_one_of_more() {
+    for (voters, signers, is_believed) in [("EX", "EX", true), ("EX", "X", false), ("EXY", "EXY", false)] {
+        let mut crew = e_alone();
+        let seats = Vec::from_iter(voters.chars().map(|it| (seat(it), contact(it))));
+        let later = Configuration { index: Index(50), ..Configuration::of_voters(&seats) };
+        crew.with_group('E', |group| group.take_proof(&signed_by(signers, &later, Change::Settle)));
+        assert_eq!(crew.group('E').certified().index > later.index, is_believed, "{signers} of {voters}");
+    }
+}
+
+#[test]
+fn nobody_signs_for_a_pair_that_a_liar_has_made_up() {
+    let mut crew = e_alone();
+    crew.deceived = true;
+    crew.hold(|letter| letter.from == 'E');
+    let changes = [Change::Demote(seat('B')), Change::Demote(seat('C')), Change::Demote(seat('D')), Change::Settle];
+    let lie = Message::forged_changes(seat('E'), crew.group('E').end(), LATER, &changes);
+    crew.heal();
+    tell(&mut crew, 'A', 'E', lie);
+    let acknowledgment = crew.release().into_iter().find(|letter| letter.is("Appended")).expect("it answers");
+    assert_eq!(format!("{:?}", acknowledgment.message).matches("Signature").count(), changes.len() - 1);
 }
 
 /// Its disks lose all that disk format 16 did not have.

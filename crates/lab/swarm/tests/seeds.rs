@@ -91,7 +91,6 @@ fn newcomers_get_in_and_fill_the_seats_of_a_world_behind_routers() {
 }
 
 #[test]
-#[should_panic(expected = "cell 0 has only 2 voters")]
 fn a_lone_voter_whose_disk_is_set_back_just_after_it_recruited_another_takes_its_seat_back() {
     recovers(&draw(2_000_684));
 }
