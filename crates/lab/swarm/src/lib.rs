@@ -10,6 +10,7 @@
 mod blows;
 mod draw;
 mod laggards;
+mod leap;
 mod open_peer;
 mod shrink;
 mod shut_out;

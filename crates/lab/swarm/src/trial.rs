@@ -19,7 +19,7 @@ use wire::{CellId, Planted};
 use crate::blows::Blows;
 use crate::truth::{self, Watch};
 use crate::waiver::{Excuse, Waiver, cells, serving};
-use crate::{laggards, open_peer, successor};
+use crate::{laggards, leap, open_peer, successor};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// After the scenario's own settling, every group must be whole and every player in play within this many seconds.
@@ -30,8 +30,6 @@ const ANSWER: Duration = Duration::from_secs(15);
 const REST: Duration = Duration::from_secs(10);
 /// The places in an invite that go first to open peers, online or not.
 const OPEN_IN_AN_INVITE: usize = 3;
-/// A cell numbers what it makes from here up only after an accepted loss.
-const FIRST_OF_ERAS: u64 = 1 << 52;
 
 #[derive(Clone, Debug)]
 pub enum Failure {
@@ -40,7 +38,7 @@ pub enum Failure {
     NoRecovery(String),
     /// A peer's `status` said what is not so, or kept quiet.
     Untruth(String),
-    /// A cell gives out the numbers of a later era, though nobody in the swarm accepts a loss.
+    /// A cell gives out the numbers of a later era, though nothing begins one.
     Leap(String),
     /// A world with excused cells could not go on in a successor, or that has the wrong contents.
     Successor(String),
@@ -125,7 +123,7 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
     promised.for_each(|(cell, _)| sim.note_promised(*cell));
     let sound: Vec<_> = welcome(&sim).filter(|_| waiver.cells.is_empty() && recovered.is_ok()).collect();
     let is_tidy = truth::complaint(&sim, &sound).is_none();
-    let leap = leap(&sim);
+    let leap = leap::find(&sim, |peer, cell| sim.shelf(peer, cell)).map(Failure::Leap);
     let successor = (!waiver.cells.is_empty()).then(|| successor::go_on(&sim)).flatten();
     let report = sim.finish().expect("nothing is recorded");
     // The audit is not put off for a complaint to pass, so that is waited for in a second run.
@@ -141,15 +139,6 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
         successor: successor.and_then(Result::ok),
         rare: paths.filter(|path| was_reached(&report, *path)).collect(),
     }
-}
-
-/// The judge knows no eras, so it lets any cell's numbers leap to those of one.
-fn leap(sim: &Sim) -> Option<Failure> {
-    let mut replicas = cells(sim).flat_map(|cell| sim.peers().map(move |peer| (cell, peer)));
-    replicas.find_map(|(cell, peer)| {
-        let next = judging::audit(sim.population().world(), &sim.shelf(peer, cell))?.1.view.serial;
-        (next >= FIRST_OF_ERAS).then(|| Failure::Leap(format!("{peer}'s replica of cell {cell} is at number {next}")))
-    })
 }
 
 fn was_reached(report: &Report, path: Rare) -> bool {
