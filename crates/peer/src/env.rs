@@ -6,7 +6,7 @@ use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Hash, PeerId, Planted, Secret
 use crate::chunks::Chunks;
 use crate::disk::{Disk, Record};
 use crate::feed::Feeds;
-use crate::message::CellRequest;
+use crate::message::{CellRequest, Draft};
 use crate::net::{Net, Signal};
 use crate::routes::Routes;
 
@@ -52,7 +52,7 @@ impl Env {
         }
     }
 
-    pub fn on_receipt(&mut self, from: Contact, cell: CellId, receipt: group::Receipt, draft: Option<wire::Bytes>) {
+    pub fn on_receipt(&mut self, from: Contact, cell: CellId, receipt: group::Receipt, draft: Option<Draft>) {
         if let Some(hint) = self.routes.vouched(self.net.now, cell) {
             self.feeds.on_receipt(&mut self.net, (cell, hint), from, (receipt, draft), self.planted);
         }

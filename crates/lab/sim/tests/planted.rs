@@ -74,6 +74,24 @@ fn showing_a_draft_before_a_majority_is_caught() {
     });
 }
 
+/// A watcher's route forgets the voters who say that they have lost the cell.
+#[test]
+fn the_voters_who_are_left_do_not_pass_for_a_majority() {
+    let mut sim = Sim::story(ONE_CELL);
+    let [_, watcher, wiped @ ..] = cast(&mut sim);
+    say_until_saved(&mut sim, watcher, "five of five");
+    wiped.into_iter().for_each(|peer| sim.crash(peer, DiskFate::Empty));
+    wiped.into_iter().for_each(|peer| sim.restart(peer));
+    let say_and_wait = |_| {
+        let id = sim.send(watcher, say("two of five"));
+        sim.run_for(Duration::from_millis(400));
+        id
+    };
+    for id in Vec::from_iter((0..10).map(say_and_wait)) {
+        assert!(!matches!(sim.outcome(watcher, id), Some(Outcome::Saved { .. })));
+    }
+}
+
 #[test]
 fn skipping_the_fsync_is_caught() {
     is_caught(Bug::SkipFsync, &[Kind::LostAck, Kind::ForkedHistory], ONE_CELL, |sim| {

@@ -11,7 +11,7 @@ use wire::{Bytes, Contact, Index, PeerId, Time, encode};
 use super::{Coordinator, Desk};
 use crate::cell::{Applied, State};
 use crate::feed::{EventBatch, MAX_DRAFT_BYTES};
-use crate::message::{FeedTalk, Message};
+use crate::message::{Draft, FeedTalk, Message};
 use crate::net::Net;
 
 /// Each voter sends each watcher a packet for each entry, and has to shake hands with each.
@@ -77,9 +77,10 @@ impl Coordinator {
     pub(super) fn send_drafts(&mut self, desk: &mut Desk) {
         self.drafts.open.retain(|&(index, _)| index > desk.group.applied());
         let Some(own) = self.drafts.open.front().and_then(|_| desk.group.own_receipt()) else { return };
+        let majority = desk.group.config().majority() as u8;
         let written = self.drafts.open.iter_mut().take_while(|(index, _)| *index <= own.index);
         for (index, batch) in Vec::from_iter(written.filter_map(|(index, batch)| Some((*index, batch.take()?)))) {
-            let draft = Message::Feed(self.cell, FeedTalk::Draft(own.up_to(index), batch));
+            let draft = Message::Feed(self.cell, FeedTalk::Draft(own.up_to(index), Draft { majority, batch }));
             self.drafted_to(desk.env.net.me).for_each(|watcher| desk.env.net.send_if_easy(&watcher, draft.clone()));
         }
     }

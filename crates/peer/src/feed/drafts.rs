@@ -13,27 +13,27 @@ pub(crate) const MAX_DRAFT_BYTES: usize = 900;
 
 #[derive(Default)]
 pub(super) struct Drafts {
-    /// Each with its coordinator's receipt.
-    waiting: Vec<(Receipt, Bytes)>,
+    /// Each with its coordinator's receipt, and how many make a majority.
+    waiting: Vec<(Receipt, usize, Bytes)>,
     /// The furthest of each voter.
     receipts: Vec<(PeerId, Receipt)>,
 }
 
 impl Drafts {
-    pub fn hold(&mut self, own: Receipt, batch: Bytes) {
+    pub fn hold(&mut self, own: Receipt, majority: usize, batch: Bytes) {
         self.waiting.drain(..(self.waiting.len() + 1).saturating_sub(MAX_DRAFTS));
-        self.waiting.extend((batch.len() <= MAX_DRAFT_BYTES).then_some((own, batch)));
+        self.waiting.extend((batch.len() <= MAX_DRAFT_BYTES).then_some((own, majority, batch)));
     }
 
-    /// Takes the receipt of a voter of its configuration, in which so many are a `majority`. Returns the batches that it commits.
-    pub fn count(&mut self, voter: PeerId, receipt: Receipt, majority: usize) -> Vec<Bytes> {
+    /// Takes the receipt of a voter of its configuration. Returns the batches that it commits.
+    pub fn count(&mut self, voter: PeerId, receipt: Receipt) -> Vec<Bytes> {
         if !self.receipts.iter().any(|(of, further)| *of == voter && further.covers(&receipt)) {
             self.receipts.retain(|(of, earlier)| *of != voter && earlier.config == receipt.config);
             self.receipts.push((voter, receipt));
         }
-        let is_committed = |(own, _): &mut (Receipt, Bytes)| {
-            self.receipts.iter().filter(|(_, receipt)| receipt.covers(own)).count() >= majority
+        let is_committed = |(own, majority, _): &mut (Receipt, usize, Bytes)| {
+            self.receipts.iter().filter(|(_, receipt)| receipt.covers(own)).count() >= *majority
         };
-        self.waiting.extract_if(.., is_committed).map(|(_, batch)| batch).collect()
+        self.waiting.extract_if(.., is_committed).map(|(.., batch)| batch).collect()
     }
 }

@@ -25,7 +25,7 @@ pub(crate) use self::drafts::MAX_DRAFT_BYTES;
 use self::replicated_view::Reach;
 pub(crate) use self::replicated_view::{EventBatch, PARENT_TICKS, ReplicatedView};
 use crate::chunks::{Chunks, Reader};
-use crate::message::{CellRequest, FeedTalk, Hint, Message, RouteTalk};
+use crate::message::{CellRequest, Draft, FeedTalk, Hint, Message, RouteTalk};
 use crate::net::Net;
 use crate::routes::Routes;
 
@@ -230,7 +230,7 @@ impl Feeds {
         net: &mut Net,
         (cell, hint): (CellId, &Hint),
         from: Contact,
-        (receipt, draft): (Receipt, Option<Bytes>),
+        (receipt, draft): (Receipt, Option<Draft>),
         planted: Planted,
     ) {
         // A relay's children need signed batches.
@@ -242,9 +242,11 @@ impl Feeds {
             net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, config: hint.config }));
         }
         if receipt.config == hint.config && hint.voters.iter().any(|voter| voter.id == from.id) {
-            draft.into_iter().for_each(|draft| feed.drafts.hold(receipt, draft));
-            let majority = hint.voters.len() / 2 + usize::from(!planted.has(Bug::ShowBeforeMajority));
-            for batch in feed.drafts.count(from.id, receipt, majority) {
+            if let Some(Draft { majority, batch }) = draft {
+                let majority = usize::from(majority).max(hint.voters.len() / 2 + 1);
+                feed.drafts.hold(receipt, majority - usize::from(planted.has(Bug::ShowBeforeMajority)), batch);
+            }
+            for batch in feed.drafts.count(from.id, receipt) {
                 feed.take_committed_draft(net, batch);
                 self.stirred = true;
             }

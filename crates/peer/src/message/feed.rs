@@ -34,11 +34,18 @@ pub(crate) enum FeedTalk {
     /// In the body.
     Attachment,
     /// From the coordinator: the events of an entry that is on its own disk. They count once a majority has sent receipts.
-    Draft(Receipt, Bytes),
+    Draft(Receipt, Draft),
     /// From the coordinator to a voter: send these watchers your receipt, once your disk has this entry. None means the same as before.
     Notify(Index, Vec<Contact>),
     /// From a voter to a watcher.
     Receipt(Receipt),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Draft {
+    /// How many voters make a majority. A watcher's route cannot say, since it leaves out those who no longer host the cell.
+    pub majority: u8,
+    pub batch: Bytes,
 }
 
 /// An encoded batch of events, signed by its coordinator if it may pass through other hands.

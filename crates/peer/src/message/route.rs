@@ -11,6 +11,7 @@ pub(crate) struct Hint {
     pub coordinator: Option<Contact>,
     /// The index of the configuration that `voters` come from.
     pub config: Index,
+    /// Some may be missing, once they have said that they do not host the cell.
     pub voters: Vec<Contact>,
     pub footing: Footing,
 }

@@ -221,7 +221,7 @@ impl Peer {
                     .unwrap_or_else(|| env.feeds.admits(&env.net, cell, from.id, pass.as_deref())) => {}
             Message::Feed(cell, FeedTalk::Renew) if host.feeds_directly(cell, from.id) == Some(false) => {}
             Message::Feed(cell, FeedTalk::Notify(index, watchers)) => host.on_notify(env, from, cell, index, watchers),
-            Message::Feed(cell, FeedTalk::Draft(receipt, batch)) => env.on_receipt(from, cell, receipt, Some(batch)),
+            Message::Feed(cell, FeedTalk::Draft(receipt, draft)) => env.on_receipt(from, cell, receipt, Some(draft)),
             Message::Feed(cell, FeedTalk::Receipt(receipt)) => env.on_receipt(from, cell, receipt, None),
             Message::Feed(cell, talk) => {
                 env.feeds.on_talk(&mut env.net, from, cell, talk, body, self.player.is_on_the_move())

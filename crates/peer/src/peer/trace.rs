@@ -59,8 +59,8 @@ impl Gist {
                 (after < last).then_some((cell, Self::Events { after, last }))
             }
             Message::Feed(cell, FeedTalk::Receipt(receipt)) => Some((cell, Self::Acknowledgment(receipt.index))),
-            Message::Feed(cell, FeedTalk::Draft(receipt, batch)) => {
-                let batch: EventBatch = decode(&batch).ok()?;
+            Message::Feed(cell, FeedTalk::Draft(receipt, draft)) => {
+                let batch: EventBatch = decode(&draft.batch).ok()?;
                 Some((cell, Self::Draft { index: receipt.index, after: batch.after, last: batch.version() }))
             }
             Message::Feed(cell, FeedTalk::Snapshot { version, .. }) => {
