@@ -26,7 +26,7 @@ use wire::{Bytes, Index, MemberId, Time};
 use crate::group::Phase;
 use crate::message::Body;
 use crate::records::{CONFIGURATION, config_record};
-use crate::{Change, Configuration, Entry, Group, Liveness, Output, Payload, Standing};
+use crate::{Change, Configuration, Entry, Group, Liveness, Member, Output, Payload, Standing};
 
 /// Once a roll call is committed, how long the rest of the answers are waited for. Then the change is dropped.
 const ROLL_CALL: Duration = Duration::from_secs(2);
@@ -132,11 +132,24 @@ impl Group {
     pub(crate) fn recall_demoted(&mut self, peers: &impl Liveness) {
         let Some(demoted) = self.reign().and_then(|it| it.spacing.demoted) else { return };
         let is_back = self.config().get(demoted).is_some_and(|it| peers.standing(it.contact.id) == Standing::Up);
-        let is_half = self.voters_up(peers) + 1 == self.config().majority();
+        let is_half = self.voters_in_their_seats(peers) + 1 == self.config().majority();
         let is_free = self.is_established() && !self.node.has_pending_change() && !self.may_have_to_undo();
         if is_back && !self.is_vacant(demoted) && is_half && is_free {
             self.node.force_change(Change::Promote(demoted));
         }
+    }
+
+    /// Whether vacant seats leave the voters of the last change no majority, and it can still be taken back. Nobody but this
+    /// coordinator can do that, so it must not wait for its entries to stall. Only a pair's seats are ever filled again.
+    pub(crate) fn has_changed_in_vain(&self, peers: &impl Liveness) -> bool {
+        self.may_have_to_undo()
+            && self.config().voters().count() > 2
+            && self.voters_in_their_seats(peers) < self.config().majority()
+    }
+
+    fn voters_in_their_seats(&self, peers: &impl Liveness) -> usize {
+        let is_there = |it: &&Member| peers.standing(it.contact.id) != Standing::Down && !self.is_vacant(it.id);
+        self.config().voters().filter(is_there).count()
     }
 
     pub(crate) fn may_have_to_undo(&self) -> bool {

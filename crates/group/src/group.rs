@@ -224,6 +224,7 @@ impl Group {
             Body::Vouch { tip, is_witness, .. } => self.on_vouch(now, &message, tip, is_witness),
             Body::Fetched(snapshot) => self.on_fetched(now, from, message.epoch, *snapshot),
             Body::Vacant => self.on_vacant(from),
+            Body::Unfilled if !self.node.is_leader() => self.on_unwoken_founder(now, from),
             Body::Unbound { config } => self.on_unbound(&message, config),
             _ if matches!(self.phase, Phase::Unconfirmed(_)) => self.ask_caller(&message),
             _ if self.is_from_a_later_era(&message) && !self.enter_era(&message) => {}

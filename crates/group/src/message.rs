@@ -261,6 +261,7 @@ impl Message {
     pub fn bounce(&self, seat: bool) -> Option<Self> {
         let body = match (&self.body, seat) {
             (Body::Append { .. } | Body::Heartbeat { .. }, true) => Body::Unfilled,
+            (Body::RequestVote { .. } | Body::Confirm { .. }, true) => Body::Unfilled,
             (
                 Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_) | Body::ProbeCoordinator { .. },
                 false,

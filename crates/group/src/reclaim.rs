@@ -3,12 +3,19 @@
 //! A larger group replaces such a member. One of two voters cannot be replaced, nor can the only one, however much the
 //! others hold. So any member gives the seat's peer its log, and the replica that is made of it is [`Doubt::Outdated`]:
 //! the oldest of old disks. It then counts for nothing until the [restart rule](crate::restart) has confirmed it.
+//!
+//! A founder that has never had its replica gets one in the same way, if the group cannot elect without it.
+
+use std::time::Duration;
 
 use wire::{MemberId, PeerId, Planted, Rng, Time};
 
 use crate::history::Relation;
 use crate::message::Body;
 use crate::{Configuration, Doubt, Group, LogSnapshot, Message, Signer};
+
+/// A parent that runs has woken a cell's founders well within this time.
+const WAKING: Duration = Duration::from_secs(5);
 
 impl Configuration {
     /// Whether the others are no majority without this member.
@@ -54,6 +61,14 @@ impl Group {
             && message.config > self.config().index
             && message.snapshot().is_none_or(|snapshot| snapshot.config.index > self.applied())
             && self.relation_to(message) != Relation::Forked
+    }
+
+    /// A voter only keeps its seat. The parent that should wake it may be frozen, and there is no coordinator to send a snapshot.
+    pub(crate) fn on_unwoken_founder(&mut self, now: Time, member: MemberId) {
+        let is_voter = self.config().get(member).is_some_and(|it| it.voter);
+        if is_voter && self.adrift_since().is_some_and(|since| now - since >= WAKING) {
+            self.tell(member, Body::Fetched(Box::new(self.snapshot())));
+        }
     }
 
     pub(crate) fn on_reclaim(&mut self, member: MemberId) {

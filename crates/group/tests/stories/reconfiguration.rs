@@ -418,3 +418,22 @@ fn a_log_that_is_fetched_while_it_is_being_written_comes_with_all_that_its_holde
     crew.heal();
     crew.assert_agreed("ABC");
 }
+
+/// B and C have prepared their seats, and nobody wakes them.
+#[test]
+fn founders_whom_no_parent_wakes_get_the_log_from_one_that_it_did() {
+    for has_rebooted in [false, true] {
+        let mut crew = Crew::of("ABC");
+        crew.crash("ABC");
+        for name in "BC".chars() {
+            crew.restore(name, Default::default());
+            crew.invite(name, seat(name));
+        }
+        if has_rebooted {
+            crew.reboot("A")
+        } else {
+            crew.restart("A")
+        }
+        crew.assert_agreed("ABC");
+    }
+}

@@ -86,6 +86,23 @@ fn so_is_one_that_was_borne_out_if_the_demoted_runs_and_makes_up_the_majority() 
     }
 }
 
+/// D and E run, so only their answers show that they are lost.
+#[test]
+fn a_demotion_is_undone_within_a_second_if_half_of_the_rest_have_lost_their_disks() {
+    let mut crew = Crew::of("ABCDE");
+    crew.hold(|letter| "DE".contains(letter.from) || letter.to == 'A');
+    crew.log('A', Change::Demote(seat('C')));
+    crew.run_for(Duration::from_millis(100));
+    "DE".chars().for_each(|name| crew.restore(name, Default::default()));
+    let acknowledgments = crew.release().into_iter().filter(|letter| "BC".contains(letter.from));
+    acknowledgments.for_each(|letter| crew.deliver(letter));
+    crew.until("C has no vote", |crew| crew.voters('A') == "ABDE");
+    crew.run_for(Duration::from_secs(1));
+    crew.crash("A");
+    crew.restart("A");
+    crew.assert_agreed("ABC");
+}
+
 #[test]
 fn a_coordinator_does_not_hand_over_while_it_may_have_to_undo_a_change() {
     let mut crew = Crew::of("ABCDE");
