@@ -2,7 +2,8 @@
 //!
 //! A *blow* ends a peer's process or changes its disk. Just before each, every cell's voters are read from the disks. A vote
 //! is *lost* to a blow if its peer had it then, and never serves with it again. So a vote that is given to somebody who has
-//! already gone was lost to no blow, and neither was one that a goodbye should have handed on.
+//! already gone was lost to no blow, and neither was one that a goodbye should have handed on. A founder has its vote from
+//! when it has prepared its seat.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -13,7 +14,7 @@ use peer::stored::{self, Group};
 use sim::Sim;
 use stage::scenario::DiskFate;
 use stage::{Arrival, Conditions, CutId, Order, PeerNo};
-use wire::{CellId, MemberId, PeerId, Time};
+use wire::{CellId, Index, MemberId, PeerId, Time};
 
 use crate::shut_out::ShutOut;
 
@@ -67,6 +68,8 @@ struct Blow {
     groups: Rc<BTreeMap<CellId, Reading>>,
     /// The groups in which it was about to get a vote.
     joining: Vec<(CellId, Voters)>,
+    /// The cells that were on no disk yet, and for which it had prepared a founder's seat.
+    founding: Vec<CellId>,
     /// The changes that its lost disk had written down, and that were committed before anybody could know of the loss.
     acknowledged: BTreeMap<CellId, Voters>,
     /// Who had lost a disk before, in each cell where they had yet to be confirmed since.
@@ -159,6 +162,8 @@ impl Blows {
             self.troubled_at.push(at);
         }
         let (started, groups) = (self.started.get(&peer).copied(), self.groups.clone());
+        let unborn = (0..sim.population().world().cells).map(CellId).filter(|cell| !groups.contains_key(cell));
+        let founding = unborn.filter(|cell| !sim.shelf(peer, *cell).is_empty()).collect();
         self.note_mended(sim);
         let blow = Blow {
             at,
@@ -170,6 +175,7 @@ impl Blows {
             goodbye,
             groups,
             joining: Vec::new(),
+            founding,
             acknowledged: BTreeMap::new(),
             unmended: self.unmended.clone(),
         };
@@ -260,6 +266,13 @@ impl Blows {
             Some((cell, Reading { committed, logged }))
         };
         self.groups = Rc::new((0..sim.population().world().cells).map(CellId).filter_map(read).collect());
+        for blow in &mut self.blows {
+            for cell in blow.founding.extract_if(.., |cell| self.groups.contains_key(cell)) {
+                let first = &self.groups[&cell].committed;
+                let is_founder = first.index == Index(1) && first.voters.iter().any(|(_, peer)| *peer == blow.id);
+                blow.joining.extend(is_founder.then(|| (cell, first.voters.clone())));
+            }
+        }
     }
 
     pub fn took_disk_of(&self, peer: PeerNo) -> bool {
