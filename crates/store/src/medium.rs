@@ -1,5 +1,6 @@
 //! Reading a file of which the disk may have lost some sectors.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::io;
 use std::time::Duration;
@@ -22,6 +23,46 @@ impl Medium for File {
 
     fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         os::Positioned::read_exact_at(self, bytes, offset)
+    }
+}
+
+/// The first so many bytes of a file, for a reader that goes through them in many short steps.
+pub struct ReadAhead<'a, M> {
+    file: &'a M,
+    size: u64,
+    /// What was read last, and from where.
+    window: RefCell<(u64, Vec<u8>)>,
+}
+
+impl<'a, M: Medium> ReadAhead<'a, M> {
+    /// Hundreds of a log's frames, and still within a core's own cache.
+    const WINDOW: usize = 64 << 10;
+
+    pub fn new(file: &'a M, size: u64) -> Self {
+        Self { file, size, window: RefCell::default() }
+    }
+}
+
+impl<M: Medium> Medium for ReadAhead<'_, M> {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.size)
+    }
+
+    fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        let (end, (start, window)) = (offset + bytes.len() as u64, &mut *self.window.borrow_mut());
+        if end > self.size {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        if bytes.len() > Self::WINDOW {
+            return self.file.read_at(bytes, offset);
+        }
+        if offset < *start || end > *start + window.len() as u64 {
+            *start = offset;
+            window.resize((self.size - offset).min(Self::WINDOW as u64) as usize, 0);
+            self.file.read_at(window, offset).inspect_err(|_| window.clear())?;
+        }
+        bytes.copy_from_slice(&window[(offset - *start) as usize..(end - *start) as usize]);
+        Ok(())
     }
 }
 

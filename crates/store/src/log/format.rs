@@ -125,15 +125,20 @@ impl Salt {
 
     /// The body of the frame at `offset`, if a sound one is there.
     pub fn body_at(self, file: &impl Medium, offset: u64) -> io::Result<Option<Vec<u8>>> {
-        let Some(head) = read_array::<HEAD>(file, offset)? else { return Ok(None) };
-        let Some(len) = self.length(offset, &head) else { return Ok(None) };
+        let mut body = Vec::new();
+        Ok(self.read_frame(file, offset, &mut body)?.then(|| self.masked(offset, body)))
+    }
+
+    /// Whether a sound frame is at `offset`. If so, `body` has its body as it is stored.
+    pub fn read_frame(self, file: &impl Medium, offset: u64, body: &mut Vec<u8>) -> io::Result<bool> {
+        let Some(head) = read_array::<HEAD>(file, offset)? else { return Ok(false) };
+        let Some(len) = self.length(offset, &head) else { return Ok(false) };
         // A check can match by chance, and must not make us allocate gigabytes.
         if len > WINDOW && len as u64 > file.size()? {
-            return Ok(None);
+            return Ok(false);
         }
-        let mut body = vec![0; len];
-        let whole = fill(file, &mut body, offset + HEAD as u64)?;
-        Ok((whole && head[8..] == xxh3_64_with_seed(&body, self.0).to_le_bytes()).then(|| self.masked(offset, body)))
+        body.resize(len, 0);
+        Ok(fill(file, body, offset + HEAD as u64)? && head[8..] == xxh3_64_with_seed(body, self.0).to_le_bytes())
     }
 
     /// Where the first sound frame after `offset` begins.

@@ -38,7 +38,7 @@ pub use read::{News, Tail};
 use wire::Bytes;
 
 use crate::error::{At, Error};
-use crate::medium::SECTOR;
+use crate::medium::{Medium, ReadAhead, SECTOR};
 use crate::place::Place;
 use crate::quota::Quota;
 use crate::{LOG_FILE, Records, files, medium};
@@ -317,11 +317,9 @@ impl Segment {
     }
 
     /// Whether that file has all that has been committed.
-    fn is_whole_in(&self, file: &File) -> io::Result<bool> {
-        let mut next = START;
-        while next < self.end
-            && let Some(body) = self.salt.body_at(file, next)?
-        {
+    fn is_whole_in(&self, file: &impl Medium) -> io::Result<bool> {
+        let (frames, mut next, mut body) = (ReadAhead::new(file, self.end), START, Vec::new());
+        while next < self.end && self.salt.read_frame(&frames, next, &mut body)? {
             next += (HEAD + body.len()) as u64;
         }
         Ok(next == self.end && matches!(Header::read(file)?, Header::Sound(salt) if salt == self.salt))

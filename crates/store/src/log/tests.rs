@@ -327,6 +327,35 @@ fn damage_to_an_open_log_costs_nothing_once_it_is_scrubbed_or_compacted() {
 }
 
 #[test]
+fn a_scrub_takes_many_frames_in_each_read_and_finds_damage_in_any() {
+    struct Counted(File, std::cell::Cell<usize>);
+    impl Medium for Counted {
+        fn size(&self) -> io::Result<u64> {
+            self.0.size()
+        }
+
+        fn read_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+            self.1.update(|reads| reads + 1);
+            self.0.read_at(bytes, offset)
+        }
+    }
+
+    let dir = tempdir().unwrap();
+    let (mut log, _) = Log::open(dir.path()).unwrap();
+    (0..200).for_each(|slot| log.commit(&[put(slot, if slot == 100 { 100_000 } else { 900 })]).unwrap());
+    let file = Counted(File::open(dir.path().join(LOG_FILE)).unwrap(), 0.into());
+    assert!(log.segment.is_whole_in(&file).unwrap());
+    assert!(file.1.get() < 10, "it took {} reads", file.1.get());
+
+    let bytes = fs::read(dir.path().join(LOG_FILE)).unwrap();
+    for at in (0..log.segment.end).rev().step_by(4999) {
+        log.segment.file.write_all_at(&[!bytes[at as usize]], at).unwrap();
+        assert!(!log.segment.is_whole_in(&file).unwrap(), "damage at {at}");
+        log.segment.file.write_all_at(&[bytes[at as usize]], at).unwrap();
+    }
+}
+
+#[test]
 fn a_tail_notices_an_old_copy_of_the_same_file() {
     let (dir, bytes, last) = three_commits();
     let mut tail = Tail::of(dir.path());
