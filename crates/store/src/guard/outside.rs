@@ -1,11 +1,11 @@
 //! The two small files outside the folder: the [`Mark`] in memory, and the [`Counter`] on disk.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use os::Volatile;
+use os::{Positioned, Volatile};
 use peer::{Counter, Mark};
 use wire::{Hash, PeerId, World};
 use xxhash_rust::xxh3::xxh3_64;
@@ -118,14 +118,14 @@ impl CounterFile {
     }
 }
 
-fn read(mut file: &File) -> Option<[u8; 16]> {
+fn read(file: &File) -> Option<[u8; 16]> {
     let mut bytes = [0; 24];
-    file.rewind().and_then(|()| file.read_exact(&mut bytes)).ok()?;
+    file.read_exact_at(&mut bytes, 0).ok()?;
     checked(bytes)
 }
 
-fn write(mut file: &File, value: [u8; 16]) -> io::Result<()> {
-    file.rewind().and_then(|()| file.write_all(&checksummed(value)))
+fn write(file: &File, value: [u8; 16]) -> io::Result<()> {
+    file.write_all_at(&checksummed(value), 0)
 }
 
 fn checksummed(value: [u8; 16]) -> [u8; 24] {
