@@ -18,6 +18,8 @@ use crate::sockets;
 const SOCKET_BUFFER: usize = 2 << 20;
 /// Linux may hand over a run of one sender's datagrams at once.
 const LONGEST_RUN: usize = 64 << 10;
+/// Asked for in one read. On Linux, one that brings fewer has emptied the socket, which saves the read that would show it.
+const RUNS: usize = if cfg!(target_os = "linux") { 2 } else { 1 };
 /// As many as a peer can have.
 const SESSIONS: usize = 4096;
 
@@ -41,35 +43,51 @@ impl Udp {
         os::ignore_icmp_errors(&socket);
         os::allow_fragments(&socket);
         let socket = mio::net::UdpSocket::from_std(socket);
-        Ok(Self { socket, state, addr, buffer: vec![0; LONGEST_RUN], sources: Sources::default() })
+        Ok(Self { socket, state, addr, buffer: vec![0; RUNS * LONGEST_RUN], sources: Sources::default() })
     }
 
-    /// Gives `take` the next datagram or few, and says how many that were. One that could not be read counts too.
-    pub fn receive(&mut self, mut take: impl FnMut(SocketAddr, &[u8])) -> usize {
-        let (mut from, len, stride, dst_ip) = match self.read() {
-            Ok(read) => read,
-            Err(error) => return os::is_about_one_datagram(&error).into(),
-        };
-        from.set_ip(from.ip().to_canonical());
-        let datagrams = self.buffer[..len].chunks(stride.max(1));
-        for datagram in datagrams.clone() {
-            if let (Some(session), Some(own)) = (SessionId::of(datagram), dst_ip) {
-                self.sources.note((from, session), own);
+    /// Gives `take` the datagrams that wait, or about `most` of them, and says how many that were. One that could not be
+    /// read counts too.
+    pub fn receive(&mut self, most: usize, mut take: impl FnMut(SocketAddr, &[u8])) -> usize {
+        let (mut count, mut metas) = (0, [RecvMeta::default(); RUNS]);
+        while count < most {
+            let runs = match self.read(&mut metas) {
+                Ok(runs) => runs,
+                Err(error) if os::is_about_one_datagram(&error) => {
+                    count += 1;
+                    continue;
+                }
+                Err(_) => break,
+            };
+            for (meta, run) in metas[..runs].iter().zip(self.buffer.chunks(LONGEST_RUN)) {
+                let mut from = meta.addr;
+                from.set_ip(from.ip().to_canonical());
+                let datagrams = run[..meta.len].chunks(meta.stride.max(1));
+                count += datagrams.len().max(1);
+                for datagram in datagrams {
+                    if let (Some(session), Some(own)) = (SessionId::of(datagram), meta.dst_ip) {
+                        self.sources.note((from, session), own);
+                    }
+                    take(from, datagram);
+                }
             }
-            take(from, datagram);
+            if runs < RUNS && self.state.is_some() {
+                break;
+            }
         }
-        datagrams.len().max(1)
+        count
     }
 
-    /// The sender, the length of all and of each, and our own address.
-    fn read(&mut self) -> io::Result<(SocketAddr, usize, usize, Option<IpAddr>)> {
+    /// Says how many runs it has read.
+    fn read(&mut self, metas: &mut [RecvMeta; RUNS]) -> io::Result<usize> {
         let Some(state) = &self.state else {
-            return self.socket.recv_from(&mut self.buffer).map(|(len, from)| (from, len, len, None));
+            let (len, from) = self.socket.recv_from(&mut self.buffer[..LONGEST_RUN])?;
+            (metas[0].addr, metas[0].len, metas[0].stride) = (from, len, len);
+            return Ok(1);
         };
-        let (buffers, mut metas) = (&mut [IoSliceMut::new(&mut self.buffer)], [RecvMeta::default()]);
-        self.socket.try_io(|| state.recv((&self.socket).into(), buffers, &mut metas))?;
-        let [RecvMeta { addr, len, stride, dst_ip, .. }] = metas;
-        Ok((addr, len, stride, dst_ip))
+        let mut parts = self.buffer.chunks_mut(LONGEST_RUN);
+        let mut buffers: [_; RUNS] = std::array::from_fn(|_| IoSliceMut::new(parts.next().unwrap_or_default()));
+        self.socket.try_io(|| state.recv((&self.socket).into(), &mut buffers, metas))
     }
 
     /// A datagram that the kernel will not take is lost like any other.
@@ -121,4 +139,29 @@ impl Sources {
     fn get(&self, flow: Flow) -> Option<IpAddr> {
         self.newer.get(&flow).or_else(|| self.older.get(&flow)).copied()
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn all_that_waits_is_taken_in_order_and_a_read_with_room_to_spare_is_the_last() {
+    let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
+    let (mut udp, sender) = (Udp::bind(loopback).unwrap(), std::net::UdpSocket::bind(loopback).unwrap());
+    let (to, mut poll) = (udp.addr, mio::Poll::new().unwrap());
+    poll.registry().register(udp.source(), mio::Token(0), mio::Interest::READABLE).unwrap();
+    let mut sleep = || poll.poll(&mut mio::Events::with_capacity(1), None).unwrap();
+    let (send, mut taken) = (|number| _ = sender.send_to(&[number], to).unwrap(), Vec::new());
+
+    send(0);
+    sleep();
+    // What comes after that read wakes the event loop again.
+    let count = udp.receive(9, |_, datagram| {
+        taken.push(datagram[0]);
+        (1..6).for_each(send);
+    });
+    assert_eq!(count, 1);
+    while taken.len() < 6 {
+        sleep();
+        udp.receive(9, |_, datagram| taken.push(datagram[0]));
+    }
+    assert_eq!(taken, [0, 1, 2, 3, 4, 5]);
 }

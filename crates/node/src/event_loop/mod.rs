@@ -61,7 +61,8 @@ impl EventLoop {
         // Input comes before timers, or a peer that wakes from a pause would give up on those who have answered.
         let now = self.clock.now();
         self.peer.set_wall_clock(self.clock.at(now), UNIX_EPOCH.elapsed().unwrap_or_default());
-        let flooded = self.receive(now) >= MAX_TURN;
+        let take = |from, datagram: &[u8]| self.peer.receive(self.clock.at(now), from, datagram);
+        let flooded = self.udp.receive(MAX_TURN, take) >= MAX_TURN;
         mail.drain(..).for_each(|mail| self.open(now, mail));
         self.peer.flush(self.clock.at(now), effects);
         let exit = effects.iter().any(|effect| matches!(effect, Effect::Exit));
@@ -69,18 +70,6 @@ impl EventLoop {
         self.carry_out(effects);
         let now = self.clock.now();
         (!exit).then(|| if flooded { Duration::ZERO } else { NAP.min(self.peer.next_wake() - self.clock.at(now)) })
-    }
-
-    /// Says how many datagrams it took.
-    fn receive(&mut self, now: Instant) -> usize {
-        let mut count = 0;
-        while count < MAX_TURN
-            && let taken @ 1.. =
-                self.udp.receive(|from, datagram| self.peer.receive(self.clock.at(now), from, datagram))
-        {
-            count += taken;
-        }
-        count
     }
 
     fn open(&mut self, now: Instant, mail: Mail) {

@@ -100,7 +100,7 @@ fn a_laptop_that_wakes_marks_its_view_stale_and_dials_afresh_in_its_first_turn_a
 
     // What was on its way to the laptop is lost.
     std::thread::sleep(Duration::from_millis(100));
-    while laptop.event_loop.udp.receive(|_, _| {}) > 0 {}
+    while laptop.event_loop.udp.receive(MAX_TURN, |_, _| {}) > 0 {}
     SUSPENDED.set(Duration::from_secs(3600));
     let span = laptop.turn();
     assert!(!laptop.is_current);
