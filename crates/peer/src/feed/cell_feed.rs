@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use game::Game;
 use group::Era;
-use link::Class;
+use link::{Care, Class};
 use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Signature, Tick, Time, Version, decode, encode};
 
 use super::drafts::Drafts;
@@ -285,7 +285,7 @@ impl Feed {
         let attachment = earlier.filter(|_| net.now < served_until).map_or(attachment, |earlier| earlier.attachment);
         let child = Child { contact: from, until: net.now + LEASE, attachment, newcomer, sent, served_until };
         self.children.insert(if relay { 0 } else { self.children.len() }, child);
-        self.pour(net, false);
+        self.pour(net, Care::Reliable);
     }
 
     pub fn on_renew(&mut self, now: Time, from: PeerId) {
@@ -315,7 +315,7 @@ impl Feed {
     }
 
     /// Sends the children what they lack, a batch each by turns, for as long as the uplink has room.
-    pub fn pour(&mut self, net: &mut Net, twice: bool) {
+    pub fn pour(&mut self, net: &mut Net, care: Care) {
         self.pour_at = Time::NEVER;
         let Some(replicated) = &self.replicated else { return };
         for child in &mut self.children {
@@ -330,7 +330,8 @@ impl Feed {
             for level in self.children.chunk_by_mut(|one, other| one.sent == other.sent) {
                 let Some(recent) = next(&level[0]) else { continue };
                 let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone()));
-                net.spread(level.iter().map(|child| &child.contact), &batch, twice);
+                let care = if care == Care::Once && !recent.events.is_empty() { Care::Reliable } else { care };
+                net.spread(level.iter().map(|child| &child.contact), &batch, care);
                 level.iter_mut().for_each(|child| child.sent = Some(recent.reach()));
             }
         }
@@ -415,10 +416,15 @@ impl Feed {
 
     pub fn take(&mut self, net: &mut Net, batch: EventBatch, sealed: SealedBatch) {
         let Some(replicated) = self.replicated.as_mut().filter(|replicated| replicated.is_next(&batch)) else { return };
-        let twice = batch.version() > batch.after && replicated.view.population() < QUIET_CELL;
+        let care = match replicated.view.population() {
+            QUIET_CELL.. => Care::Reliable,
+            // The next tick makes up for a lost one.
+            _ if batch.version() == batch.after => Care::Once,
+            _ => Care::Twice,
+        };
         replicated.take(batch, sealed);
         replicated.forget_old(!self.children.is_empty());
-        self.pour(net, twice);
+        self.pour(net, care);
     }
 
     fn take_early(&mut self, net: &mut Net) {
@@ -459,7 +465,7 @@ impl Feed {
             replicated.take(batch, sealed);
         }
         self.hear(net, from.id);
-        self.pour(net, false);
+        self.pour(net, Care::Reliable);
         self.take_early(net);
     }
 }

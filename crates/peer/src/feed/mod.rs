@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use game::Game;
 use group::Receipt;
+use link::Care;
 use wire::{Blob, Bug, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, PeerId, Planted, Time};
 
 pub(crate) use self::cell_feed::sign_pass;
@@ -306,7 +307,7 @@ impl Feeds {
         });
         for feed in self.feeds.values_mut() {
             if now >= feed.pour_at {
-                feed.pour(net, false);
+                feed.pour(net, Care::Reliable);
             }
             let Some(parent) = feed.parent else { continue };
             if now >= feed.starves_at() {

@@ -209,9 +209,8 @@ impl Net {
     }
 
     /// Sends one message of events to many, none of whom is this peer.
-    pub fn spread<'a>(&mut self, to: impl Iterator<Item = &'a Contact>, message: &Message, twice: bool) {
+    pub fn spread<'a>(&mut self, to: impl Iterator<Item = &'a Contact>, message: &Message, care: Care) {
         let head = encode(message);
-        let care = if twice { Care::Twice } else { Care::Reliable };
         to.for_each(|to| self.links.send_with(self.now, to, Class::Event, care, head.clone(), Blob::default()));
     }
 
