@@ -27,6 +27,8 @@ pub enum Care {
     /// When the only packet on a session is lost, nothing shows it until a timer fires, and the message takes three round
     /// trips longer. So one that a player waits for, and that nothing else would follow, is followed by a copy.
     Twice,
+    /// The same, if the way is lossy. Otherwise it is only reliable, since its news also goes by another way.
+    TwiceIfLossy,
     /// Its sender repeats it. In a stream, each repeat would wait for the one that was lost.
     Repeated,
 }
@@ -54,6 +56,7 @@ impl Links {
         let packet = Frame::Message.carrying(if is_spared { Lane::Probe } else { class.lane() }, &head, body);
         // Through a forwarder a loss is twice as likely, and its repeat takes twice as long. Somebody else's upload is worse.
         let is_urgent = care == Care::Twice
+            || care == Care::TwiceIfLossy && (!link.is_direct() || self.is_lossy(now, slot))
             || class == Class::Vote && !link.is_direct()
             || class <= Class::Event && self.uplink.is_shared();
         self.transport.trace.note(|| Traced::Queued { to: to.id, class, at: now, head });

@@ -18,12 +18,13 @@ impl Coordinator {
         self.committed_at = Some(desk.env.net.now);
         if !self.audience.is_empty() {
             let mut batch = EventBatch::new(self.epoch, before, desk.state.game.tick(), events);
+            let is_drafted = self.drafts.has_gone_ahead(desk.group.applied(), desk.env.net.now);
             batch.load = self.capacity.load();
             self.capacity.published += wire::encoded_len(&batch);
             let Env { net, chunks, feeds, .. } = &mut *desk.env;
             let view = self.audience.needs_signatures().then(|| desk.state.game.cell().view());
             // If the root's replicated view is not at `before`, it starts afresh from the state after the batch.
-            let bytes = feeds.publish(net, chunks, self.cell, batch, view.as_deref());
+            let bytes = feeds.publish(net, chunks, self.cell, batch, view.as_deref(), is_drafted);
             let bytes = self.audience.count_published(net.now, bytes);
             self.budget.charge(net, bytes * self.audience.direct());
             self.root_feed(desk);

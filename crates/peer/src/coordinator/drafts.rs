@@ -21,6 +21,7 @@ const A_RECEIPT: Duration = Duration::from_millis(10);
 const BURST: Duration = Duration::from_millis(500);
 /// A contact is longer than an entry, so the watchers are named only when they change, and this often in case that was lost.
 const NAME_AGAIN: Duration = Duration::from_secs(4);
+const TIME_TO_DIAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Drafts {
@@ -32,6 +33,15 @@ pub(super) struct Drafts {
     /// The watchers as they were last named, and until when each voter need not be told again.
     named: Vec<Contact>,
     told: Vec<(PeerId, Time)>,
+    /// When they were last others than before.
+    named_at: Time,
+}
+
+impl Drafts {
+    /// Whether the events of this entry have been sent ahead, to watchers whom the voters have had time to dial.
+    pub fn has_gone_ahead(&self, index: Index, now: Time) -> bool {
+        self.open.contains(&(index, None)) && now - self.named_at >= TIME_TO_DIAL
+    }
 }
 
 impl Coordinator {
@@ -90,7 +100,10 @@ impl Coordinator {
         let is_open = |index: &Index| self.drafts.open.iter().any(|(open, _)| open == index);
         let index = message.numbered_entries().map(|(index, _)| index).filter(is_open).last()?;
         let mut watchers = Vec::from_iter(self.drafted_to(net.me));
-        let Drafts { named, told, .. } = &mut self.drafts;
+        let Drafts { named, told, named_at, .. } = &mut self.drafts;
+        if *named != watchers {
+            *named_at = net.now;
+        }
         told.retain(|&(_, until)| net.now < until && *named == watchers);
         if told.iter().any(|&(it, _)| it == voter) {
             watchers.clear();

@@ -414,12 +414,18 @@ impl Feed {
         }
     }
 
-    pub fn take(&mut self, net: &mut Net, batch: EventBatch, sealed: SealedBatch) {
+    fn take(&mut self, net: &mut Net, batch: EventBatch, sealed: SealedBatch) {
+        self.publish(net, batch, sealed, false);
+    }
+
+    /// Takes a batch and passes it on. If it `is_drafted`, the children will most likely have its events before it comes.
+    pub fn publish(&mut self, net: &mut Net, batch: EventBatch, sealed: SealedBatch, is_drafted: bool) {
         let Some(replicated) = self.replicated.as_mut().filter(|replicated| replicated.is_next(&batch)) else { return };
         let care = match replicated.view.population() {
             QUIET_CELL.. => Care::Reliable,
             // The next tick makes up for a lost one.
             _ if batch.version() == batch.after => Care::Once,
+            _ if is_drafted => Care::TwiceIfLossy,
             _ => Care::Twice,
         };
         replicated.take(batch, sealed);

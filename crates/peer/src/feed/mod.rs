@@ -128,12 +128,13 @@ impl Feeds {
         cell: CellId,
         mut batch: EventBatch,
         view: Option<&[u8]>,
+        is_drafted: bool,
     ) -> usize {
         batch.digest = view.map(EventBatch::digest_of);
         let sealed = seal(net, cell, &batch, view.is_some());
         let size = wire::encoded_len(&sealed);
         if let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| !feed.has_left_era_of(batch.epoch)) {
-            feed.take(net, batch, sealed);
+            feed.publish(net, batch, sealed, is_drafted);
             self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.pour_at));
             self.stirred = true;
             self.mind_attachment(net, chunks, cell);
