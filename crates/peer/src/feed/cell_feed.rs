@@ -246,7 +246,7 @@ impl Feed {
     pub fn renew(&mut self, net: &mut Net, parent: Contact, has_attachment: bool, attachment: Option<Hash>) {
         if has_attachment && self.replicated.is_some() && net.now - self.heard < LEASE / 3 {
             self.subscribed = net.now;
-            net.send(&parent, Message::Feed(self.cell, FeedTalk::Renew));
+            net.send_once(&parent, Message::Feed(self.cell, FeedTalk::Renew));
         } else {
             self.subscribe(net, self.replicated.as_ref().map(|replicated| replicated.version), attachment);
         }
