@@ -10,8 +10,7 @@ mod replica;
 mod storage;
 mod thaw;
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use group::{Configuration, Doubt, Era, Group, LogSnapshot};
 use link::Class;
@@ -58,7 +57,8 @@ pub(crate) struct Host {
     polling: Polling,
     former: FormerCells,
     dirty: Vec<CellId>,
-    timers: BinaryHeap<Reverse<(Time, CellId)>>,
+    /// Each replica's `wake`, unless that is never.
+    timers: BTreeSet<(Time, CellId)>,
     outputs: Vec<group::Output>,
     /// How far the tour and the scrubbing have got.
     toured: CellId,
@@ -112,6 +112,7 @@ impl Host {
 
     fn erase(&mut self, env: &mut Env, cell: CellId) {
         if let Some(replica) = self.replicas.remove(&cell) {
+            self.timers.remove(&(replica.wake, cell));
             self.former.note(env, cell, replica.group.position());
             env.routes.note_era(&mut env.net, cell, Era::default());
             if let Some(recruiter) = &replica.wanted_by {
@@ -298,7 +299,7 @@ impl Host {
     }
 
     pub fn wake(&self) -> Time {
-        self.timers.peek().map_or(Time::NEVER, |&Reverse((time, _))| time)
+        self.timers.first().map_or(Time::NEVER, |&(time, _)| time)
     }
 
     /// Drives every replica that something has happened to, or whose time has come.
@@ -314,11 +315,9 @@ impl Host {
     }
 
     fn drive_replicas(&mut self, env: &mut Env) {
-        while let Some(&Reverse((time, cell))) = self.timers.peek().filter(|Reverse((time, _))| *time <= env.net.now) {
-            self.timers.pop();
-            if self.replicas.get(&cell).is_some_and(|replica| replica.wake == time) {
-                self.touch(cell).into_iter().for_each(|replica| replica.wake = Time::NEVER);
-            }
+        while let Some(&(_, cell)) = self.timers.first().filter(|(time, _)| *time <= env.net.now) {
+            self.timers.pop_first();
+            self.touch(cell).into_iter().for_each(|replica| replica.wake = Time::NEVER);
         }
         while let Some(cell) = self.dirty.pop() {
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
@@ -334,10 +333,10 @@ impl Host {
             }
             let is_outdated = replica.group.take_proof_of_age();
             match fate {
-                // A timer that is too early is left to fire: that is cheaper than moving it with every message.
-                Fate::WakeAt(time) if time < replica.wake => {
-                    replica.wake = time;
-                    self.timers.push(Reverse((time, cell)));
+                // Moving a timer with every message costs far less than waking the process in vain.
+                Fate::WakeAt(time) if time != replica.wake => {
+                    self.timers.remove(&(std::mem::replace(&mut replica.wake, time), cell));
+                    self.timers.extend((time != Time::NEVER).then_some((time, cell)));
                 }
                 Fate::WakeAt(_) => {}
                 Fate::Removed => {
