@@ -97,11 +97,6 @@ impl Coordinator {
 
     /// What is to go to a voter with this message, if it has an entry whose draft waits for receipts.
     pub fn notice_with(&mut self, net: &Net, voter: PeerId, message: &group::Message) -> Option<Message> {
-        // A voter that gets committed entries with it is one of the slowest, whom a majority does without.
-        let ((_, committed), (first, _)) = message.progress().zip(message.numbered_entries().next())?;
-        if first <= committed {
-            return None;
-        }
         let is_open = |index: &Index| self.drafts.open.iter().any(|(open, _)| open == index);
         let index = message.numbered_entries().map(|(index, _)| index).filter(is_open).last()?;
         let mut watchers = Vec::from_iter(self.drafted_to(net.me));
