@@ -38,6 +38,8 @@ pub(crate) struct Candidacy {
     pub given_up: Option<MemberId>,
     /// A pre-vote that came while the coordinator still seemed well, and until when its candidate waits.
     put_off: Option<Box<(Message, Time)>>,
+    /// When it last gave way to another's campaign. It may have followed the coordinator until its own verdict, a moment later.
+    gave_way_at: Option<Time>,
 }
 
 struct Adrift {
@@ -187,7 +189,9 @@ impl Group {
             return;
         }
 
-        let adrift = candidacy.adrift.get_or_insert(Adrift::until(now, now + turn, in_reach));
+        let has_rival = candidacy.gave_way_at.is_some_and(|at| now - at < slowness * CAMPAIGN_STEPS);
+        let steps = if has_rival { CAMPAIGN_STEPS } else { 0 };
+        let adrift = candidacy.adrift.get_or_insert(Adrift { steps, ..Adrift::until(now, now + turn, in_reach) });
         if in_reach && !adrift.in_reach {
             (adrift.attempts, adrift.steps, adrift.next) = (0, 0, now + turn);
         }
@@ -284,6 +288,7 @@ impl Group {
 
     fn stand_back(&mut self, now: Time, at_least: Duration) {
         let Phase::Member(candidacy) = &mut self.phase else { return };
+        candidacy.gave_way_at = Some(now);
         let next = now + at_least + CAMPAIGN * self.rng.u32(..100) / 100;
         let adrift = candidacy.adrift.get_or_insert(Adrift::until(now, next, true));
         if adrift.in_reach {
