@@ -12,9 +12,6 @@ const SEATS_A_MS: (u32, u32) = (16, 1);
 const OUTER_MS: u32 = 3;
 /// A group moves if that would save each action so much: in a large world, and among few.
 const WORTH_A_COPY_MS: (u32, u32) = (8, 50);
-/// And only once its players have lost this much by its staying, in milliseconds an action times seconds. Whoever has stayed
-/// for long is likely to stay on, so a small gain needs a long visit.
-const LOST_BEFORE_A_COPY: u32 = 600;
 /// For each such gain more, another recruit copies at the same time.
 const WORTH_ANOTHER_MS: u32 = 12;
 
@@ -62,21 +59,12 @@ impl Aim {
     /// The outsiders who are worth a copy of the cell now. The `candidates` include the `voters`, and `spread` has no seats yet.
     ///
     /// The group is compared with the best that it could be. One swap at a time would show no gain until a majority had crossed.
-    pub fn recruits(
-        &self,
-        spread: Spread,
-        voters: &[Site],
-        mut candidates: Vec<Candidate<Site>>,
-        stayed_s: u32,
-    ) -> Vec<Site> {
+    pub fn recruits(&self, spread: Spread, voters: &[Site], mut candidates: Vec<Candidate<Site>>) -> Vec<Site> {
         candidates.iter_mut().for_each(|it| self.weigh(it, &{ it.peer }));
         let best = spread.choose(candidates, MAJORITY);
         let action_ms = |group| best_coordinator(&self.focus, group).map_or(0, |(ms, _)| ms);
         let least = if self.is_coarse { WORTH_A_COPY_MS.1 } else { WORTH_A_COPY_MS.0.max(action_ms(&best) / 16) };
         let Some(more) = action_ms(voters).checked_sub(action_ms(&best) + least) else { return Vec::new() };
-        if (least + more).saturating_mul(stayed_s) < LOST_BEFORE_A_COPY {
-            return Vec::new();
-        }
         let outsiders = best.into_iter().filter(|it| voters.iter().all(|voter| voter.id != it.id));
         outsiders.take(1 + (more / WORTH_ANOTHER_MS) as usize).collect()
     }
@@ -166,7 +154,7 @@ mod tests {
     fn a_group_overseas_recruits_a_whole_majority_and_one_that_is_near_nobody() {
         let (sites, in_europe) = (sites(), Vec::from_iter((0..9).map(|n| site(3 * n))));
         let aim = for_an_asian(40_000, &sites);
-        let recruits = |voters: &[Site]| by_continent(&aim.recruits(Spread::default(), voters, candidates(&sites), 12));
+        let recruits = |voters: &[Site]| by_continent(&aim.recruits(Spread::default(), voters, candidates(&sites)));
         assert_eq!(recruits(&in_europe), [0, 0, 5]);
         assert_eq!(recruits(&chosen(Spread::default(), &aim, &sites)), [0; 3]);
     }

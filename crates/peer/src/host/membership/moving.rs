@@ -76,7 +76,7 @@ impl Moving {
         let (aim, voters) = (self.aim(net, group, &candidates), net.voter_sites(group.config()));
         let sites = candidates.iter().map(|it| it.clone().map(|peer| net.site(peer.id))).collect();
         let contact = |site: Site| candidates.iter().map(|it| it.peer).find(|it| it.id == site.id);
-        let recruits = aim.recruits(Spread::of(&net.world, cell), &voters, sites, self.visitors.stayed_s());
+        let recruits = aim.recruits(Spread::of(&net.world, cell), &voters, sites);
         tracing::debug!(
             cell = cell.0,
             candidates = candidates.len(),

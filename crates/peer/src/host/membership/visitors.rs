@@ -93,11 +93,6 @@ impl Visitors {
         now < self.played_until
     }
 
-    /// For how many seconds its most constant player has lately been here. No more than a minute is told apart.
-    pub fn stayed_s(&self) -> u32 {
-        self.sample.iter().map(|it| it.weight).max().unwrap_or(0)
-    }
-
     pub fn doubt_ms(&self, now: Time) -> u32 {
         let rounds = self.focus(now).map_or(0, |_| (now - self.since).min(ROUND * FULL_WEIGHT).as_secs() as u32);
         DOUBT_MS * (FULL_WEIGHT - rounds) / FULL_WEIGHT
