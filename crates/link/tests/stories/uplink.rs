@@ -180,6 +180,24 @@ fn a_message_that_is_sent_twice_arrives_once_and_in_order_and_is_seldom_delayed_
 }
 
 #[test]
+fn a_message_whose_news_also_goes_another_way_is_sent_twice_only_on_a_lossy_line() {
+    let [clean, lossy] = [0.0, 0.15].map(|loss| {
+        [Care::Reliable, Care::TwiceIfLossy].map(|care| {
+            let mut net = Net::settled(9, 4);
+            net.nodes[0].loss = loss;
+            net.run(ms(30_000));
+            let (to, before) = (net.nodes[1].contact, net.nodes[0].sent.len());
+            for _ in 0..200 {
+                net.with(0, |links, now| links.send_with(now, &to, Class::Event, care, "news".into(), Blob::default()));
+                net.run(ms(50));
+            }
+            net.nodes[0].sent.len() - before
+        })
+    });
+    assert!(clean[1] == clean[0] && lossy[1] > lossy[0] + 100, "{clean:?} {lossy:?}");
+}
+
+#[test]
 fn a_copy_does_not_overflow_a_router_whose_line_sagged_while_it_was_idle() {
     let mut net = with_uplink(10_000, 29);
     (net.nodes[0].kbit, net.nodes[0].queue) = (500, ms(500));

@@ -1,0 +1,95 @@
+//! What a quiet cell does without, to save its peers packets and wake-ups.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use driftmoor_sim::{Sim, Verdict};
+use rules::Action;
+use stage::PeerNo;
+use wire::{CellId, Lane};
+
+use crate::telling::{Telling, secs};
+
+/// A player who is alone in a cell and has no seat in its group, and the coordinator.
+fn lone_guest() -> (Sim, PeerNo, PeerNo) {
+    let mut sim = Sim::story("peers.online = 10\nworld.cells_per_peer = 0.4\nworld.cell_kb = 0\nnetwork.loss = 0.0");
+    sim.run_for(secs(10));
+    let cell = CellId(1);
+    let guest = sim.peers().find(|peer| !sim.voters(cell).contains(peer)).unwrap();
+    for player in sim.peers() {
+        let to = if player == guest { cell } else { CellId(0) };
+        if sim.cell_of(player) != Some(to) {
+            sim.travel(player, to);
+        }
+    }
+    sim.run_for(secs(90));
+    let coordinator = sim.coordinator(cell).unwrap();
+    assert_ne!(coordinator, guest);
+    (sim, guest, coordinator)
+}
+
+/// The kind and the lane of each message to or from `peer`.
+fn overhear(sim: &mut Sim, peer: PeerNo, scene: impl FnOnce(&mut Sim)) -> Vec<(String, Lane)> {
+    let heard = Arc::new(Mutex::new(Vec::new()));
+    let hearing = heard.clone();
+    sim.intercept(move |_, from, to, packet| {
+        let message = packet.head.strip_prefix(&[0]).filter(|_| from == peer || to == peer);
+        let kinds = message.and_then(peer::hostile::kinds_of).into_iter().flat_map(|(kinds, _)| kinds);
+        hearing.lock().unwrap().extend(kinds.map(|kind| (kind, packet.lane)));
+        Verdict::Pass
+    });
+    scene(sim);
+    std::mem::take(&mut heard.lock().unwrap())
+}
+
+fn talk(sim: &mut Sim, player: PeerNo, lines: u64) {
+    for _ in 0..lines {
+        sim.saves(player, Action::Say { text: "hello".into() });
+        sim.run_for(Duration::from_millis(200));
+    }
+}
+
+#[test]
+fn ticks_and_renewals_ask_for_no_acknowledgment_and_events_do() {
+    let (mut sim, guest, _) = lone_guest();
+    let lanes = |heard: &[(String, Lane)], kind| Vec::from_iter(heard.iter().filter(|it| it.0 == kind).map(|it| it.1));
+    let idle = overhear(&mut sim, guest, |sim| sim.run_for(secs(20)));
+    for kind in ["FeedTalk Batch", "FeedTalk Renew", "CellRequest Stay"] {
+        let lanes = lanes(&idle, kind);
+        assert!(lanes.len() >= 4 && lanes.iter().all(|lane| *lane == Lane::Probe), "{kind}: {lanes:?}");
+    }
+    let busy = overhear(&mut sim, guest, |sim| talk(sim, guest, 5));
+    assert_eq!(lanes(&busy, "FeedTalk Batch").iter().filter(|lane| **lane == Lane::Prompt).count(), 5);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn events_that_have_gone_ahead_in_a_draft_get_no_second_copy() {
+    let (mut sim, guest, _) = lone_guest();
+    talk(&mut sim, guest, 20);
+    let received = |sim: &Sim| sim.peer(guest).unwrap().usage().datagrams_received as usize;
+    let before = received(&sim);
+    let heard = overhear(&mut sim, guest, |sim| talk(sim, guest, 100));
+    let receipts = heard.iter().filter(|(kind, _)| kind == "FeedTalk Receipt").count();
+    let others = received(&sim) - before - receipts;
+    assert!(others < 510, "{others} datagrams beside the receipts of 100 actions");
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_coordinator_is_not_woken_by_the_deadlines_of_entries_that_are_long_committed() {
+    let (mut sim, guest, coordinator) = lone_guest();
+    let look = |sim: &Sim| sim.peer(coordinator).map(|it| (it.next_wake(), it.usage())).unwrap();
+    let mut in_vain = 0;
+    for step in 0..30_000 {
+        if step % 500 == 0 {
+            sim.send(guest, Action::Say { text: "hello".into() });
+        }
+        let before = look(&sim);
+        sim.run_for(Duration::from_millis(1));
+        let after = look(&sim);
+        in_vain += usize::from(after.0 != before.0 && after.1 == before.1);
+    }
+    assert!(in_vain < 150, "it woke {in_vain} times in 30 s, and neither sent nor received");
+    sim.assert_promises_kept();
+}
