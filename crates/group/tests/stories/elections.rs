@@ -17,6 +17,26 @@ fn a_coordinator_without_a_majority_resigns_and_saves_nothing() {
 }
 
 #[test]
+fn among_slow_disks_the_first_in_line_does_not_stand_against_one_who_stood_before_its_verdict() {
+    let mut crew = Crew::of("ABCDE");
+    crew.save("ABCDE", "before");
+    crew.rest();
+    "BCDE".chars().for_each(|voter| crew.home(voter).peers.slowness = Duration::from_secs(2));
+    // C has missed A first. Its pre-vote gets through, and its disk holds up what follows.
+    crew.hold(|letter| letter.to == 'C');
+    "BDE".chars().for_each(|voter| crew.home(voter).peers.doubtful.push('A'));
+    crew.home('C').peers.down.push('A');
+    crew.drive('C');
+    crew.run_for(Duration::from_millis(400));
+    crew.crash("A");
+    let is_led = |crew: &Crew| "BDE".chars().any(|voter| crew.role(voter) == Role::Coordinator);
+    crew.run_for(Duration::from_secs(2));
+    assert!(!is_led(&crew));
+    crew.hold(|letter| letter.to == 'C' || letter.from == 'C');
+    crew.until("the others give up waiting", is_led);
+}
+
+#[test]
 fn a_coordinator_that_restarts_unnoticed_with_a_shorter_log_is_replaced() {
     let mut crew = Crew::of("ABC");
     // It sends entries while it writes them, so the others have one that it loses.

@@ -74,12 +74,18 @@ impl Home {
 #[derive(Default)]
 pub struct Peers {
     pub down: Vec<char>,
+    pub doubtful: Vec<char>,
     pub queue: Duration,
+    pub slowness: Duration,
 }
 
 impl Liveness for Peers {
     fn standing(&self, peer: PeerId) -> Standing {
-        if self.down.contains(&name(peer)) { Standing::Down } else { Standing::Up }
+        match name(peer) {
+            it if self.down.contains(&it) => Standing::Down,
+            it if self.doubtful.contains(&it) => Standing::Doubtful,
+            _ => Standing::Up,
+        }
     }
 
     /// The alphabet is the order of succession.
@@ -89,5 +95,9 @@ impl Liveness for Peers {
 
     fn queue(&self) -> Duration {
         self.queue
+    }
+
+    fn slowness(&self, _: PeerId) -> Duration {
+        self.slowness
     }
 }
