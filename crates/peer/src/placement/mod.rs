@@ -24,7 +24,7 @@ const BRANCH_QUOTA: usize = (GROUP_SIZE - 1) / 2;
 /// A cell waits while its continent is dark, but two copies elsewhere keep it from being lost.
 const CONTINENT_QUOTA: usize = GROUP_SIZE - 2;
 /// One who has a seat counts as overseas from this distance, so that a wavering location costs no copy. But not while a seat
-/// is being given or taken anyway, or groups would come to rest just at this edge.
+/// is being filled anyway, or groups would come to rest just at this edge.
 const STILL_OVERSEAS_MS: u32 = OCEAN_MS * 2 / 3;
 /// How many of the peers closest to a cell's key may be turned to when its neighbourhood cannot meet a quota. A routing
 /// table has about so many. It also bounds the load on a scarce provider's peers, at 32/9 of the mean.
@@ -149,8 +149,7 @@ impl Spread {
             return 0;
         }
         let home = centre(seats().flatten());
-        let is_changing = added > 0 || self.seats.len() > GROUP_SIZE;
-        let overseas_ms = if is_changing { OCEAN_MS } else { STILL_OVERSEAS_MS };
+        let overseas_ms = if added > 0 { OCEAN_MS } else { STILL_OVERSEAS_MS };
         let is_at_home = |&location: &Option<Location>| apart_ms(home, location) < overseas_ms;
         if is_at_home(&peer) { (seats().filter(is_at_home).count() + added).saturating_sub(CONTINENT_QUOTA) } else { 0 }
     }
@@ -255,17 +254,15 @@ mod tests {
     }
 
     #[test]
-    fn a_voter_that_is_barely_overseas_is_worth_no_swap_but_does_not_count_when_a_seat_changes_hands() {
+    fn a_voter_that_is_barely_overseas_is_worth_no_swap_but_the_next_free_seat_goes_farther() {
         let at = |provider: u8, x| Domains {
             location: Some(Location { x, ..Location::default() }),
             ..domains(&char::from(b'a' + provider).to_string())
         };
         let group = |places: &[i16]| Spread::default().with((0..).zip(places).map(|(n, &x)| at(n, x)));
-        assert_eq!(group(&[0, 0, 0, 0, 0, 0, 0, 75, 100]).worst(), Excess::NONE);
+        assert_eq!(group(&[0, 0, 0, 0, 0, 0, 0, 65, 100]).worst(), Excess::NONE);
         let one_short = group(&[0, 0, 0, 0, 0, 0, 75, 100]);
         assert!(one_short.excess_with(&at(9, 100)) < one_short.excess_with(&at(9, 0)));
-        let one_too_many = group(&[0, 0, 0, 0, 0, 0, 0, 75, 100, 110]);
-        assert!(one_too_many.excess_of(&at(7, 75)) > one_too_many.excess_of(&at(9, 110)));
     }
 
     #[test]
