@@ -6,12 +6,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use group::{Entry, Payload};
-use wire::{Bytes, Contact, Index, PeerId, Time, encode};
+use wire::{Bytes, Contact, Index, PeerId, PlayerId, Time, encode};
 
+use super::sessions::reply_in;
 use super::{Coordinator, Desk};
-use crate::cell::{Applied, State};
+use crate::cell::{Applied, Fact, State};
 use crate::feed::{EventBatch, MAX_DRAFT_BYTES};
-use crate::message::{Draft, FeedTalk, Message};
+use crate::message::{Draft, Drafted, FeedTalk, Message, SessionReply};
 use crate::net::Net;
 
 /// Each voter sends each watcher a packet for each entry, and has to shake hands with each.
@@ -29,6 +30,8 @@ pub(super) struct Drafts {
     ahead: Option<Box<State>>,
     /// Of entries that are not yet applied. A batch waits here until our own disk has its entry.
     open: VecDeque<(Index, Option<Bytes>)>,
+    /// For the travellers whom those entries take in.
+    replies: Vec<(Index, PlayerId, Box<SessionReply>)>,
     paid_at: Time,
     /// The watchers as they were last named, and until when each voter need not be told again.
     named: Vec<Contact>,
@@ -68,12 +71,21 @@ impl Coordinator {
         let (before, mut applied) = (ahead.version, Applied::default());
         let entry = Entry { epoch: self.epoch, payload: Payload::Data(data.clone()) };
         ahead.apply(world, env.planted, &entry, &mut applied).ok()?;
-        let tick = self.drafts.ahead.insert(ahead).game.tick();
+        let ahead = self.drafts.ahead.insert(ahead);
+        let (index, tick) = (desk.group.last_index().next(), ahead.game.tick());
         if !applied.events.is_empty() && self.drafts.paid_at - now <= BURST && !env.net.is_backed_up() {
             let batch = encode(&EventBatch::new(self.epoch, before, tick, applied.events));
             if batch.len() <= MAX_DRAFT_BYTES {
                 self.drafts.paid_at = self.drafts.paid_at.max(now) + A_RECEIPT * watchers;
-                self.drafts.open.push_back((desk.group.last_index().next(), Some(batch)));
+                self.drafts.open.push_back((index, Some(batch)));
+                for fact in applied.facts {
+                    if let Fact::Arrived(player) = fact
+                        && let Some((_, session)) = ahead.session(player)
+                    {
+                        let reply = reply_in(desk, ahead, player, session, Index(0));
+                        self.drafts.replies.push((index, player, Box::new(reply)));
+                    }
+                }
             }
         }
         Some(())
@@ -86,11 +98,19 @@ impl Coordinator {
 
     pub(super) fn send_drafts(&mut self, desk: &mut Desk) {
         self.drafts.open.retain(|&(index, _)| index > desk.group.applied());
+        self.drafts.replies.retain(|&(index, ..)| index > desk.group.applied());
         let Some(own) = self.drafts.open.front().and_then(|_| desk.group.own_receipt()) else { return };
         let majority = desk.group.config().majority() as u8;
+        let cell = self.cell;
+        let draft = |index, content| Message::Feed(cell, FeedTalk::Draft(own.up_to(index), Draft { majority, content }));
+        for (index, player, reply) in Vec::from_iter(self.drafts.replies.extract_if(.., |it| it.0 <= own.index)) {
+            if let Some(traveller) = self.drafted_to(desk.env.net.me).find(|it| it.id == player) {
+                desk.env.net.send_if_easy(&traveller, draft(index, Drafted::Reply(reply)));
+            }
+        }
         let written = self.drafts.open.iter_mut().take_while(|(index, _)| *index <= own.index);
         for (index, batch) in Vec::from_iter(written.filter_map(|(index, batch)| Some((*index, batch.take()?)))) {
-            let draft = Message::Feed(self.cell, FeedTalk::Draft(own.up_to(index), Draft { majority, batch }));
+            let draft = draft(index, Drafted::Batch(batch));
             self.drafted_to(desk.env.net.me).for_each(|watcher| desk.env.net.send_if_easy(&watcher, draft.clone()));
         }
     }

@@ -5,7 +5,7 @@ use wire::{Bug, CellId, Contact, Index, PeerId, PlayerId};
 
 use super::budget::{ARRIVAL_BYTES, SESSION_BYTES};
 use super::{Coordinator, Desk, Question, Repeatable};
-use crate::cell::{Command, Login, tree as family};
+use crate::cell::{Command, Login, SessionRecord, State, tree as family};
 use crate::env::Env;
 use crate::message::{Answer, Entrance, Hint, SessionReply};
 
@@ -114,18 +114,7 @@ impl Coordinator {
         if !self.audience.touch(desk.env.net.now, player) {
             self.enrol(desk, player, Vitals::default(), None);
         }
-        let reply = SessionReply {
-            login,
-            asked,
-            crossings: session.crossings,
-            position: desk.group.position(),
-            version: state.version,
-            tick: state.game.tick(),
-            present: state.game.is_present(player.id),
-            private: state.game.cell().private(player.id),
-            last_action: session.last_action(),
-            hint: desk.env.net.hint_of(desk.group).beyond(config),
-        };
+        let reply = SessionReply { asked, ..reply_in(desk, state, player.id, session, config) };
         desk.env.net.answer(&player, self.cell, Answer::SessionReply(Box::new(reply)));
     }
 
@@ -133,5 +122,27 @@ impl Coordinator {
         if let Some((token, _)) = desk.state.session(player).filter(|_| desk.state.game.is_present(player)) {
             self.submit_casually(desk.env.net.now, Command::Logout(token));
         }
+    }
+}
+
+/// An unasked reply, as of `state`, to a player who knows the voters of `config`.
+pub(super) fn reply_in(
+    desk: &Desk,
+    state: &State,
+    player: PlayerId,
+    session: &SessionRecord,
+    config: Index,
+) -> SessionReply {
+    SessionReply {
+        login: session.login,
+        asked: 0,
+        crossings: session.crossings,
+        position: desk.group.position(),
+        version: state.version,
+        tick: state.game.tick(),
+        present: state.game.is_present(player),
+        private: state.game.cell().private(player),
+        last_action: session.last_action(),
+        hint: desk.env.net.hint_of(desk.group).beyond(config),
     }
 }

@@ -26,8 +26,8 @@ pub(crate) use self::drafts::MAX_DRAFT_BYTES;
 use self::replicated_view::Reach;
 pub(crate) use self::replicated_view::{EventBatch, PARENT_TICKS, ReplicatedView};
 use crate::chunks::{Chunks, Reader};
-use crate::message::{CellRequest, Draft, FeedTalk, Hint, Message, RouteTalk};
-use crate::net::Net;
+use crate::message::{Answer, CellRequest, Draft, Drafted, FeedTalk, Hint, Message, RouteTalk};
+use crate::net::{Net, Signal};
 use crate::routes::Routes;
 
 /// Feeds that this peer keeps at others' bidding.
@@ -218,7 +218,8 @@ impl Feeds {
             FeedTalk::Attachment if feed.is_fed_by(from.id) && body.len() <= ChunkRef::MAX_LEN as usize => {
                 self.keep_attachment(cell, body)
             }
-            FeedTalk::Attachment | FeedTalk::Draft(..) | FeedTalk::Notify(..) | FeedTalk::Receipt(_) => {}
+            FeedTalk::Attachment => {}
+            FeedTalk::Draft(..) | FeedTalk::Notify(..) | FeedTalk::Receipt(_) => {}
         }
         self.pass_on_attachment(net, cell);
         self.stirred = true;
@@ -244,12 +245,18 @@ impl Feeds {
             net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, config: hint.config }));
         }
         if receipt.config == hint.config && hint.voters.iter().any(|voter| voter.id == from.id) {
-            if let Some(Draft { majority, batch }) = draft {
+            if let Some(Draft { majority, content }) = draft {
                 let majority = usize::from(majority).max(hint.voters.len() / 2 + 1);
-                feed.drafts.hold(receipt, majority - usize::from(planted.has(Bug::ShowBeforeMajority)), batch);
+                feed.drafts.hold(from, receipt, majority - usize::from(planted.has(Bug::ShowBeforeMajority)), content);
             }
-            for batch in feed.drafts.count(from.id, receipt) {
-                feed.take_committed_draft(net, batch);
+            for (coordinator, content) in feed.drafts.count(from.id, receipt) {
+                match content {
+                    Drafted::Batch(batch) => feed.take_committed_draft(net, batch),
+                    Drafted::Reply(reply) => {
+                        let reply = Message::Answer(cell, Answer::SessionReply(reply));
+                        net.signals.push_back(Signal::Proven(coordinator, Box::new(reply)));
+                    }
+                }
                 self.stirred = true;
             }
         }

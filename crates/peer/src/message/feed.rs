@@ -4,6 +4,8 @@ use group::Receipt;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, Contact, Epoch, Hash, Index, Signature, Tick, Version};
 
+use super::SessionReply;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FeedTalk {
     /// From the coordinator: take your events from `parent`, and, as a `relay`, pass them on.
@@ -33,7 +35,7 @@ pub(crate) enum FeedTalk {
     },
     /// In the body.
     Attachment,
-    /// From the coordinator: the events of an entry that is on its own disk. They count once a majority has sent receipts.
+    /// From the coordinator: what follows from an entry that is on its own disk. It counts once a majority has sent receipts.
     Draft(Receipt, Draft),
     /// From the coordinator to a voter: send these watchers your receipt, once your disk has this entry. None means the same as before.
     Notify(Index, Vec<Contact>),
@@ -45,7 +47,15 @@ pub(crate) enum FeedTalk {
 pub(crate) struct Draft {
     /// How many voters make a majority. A watcher's route cannot say, since it leaves out those who no longer host the cell.
     pub majority: u8,
-    pub batch: Bytes,
+    pub content: Drafted,
+}
+
+/// What a coordinator will say once an entry is committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Drafted {
+    Batch(Bytes),
+    /// To the traveller whom the entry takes in.
+    Reply(Box<SessionReply>),
 }
 
 /// An encoded batch of events, signed by its coordinator if it may pass through other hands.

@@ -31,7 +31,7 @@ pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, Moderators, Ruling};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
-pub(crate) use self::feed::{Draft, FeedTalk, SealedBatch};
+pub(crate) use self::feed::{Draft, Drafted, FeedTalk, SealedBatch};
 pub(crate) use self::load::{Load, RateLimit};
 pub(crate) use self::names::kinds;
 pub(crate) use self::order::OrderTalk;

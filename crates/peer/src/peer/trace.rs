@@ -7,7 +7,7 @@ use wire::{ActionId, CellId, Index, Version, decode};
 use super::Peer;
 use crate::cell::{Command, Proposal, RequestKey};
 use crate::feed::EventBatch;
-use crate::message::{AppendTalk, CellRequest, FeedTalk, Message};
+use crate::message::{Draft, Drafted, AppendTalk, CellRequest, FeedTalk, Message};
 
 impl Peer {
     /// For the simulator, which then calls [`take_trace`](Self::take_trace) after each datagram and each flush.
@@ -59,8 +59,8 @@ impl Gist {
                 (after < last).then_some((cell, Self::Events { after, last }))
             }
             Message::Feed(cell, FeedTalk::Receipt(receipt)) => Some((cell, Self::Acknowledgment(receipt.index))),
-            Message::Feed(cell, FeedTalk::Draft(receipt, draft)) => {
-                let batch: EventBatch = decode(&draft.batch).ok()?;
+            Message::Feed(cell, FeedTalk::Draft(receipt, Draft { content: Drafted::Batch(batch), .. })) => {
+                let batch: EventBatch = decode(&batch).ok()?;
                 Some((cell, Self::Draft { index: receipt.index, after: batch.after, last: batch.version() }))
             }
             Message::Feed(cell, FeedTalk::Snapshot { version, .. }) => {
