@@ -23,6 +23,8 @@ const BURST: Duration = Duration::from_millis(500);
 /// A contact is longer than an entry, so the watchers are named only when they change, and this often in case that was lost.
 const NAME_AGAIN: Duration = Duration::from_secs(4);
 const TIME_TO_DIAL: Duration = Duration::from_secs(1);
+/// In one entry. With the watchers, they must be no more than a voter takes.
+const MAX_STRANGERS: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Drafts {
@@ -32,6 +34,8 @@ pub(super) struct Drafts {
     open: VecDeque<(Index, Option<Bytes>)>,
     /// For the travellers whom those entries take in.
     replies: Vec<(Index, PlayerId, Box<SessionReply>)>,
+    /// They get this entry's receipts only so that the voters have sessions with them afterwards.
+    strangers: Vec<(Index, Contact)>,
     paid_at: Time,
     /// The watchers as they were last named, and until when each voter need not be told again.
     named: Vec<Contact>,
@@ -54,6 +58,18 @@ impl Coordinator {
             .then(|| self.audience.candidates().map(|(it, _)| it).filter(move |it| it.id != me.id))
             .into_iter()
             .flatten()
+    }
+
+    /// Has the voters call `stranger` with the next entry. A handshake takes longer than the trip that a receipt saves.
+    pub(super) fn introduce(&mut self, desk: &Desk, stranger: Contact) {
+        let (net, drafts) = (&desk.env.net, &mut self.drafts);
+        if self.audience.len() < MAX_WATCHERS
+            && drafts.strangers.len() < MAX_STRANGERS
+            && stranger.id != net.me.id
+            && !net.is_backed_up()
+        {
+            drafts.strangers.push((desk.group.last_index().next(), stranger));
+        }
     }
 
     /// `data` is about to be proposed.
@@ -99,6 +115,7 @@ impl Coordinator {
     pub(super) fn send_drafts(&mut self, desk: &mut Desk) {
         self.drafts.open.retain(|&(index, _)| index > desk.group.applied());
         self.drafts.replies.retain(|&(index, ..)| index > desk.group.applied());
+        self.drafts.strangers.retain(|&(index, _)| index > desk.group.applied());
         let Some(own) = self.drafts.open.front().and_then(|_| desk.group.own_receipt()) else { return };
         let majority = desk.group.config().majority() as u8;
         let cell = self.cell;
@@ -117,9 +134,17 @@ impl Coordinator {
 
     /// What is to go to a voter with this message, if it has an entry whose draft waits for receipts.
     pub fn notice_with(&mut self, net: &Net, voter: PeerId, message: &group::Message) -> Option<Message> {
-        let is_open = |index: &Index| self.drafts.open.iter().any(|(open, _)| open == index);
+        let is_open = |index: &Index| {
+            self.drafts.open.iter().any(|(open, _)| open == index)
+                || self.drafts.strangers.iter().any(|(with, _)| with == index)
+        };
         let index = message.numbered_entries().map(|(index, _)| index).filter(is_open).last()?;
         let mut watchers = Vec::from_iter(self.drafted_to(net.me));
+        for &(_, stranger) in self.drafts.strangers.iter().filter(|&&(with, _)| with <= index) {
+            if watchers.iter().all(|it| it.id != stranger.id) {
+                watchers.push(stranger);
+            }
+        }
         let Drafts { named, told, named_at, .. } = &mut self.drafts;
         if *named != watchers {
             *named_at = net.now;

@@ -260,7 +260,7 @@ impl Coordinator {
             CellRequest::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
             CellRequest::Apply(application) => self.on_application(desk, from, *application),
             CellRequest::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),
-            CellRequest::Approach { from: source, id } => self.on_approach(desk, from.id, source, id),
+            CellRequest::Approach { from: source, id } => self.on_approach(desk, from, source, id),
             CellRequest::IsBorn(child) => births::tell_if_born(desk, from, self.cell, child),
             CellRequest::CreateChild(child, leads) => self.on_create_child(desk, from, child, &leads),
             CellRequest::FromCell { from: cell, hint, body } if desk.env.net.world.contains(cell) => {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use group::Standing;
-use wire::{ActionId, CellId, PlayerId};
+use wire::{ActionId, CellId, Contact, PlayerId};
 
 use super::{Coordinator, Desk, Repeatable};
 use crate::cell::{Command, MAX_PRESENT};
@@ -18,17 +18,19 @@ const PROVEN_FOR: Duration = Duration::from_millis(80);
 
 impl Coordinator {
     /// The player's own word that it has asked `source` to let it cross.
-    pub(super) fn on_approach(&mut self, desk: &mut Desk, player: PlayerId, source: CellId, id: ActionId) {
+    pub(super) fn on_approach(&mut self, desk: &mut Desk, player: Contact, source: CellId, id: ActionId) {
         if desk.env.routes.coordinator(source).is_some() && !self.is_swamped(desk) {
             self.reserve(desk, player, source, id, 0);
         }
     }
 
-    pub(super) fn reserve(&mut self, desk: &mut Desk, player: PlayerId, from: CellId, id: ActionId, rules: u16) {
+    pub(super) fn reserve(&mut self, desk: &mut Desk, traveller: Contact, from: CellId, id: ActionId, rules: u16) {
+        let player = traveller.id;
         if rules <= desk.state.ordered_rules() && self.can_answer_from_memory(desk) {
             self.answer_crossing(desk, player, from, id, true);
-        } else {
-            self.submit_once(desk.env.net.now, Repeatable::Reservation(player), Command::Reserve { player, from, id });
+        } else if self.under_way.insert(Repeatable::Reservation(player)) {
+            self.introduce(desk, traveller);
+            self.submit(desk.env.net.now, Command::Reserve { player, from, id });
         }
     }
 

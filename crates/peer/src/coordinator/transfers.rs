@@ -161,7 +161,7 @@ impl Coordinator {
                 if !self.audience.is_enrolled(player.id) {
                     self.enrol(desk, player, vitals, None);
                 }
-                self.reserve(desk, player.id, from, id, rules);
+                self.reserve(desk, player, from, id, rules);
             }
             CellMessage::Hello => {}
             CellMessage::Reserved { rules, .. } if rules < desk.state.ordered_rules() => {}
