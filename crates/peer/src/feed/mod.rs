@@ -172,6 +172,17 @@ impl Feeds {
         self.feeds.get(&cell).inspect(|feed| feed.subscribe_ahead(net, coordinator, self.kept_attachment(cell)));
     }
 
+    /// The player has been offered to `cell`, so its coordinator is about to assign it. Not waiting for that leaves the view time
+    /// to repeat a lost packet. A coordinator that would have to shake hands first may be putting newcomers off.
+    pub fn look_ahead(&mut self, net: &mut Net, cell: CellId, hint: &Hint) {
+        if let Some(parent) = hint.coordinator.filter(|it| net.links.is_warm(net.now, it.id))
+            && !self.feeds.contains_key(&cell)
+        {
+            let assignment = FeedTalk::Assign { epoch: hint.epoch, parent, relay: false, pass: None };
+            self.on_talk(net, parent, cell, assignment, Blob::default(), true);
+        }
+    }
+
     fn kept_attachment(&self, cell: CellId) -> Option<Hash> {
         self.attachments.iter().find(|(of, ..)| *of == cell).map(|&(_, hash, _)| hash)
     }

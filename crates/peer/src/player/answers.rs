@@ -28,11 +28,12 @@ impl Player {
             }
             Answer::NotYet(key) if self.actions.was_put_to(key, cell) => self.actions.on_put_off(key),
             Answer::Ahead(to, hint)
-                if self.cell() == Some(cell)
-                    && self.actions.is_bound_for(&env.net.world, cell, to)
-                    && env.routes.vouched(now, to).is_none() =>
+                if self.cell() == Some(cell) && self.actions.is_bound_for(&env.net.world, cell, to) =>
             {
-                env.routes.vouch(&mut env.net, to, from.id, hint)
+                if env.routes.vouched(now, to).is_none() {
+                    env.routes.vouch(&mut env.net, to, from.id, hint);
+                }
+                env.routes.vouched(now, to).inspect(|hint| env.feeds.look_ahead(&mut env.net, to, hint));
             }
             Answer::Neighbours(coordinators) if self.cell() == Some(cell) => {
                 self.actions.surroundings.learn(env, from.id, coordinators)
