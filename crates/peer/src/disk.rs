@@ -169,6 +169,14 @@ impl Disk {
         self.waiters.push_back((if self.edits.is_empty() { self.next - 1 } else { self.next }, waiter));
     }
 
+    /// The same, and for a write even if there is nothing to keep. An idle disk may have filled up or stopped unnoticed.
+    pub fn test_and_wait(&mut self, waiter: Waiter) {
+        if self.edits.is_empty() {
+            self.edit(Edit::Put(Record::Stamp.key(), encode(&self.stamp)));
+        }
+        self.wait(waiter);
+    }
+
     pub fn take_batch(&mut self, now: Time) -> Option<Batch> {
         if self.edits.is_empty() {
             return None;

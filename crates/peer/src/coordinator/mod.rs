@@ -43,6 +43,7 @@ use self::drafts::Drafts;
 use self::neighbours::Neighbours;
 use self::outbox::CellOutbox;
 use self::queue::Queue;
+pub(crate) use self::reservations::say_fit;
 use self::standby::Announcement;
 use self::thaw::Custodian;
 pub(crate) use self::thaw::VISIT_EVERY;
@@ -260,12 +261,15 @@ impl Coordinator {
             CellRequest::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
             CellRequest::Apply(application) => self.on_application(desk, from, *application),
             CellRequest::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),
-            CellRequest::Approach { from: source, id } => self.on_approach(desk, from, source, id),
+            CellRequest::Approach { from: source, id, tell } => {
+                self.on_approach(desk, from, source, id, tell.is_some())
+            }
             CellRequest::IsBorn(child) => births::tell_if_born(desk, from, self.cell, child),
             CellRequest::CreateChild(child, leads) => self.on_create_child(desk, from, child, &leads),
             CellRequest::FromCell { from: cell, hint, body } if desk.env.net.world.contains(cell) => {
+                let epoch = hint.epoch;
                 desk.env.routes.learn(&mut desk.env.net, cell, from, hint);
-                self.on_cell_message(desk, cell, body);
+                self.on_cell_message(desk, cell, (from.id, epoch), body);
             }
             CellRequest::FromCell { .. } => {}
         }

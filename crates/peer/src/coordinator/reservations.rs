@@ -2,24 +2,58 @@
 //!
 //! The player asks, if it has a connection open, and so does the source, whose offer comes a trip later. No avatar's safety
 //! rests on the answer. It only keeps a player from departing for a cell that is frozen or full.
+//!
+//! Where sessions are open, the player asks the followers as well, and each tells the source that it is fit. That takes two trips for four.
 
 use std::time::Duration;
 
-use group::Standing;
+use group::{Group, Standing};
 use wire::{ActionId, CellId, Contact, PlayerId};
 
 use super::{Coordinator, Desk, Repeatable};
 use crate::cell::{Command, MAX_PRESENT};
-use crate::message::CellMessage;
+use crate::disk::Waiter;
+use crate::env::Env;
+use crate::message::{CellMessage, CellRequest, Hint, Message};
 
 /// A commit is believed for about as long as another would take. Five seconds saved two trips of most crossings, but let players
 /// depart for a cell whose voters had just died unnoticed: see `journal/shorter-crossings.md`.
 const PROVEN_FOR: Duration = Duration::from_millis(80);
 
+/// A voter of `cell` tells the source's coordinator so, once its disk has shown that it works.
+pub(crate) fn say_fit(
+    env: &mut Env,
+    group: &Group,
+    cell: CellId,
+    (source, asker): (CellId, Contact),
+    (player, id): (PlayerId, ActionId),
+    rules: Option<u16>,
+) {
+    let Some(coordinator) = group.coordinator() else { return };
+    let hint = Hint::of_coordinator(group.epoch(), env.net.freshen(coordinator));
+    let body = CellMessage::Fit { player, id, config: group.config().index, rules };
+    let fit = Message::Request(source, CellRequest::FromCell { from: cell, hint, body });
+    env.disk.test_and_wait(Waiter::Send(asker, Box::new(fit)));
+}
+
 impl Coordinator {
     /// The player's own word that it has asked `source` to let it cross.
-    pub(super) fn on_approach(&mut self, desk: &mut Desk, player: Contact, source: CellId, id: ActionId) {
-        if desk.env.routes.coordinator(source).is_some() && !self.is_swamped(desk) {
+    pub(super) fn on_approach(
+        &mut self,
+        desk: &mut Desk,
+        player: Contact,
+        source: CellId,
+        id: ActionId,
+        asks_all: bool,
+    ) {
+        if let Some(asker) = desk.env.routes.coordinator(source)
+            && !self.is_swamped(desk)
+        {
+            // The reservation follows all the same, since too few of the others may be able to tell the source.
+            if asks_all && self.seems_fit(desk) {
+                let rules = Some(desk.state.ordered_rules());
+                say_fit(desk.env, desk.group, self.cell, (source, asker), (player.id, id), rules);
+            }
             self.reserve(desk, player, source, id, 0);
         }
     }
@@ -39,9 +73,13 @@ impl Coordinator {
     }
 
     fn can_answer_from_memory(&self, desk: &Desk) -> bool {
+        self.committed_at.is_some_and(|at| desk.env.net.now - at < PROVEN_FOR) && self.seems_fit(desk)
+    }
+
+    /// Whether the cell has room and could commit, unless voters have only just died.
+    fn seems_fit(&self, desk: &Desk) -> bool {
         let (net, group) = (&desk.env.net, &*desk.group);
-        self.committed_at.is_some_and(|at| net.now - at < PROVEN_FOR)
-            && group.is_open()
+        group.is_open()
             && group.config().voters().all(|it| net.standing(it.contact.id) == Standing::Up)
             && group.config().voters().filter(|it| group.keeps_up(net.now, it.id)).count() >= group.config().majority()
             // Those who have been answered so are watchers already.

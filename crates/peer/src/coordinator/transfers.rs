@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use group::Era;
 use protocol::{Refusal, Trouble};
-use wire::{Bytes, CellId, Contact, PlayerId, Time};
+use wire::{Bytes, CellId, Contact, Epoch, PeerId, PlayerId, Time};
 
 use super::outbox::OutboxItem;
 use super::{Coordinator, Desk, Repeatable};
@@ -37,9 +37,20 @@ pub(super) struct Crossing {
     /// Offers since the destination last put one off. Doubting one that does so would only add to its troubles.
     unanswered: u32,
     deadline: Time,
+    /// The destination's voters who have said that they are fit, and in which epoch.
+    fit: Vec<(PeerId, Epoch)>,
 }
 
 impl Crossing {
+    /// Returns whether the coordinator and a majority of the voters that `hint` names are now known to be fit.
+    fn count_fit(&mut self, hint: &Hint, teller: PeerId, epoch: Epoch) -> bool {
+        self.fit.retain(|&(voter, _)| voter != teller && hint.names(voter));
+        self.fit.push((teller, epoch));
+        let is_fit = |it: &Contact| self.fit.contains(&(it.id, hint.epoch));
+        hint.coordinator.as_ref().is_some_and(is_fit)
+            && hint.voters.iter().filter(|it| is_fit(it)).count() > hint.voters.len() / 2
+    }
+
     /// The time that the player `waited` for an earlier coordinator counts too. If it is too late anyway, the fault was
     /// the source's, and the destination gets its whole chance.
     pub fn count_in(&mut self, net: &Net, waited: Duration) {
@@ -72,6 +83,7 @@ impl Coordinator {
                 offer_at: now + OFFER_AGAIN,
                 unanswered: 1,
                 deadline: now + GIVE_UP.max(OFFER_AGAIN + slowness),
+                fit: Vec::new(),
             };
             desk.env.routes.seek_destination(&mut desk.env.net, to);
             self.offer(desk, &crossing);
@@ -145,7 +157,13 @@ impl Coordinator {
         self.hurry_outbox(desk, cell);
     }
 
-    pub(super) fn on_cell_message(&mut self, desk: &mut Desk, from: CellId, body: CellMessage) {
+    pub(super) fn on_cell_message(
+        &mut self,
+        desk: &mut Desk,
+        from: CellId,
+        (teller, epoch): (PeerId, Epoch),
+        body: CellMessage,
+    ) {
         let now = desk.env.net.now;
         match body {
             CellMessage::Later { player, wait_ms } => {
@@ -171,6 +189,15 @@ impl Coordinator {
                         self.name_destination(desk, crossing);
                     }
                     self.conclude(now, player, (!room).then_some(Refusal::DestinationFull));
+                }
+            }
+            CellMessage::Fit { player, id, config, rules } => {
+                if let Some(crossing) = self.crossings.get_mut(&player).filter(|it| it.key.id == id && it.to == from)
+                    && let Some(hint) = desk.env.routes.vouched(now, from).filter(|it| it.config == config)
+                    && (hint.coordinator.is_some_and(|it| it.id != teller) || rules >= Some(desk.state.ordered_rules()))
+                    && crossing.count_fit(hint, teller, epoch)
+                {
+                    self.conclude(now, player, None);
                 }
             }
             CellMessage::Deliver(delivery) => {

@@ -1,5 +1,6 @@
 //! Passes a message for a cell to its replica, or answers for one that is not here.
 
+use group::Role;
 use link::{Class, Condition};
 use wire::{Bug, CellId, Contact, Index, PeerId};
 
@@ -123,6 +124,11 @@ impl Host {
         // It is no reason to wake the cell.
         if let CellRequest::FromCell { from: neighbour, hint, body: CellMessage::Hello } = request {
             return env.routes.learn(&mut env.net, neighbour, from, hint);
+        }
+        if let CellRequest::Approach { from: source, id, tell: Some(asker) } = request
+            && let Some(replica) = self.replicas.get(&cell).filter(|it| it.group.role() != Role::Coordinator)
+        {
+            return replica.on_approach(env, from.id, (source, asker), id);
         }
         let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
         if replica

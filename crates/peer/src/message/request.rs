@@ -14,7 +14,7 @@ use crate::cell::{Delivery, Login, RequestKey, Start, TransferNumber, Whereabout
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
 pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
 
-/// To a cell's coordinator. Any other peer answers with what it knows of the group.
+/// To a cell's coordinator. But for an `Approach`, any other peer answers with what it knows of the group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "requests are encoded or obeyed at once, and boxed where they wait")]
 pub(crate) enum CellRequest {
@@ -63,6 +63,8 @@ pub(crate) enum CellRequest {
     Approach {
         from: CellId,
         id: ActionId,
+        /// That cell's coordinator, if the other voters are being asked too. Each then tells it that it is fit.
+        tell: Option<PeerId>,
     },
     /// From a player whose new avatar is about to come from that cell.
     Expect {
@@ -138,4 +140,12 @@ pub(crate) enum CellMessage {
     Noted(PlayerId, u64),
     /// From a neighbour, only so that its sender is believed by the time that it has a traveller.
     Hello,
+    /// From any voter that a traveller has approached: my disk works, and I follow this coordinator. A majority's stand for `Reserved`.
+    Fit {
+        player: PlayerId,
+        id: ActionId,
+        config: Index,
+        /// From the coordinator, which has room: the latest under which an avatar could land.
+        rules: Option<u16>,
+    },
 }

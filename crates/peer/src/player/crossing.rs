@@ -26,8 +26,19 @@ impl Surroundings {
     /// The action `id`, which leads from the one cell to the other, has just been sent.
     pub fn approach(&self, env: &mut Env, from: CellId, to: CellId, id: ActionId) {
         let told = self.0.iter().find(|(cell, _)| *cell == to).map(|&(_, coordinator)| coordinator);
-        if let Some(coordinator) = told.or(env.routes.coordinator(to)) {
-            env.net.send(&coordinator, Message::Request(to, CellRequest::Approach { from, id }));
-        }
+        let Some(coordinator) = told.or(env.routes.coordinator(to)) else { return };
+        let followers = followers_at_hand(env, to, coordinator.id);
+        let tell = followers.as_ref().and(env.routes.coordinator(from)).map(|it| it.id);
+        let approach = Message::Request(to, CellRequest::Approach { from, id, tell });
+        env.net.send(&coordinator, approach.clone());
+        followers.iter().flatten().for_each(|follower| env.net.send_if_easy(follower, approach.clone()));
     }
+}
+
+/// Those of a cell to whom a session is open, as after a recent stay, if they and the coordinator are a majority.
+fn followers_at_hand(env: &Env, cell: CellId, coordinator: PeerId) -> Option<Vec<Contact>> {
+    let (net, hint) = (&env.net, env.routes.vouched(env.net.now, cell)?);
+    let is_at_hand = |it: &Contact| it.id != coordinator && (it.id == net.me.id || net.links.is_warm(net.now, it.id));
+    let followers = Vec::from_iter(hint.voters.iter().copied().filter(is_at_hand));
+    (followers.len() >= hint.voters.len() / 2).then_some(followers)
 }

@@ -1,8 +1,12 @@
-//! A voter tells a small cell's watchers what it tells the coordinator: that its disk has an entry.
+//! A voter tells a small cell's watchers what it tells the coordinator: that its disk has an entry. And it tells a
+//! traveller's source that it is there to take the next (`coordinator/reservations.rs`).
 
-use wire::{Contact, Index};
+use group::Role;
+use link::Condition;
+use wire::{ActionId, CellId, Contact, Index, PeerId, PlayerId};
 
 use super::Replica;
+use crate::coordinator::say_fit;
 use crate::env::Env;
 use crate::message::{FeedTalk, Message};
 use crate::net::Net;
@@ -29,6 +33,20 @@ impl Replica {
             if !watchers.is_empty() {
                 owed.watchers = watchers;
             }
+        }
+    }
+
+    /// `asker` coordinates `source`. It is never dialled: that would be too slow, and on a player's word.
+    pub fn on_approach(&self, env: &mut Env, player: PlayerId, (source, asker): (CellId, PeerId), id: ActionId) {
+        let (net, group) = (&env.net, &self.group);
+        let is_fit = group.role() == Role::Follower
+            && !group.is_halted()
+            && !group.is_suspended()
+            && net.condition() == Condition::Well;
+        let open = || net.links.contact(asker).filter(|_| net.links.is_warm(net.now, asker));
+        let asker = if asker == net.me.id { Some(net.me) } else { open() };
+        if let Some(asker) = asker.filter(|_| is_fit) {
+            say_fit(env, group, self.cell, (source, asker), (player, id), None);
         }
     }
 
