@@ -26,6 +26,10 @@ impl Neighbours {
     pub fn new(now: Time) -> Self {
         Self { next_round: now, is_lived_in: false, greeted: Vec::new() }
     }
+
+    pub fn has_greeted(&self, cell: CellId) -> bool {
+        self.greeted.iter().any(|&(of, ..)| of == cell)
+    }
 }
 
 impl Coordinator {

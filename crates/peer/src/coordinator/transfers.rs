@@ -188,6 +188,12 @@ impl Coordinator {
                     if crossing.was_unknown {
                         self.name_destination(desk, crossing);
                     }
+                    // Who leaves a cell that is lived in often comes straight back, and that coordinator then needs our voters' word.
+                    if let Some(there) =
+                        desk.env.routes.coordinator(from).filter(|_| room && self.neighbours.has_greeted(from))
+                    {
+                        self.introduce(desk, there);
+                    }
                     self.conclude(now, player, (!room).then_some(Refusal::DestinationFull));
                 }
             }
