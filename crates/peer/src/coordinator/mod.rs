@@ -234,6 +234,7 @@ impl Coordinator {
             // All the rest are repeated by those who need them.
             _ if self.queue.len() + self.questions.len() >= 2 * FULL_QUEUE => {}
             CellRequest::Expect { from: home, hint, vitals } => self.on_expect(desk, from, vitals, (home, hint)),
+            CellRequest::Invited(home) => self.on_invited(desk, from, home),
             CellRequest::Enter(entrance) => self.on_enter(desk, from, *entrance),
             CellRequest::Audit(_) | CellRequest::Snapshot(_)
                 if self

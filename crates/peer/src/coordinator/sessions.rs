@@ -67,6 +67,14 @@ impl Coordinator {
         }
     }
 
+    /// The handshake with the newcomer's home, and its witnesses, then overlap the newcomer's admission.
+    pub(super) fn on_invited(&self, desk: &mut Desk, inviter: Contact, home: CellId) {
+        let net = &mut desk.env.net;
+        if desk.state.game.is_present(inviter.id) && net.world.contains(home) && !self.budget.is_swamped(net) {
+            desk.env.routes.warm(net, home);
+        }
+    }
+
     pub(super) fn enrol(&mut self, desk: &mut Desk, player: Contact, vitals: Vitals, perch: Option<PeerId>) {
         self.root_feed(desk);
         let attachment = desk.env.feeds.replicated_view(self.cell).and_then(|replicated| replicated.view.attachment());

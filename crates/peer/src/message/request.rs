@@ -72,6 +72,8 @@ pub(crate) enum CellRequest {
         hint: Hint,
         vitals: Vitals,
     },
+    /// From a player here: somebody whom I have invited is joining, and its avatar will come from that cell.
+    Invited(CellId),
 }
 
 impl CellRequest {
@@ -91,7 +93,7 @@ impl CellRequest {
             Self::Audit(_) | Self::CreateChild(..) | Self::IsBorn(_) | Self::Gauged(_) | Self::Snapshot(_) => {
                 Needs::Admission
             }
-            Self::Mail(..) | Self::Invites(..) | Self::Expect { .. } => Needs::Admission,
+            Self::Mail(..) | Self::Invites(..) | Self::Expect { .. } | Self::Invited(_) => Needs::Admission,
         }
     }
 }

@@ -135,6 +135,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Successor(_) => 250,
         // Some kilobytes to send, or two signatures to check.
         Message::Order(_) => 250,
+        // A lookup.
+        Message::Request(_, CellRequest::Invited(_)) => 2000,
         // A write to the disk.
         Message::HostName(_) => 1000,
         // Up to half a megabyte to send, or to hash.

@@ -7,7 +7,7 @@ use wire::{CellId, Contact, Time};
 use super::Peer;
 use crate::cell::tree;
 use crate::env::Env;
-use crate::message::{Answer, Greeting};
+use crate::message::{Answer, CellRequest, Greeting};
 
 /// A public link's maker is asked by everybody, and nearly all of them start elsewhere. Each who is told the way to its cell
 /// calls that cell's coordinator, so one that has yet to be admitted is told only after a lull this long.
@@ -44,6 +44,11 @@ impl Peer {
         };
         net.show_lineage(link::Class::Event, &newcomer);
         net.answer(&newcomer, cell, Answer::Beside(greeting));
+        // Only a guest of ours seeks our home. Among a few, all sessions are open anyway.
+        let is_guest = sought == Some(tree::home_of(&net.world, net.me.id));
+        if is_guest && is_told && in_sight.is_some() && !routes.is_in_a_crowd() && !net.is_small_world() {
+            routes.request(net, cell, CellRequest::Invited(tree::home_of(&net.world, newcomer.id)));
+        }
         // With a whole routing table it is found a hop sooner than the newcomer can.
         if let Some(cell) = sought
             && !routes.give_directions(net, cell, &newcomer)
