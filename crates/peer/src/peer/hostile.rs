@@ -210,6 +210,10 @@ pub fn is_a_request_to(head: &[u8], cell: CellId) -> bool {
     matches!(message_in(head), Some(Message::Request(to, _)) if to == cell)
 }
 
+pub fn asks_who_coordinates(head: &[u8], cell: CellId) -> bool {
+    matches!(message_in(head), Some(Message::Route(of, RouteTalk::Where { .. })) if of == cell)
+}
+
 pub fn is_within_the_group(head: &[u8], of: CellId) -> bool {
     matches!(message_in(head), Some(Message::Group(cell, _)) if cell == of)
 }

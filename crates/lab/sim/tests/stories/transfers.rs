@@ -50,7 +50,7 @@ fn a_player_whose_destination_cannot_answer_is_back_in_play_within_five_seconds_
 
 /// The traveller has just come back from the destination, which has therefore just committed.
 /// With it come a majority of the destination's voters, without its coordinator.
-fn back_from_the_destination() -> (Sim, Journey, Vec<PeerNo>) {
+pub fn back_from_the_destination() -> (Sim, Journey, Vec<PeerNo>) {
     let scene = |seed| {
         let mut sim = Sim::story(&format!("seed = {seed}\npeers.online = 40\nworld.cells_per_peer = 1"));
         sim.run_for(secs(30));

@@ -1,0 +1,108 @@
+//! The short cuts of a crossing and of a join. Each story loses the messages of the long way, or watches for the short one.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use api::{Outcome, Refusal};
+use driftmoor_sim::{Sim, Verdict};
+use stage::PeerNo;
+use wire::Packet;
+
+use crate::invitations::home;
+use crate::telling::{Journey, Telling, is_saved, secs};
+use crate::transfers::back_from_the_destination;
+
+/// Less than any message of a crossing waits to be repeated.
+const AT_ONCE: Duration = Duration::from_millis(480);
+
+fn is(packet: &Packet, kind: &str) -> bool {
+    let kinds = packet.head.strip_prefix(&[0]).and_then(peer::hostile::kinds_of);
+    kinds.is_some_and(|(kinds, _)| kinds.iter().any(|it| it == kind))
+}
+
+/// Loses one kind of message from now on. Gathers who sends `receiver` a receipt meanwhile.
+fn lose(sim: &mut Sim, kind: &'static str, receiver: PeerNo) -> Arc<Mutex<BTreeSet<PeerNo>>> {
+    let senders = Arc::new(Mutex::new(BTreeSet::new()));
+    let noted = senders.clone();
+    sim.intercept(move |_, from, to, packet| {
+        noted.lock().unwrap().extend((to == receiver && is(packet, "FeedTalk Receipt")).then_some(from));
+        if is(packet, kind) { Verdict::Drop } else { Verdict::Pass }
+    });
+    senders
+}
+
+fn lands_at_once_without(kind: &'static str) {
+    let (mut sim, Journey { traveller, to, crossing, .. }, _) = back_from_the_destination();
+    sim.run_for(secs(2));
+    lose(&mut sim, kind, traveller);
+    sim.send(traveller, crossing);
+    assert!(sim.run_until(AT_ONCE, |sim| sim.cell_of(traveller) == Some(to)));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_traveller_lands_on_the_receipts_of_the_destinations_voters() {
+    lands_at_once_without("Answer SessionReply");
+}
+
+#[test]
+fn a_traveller_asks_for_the_view_without_being_assigned() {
+    lands_at_once_without("FeedTalk Assign");
+}
+
+#[test]
+fn a_traveller_who_has_just_been_there_departs_on_the_word_of_the_destinations_voters() {
+    lands_at_once_without("CellMessage Reserved");
+}
+
+#[test]
+fn but_not_if_most_of_their_disks_have_filled_up_since_their_last_write() {
+    let (mut sim, journey, hosts) = back_from_the_destination();
+    sim.run_for(secs(2));
+    hosts.iter().for_each(|host| sim.condition(*host, |disk| disk.disk_full = true));
+    let refused = Outcome::Refused { why: Refusal::DestinationUnavailable };
+    assert_eq!(sim.act(journey.traveller, journey.crossing.clone()), refused);
+}
+
+/// Of a player who has stayed long enough for its cell to have greeted the neighbours.
+fn first_journey() -> (Sim, Journey) {
+    let mut sim = Sim::story("peers.online = 40\nworld.cells_per_peer = 5\nworld.cell_kb = 20");
+    sim.run_for(secs(60));
+    let journey = sim.journey();
+    (sim, journey)
+}
+
+#[test]
+fn the_destinations_voters_call_the_traveller_before_its_avatar_comes() {
+    let (mut sim, Journey { traveller, from, to, crossing, .. }) = first_journey();
+    let callers = lose(&mut sim, "CellMessage Deliver", traveller);
+    let source = sim.voters(from);
+    sim.saves(traveller, crossing);
+    assert!(sim.voters(to).iter().any(|it| !source.contains(it) && callers.lock().unwrap().contains(it)));
+}
+
+#[test]
+fn the_voters_of_a_cell_that_is_lived_in_call_the_coordinator_that_a_player_leaves_for() {
+    let (mut sim, Journey { traveller, from, to, crossing, .. }) = first_journey();
+    let coordinator = sim.coordinator(to).unwrap();
+    let callers = lose(&mut sim, "CellMessage Deliver", coordinator);
+    assert!(is_saved(sim.act(traveller, crossing)));
+    assert!(sim.voters(from).iter().filter(|it| callers.lock().unwrap().contains(it)).count() >= 3);
+}
+
+#[test]
+fn a_newcomers_first_cell_finds_its_home_before_it_is_admitted() {
+    let (mut sim, Journey { traveller: inviter, from, .. }) = first_journey();
+    let (coordinator, asked) = (sim.coordinator(from).unwrap(), Arc::new(Mutex::new(Vec::new())));
+    let (invite, noted) = (sim.invite(inviter), asked.clone());
+    sim.intercept(move |_, sender, _, packet| {
+        noted.lock().unwrap().extend((sender == coordinator).then(|| packet.head.clone()));
+        if is(packet, "CellRequest Apply") { Verdict::Drop } else { Verdict::Pass }
+    });
+    let newcomer = sim.join_with(invite);
+    sim.run_for(secs(2));
+    let home = home(&sim, newcomer);
+    assert!(asked.lock().unwrap().iter().any(|head| peer::hostile::asks_who_coordinates(head, home)));
+}
