@@ -119,7 +119,8 @@ impl Coordinator {
         let Some(own) = self.drafts.open.front().and_then(|_| desk.group.own_receipt()) else { return };
         let majority = desk.group.config().majority() as u8;
         let cell = self.cell;
-        let draft = |index, content| Message::Feed(cell, FeedTalk::Draft(own.up_to(index), Draft { majority, content }));
+        let draft =
+            |index, content| Message::Feed(cell, FeedTalk::Draft(own.up_to(index), Draft { majority, content }));
         for (index, player, reply) in Vec::from_iter(self.drafts.replies.extract_if(.., |it| it.0 <= own.index)) {
             if let Some(traveller) = self.drafted_to(desk.env.net.me).find(|it| it.id == player) {
                 desk.env.net.send_if_easy(&traveller, draft(index, Drafted::Reply(reply)));

@@ -7,7 +7,7 @@ use wire::{ActionId, CellId, Index, Version, decode};
 use super::Peer;
 use crate::cell::{Command, Proposal, RequestKey};
 use crate::feed::EventBatch;
-use crate::message::{Draft, Drafted, AppendTalk, CellRequest, FeedTalk, Message};
+use crate::message::{AppendTalk, CellRequest, Draft, Drafted, FeedTalk, Message};
 
 impl Peer {
     /// For the simulator, which then calls [`take_trace`](Self::take_trace) after each datagram and each flush.
