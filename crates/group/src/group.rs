@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Time};
 
-use crate::certificate::{Chain, Evidence, Exchange, Round};
+use crate::certificate::{CertificateLog, Evidence, Exchange, Round};
 use crate::election::Candidacy;
 use crate::history::{LogAnchor, Relation};
 use crate::lack::Excuses;
@@ -47,7 +47,7 @@ pub struct Group {
     pub(crate) unsealed: Option<u64>,
     pub(crate) outputs: Vec<Output>,
     pub(crate) signer: Signer,
-    pub(crate) chain: Chain,
+    pub(crate) chain: CertificateLog,
     pub(crate) exchange: Exchange,
     /// The checkpoint that is being agreed on.
     pub(crate) round: Option<Box<Round>>,

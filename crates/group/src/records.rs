@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, Epoch, Index, MemberId, decode, encode};
 
-use crate::certificate::Chain;
+use crate::certificate::CertificateLog;
 use crate::log::NUMBER_LIMIT;
 use crate::restart::{Doubt, Incarnations};
 use crate::{Checkpoint, Configuration, Entry, LogSnapshot, Payload};
@@ -64,7 +64,7 @@ pub struct Stored {
     pub(crate) hard_state: HardState,
     /// The last change that the [`CONFIGURATION`] slot includes. A crash can leave it behind the committed entries.
     pub(crate) config_written: Index,
-    pub(crate) chain: Chain,
+    pub(crate) chain: CertificateLog,
     pub(crate) predates_certificates: bool,
 }
 
@@ -84,7 +84,7 @@ impl Stored {
             config_written: snapshot.config.index,
             snapshot,
             hard_state,
-            chain: Chain::default(),
+            chain: CertificateLog::default(),
             predates_certificates: false,
         }
     }
@@ -120,7 +120,7 @@ impl Stored {
         (snapshot.is_sound() && hard_state.epoch.0 < NUMBER_LIMIT).then_some(())?;
         let unapplied =
             (snapshot.checkpoint.index.0 + 1..).map(Index).zip(&snapshot.entries).skip(snapshot.history().count());
-        let chain = Chain::read(&certificates, &snapshot.config.and_those_after(unapplied))?;
+        let chain = CertificateLog::read(&certificates, &snapshot.config.and_those_after(unapplied))?;
         let predates_certificates = certificates.iter().all(|(slot, _)| *slot != UNSIGNED);
         Some(Self { me, snapshot, hard_state, config_written, chain, predates_certificates })
     }

@@ -19,7 +19,7 @@ const WELL_SIGNED: usize = 3;
 const MAX_AHEAD: usize = 128;
 
 #[derive(Clone, Default)]
-pub(crate) struct Chain {
+pub(crate) struct CertificateLog {
     /// By index, each as it is on disk. The first names the configuration before it.
     links: Vec<(Index, Bytes)>,
     /// Those that are believed and not yet applied, in order.
@@ -36,7 +36,7 @@ impl Step {
     }
 }
 
-impl Chain {
+impl CertificateLog {
     /// `logged` are the applied configuration, and those that later entries would make.
     pub fn read(slots: &[(u64, &Bytes)], logged: &[Configuration]) -> Option<Self> {
         let record = |wanted| slots.iter().find(|(slot, _)| *slot == wanted).map(|(_, record)| (*record).clone());

@@ -7,7 +7,7 @@
 //! | a change of configuration ([`Link`]) | with the acknowledgment of its entry, so that committing yields it | apply that change, hear a member who joined by it, or be dismissed |
 //! | a checkpoint ([`checkpoints`]) | by each voter that has come to the same state | take that state in place of one's own |
 //!
-//! Each replica keeps the latest links in its [`Chain`], and a [`Proof`] is a part of that. [`screening`] has the rules for messages.
+//! Each replica keeps the latest links in its [`CertificateLog`], and a [`Proof`] is a part of that. [`screening`] has the rules for messages.
 //! They only ever make a member ignore one, as if it were lost, so Raft's own safety does not rest on them.
 //!
 //! Left out: ordinary entries and votes are not signed, so a member that lies can still take the lead and add or drop entries.
@@ -24,7 +24,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Epoch, Hash, Identity, Index, MemberId, PeerId, Signature, encode};
 
-pub(crate) use self::chain::Chain;
+pub(crate) use self::chain::CertificateLog;
 pub use self::checkpoints::Verdict;
 pub(crate) use self::checkpoints::{CheckpointCertificate, Round};
 pub(crate) use self::evidence::{Evidence, Exchange};

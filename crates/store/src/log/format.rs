@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! file   "driftlog" | version u16 | salt u64 | checksum u64 | frame... | seal
-//! pledge in the next sector: an offset u64 before which all was durable | checksum u64 of (salt, both offsets)
+//! watermark in the next sector: an offset u64 before which all was durable | checksum u64 of (salt, both offsets)
 //! seal   an empty frame | the file's first four fields again
 //! frame  length u32 | check u32 of (salt, offset, length) | checksum u64 of the body | body: edits, in postcard, masked
 //! ```
@@ -92,18 +92,18 @@ impl Salt {
     }
 
     /// What goes at `offset`, the start of a sector, to show that all before `durable` was.
-    pub fn pledge(self, offset: u64, durable: u64) -> Vec<u8> {
+    pub fn watermark(self, offset: u64, durable: u64) -> Vec<u8> {
         let checksum = xxh3_64_with_seed(&[offset, durable].map(u64::to_le_bytes).concat(), self.0);
         [durable, checksum].map(u64::to_le_bytes).concat()
     }
 
-    /// How far the log is known to have gone, by the pledges from `offset` on.
-    pub fn pledged(self, file: &impl Medium, offset: u64) -> io::Result<u64> {
+    /// How far the log is known to have gone, by the watermarks from `offset` on.
+    pub fn watermarked(self, file: &impl Medium, offset: u64) -> io::Result<u64> {
         let mut furthest = offset;
         for at in (offset.next_multiple_of(SECTOR as u64)..file.size()?).step_by(SECTOR) {
             let Some(bytes) = read_array::<HEAD>(file, at)? else { break };
             let durable = u64::from_le_bytes(std::array::from_fn(|i| bytes[i]));
-            if self.pledge(at, durable) == bytes {
+            if self.watermark(at, durable) == bytes {
                 furthest = furthest.max(durable);
             }
         }
@@ -112,7 +112,7 @@ impl Salt {
 
     /// Whether anything further on shows that the frame at `offset` was once durable.
     pub fn is_vouched_for(self, file: &impl Medium, offset: u64) -> io::Result<bool> {
-        Ok(self.pledged(file, offset)? > offset || self.frame_after(file, offset)?.is_some())
+        Ok(self.watermarked(file, offset)? > offset || self.frame_after(file, offset)?.is_some())
     }
 
     /// The frame that holds `body` at `offset`.

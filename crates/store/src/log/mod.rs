@@ -6,7 +6,7 @@
 //! **Telling a crash from damage.** A frame is written only when all before it are durable, so a sound frame vouches
 //! for everything in front of it. After each fsync an empty frame, the *seal*, is written behind the commit to vouch
 //! for that too; the next commit overwrites it. A lost sector may take many frames and the seal at one stroke, so
-//! each commit also puts a *pledge* in the next sector. An unsound frame that none of these vouches for was torn by a
+//! each commit also puts a *watermark* in the next sector. An unsound frame that none of these vouches for was torn by a
 //! crash and never acknowledged, and is dropped. Any other is damage, and then *no* record is believed: a peer with no
 //! records is safe, and one with a hole in them is not. The file is set aside, and a new world can be made of what is left
 //! in it ([`salvage`]).
@@ -329,10 +329,10 @@ impl Segment {
     fn append(&mut self, body: &[u8]) -> io::Result<()> {
         let mut frame = self.salt.frame(self.end, body)?;
         let end = self.end + frame.len() as u64;
-        let pledge_at = (end + SEAL).next_multiple_of(SECTOR as u64);
-        frame.resize((pledge_at - self.end) as usize, 0);
-        frame.extend(self.salt.pledge(pledge_at, self.end));
-        if pledge_at + HEAD as u64 > self.room {
+        let watermark_at = (end + SEAL).next_multiple_of(SECTOR as u64);
+        frame.resize((watermark_at - self.end) as usize, 0);
+        frame.extend(self.salt.watermark(watermark_at, self.end));
+        if watermark_at + HEAD as u64 > self.room {
             frame.resize((end - self.end) as usize + ROOM_AHEAD, 0);
         }
         self.file.write_all_at(&frame, self.end)?;

@@ -49,7 +49,7 @@ impl Remains {
         }
         // Nothing vouches that a sector at the end held only zeros.
         let failed = SECTOR * file.failures.iter().filter(|&&(at, _)| at + SECTOR as u64 > next).count();
-        unreadable += (salt.pledged(&file, next)? - next).max(failed as u64);
+        unreadable += (salt.watermarked(&file, next)? - next).max(failed as u64);
         if next == START {
             unreadable = file.size()?;
         }
