@@ -346,7 +346,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 247: [Cells whose logs one voter had were not thawed, though it stayed half a minute](bug-247-deposits-of-one-voter-come-too-late.md)
 - 248: [A home that was ahead after a partial loss stopped its player at a false fork](bug-248-home-ahead-of-its-avatar.md)
 - 249: [Two pauses of one voter slowed the next failover](bug-249-two-pauses-slow-a-failover.md)
-- 250: [A stranger's false era shuts a player out (open)](bug-250-false-era.md)
+- 250: [A stranger's false era shuts a player out](bug-250-false-era.md)
 - 251: [A stranger kept a cell from ever being born](bug-251-false-adoption.md)
 - 252: [Fewer than 1,024 expulsions were kept (open beyond 4,500 inviters)](bug-252-fewer-expulsions-were-kept.md)
 - 253: [A caller whom a lonely peer had dialled gave it a false address](bug-253-dialled-caller-names-the-address.md)
