@@ -721,13 +721,10 @@ Checked by somebody who made none of these changes.
 
 ### Failures that are listed and not mended
 
-These keep their seeds and limits, and are expected to fail. Each is a step back from `aef3d4e`.
+One is left of those listed here: `crowds::a_crowd_soon_leaves_a_coordinator_…` keeps its seeds and limits, and is expected to fail. It is younger than `aef3d4e`.
 
-- `small_worlds::one_pause_…` and `nor_do_several_…`: 2.0 and 2.2 s from the first ping, against 1.2 s without pauses and a margin of 0.75 s. The cause was not traced.
-  The outside check found a likely relative: `Links::queue` remembers a restarted peer's first backlog for ten seconds, and its inquiries wait for that. Failover then took 4 to 5 s, where `aef3d4e` takes 2.
-- Swarm seed 2000684: a lone voter's disk is set back half a second after it admitted a recruit, who has only the last certificate. Bug 278's scenario runs with other victims meanwhile.
-  The older certificates wait for the copies, since sent at once they cost two returning friends most of a second on a thin line. Holding them for 8 s froze 2 of the group's random histories, and was dropped.
-  The mend is to let a recruit ask for them, and to give it no vote in a pair before it has them.
+- The two pause tests of `small_worlds` [were a fault of measuring](failover.md#a-backlog-that-had-drained), and now pass.
+- Swarm seed 2000684 is mended: one of a pair catches up from an old disk on its own signatures (be6653b).
 
 ### What a second reader found looser than at `aef3d4e`
 
@@ -741,9 +738,25 @@ A restored test that passes may do so by luck, so the first five were also run w
 | `left_behind`, now `sleeping_logs::` | Orphans left the disk in 25 s, not 5. | **Restored, and the peer mended.** A log that had given way to a new seat waited for the tour of the replicas. It is now looked at every second. |
 | `expulsions::one_who_came_while_…` | All knew within 60 s, not by the first save. | **Tightened.** The test is younger than `aef3d4e`, and its first form was wrong: the save takes 155 ms and needs none of the four who have just been restarted, who know after 300. Those now have one second, and all others must know at the save. |
 | `forks::one_from_before_the_epoch_history_…` | It demands that the member is replaced, not that it catches up. | **Not restored.** The old test was an expected failure, which stopped at its false alarm and so held the group to nothing. To catch up would be to overwrite a log that [may be a second history](unavoidable.md#a-replica-from-before-the-annals), which the design forbids. The new test passes, and any alarm fails it. |
-| `small_worlds::longest_failover` | It times from the first ping, so a pause that delays the ping goes unseen. | To restore it, time from the crash. |
-| the swarm's `leap` | Its only test went with the eras. | To restore it, give it another. |
+| `small_worlds::longest_failover` | It timed from the first ping, so a pause that delayed the ping went unseen. | **Restored.** It times from the crash too, with the same margin. |
+| the swarm's `leap` | Its only test went with the eras. | **Restored.** A new test moves one disk at a time into a later era. |
 | all seeded worlds | They start `settled`, under the same limits. | To restore it, set `placement = "blind"` in the older gate runs. |
 
 `forgeries::a_fellow_that_a_stranger_has_misled_…` failed in four seeds of eight. The friend who was away still had a vote, so it and the founder rightly went on, with all that was saved, and changed the
 configuration that the test compares. It now waits until that friend has lost its vote, as it had on the test's own seed. Its demands are the same.
+
+### A further reading
+
+By somebody who made none of these changes. The tests were read, and not run again.
+
+| the change | was the old test wrong? | verdict |
+| --- | --- | --- |
+| The swarm counts a founder's prepared seat as a vote (cb593c6). | Yes, where the parent had named the founder before it went. | **Looser than needed, not tightened yet.** Any other late vote counts only within 1.5 s of the blow, and this one at any time. So a parent that names a founder who has long gone is excused, and so is a calm goodbye. It should count only if the parent's log names that seat within those 1.5 s. No test shows what is still convicted. |
+| The swarm updates the laggards if a cell needs them (cb593c6). | Yes. A cell that has switched and then lost a voter may have no majority without them. | **Looser than needed, not tightened yet.** It goes by the end, not by the blows, and does not ask whether the cell has switched. So it would excuse a switch with too few able voters, or a freeze before any switch. One such cell updates every laggard in the world. |
+| Four scenarios in the swarm's `failed/` (cb593c6). | They are new. | **Sound.** They only add demands. |
+| The swarm's `leap` has a test again (d04fe33). | It had none. | **Sound.** The check is unchanged, and must name the one odd disk. |
+| The pause tests time exactly, against a world as old (00d5f01). | Yes. They read the voters once a second, and the control was younger. | **Sound.** The margin is still 0.75 s, now on both clocks and at four moments. As before, a failover that is slow with and without pauses passes up to 10 s. |
+| The namesakes' test waits until the founder lists each new name (913be51). | Yes. It needed the list to keep an old name. | **Sound.** Both framings must still be refused, by key. Before the list has caught up the name is ambiguous or doubted, and is refused too. |
+| `expulsions::one_who_came_while_…` gives one second to those who have just restarted (144eb06). | Its first form was. The save does not need them. | **Sound,** and stricter than the 60 s before it. |
+| `forgeries::a_fellow_that_a_stranger_…` waits until the fellow has lost its vote (144eb06). | Yes. With that vote the two may rightly change the configuration. | **Sound, with a gap.** No assertion was changed. A misled fellow that still votes is not tried. |
+| Bug 293 has a story of its own (355e94d). | Its seed no longer set the scene. | **Sound.** It asserts the scene, excuses nothing, and allows the swarm's 70 s. |
