@@ -24,9 +24,6 @@ use crate::{Class, Condition, Links, Output};
 /// The mean time from one ping between two partners to the next. With 28 partners out of phase, somebody pings a peer every
 /// tenth of a second, for ten packets a second.
 const QUIET: Duration = Duration::from_secs(3);
-/// More partners than those need not ping a peer more often, so each of them waits longer, up to this.
-const ENOUGH_PARTNERS: u32 = 28;
-const LONGEST_QUIET: Duration = Duration::from_secs(5);
 /// How late the other side's ping may be before we take its turn.
 const TURN_GRACE: Duration = Duration::from_millis(30);
 /// A ping that has had no pong for this long, from a peer that is alive, was lost. That is held against its link for a minute.
@@ -205,8 +202,7 @@ impl Links {
         let is_in_phase =
             !link.timing.is_settled() || matches!(&link.watch, Watch::Asking(it) if it.cause != Cause::Routine);
         let is_off_path = by != link.path();
-        let quiet = (QUIET * self.liveness.partners.len() as u32 / ENOUGH_PARTNERS).clamp(QUIET, LONGEST_QUIET);
-        let quiet = self.jittered(quiet);
+        let quiet = self.jittered(QUIET);
         let quiet = if is_in_phase { quiet * self.rng.u32(10..=100) / 100 } else { quiet };
         if !is_off_path {
             self.count_lost_pings(now, slot);

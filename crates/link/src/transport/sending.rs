@@ -27,7 +27,7 @@ const FORWARD_DEPTH: Duration = Duration::from_millis(500);
 /// A handshake's packets are long, so its third try goes in fragments.
 const FRAGMENT_AFTER: Duration = Duration::from_millis(800);
 /// Partners hear from each other more often than this.
-const IN_TOUCH: Duration = Duration::from_secs(6);
+const IN_TOUCH: Duration = Duration::from_secs(4);
 
 /// A datagram, and the way that it is to go.
 pub struct Parcel {

@@ -47,16 +47,6 @@ fn watching_28_partners_costs_under_15_packets_a_second() {
 }
 
 #[test]
-fn watching_46_costs_no_more_and_a_death_is_noticed_as_soon() {
-    let mut net = Net::settled(47, 1);
-    net.run(ms(120_000));
-    assert!(net.nodes.iter().all(|node| node.sent.len() < 15 * 120));
-    net.kill(0);
-    net.run(ms(2000));
-    assert_eq!(net.reports(Health::Down), 46);
-}
-
-#[test]
 fn nobody_is_reported_down_when_one_packet_in_twenty_is_lost() {
     let mut net = Net::settled(29, 2);
     net.nodes.iter_mut().for_each(|node| node.loss = 0.05);
