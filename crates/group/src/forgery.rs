@@ -11,7 +11,8 @@ use crate::{Change, ChunkList, Configuration, Entry, Group, LogSnapshot, Message
 
 /// Each signs as the member that it is, if it is one.
 fn signed(signers: &[Signer], config: &Configuration, statement: Statement) -> Signatures {
-    Signatures(signers.iter().filter_map(|it| Some((config.on_peer(it.peer())?.id, it.sign(statement)))).collect())
+    let sign = |it: &Signer| config.on_peer(it.peer()).map(|member| (member.id, it.sign(member.id, statement)));
+    Signatures(signers.iter().filter_map(sign).collect())
 }
 
 impl Proof {

@@ -186,6 +186,7 @@ impl Group {
         self.certify_commits();
         if let Some(certificate) =
             certificate.filter(|it| it.index == self.checkpoint().index && !self.has_certified_checkpoint())
+            && certificate.hash == self.checkpoint().hash()
         {
             self.chain.set_checkpoint(&certificate, &mut self.outputs);
         }

@@ -125,7 +125,7 @@ impl Group {
 
     fn answer_call(&mut self) {
         let Some(&Round { at, caller, own: Some(hash), verdict: None, .. }) = self.round.as_deref() else { return };
-        let signature = self.signer.sign(Statement::Checkpoint(at.index, hash));
+        let signature = self.signer.sign(self.me, Statement::Checkpoint(at.index, hash));
         match caller == self.me {
             true => self.count_answer(self.me, hash, signature),
             false => {
@@ -137,7 +137,7 @@ impl Group {
     pub(crate) fn on_checkpoint_signed(&mut self, voter: MemberId, index: Index, hash: Hash, signature: Signature) {
         let is_awaited =
             self.open_round().is_some_and(|it| it.at.index == index && it.answers.iter().all(|it| it.0 != voter));
-        let is_theirs = |it: wire::Contact| self.signer.verifies(it.id, Statement::Checkpoint(index, hash), &signature);
+        let is_theirs = |it: wire::Contact| self.signer.verifies(it.id, voter, Statement::Checkpoint(index, hash), &signature);
         if is_awaited && self.contact(voter).is_some_and(is_theirs) {
             self.count_answer(voter, hash, signature);
         }

@@ -135,7 +135,7 @@ impl Group {
                 return true;
             }
             let signature = given.iter().find(|(index, _)| *index == after.index).map(|&(_, signature)| signature);
-            let signature = signature.filter(|signature| self.signer.verifies(sender.id, statement, signature));
+            let signature = signature.filter(|signature| self.signer.verifies(sender.id, message.from, statement, signature));
             collected.drain(..collected.len().saturating_sub(4 * Configuration::MAX));
             collected.extend(signature.map(|signature| (statement, message.from, signature)));
             signature.is_some() || self.chain.is_unsigned(after)
@@ -157,7 +157,7 @@ impl Group {
             let all = Signatures(
                 others
                     .map(|(_, by, signature)| (by, signature))
-                    .chain([(self.me, self.signer.sign(statement))])
+                    .chain([(self.me, self.signer.sign(self.me, statement))])
                     .collect(),
             );
             self.exchange.signatures.shrink_to_fit();
@@ -196,7 +196,7 @@ impl Group {
             _ => {}
         }
         let sign =
-            |it: &Logged| (it.after.index, self.signer.sign(Statement::change(&it.before, &it.after, message.epoch)));
+            |it: &Logged| (it.after.index, self.signer.sign(self.me, Statement::change(&it.before, &it.after, message.epoch)));
         // An old disk would go on from a pair that it has signed for, so a liar must not be able to make one up.
         let may_sign = |it: &&Logged| !it.before.depends_on(self.me) || self.believes(&it.before);
         evidence.signatures = self.signed_by(message).iter().filter(may_sign).map(sign).collect();

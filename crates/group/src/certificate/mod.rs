@@ -67,12 +67,14 @@ impl Signer {
         self.identity.id()
     }
 
-    pub(crate) fn sign(&self, statement: Statement) -> Signature {
-        self.identity.sign(PURPOSE, &encode(&(self.scope, statement)))
+    /// A signature names the seat. Or a liar could give a peer a second seat, in a group of its own making, and pass off what
+    /// is signed there as the word of the true one.
+    pub(crate) fn sign(&self, seat: MemberId, statement: Statement) -> Signature {
+        self.identity.sign(PURPOSE, &encode(&(self.scope, seat, statement)))
     }
 
-    pub(crate) fn verifies(&self, peer: PeerId, statement: Statement, signature: &Signature) -> bool {
-        peer.signed(PURPOSE, &encode(&(self.scope, statement)), signature)
+    pub(crate) fn verifies(&self, peer: PeerId, seat: MemberId, statement: Statement, signature: &Signature) -> bool {
+        peer.signed(PURPOSE, &encode(&(self.scope, seat, statement)), signature)
     }
 }
 
@@ -83,7 +85,7 @@ impl Signatures {
     }
 
     fn include_own(&self, signer: &Signer, me: MemberId, statement: Statement) -> bool {
-        self.of(me).is_some_and(|signature| signer.verifies(signer.peer(), statement, &signature))
+        self.of(me).is_some_and(|signature| signer.verifies(signer.peer(), me, statement, &signature))
     }
 
     /// One for each voter that has any, unchecked.
@@ -103,7 +105,7 @@ impl Signatures {
 
     fn certify(&self, signer: &Signer, statement: Statement, config: &Configuration) -> bool {
         self.name_a_majority(config)
-            && self.of_voters(config).all(|(peer, (_, signature))| signer.verifies(peer, statement, signature))
+            && self.of_voters(config).all(|(peer, (seat, signature))| signer.verifies(peer, *seat, statement, signature))
     }
 
     fn is_sound(&self) -> bool {

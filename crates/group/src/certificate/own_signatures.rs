@@ -37,7 +37,7 @@ impl Group {
             return None;
         }
         let certificate = self.chain.of_checkpoint(self.checkpoint().index)?;
-        let own = || Signatures(vec![(self.me, self.signer.sign(certificate.statement()))]);
+        let own = || Signatures(vec![(self.me, self.signer.sign(self.me, certificate.statement()))]);
         certificate.signatures.of(self.me).is_none().then(|| CheckpointCertificate { signatures: own(), ..certificate })
     }
 
@@ -46,9 +46,61 @@ impl Group {
         let Some(mut ours) = self.chain.of_checkpoint(theirs.index) else { return };
         let is_wanted = ours.signatures.of(member).is_none() && ours.signatures.0.len() < Configuration::MAX;
         let signature = theirs.signatures.of(member).filter(|_| is_wanted);
-        if let Some(signature) = signature.filter(|it| self.signer.verifies(sender.id, ours.statement(), it)) {
+        if let Some(signature) = signature.filter(|it| self.signer.verifies(sender.id, member, ours.statement(), it)) {
             ours.signatures.0.push((member, signature));
             self.chain.set_checkpoint(&ours, &mut self.outputs);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wire::{Bytes, CellId, Epoch, Hash, Identity, Index, Planted, Rng, Time};
+
+    use super::super::{Link, Proof};
+    use super::*;
+    use crate::{Change, ChunkList, LogSnapshot, Signer};
+
+    const TRUE_SEAT: MemberId = MemberId(5);
+    const SECOND_SEAT: MemberId = MemberId(9);
+
+    fn signer(key: u8) -> Signer {
+        Signer::new(Identity::from_secret([key; 32]).into(), Hash([0; 32]), CellId(0))
+    }
+
+    fn voters(keys: &[u8]) -> Configuration {
+        let seat = |&key: &u8| (MemberId(key.into()), Contact::new(signer(key).peer(), ([127, 0, 0, key], 1).into()));
+        Configuration::of_voters(&Vec::from_iter(keys.iter().map(seat)))
+    }
+
+    fn one_of_five() -> Group {
+        let snapshot = LogSnapshot::first(voters(&[1, 2, 3, 4, 5]), Bytes::new(), ChunkList::default());
+        Group::fill(Time(0), TRUE_SEAT, snapshot, true, signer(5), Rng::with_seed(1), Planted::default()).unwrap()
+    }
+
+    #[test]
+    fn a_change_that_its_peer_has_signed_in_another_seat_is_not_a_members_own_word() {
+        for (seat, is_believed) in [(TRUE_SEAT, true), (SECOND_SEAT, false)] {
+            let (before, index, epoch) = (Configuration { index: Index(50), ..voters(&[1, 5]) }, Index(51), Epoch(7));
+            let statement = Statement::change(&before, &before.after(index, Change::Settle).unwrap(), epoch);
+            let signatures = Signatures(vec![
+                (MemberId(1), signer(1).sign(MemberId(1), statement)),
+                (TRUE_SEAT, signer(5).sign(seat, statement)),
+            ]);
+            let link = Link { before: Some(before), index, change: Change::Settle, epoch, signatures };
+            let mut group = one_of_five();
+            group.take_proof(&Proof(vec![link]));
+            assert_eq!(group.certified().index == index, is_believed);
+        }
+    }
+
+    #[test]
+    fn nor_is_a_checkpoint() {
+        for (seat, is_believed) in [(TRUE_SEAT, true), (SECOND_SEAT, false)] {
+            let (index, hash) = (Index(1000), Hash([7; 32]));
+            let signatures = Signatures(vec![(TRUE_SEAT, signer(5).sign(seat, Statement::Checkpoint(index, hash)))]);
+            let certificate = CheckpointCertificate { index, hash, signatures };
+            assert_eq!(one_of_five().has_signed_later_checkpoint(&certificate), is_believed);
         }
     }
 }
