@@ -80,7 +80,7 @@ impl Coordinator {
     fn seems_fit(&self, desk: &Desk) -> bool {
         let (net, group) = (&desk.env.net, &*desk.group);
         group.is_open()
-            && group.config().voters().all(|it| net.standing(it.contact.id) == Standing::Up)
+            && group.config().voters().all(|it| net.standing(it.contact.id) == Standing::Up && !group.is_vacant(it.id))
             && group.config().voters().filter(|it| group.keeps_up(net.now, it.id)).count() >= group.config().majority()
             // Those who have been answered so are watchers already.
             && self.audience.len() < MAX_PRESENT / 2

@@ -48,7 +48,7 @@ impl Crossing {
         self.fit.push((teller, epoch));
         let is_fit = |it: &Contact| self.fit.contains(&(it.id, hint.epoch));
         hint.coordinator.as_ref().is_some_and(is_fit)
-            && hint.voters.iter().filter(|it| is_fit(it)).count() > hint.voters.len() / 2
+            && hint.voters.iter().filter(|it| is_fit(it)).count() >= hint.majority()
     }
 
     /// The time that the player `waited` for an earlier coordinator counts too. If it is too late anyway, the fault was

@@ -257,7 +257,7 @@ impl Feeds {
         }
         if receipt.config == hint.config && hint.voters.iter().any(|voter| voter.id == from.id) {
             if let Some(Draft { majority, content }) = draft {
-                let majority = usize::from(majority).max(hint.voters.len() / 2 + 1);
+                let majority = usize::from(majority).max(hint.majority());
                 feed.drafts.hold(from, receipt, majority - usize::from(planted.has(Bug::ShowBeforeMajority)), content);
             }
             for (coordinator, content) in feed.drafts.count(from.id, receipt) {

@@ -45,7 +45,7 @@ pub(crate) enum FeedTalk {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Draft {
-    /// How many voters make a majority. A watcher's route cannot say, since it leaves out those who no longer host the cell.
+    /// How many voters make a majority. The coordinator knows that at first hand, and a watcher's route may not.
     pub majority: u8,
     pub content: Drafted,
 }

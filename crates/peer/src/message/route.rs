@@ -11,8 +11,10 @@ pub(crate) struct Hint {
     pub coordinator: Option<Contact>,
     /// The index of the configuration that `voters` come from.
     pub config: Index,
-    /// Some may be missing, once they have said that they do not host the cell.
+    /// Some may be missing, so their number does not give the [majority](Self::majority).
     pub voters: Vec<Contact>,
+    /// How many are missing, since they have said that they do not host the cell.
+    pub vacant: u8,
     pub footing: Footing,
 }
 
@@ -44,6 +46,16 @@ impl Hint {
     /// The same, from somebody who does not claim to host the cell.
     pub fn into_hearsay(self) -> Self {
         Self { config: Index(0), ..self }
+    }
+
+    pub fn majority(&self) -> usize {
+        (self.voters.len() + usize::from(self.vacant)) / 2 + 1
+    }
+
+    /// `peer` has said that it does not host the cell.
+    pub fn leave_out(&mut self, peer: PeerId) {
+        let left_out = self.voters.extract_if(.., |voter| voter.id == peer).count();
+        self.vacant = self.vacant.saturating_add(left_out as u8);
     }
 
     pub fn is_stranded(&self) -> bool {
@@ -106,4 +118,12 @@ impl Stall {
     pub fn weight(&self) -> impl Ord + use<> {
         (self.config, self.cause != Cause::FormerVoters, self.cause != Cause::Unknown)
     }
+}
+
+#[test]
+fn voters_who_are_left_out_still_count_towards_the_majority() {
+    let voter = |n| Contact::new(wire::Identity::from_secret([n; 32]).id(), ([127, 0, 0, n], 1).into());
+    let mut hint = Hint { voters: (1..=5).map(voter).collect(), ..Hint::default() };
+    [1, 2, 3, 3, 9].into_iter().for_each(|n| hint.leave_out(voter(n).id));
+    assert_eq!((hint.voters.len(), hint.majority()), (2, 3));
 }

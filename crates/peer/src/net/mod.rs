@@ -334,6 +334,7 @@ impl Net {
             coordinator: group.coordinator().map(|coordinator| self.freshen(coordinator)),
             config: config.index,
             voters: config.voters().map(|voter| self.freshen(voter.contact)).collect(),
+            vacant: 0,
             footing: match group.has_majority_up(&Peers { net: self, crowd: 0 }) {
                 _ if group.coordinator().is_none() && group.is_defunct() => Footing::Defunct,
                 true => Footing::Firm,

@@ -40,5 +40,5 @@ fn followers_at_hand(env: &Env, cell: CellId, coordinator: PeerId) -> Option<Vec
     let (net, hint) = (&env.net, env.routes.vouched(env.net.now, cell)?);
     let is_at_hand = |it: &Contact| it.id != coordinator && (it.id == net.me.id || net.links.is_warm(net.now, it.id));
     let followers = Vec::from_iter(hint.voters.iter().copied().filter(is_at_hand));
-    (followers.len() >= hint.voters.len() / 2).then_some(followers)
+    (followers.len() + 1 >= hint.majority()).then_some(followers)
 }

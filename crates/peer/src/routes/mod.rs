@@ -242,6 +242,7 @@ impl Routes {
             if !hint.voters.is_empty() {
                 (known.config, known.voters, route.teller) = (hint.config, hint.voters, Some(teller));
                 known.voters.truncate(group::Configuration::MAX);
+                known.vacant = hint.vacant;
             }
             known.footing = hint.footing;
         }
@@ -302,7 +303,7 @@ impl Routes {
 
     pub fn on_not_here(&mut self, net: &mut Net, cell: CellId, teller: PeerId) {
         let Some(route) = self.routes.get_mut(&cell) else { return };
-        route.hint.voters.retain(|voter| voter.id != teller);
+        route.hint.leave_out(teller);
         // Whoever wants a cell that is known only by hearsay is searching for it already.
         let is_vouched = net.now < route.vouched_until;
         if route.hint.coordinator.take_if(|coordinator| coordinator.id == teller).is_some() && is_vouched {

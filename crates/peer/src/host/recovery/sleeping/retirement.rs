@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use group::{Era, Proof};
 use serde::{Deserialize, Serialize};
-use wire::{CellId, ChunkRef, Contact, Index, MemberId, PeerId, Time};
+use wire::{CellId, ChunkRef, Index, MemberId, PeerId, Time};
 
 use super::SleepingLog;
 use crate::env::Env;
@@ -67,11 +67,11 @@ fn later_group<'a>(env: &'a Env, cell: CellId, log: &SleepingLog) -> Option<&'a 
 }
 
 impl SleepingLog {
-    /// Counts a day, if these voters are many, and most of them `answer`. Returns whether it was the last.
-    fn count_day(&mut self, env: &mut Env, voters: &[Contact], answers: impl Fn(&Net, PeerId) -> bool) -> bool {
+    /// Counts a day, if its voters are many, and most of them `answer`. Returns whether it was the last.
+    fn count_day(&mut self, env: &mut Env, group: &Hint, answers: impl Fn(&Net, PeerId) -> bool) -> bool {
         let (net, Days(days, last)) = (&env.net, self.about.days);
-        let answering = voters.iter().filter(|it| net.lineages.is_admitted(it.id) && answers(net, it.id)).count();
-        let is_large = voters.len() >= SHED_FLOOR && 2 * answering > voters.len() && !is_needed_at_once(net);
+        let answering = group.voters.iter().filter(|it| net.lineages.is_admitted(it.id) && answers(net, it.id)).count();
+        let is_large = group.voters.len() >= SHED_FLOOR && answering >= group.majority() && !is_needed_at_once(net);
         if is_large && (days == 0 || net.date() >= last + A_DAY) {
             self.about.days = Days(days.saturating_add(1), net.date());
             self.write(env);
@@ -145,7 +145,7 @@ impl Host {
         let answered = log.search.answered.clone();
         let is_dismissed = log.group.is_dismissed() && ancestry == Ancestry::Shared;
         if is_dismissed
-            || hint.coordinator.is_some() && log.count_day(env, &hint.voters, |_, it| answered.contains(&it))
+            || hint.coordinator.is_some() && log.count_day(env, &hint, |_, it| answered.contains(&it))
         {
             self.remove_sleeping(env, cell, place);
         }
@@ -158,7 +158,7 @@ impl Host {
         if later.coordinator().is_none() || !env.chunks.has_all(&replica.chunks()) {
             return;
         }
-        let voters = Vec::from_iter(config.voters().map(|voter| voter.contact));
+        let hint = env.net.hint_of(later);
         let is_past = |log: &mut SleepingLog| {
             let position = log.group.position();
             if position.index >= later.applied() || later.contradicts(&position) {
@@ -167,7 +167,7 @@ impl Host {
             if std::mem::replace(&mut log.search.tried, config.index) != config.index {
                 later.proof_for(&log.group.standpoint()).inspect(|proof| log.group.take_proof(proof));
             }
-            log.group.is_dismissed() && !later.is_too_old(&position) || log.count_day(env, &voters, is_online)
+            log.group.is_dismissed() && !later.is_too_old(&position) || log.count_day(env, &hint, is_online)
         };
         let past = Vec::from_iter(logs.iter_mut().map(is_past));
         for place in (0..past.len()).rev().filter(|&place| past[place]) {
