@@ -137,7 +137,8 @@ impl Group {
     pub(crate) fn on_checkpoint_signed(&mut self, voter: MemberId, index: Index, hash: Hash, signature: Signature) {
         let is_awaited =
             self.open_round().is_some_and(|it| it.at.index == index && it.answers.iter().all(|it| it.0 != voter));
-        let is_theirs = |it: wire::Contact| self.signer.verifies(it.id, voter, Statement::Checkpoint(index, hash), &signature);
+        let is_theirs =
+            |it: wire::Contact| self.signer.verifies(it.id, voter, Statement::Checkpoint(index, hash), &signature);
         if is_awaited && self.contact(voter).is_some_and(is_theirs) {
             self.count_answer(voter, hash, signature);
         }

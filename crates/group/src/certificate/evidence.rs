@@ -135,7 +135,8 @@ impl Group {
                 return true;
             }
             let signature = given.iter().find(|(index, _)| *index == after.index).map(|&(_, signature)| signature);
-            let signature = signature.filter(|signature| self.signer.verifies(sender.id, message.from, statement, signature));
+            let signature =
+                signature.filter(|signature| self.signer.verifies(sender.id, message.from, statement, signature));
             collected.drain(..collected.len().saturating_sub(4 * Configuration::MAX));
             collected.extend(signature.map(|signature| (statement, message.from, signature)));
             signature.is_some() || self.chain.is_unsigned(after)
@@ -195,8 +196,9 @@ impl Group {
             }
             _ => {}
         }
-        let sign =
-            |it: &Logged| (it.after.index, self.signer.sign(self.me, Statement::change(&it.before, &it.after, message.epoch)));
+        let sign = |it: &Logged| {
+            (it.after.index, self.signer.sign(self.me, Statement::change(&it.before, &it.after, message.epoch)))
+        };
         // An old disk would go on from a pair that it has signed for, so a liar must not be able to make one up.
         let may_sign = |it: &&Logged| !it.before.depends_on(self.me) || self.believes(&it.before);
         evidence.signatures = self.signed_by(message).iter().filter(may_sign).map(sign).collect();

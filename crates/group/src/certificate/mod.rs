@@ -105,7 +105,9 @@ impl Signatures {
 
     fn certify(&self, signer: &Signer, statement: Statement, config: &Configuration) -> bool {
         self.name_a_majority(config)
-            && self.of_voters(config).all(|(peer, (seat, signature))| signer.verifies(peer, *seat, statement, signature))
+            && self
+                .of_voters(config)
+                .all(|(peer, (seat, signature))| signer.verifies(peer, *seat, statement, signature))
     }
 
     fn is_sound(&self) -> bool {

@@ -144,9 +144,7 @@ impl Host {
         log.search.answered.push(teller);
         let answered = log.search.answered.clone();
         let is_dismissed = log.group.is_dismissed() && ancestry == Ancestry::Shared;
-        if is_dismissed
-            || hint.coordinator.is_some() && log.count_day(env, &hint, |_, it| answered.contains(&it))
-        {
+        if is_dismissed || hint.coordinator.is_some() && log.count_day(env, &hint, |_, it| answered.contains(&it)) {
             self.remove_sleeping(env, cell, place);
         }
     }
