@@ -390,3 +390,5 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 291: [A key that moved by an unrecorded long invite was called expelled, and played on](bug-291-unrecorded-move-escapes-expel.md)
 - 293: [A transfer that was delivered has not ended at its source](bug-293-delivered-transfer-has-not-ended.md)
 - 292: [A voter that was shed unawares says that a stall has no known cause](bug-292-shed-voter-knows-no-cause.md)
+- 295: [A watcher took two of four voters for a majority](bug-295-short-list-of-voters.md)
+- 296: [A signature from another seat passed for a member's own word](bug-296-signature-from-another-seat.md)

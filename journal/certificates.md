@@ -50,3 +50,15 @@ still have their seats, the hearsay was false, and the log wakes. That one rule 
 Entries and votes are not signed, and nor are births and thaws. A voter that has lost its disk can be given a false log, and then counts as a liar.
 
 `peer/src` had 26,900 lines before rollback in place and hearsay were deleted, and 26,700 after. Successor worlds and the other mends of the same step then added some 1,100.
+
+## One of a pair on an old disk
+
+Swarm seed 2000684: a lone voter recruited a second, and its disk was set back half a second later. The recruit had only the last certificate, so the old disk could not verify it, and neither can go on without the other.
+
+| option | what came of it |
+| --- | --- |
+| Send a recruit the older certificates at once | Two returning friends waited most of a second longer on a thin line. |
+| Give it no vote until it has them, for up to 8 s | Two of the group's random histories froze. |
+| **The old disk believes its own signature** | Nothing more is sent, but for one signature on the checkpoint as a pair settles. |
+
+One of two voters signs a change only of a configuration that it believes, so it may believe that again. The model has this as a guard, `BelievedPair`. The first version let [a liar borrow the signature](bug-296-signature-from-another-seat.md).

@@ -68,7 +68,7 @@ struct Blow {
     groups: Rc<BTreeMap<CellId, Reading>>,
     /// The groups in which it was about to get a vote.
     joining: Vec<(CellId, Voters)>,
-    /// The cells that were on no disk yet, and for which it had prepared a founder's seat.
+    /// The cells that were on no disk yet, and for which it had prepared a founder's seat. A calm goodbye has none.
     founding: Vec<CellId>,
     /// The changes that its lost disk had written down, and that were committed before anybody could know of the loss.
     acknowledged: BTreeMap<CellId, Voters>,
@@ -163,7 +163,7 @@ impl Blows {
         }
         let (started, groups) = (self.started.get(&peer).copied(), self.groups.clone());
         let unborn = (0..sim.population().world().cells).map(CellId).filter(|cell| !groups.contains_key(cell));
-        let founding = unborn.filter(|cell| !sim.shelf(peer, *cell).is_empty()).collect();
+        let founding = unborn.filter(|cell| goodbye.is_none() && !sim.shelf(peer, *cell).is_empty()).collect();
         self.note_mended(sim);
         let blow = Blow {
             at,

@@ -148,7 +148,7 @@ fn was_reached(report: &Report, path: Rare) -> bool {
 
 /// Demands that every group becomes whole and every player can act, but for those that the waiver names.
 pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
-    laggards::update_unless_spared(sim);
+    laggards::update_unless_spared(sim, blows);
     let running: Vec<_> = welcome(sim).collect();
     let mut players: Vec<_> =
         sim.players().filter(|peer| sim.is_running(*peer) && !laggards::is_too_old(sim, *peer)).collect();
