@@ -87,6 +87,16 @@ impl CertificateLog {
         self.ahead.drain(..self.ahead.len().saturating_sub(MAX_AHEAD));
     }
 
+    /// Believes one that a skip has passed over, until the next start.
+    fn believe_skipped(&mut self, config: Configuration) {
+        if let Err(place) = self.ahead.binary_search_by_key(&config.index, |it| it.index)
+            && place < self.ahead.len()
+            && self.ahead.len() < MAX_AHEAD
+        {
+            self.ahead.insert(place, config);
+        }
+    }
+
     pub fn count_after(&self, config: Index) -> usize {
         self.links.len() - self.links.partition_point(|&(index, _)| index <= config)
     }
@@ -209,6 +219,26 @@ impl Group {
             let steps = proof.follow(&self.signer, Some(self.me), self.certified());
             steps.into_iter().for_each(|step| self.extend_chain(step));
             self.seek_proof_of_age(None);
+        }
+    }
+
+    /// Whether some configurations between the applied one and the certified one are not known.
+    pub(super) fn has_skipped(&self) -> bool {
+        let links = self.chain.links_after(self.config().index).0;
+        let mut last = self.config().index;
+        links.iter().any(|link| {
+            let follows = std::mem::replace(&mut last, link.index);
+            link.before.as_ref().is_some_and(|before| before.index != follows)
+        })
+    }
+
+    /// Takes what was asked for from the applied configuration on, since a skip had passed over the signers of a checkpoint.
+    pub(super) fn take_skipped(&mut self, proof: &Proof) {
+        let applied = self.config().index;
+        if proof.is_sound() && self.has_skipped() {
+            let steps = proof.follow(&self.signer, Some(self.me), self.config());
+            let configs = steps.into_iter().flat_map(|step| [step.before, step.after]);
+            configs.filter(|it| it.index > applied).for_each(|config| self.chain.believe_skipped(config));
         }
     }
 

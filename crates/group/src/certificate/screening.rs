@@ -7,6 +7,7 @@
 use wire::{Contact, Index, PeerId};
 
 use super::Proof;
+use super::Standpoint;
 use crate::history::{LogAnchor, Relation};
 use crate::log::Tip;
 use crate::message::Body;
@@ -48,7 +49,8 @@ impl Group {
         self.hear(message);
         match &message.body {
             Body::Unproven(from) if from.member == message.from => self.on_unproven(sender, from),
-            Body::Unproven(_) | Body::Proof | Body::Past => {}
+            Body::Proof => message.evidence.iter().for_each(|evidence| self.take_skipped(&evidence.proof)),
+            Body::Unproven(_) | Body::Past => {}
             _ => return self.is_borne_out_by_certificates(sender, message),
         }
         false
@@ -99,6 +101,14 @@ impl Group {
         }
     }
 
+    /// A frozen group makes no later checkpoint, so the signers of the one that it has must be found.
+    fn ask_for_skipped(&mut self, sender: Contact, message: &Message) {
+        if self.has_skipped() {
+            let applied = Body::Unproven(Standpoint::of(self.me, self.config()));
+            self.outbox.push((sender, self.envelope(message.from, self.epoch(), applied)));
+        }
+    }
+
     fn is_borne_out_by_certificates(&mut self, sender: Contact, message: &mut Message) -> bool {
         let is_beyond = message.config > self.certified().index && !self.chain.has_unsigned(message.config);
         if let Body::Removed { .. } = message.body {
@@ -112,10 +122,11 @@ impl Group {
             return true;
         }
         if !is_beyond && self.commits_only_what_is_certified(message) {
-            return self.keep_own_state_unless_certified(message)
-                && (!self.node.is_leader()
-                    || message.epoch != self.epoch()
-                    || self.collect_signatures(sender, message));
+            if !self.keep_own_state_unless_certified(message) {
+                self.ask_for_skipped(sender, message);
+                return false;
+            }
+            return !self.node.is_leader() || message.epoch != self.epoch() || self.collect_signatures(sender, message);
         }
         let theirs = message.evidence.as_ref().and_then(|it| it.certified).unwrap_or(message.config);
         if theirs.max(message.config) > self.certified().index {
