@@ -88,7 +88,7 @@ pub fn swarm(
 }
 
 /// Starts the jobs in order, until one of them breaks. Each has a core to itself: a small world gains nothing from more.
-fn on_all_cores<T>(jobs: impl Iterator<Item = T> + Send, work: impl Fn(T) -> ControlFlow<()> + Sync) {
+pub fn on_all_cores<T>(jobs: impl Iterator<Item = T> + Send, work: impl Fn(T) -> ControlFlow<()> + Sync) {
     let jobs = Mutex::new(Some(jobs));
     let next = || jobs.lock().expect("no panic").as_mut()?.next();
     let worker = || {

@@ -1,8 +1,9 @@
 //! A fixed few hundred seeds, and every scenario that ever failed.
 
 use std::ops::ControlFlow;
+use std::sync::Mutex;
 
-use driftmoor_swarm::{HABITS, SMALL_WORLDS, THAWS, draw, swarm, trial};
+use driftmoor_swarm::{HABITS, SMALL_WORLDS, THAWS, draw, on_all_cores, swarm, trial};
 use peer::Rare;
 use stage::{Overrides, Scenario};
 use wire::Planted;
@@ -43,13 +44,16 @@ fn worlds_with_shared_and_void_invites_overlapping_goodbyes_and_lost_disks_keep_
 
 #[test]
 fn every_scenario_that_once_failed_passes() {
-    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failed")).unwrap() {
-        let path = file.unwrap().path();
+    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failed")).unwrap();
+    let failures = Mutex::new(Vec::new());
+    on_all_cores(files.map(|file| file.unwrap().path()), |path| {
         let scenario = Scenario::parse(&std::fs::read_to_string(&path).unwrap(), Overrides::default()).unwrap();
-        if let Some(failure) = trial(&scenario, Planted::default()).failure {
-            panic!("{}: {failure}", path.display());
-        }
-    }
+        let failure = trial(&scenario, Planted::default()).failure;
+        failures.lock().unwrap().extend(failure.map(|failure| format!("{}: {failure}", path.display())));
+        ControlFlow::Continue(())
+    });
+    let failures = failures.into_inner().unwrap();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]

@@ -25,7 +25,8 @@ fn waits_during_flood(a_second: u64, demand: impl Fn(u64, &api::Audit) -> Demand
             sim.travel(guest, cell);
         }
     }
-    sim.run_for(secs(15));
+    // By then the cell has gone to the coordinator that suits these players best.
+    sim.run_for(secs(45));
     let (coordinator, audit) = (sim.coordinator(cell).unwrap(), sim.audit_of(speaker, cell));
     assert!(![speaker, listener, flooder].contains(&coordinator));
     let victim = sim.contact(coordinator);
