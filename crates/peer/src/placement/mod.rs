@@ -177,7 +177,7 @@ impl Spread {
     }
 
     /// Those who are worth asking for so many more seats: the `nearest`, and whoever farther out would spread the group better,
-    /// or is nearer the players, than the last of them that would be needed.
+    /// or is nearer the players, than the last of them that would be needed. If none of the nearest can serve, all are.
     pub fn shortlist<T: Clone>(
         &self,
         candidates: Vec<Candidate<T>>,
@@ -191,7 +191,7 @@ impl Spread {
         filled.seats.truncate(filled.seats.len() - usize::from(to_beat.is_some()));
         near.extend(
             far.into_iter()
-                .filter(|it| to_beat.is_some_and(|worst| (filled.excess_with(&it.domains), it.handicap) < worst)),
+                .filter(|it| to_beat.is_none_or(|worst| (filled.excess_with(&it.domains), it.handicap) < worst)),
         );
         near
     }
@@ -251,6 +251,13 @@ mod tests {
         };
         assert_eq!(asked("a a a b b b c c", "c"), "");
         assert_eq!(asked("a a a b b b c c", "b"), "y z");
+    }
+
+    #[test]
+    fn or_if_nobody_within_it_can_serve() {
+        let mut far = candidates(&["a"; NEIGHBOURHOOD + 2].join(" "));
+        far.drain(..NEIGHBOURHOOD);
+        assert_eq!(group("a b c").shortlist(far, NEIGHBOURHOOD, 1).len(), 2);
     }
 
     #[test]
