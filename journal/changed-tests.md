@@ -760,3 +760,5 @@ By somebody who made none of these changes. The tests were read, and not run aga
 | `expulsions::one_who_came_while_…` gives one second to those who have just restarted (144eb06). | Its first form was. The save does not need them. | **Sound,** and stricter than the 60 s before it. |
 | `forgeries::a_fellow_that_a_stranger_…` waits until the fellow has lost its vote (144eb06). | Yes. With that vote the two may rightly change the configuration. | **Sound, with a gap.** No assertion was changed. A misled fellow that still votes is not tried. |
 | Bug 293 has a story of its own (355e94d). | Its seed no longer set the scene. | **Sound.** It asserts the scene, excuses nothing, and allows the swarm's 70 s. |
+
+Both excuses of cb593c6 have since been tightened. The laggards update only for a cell that has switched, and from which a blow has taken a voter. A calm goodbye has no founder's vote. A founder who is named long after it has gone is still excused.

@@ -90,3 +90,29 @@ out of that by itself. The disk is the limit: a real fsync took 41 ms at p99, th
 
 1,200 peers need some twenty cores, not twelve. The mean peer costs more than the median one, and the lab's links and bots cost a
 third as much again. Pinned to fourteen, five worlds of 1,200 peers in all never got going.
+
+## A quiet cell
+
+[Receipts](three-trips.md) and groups near their players had added 40 to 85% to a peer's packets. These took some back:
+
+- A quiet cell's ticks, and the renewals of leases, ask for no acknowledgment. The next makes up for a lost one.
+- Events that have gone ahead in a draft get no second copy, unless the way is lossy.
+- A replica's timer is moved when it is put off. It used to be left to fire, which woke the process in vain.
+- One read takes two datagrams, which spares the read that finds the socket empty. The log is scrubbed in long reads, and the rollback guard is kept with one call.
+
+Three fresh seeds, simulated alternately with and without. The runs with them also had [shorter crossings](shorter-crossings.md#voters-answer-the-traveller), which add packets, and the slower pings below.
+The parts were not measured apart, and the last two items not at all, since they save only processor time.
+
+| | packets a second, before | after | `seen_ms.p99` before | after |
+| --- | --- | --- | --- | --- |
+| `evening`, 1,000 peers | 76, 75, 76 | 72, 71, 71 | 116, 117, 117 | 117, 120, 115 |
+| `households`, 1,000 | 105, 100, 108 | 98, 95, 100 | 167, 159, 167 | 163, 158, 168 |
+| `worldwide`, 2,000 | 99, 98, 104 | 95, 92, 99 | 278, 275, 288 | **283, 281, 290** |
+
+So a twentieth of the packets may cost `worldwide` 2 to 6 ms, which is less than its seeds differ by. The target of 40 packets is far off: it needs fewer entries that are not actions.
+
+| tried and undone | why |
+| --- | --- |
+| With many partners, ping each as seldom as every 5 s (dc33102f) | `worldwide`'s median failover went from 620, 612 and 648 ms to 754, 660 and 670. We blame this change, but did not run it alone. |
+| No receipts from the voters that get their entries in batches (119ea5b0) | The slowest voters are sometimes those nearest the watcher. |
+| Move a group for a small gain only after a long visit (8cff68cf) | It saved no copies. |

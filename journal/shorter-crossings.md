@@ -24,9 +24,28 @@ Some such window always exists, between the answer and the arrival. We chose not
 
 **The cost.** A player who has stayed 12 s pings four coordinators every 12 s, unless in a crowd. Each such cell greets its neighbours every 90 s.
 
+### Voters answer the traveller
+
+- The session reply goes ahead as a draft, and the traveller lands on the receipts of the destination's voters. That saves one trip. They call the traveller during the reservation, so the handshake is done by then.
+- Where sessions are open, as on the way back, each of the destination's voters writes to its disk and tells the source that it is fit. That takes two trips for four. The answer is fresh, which memory's was not.
+- The traveller asks for the view as soon as the source has named the destination.
+- A newcomer's first cell looks for its home while it is being admitted.
+
+Three fresh seeds, run alternately with and without, for 60 s with 200 KB cells. The parts were not measured apart, and the runs with them also had the [savings of packets](peer-cost.md#a-quiet-cell).
+
+| `cross_ms` | p50 before | after | p99 before | after |
+| --- | --- | --- | --- | --- |
+| `evening`, 1,000 peers | 263, 261, 258 | 234, 231, 228 | 518, 505, 444 | 475, 478, 468 |
+| `households`, 1,000 | 334, 330, 334 | 303, 299, 299 | 646, 718, 766 | 624, 782, 684 |
+| `worldwide`, 2,000 | 432, 422, 430 | 391, 386, 393 | 1,248, 1,220, 1,212 | 1,104, 1,088, 1,152 |
+
+`worldwide`'s `join_ms.p99` went from 2,508, 3,223 and 3,100 to 2,296, 2,771 and 2,516, of some twenty joins a run.
+
+**Built and left out:** the destination takes the avatar on the receipts of the source's voters, which would save one more trip. An outsider's count would then move an avatar, and such a count had [just been wrong](bug-295-short-list-of-voters.md).
+It has no model and was not measured. It belongs with certified deliveries.
+
 ### What could still be done, none of it built
 
-- *Voters answer the traveller* for the arrival, as they answer watchers: one trip less. They need connections to the player by then, and the session reply must come with the draft.
 - *The source freezes the avatar while it asks,* and delivers as soon as the answer comes: two trips less, with a fresh answer. A later coordinator must then deliver, and only the first may abort.
   That one could do both, so this does not go with certificates.
 - *Certified deliveries* need add no trip. A voter applies a `Depart` to a second state when it logs it, and signs the delivery with its acknowledgment, so that committing yields the certificate.

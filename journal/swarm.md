@@ -96,3 +96,19 @@ Seed 5404 is mended above. In seed 7324 the faults leave no open peer at all, wh
 
 One of a pair lost its disk, and before it had been refilled the other went back to a backup. Both then wait for the owner's word, and rightly: the backup lacked a saved action. The swarm excused a pair that had lost both
 disks only if each was known to be *old*, and this one was only known to be a copy. It now counts that too. A test shows that the owner's word mends such a pair, and that a mere crash of the second is no excuse.
+
+## 3,000 fresh seeds, with certificates and receipts
+
+From 910000, 1000910000 and 2000910000: 1,500 ordinary worlds, 1,000 small ones and 500 with thaws. None lost, forked or duplicated anything. The small ones all passed.
+
+| seed | what happened | what came of it |
+| --- | --- | --- |
+| 2000910093, 2000910133, 2000910347 | After an order, a group stayed short. All peers near its key were members or too old, and one farther off was asked only if it beat a near one. | **Mended.** If none of the near ones can serve, all are asked. |
+| 2000910218 | An item seemed lost in a successor of 26 peers. | **The swarm was wrong.** It read only the founder's folder, which had given up four cells. It now reads all. |
+| 2000910286 | Three of seven voters were cut off while two more said goodbye. The coordinator had just restarted, and so waited 20 s before it demoted the three. The two leavers ran out of time 50 ms later, before they too were shed. Two of four voters were left, and the cell froze for good. | **Open.** Had it shed nobody, the cell would have gone on once the cut was mended. A coordinator would have to know how long a leaver has left. |
+| 2000910436 | No open peer was left, the DHT was off, and a restarted peer reached nobody. | That is [bug 235](bug-235-no-open-peer-left-to-call.md). The swarm starts an open peer only for voters who cannot meet. |
+| 2000910496 | One of 21 members had not heard of a successor after 30 s. | **Open,** and not traced. |
+| 910473 | A bare majority had waited for 97 s, and was confirmed just as the audit began. The audit met a transfer into that cell under way. | **Open.** The transfer ended a second later. Why the confirmation came only then was not traced. |
+
+One of the fixed seeds, 1000000115, failed as its timing changed. A voter took its seat back from a learner's old log, and then skipped to the latest configuration. So it never believed the one that had signed the group's checkpoint,
+and a frozen group makes no other. It now asks for what it has skipped.
