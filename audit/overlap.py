@@ -26,7 +26,7 @@ from pathlib import Path
 
 import record
 import run
-from overlapping import backups, comings, crashes, disks, orders, shortcuts, thaws  # noqa: F401 (they add to SCENES)
+from overlapping import backups, comings, crashes, disks, orders, shortcuts, stretches, thaws  # noqa: F401 (they add to SCENES)
 from overlapping.falsify import doctor
 from overlapping.judge import judge
 from overlapping.scene import SCENES
