@@ -255,7 +255,8 @@ mod tests {
 
     #[test]
     fn or_if_nobody_within_it_can_serve() {
-        let mut far = candidates(&["a"; NEIGHBOURHOOD + 2].join(" "));
+        let peers = ["a"; NEIGHBOURHOOD + 2].join(" ");
+        let mut far = candidates(&peers);
         far.drain(..NEIGHBOURHOOD);
         assert_eq!(group("a b c").shortlist(far, NEIGHBOURHOOD, 1).len(), 2);
     }
