@@ -53,8 +53,9 @@ pub(super) fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
     (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
 }
 
+/// Those who are too old are not staying. If votes were withheld on their account, there might never be enough others to replace them.
 pub(super) fn electorate<'a>(net: &'a Net, group: &'a Group) -> Electorate<'a> {
-    Electorate::new(net, group, |voter| loss(net, group, voter).is_some())
+    Electorate::new(net, group, |voter| loss(net, group, voter).is_some() || net.is_too_old(voter.contact.id))
 }
 
 /// What to do about a member that is lost.
