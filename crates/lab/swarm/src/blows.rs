@@ -163,7 +163,8 @@ impl Blows {
         }
         let (started, groups) = (self.started.get(&peer).copied(), self.groups.clone());
         let unborn = (0..sim.population().world().cells).map(CellId).filter(|cell| !groups.contains_key(cell));
-        let founding = unborn.filter(|cell| goodbye.is_none() && !sim.shelf(peer, *cell).is_empty()).collect();
+        let is_calm = goodbye.is_some() && self.troubled_at.last().is_none_or(|last| *last + CALM <= at);
+        let founding = unborn.filter(|cell| !is_calm && !sim.shelf(peer, *cell).is_empty()).collect();
         self.note_mended(sim);
         let blow = Blow {
             at,
