@@ -762,3 +762,18 @@ By somebody who made none of these changes. The tests were read, and not run aga
 | Bug 293 has a story of its own (355e94d). | Its seed no longer set the scene. | **Sound.** It asserts the scene, excuses nothing, and allows the swarm's 70 s. |
 
 Both excuses of cb593c6 have since been tightened. The laggards update only for a cell that has switched, and from which a blow has taken a voter. A calm goodbye has no founder's vote. A founder who is named long after it has gone is still excused.
+
+### A reading after 3,000 fresh seeds
+
+By somebody who made none of these changes. The tests were read, and not run again.
+
+| the change | was the old test wrong? | verdict |
+| --- | --- | --- |
+| `floods::` waits 45 s before the flood, not 15 (7f1b742). | Probably. Players have a say in who coordinates, so a handover may be due. No run without the flood is on record to show that this one was. | **As strict in what it asserts.** A flood that moves the cell still fails it. A flood during a handover is not tried, and players gain weight for 60 s, so 45 may not be enough. |
+| `breakdown::a_crowd_waits_…` warms up for 30 s, not 10 (7f1b742). | Probably. Its figures are those of a settled tree. What failed is not on record. | **Same limits,** on a later stretch. |
+| `packets::ticks_and_renewals_…` allows one reliable message of each kind (7f1b742). | Yes. A link that is not calm sends reliably. | **Looser than needed.** It does not ask whether the link was being probed. Up to one in five may now be reliable, for any reason. |
+| `seeds::` replays the failed scenarios on all cores (7f1b742). | No, only slow. | **As strict.** It now names every failure. |
+| A successor that has been played is judged by all folders (28f9b18). | Yes. The founder need not keep every cell. | **Sound.** It takes each cell's best log. The successor as founded is still judged by the founder's folder alone. |
+| The laggards update only for a cell that has switched and lost a voter (3ce8315). | It excused too much. | **Stricter.** Any voter ever lost will do, even one long since replaced, and one such cell still updates every laggard. No test shows what is convicted. |
+| A calm goodbye has no founder's vote (3ce8315, 48ca367). | The first form was. It called a goodbye calm just after a fault, where the swarm's rule wants 10 s. | **Sound.** Looser than 3ce8315, and stricter than before it. A founder who is named long after a crash is still excused. No test or kept seed came with either. |
+| The audit's `rotting_logs` keeps out of the last 4 KB (a81c167). | Yes. A scrub reads only the header and the frames. The seal, the gap and the watermark hold no records, and the next commit overwrites them. | **Right, but wider than the gap,** which is 0 to 4,095 bytes. So no bit is flipped in up to 4 KB of the newest commits. It should find the seal and stop there. Just under half of the peers may also be silent about the damage, for one such case in 108. |
