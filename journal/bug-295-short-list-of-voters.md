@@ -8,6 +8,6 @@
 The model of receipts counts against the coordinator's configuration, and the code did not.
 
 **Fix.** A draft names its majority. A second reader then found the same count in two more places: a crossing could leave for a frozen cell, and three of nine could pass for the majority that lets
-a sleeping log be erased. So a route now counts those whom it has left out, and `Hint::majority` is the one way to ask.
+a sleeping log be erased. So a route now counts those whom it has left out, and `Hint::majority` is the one way to ask. The next reader found that a liar could name itself five times, so a route has each voter once.
 
 **Tests.** The swarm's `failed/1000000115-6.toml`, and `voters_who_are_left_out_still_count_towards_the_majority`. The two other places were found by reading, and have no story.

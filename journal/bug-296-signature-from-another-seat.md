@@ -11,4 +11,4 @@ The model gives each key one seat, so it could not find this.
 
 **Tests.** `a_change_that_its_peer_has_signed_in_another_seat_is_not_a_members_own_word` and `nor_is_a_checkpoint`.
 
-**What is left.** A peer that has lost its disk can be given a false seat with the number of its true one. If an old copy of the disk then comes back, the liar can have that one replica dismissed or replaced.
+**What is left.** A peer that has lost its disk can be given a false seat with the number of its true one. If an old copy of the disk then comes back, the liar can have that one replica dismissed or replaced. By reading, such a seat can also be offered while the true log sleeps. That was not traced to a harm.

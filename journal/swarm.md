@@ -103,7 +103,7 @@ From 910000, 1000910000 and 2000910000: 1,500 ordinary worlds, 1,000 small ones 
 
 | seed | what happened | what came of it |
 | --- | --- | --- |
-| 2000910093, 2000910133, 2000910347 | After an order, a group stayed short. All peers near its key were members or too old, and one farther off was asked only if it beat a near one. | **Mended.** If none of the near ones can serve, all are asked. |
+| 2000910093, 2000910133, 2000910347 | After an order, a group stayed short. All peers near its key were members or too old, and one farther off was asked only if it beat a near one. | **Mended.** If none of the near ones can serve, all are asked. By reading, a group that has also drifted from its key still asks only the near ones. |
 | 911085 | An avatar never landed, since its destination never took an order. Three of its five voters were too old, and seven who could have replaced them were one branch, whose votes were withheld on their account. | **Mended.** A voter who is too old no longer counts in the rule of the minority. |
 | 2000910218 | An item seemed lost in a successor of 26 peers. | **The swarm was wrong.** It read only the founder's folder, which had given up four cells. It now reads all. |
 | 2000910286 | Three of seven voters were cut off while two more said goodbye. The coordinator had just restarted, and so waited 20 s before it demoted the three. The two leavers ran out of time in the same half second, before they too were shed. Two of four voters were left, and the cell froze for good. | **Open.** Had it shed nobody, the cell would have gone on once the cut was mended. A coordinator would have to know how long a leaver has left. |

@@ -2,7 +2,7 @@
 
 use protocol::{Cause, Tag};
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Contact, Epoch, Index, PeerId};
+use wire::{CellId, Contact, Epoch, Index, PeerId, Set};
 
 /// What somebody says of a cell's group. `routes` decides whether to believe it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +50,14 @@ impl Hint {
 
     pub fn majority(&self) -> usize {
         (self.voters.len() + usize::from(self.vacant)) / 2 + 1
+    }
+
+    /// No more voters than a group can have, and each once, or one liar could pass for a majority.
+    pub fn tidy(&mut self) {
+        self.voters.truncate(group::Configuration::MAX);
+        let mut seen = Set::default();
+        self.voters.retain(|voter| seen.insert(voter.id));
+        self.voters.shrink_to(group::Configuration::MAX);
     }
 
     /// `peer` has said that it does not host the cell.
@@ -120,10 +128,25 @@ impl Stall {
     }
 }
 
-#[test]
-fn voters_who_are_left_out_still_count_towards_the_majority() {
-    let voter = |n| Contact::new(wire::Identity::from_secret([n; 32]).id(), ([127, 0, 0, n], 1).into());
-    let mut hint = Hint { voters: (1..=5).map(voter).collect(), ..Hint::default() };
-    [1, 2, 3, 3, 9].into_iter().for_each(|n| hint.leave_out(voter(n).id));
-    assert_eq!((hint.voters.len(), hint.majority()), (2, 3));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn voter(n: u8) -> Contact {
+        Contact::new(wire::Identity::from_secret([n; 32]).id(), ([127, 0, 0, n], 1).into())
+    }
+
+    #[test]
+    fn voters_who_are_left_out_still_count_towards_the_majority() {
+        let mut hint = Hint { voters: (1..=5).map(voter).collect(), ..Hint::default() };
+        [1, 2, 3, 3, 9].into_iter().for_each(|n| hint.leave_out(voter(n).id));
+        assert_eq!((hint.voters.len(), hint.majority()), (2, 3));
+    }
+
+    #[test]
+    fn a_voter_who_is_named_five_times_counts_once() {
+        let mut hint = Hint { voters: [1, 1, 2, 1, 1, 1].map(voter).into(), ..Hint::default() };
+        hint.tidy();
+        assert_eq!(hint.voters, [1, 2].map(voter));
+    }
 }

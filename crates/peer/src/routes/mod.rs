@@ -241,7 +241,7 @@ impl Routes {
         if hint.config >= known.config && (hint.config > Index(0) || !hint.voters.is_empty()) {
             if !hint.voters.is_empty() {
                 (known.config, known.voters, route.teller) = (hint.config, hint.voters, Some(teller));
-                known.voters.truncate(group::Configuration::MAX);
+                known.tidy();
                 known.vacant = hint.vacant;
             }
             known.footing = hint.footing;

@@ -136,8 +136,7 @@ impl Routes {
     }
 
     pub(super) fn weigh(&mut self, net: &mut Net, cell: CellId, teller: Contact, mut hint: Hint, is_heeded: bool) {
-        hint.voters.truncate(group::Configuration::MAX);
-        hint.voters.shrink_to(group::Configuration::MAX);
+        hint.tidy();
         let own = teller.id == net.me.id;
         let known = self.routes.get(&cell).map(|route| &route.hint);
         if !own && self.eras.rules_out(cell, &hint) {
