@@ -18,8 +18,8 @@ use crate::sockets;
 const SOCKET_BUFFER: usize = 2 << 20;
 /// Linux may hand over a run of one sender's datagrams at once.
 const LONGEST_RUN: usize = 64 << 10;
-/// Asked for in one read. On Linux, one that brings fewer has emptied the socket, which saves the read that would show it.
-const RUNS: usize = if cfg!(target_os = "linux") { 2 } else { 1 };
+/// Asked for in one read. One that brings fewer has emptied the socket, which saves the read that would show it.
+const RUNS: usize = if os::READS_SEVERAL_DATAGRAMS { 2 } else { 1 };
 /// As many as a peer can have.
 const SESSIONS: usize = 4096;
 
@@ -141,27 +141,31 @@ impl Sources {
     }
 }
 
-#[cfg(target_os = "linux")]
-#[test]
-fn all_that_waits_is_taken_in_order_and_a_read_with_room_to_spare_is_the_last() {
-    let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
-    let (mut udp, sender) = (Udp::bind(loopback).unwrap(), std::net::UdpSocket::bind(loopback).unwrap());
-    let (to, mut poll) = (udp.addr, mio::Poll::new().unwrap());
-    poll.registry().register(udp.source(), mio::Token(0), mio::Interest::READABLE).unwrap();
-    let mut sleep = || poll.poll(&mut mio::Events::with_capacity(1), None).unwrap();
-    let (send, mut taken) = (|number| _ = sender.send_to(&[number], to).unwrap(), Vec::new());
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    send(0);
-    sleep();
-    // What comes after that read wakes the event loop again.
-    let count = udp.receive(9, |_, datagram| {
-        taken.push(datagram[0]);
-        (1..6).for_each(send);
-    });
-    assert_eq!(count, 1);
-    while taken.len() < 6 {
+    #[test]
+    fn all_that_waits_is_taken_in_order_and_a_read_with_room_to_spare_is_the_last() {
+        let loopback = SocketAddr::from(([127, 0, 0, 1], 0));
+        let (mut udp, sender) = (Udp::bind(loopback).unwrap(), std::net::UdpSocket::bind(loopback).unwrap());
+        let (to, mut poll) = (udp.addr, mio::Poll::new().unwrap());
+        poll.registry().register(udp.source(), mio::Token(0), mio::Interest::READABLE).unwrap();
+        let mut sleep = || poll.poll(&mut mio::Events::with_capacity(1), None).unwrap();
+        let (send, mut taken) = (|number| _ = sender.send_to(&[number], to).unwrap(), Vec::new());
+
+        send(0);
         sleep();
-        udp.receive(9, |_, datagram| taken.push(datagram[0]));
+        // What comes after that read wakes the event loop again.
+        let count = udp.receive(9, |_, datagram| {
+            taken.push(datagram[0]);
+            (1..6).for_each(send);
+        });
+        assert!(count == 1 || !os::READS_SEVERAL_DATAGRAMS);
+        while taken.len() < 6 {
+            sleep();
+            udp.receive(9, |_, datagram| taken.push(datagram[0]));
+        }
+        assert_eq!(taken, [0, 1, 2, 3, 4, 5]);
     }
-    assert_eq!(taken, [0, 1, 2, 3, 4, 5]);
 }

@@ -178,6 +178,9 @@ pub fn ignore_icmp_errors(socket: &UdpSocket) {
     system::ignore_icmp_errors(socket)
 }
 
+/// Whether one read of a socket takes as many of the waiting datagrams as it has room for.
+pub const READS_SEVERAL_DATAGRAMS: bool = cfg!(target_os = "linux");
+
 /// Lets IP fragment a datagram for a path that is known to be narrow, such as the machine's own tunnel. That is the default,
 /// which `quinn-udp` turns off. Without it each session would first have to lose packets. A family that the socket lacks is skipped.
 pub fn allow_fragments(socket: &UdpSocket) {
