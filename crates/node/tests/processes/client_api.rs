@@ -7,7 +7,7 @@ use client::Address;
 use futures_util::future::join_all;
 use futures_util::{SinkExt, StreamExt};
 use rules::Action;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_tungstenite::tungstenite::handshake::server;
@@ -193,6 +193,8 @@ async fn an_owners_word_is_not_passed_on_to_the_peers_next_run() {
     let mut world = World::of(1).await;
     let client = crate::Client::in_folder(world.folder(0)).await.unwrap();
     kill_process(world.pid(0), Signal::STOP).unwrap();
+    // Until then some of its threads may still answer.
+    waitid(WaitId::Pid(world.pid(0)), WaitIdOptions::STOPPED).unwrap();
     let restart = async {
         tokio::time::sleep(Duration::from_secs(1)).await;
         world.kill(&[0]).await;

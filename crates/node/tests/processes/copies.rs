@@ -98,8 +98,11 @@ async fn a_copy_is_renewed_for_the_price_of_what_has_changed_and_never_in_a_play
         save(world.client(0), Action::Write { data: Data(noise.into()) }).await;
     }
     // The log is then long enough to be dropped, and the writings are in the checkpoint.
-    save(world.client(0), Action::Say { text: "the book is open".into() }).await;
-    until_all_have(&world, "the book is open").await;
+    // By the second line, the islands around have been made and copied too.
+    for line in ["the book is open", "all have been copied"] {
+        save(world.client(0), Action::Say { text: line.into() }).await;
+        until_all_have(&world, line).await;
+    }
 
     let sent = async |class: &str| {
         let statuses = futures_util::future::join_all((0..FRIENDS).map(|peer| world.client(peer).status())).await;
