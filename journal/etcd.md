@@ -9,6 +9,45 @@ nine members of etcd on the same homes did as well, most of `peer` would be need
 It has three rounds, with seeds 1 to 3, and in each case Driftmoor and then etcd. The scenarios are in `compare/scenarios/`.
 A run is timed for 20 s, so the p99 of twenty players rests on four actions; `--duration` makes it longer.
 
+Two cases are newer:
+
+- **`alone`.** One player, who has no vote at the start, acts three times a second for 40 s. Nineteen always-on homes without players are there to host the cell.
+- **`continents`.** Twenty players in Europe, the Americas and Asia share the cell for 30 s, with 5 ms of jitter and 0.4% loss.
+
+## The figures
+
+At `28f9b183`, with etcd 3.4.23, on a machine of 32 cores that ran nothing else. For N = 8401, 8402 and 8403, eight minutes each:
+
+    target/release/driftmoor-compare --out DIR --seed N --rounds 1 --players 20,175 --cases seen,alone,continents,failover
+
+No run failed, and no run's links were more than 0.5 ms late at p99. We did not run 900 players or `idle`.
+
+Times are in ms, one for each round. Rounds differ in their homes, so the ratio, Driftmoor's time over etcd's, is taken within a round. Its median is bold.
+
+| case | figure | Driftmoor | etcd | ratio |
+| --- | --- | --- | --- | --- |
+| 20 players | `seen_ms.p50` | 119, 158, 120 | 108, 155, 128 | 1.11, **1.01**, 0.94 |
+|  | `seen_ms.p99` | 150, 201, 154 | 148, 188, 177 | **1.01**, 1.07, 0.87 |
+| 175 players | `seen_ms.p50` | 159, 167, 147 | 148, 156, 151 | 1.07, **1.07**, 0.98 |
+|  | `seen_ms.p99` | 213, 218, 215 | 197, 214, 193 | **1.08**, 1.02, 1.11 |
+| `alone` | `seen_ms.p50` | 82, 106, 103 | 97, 125, 124 | **0.84**, 0.85, 0.84 |
+|  | `seen_ms.p99` | 101, 122, 113 | 115, 162, 136 | 0.88, 0.76, **0.83** |
+| `continents` | `seen_ms.p50` | 235, 289, 308 | 265, 294, 329 | 0.89, 0.98, **0.93** |
+|  | `seen_ms.p99` | 381, 435, 462 | 433, 539, 544 | 0.88, 0.81, **0.85** |
+| `failover` | `failover_ms.p50` | 483, 560, 552 | 1166, 1204, 1237 | 0.41, 0.47, **0.45** |
+|  | `failover_ms.max` | 618, 600, 662 | 1335, 1282, 1278 | 0.46, **0.47**, 0.52 |
+
+| aim | by the median round |
+| --- | --- |
+| Ahead at p50 and p99 with 20 players | **Missed.** 1% behind at both, and ahead only in the third round. |
+| Ahead at p50 and p99 with 175 players | **Missed.** 7% behind at p50, and 8% at p99. |
+| 1.3 times as fast for one player who is no voter | **Missed.** 1.19 times at p50, and 1.20 at p99. |
+| Failover in at most 0.6 of etcd's time | **Holds.** 0.45. |
+
+With 20 players, each side's own median would put Driftmoor ahead: 120 against 128 at p50, and 154 against 177 at p99. All four come from the third round,
+the only one that Driftmoor won, so we do not count that. On three continents Driftmoor was ahead in every round. With 175 players its busiest uplink
+was 21-34% full, and etcd's 62-65%.
+
 ## What is equal
 
 | | both sides |
