@@ -26,6 +26,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Failover and handover: a named standby](failover.md)
 - [Finding a world whose addresses have all changed](finding-a-world.md)
 - [Forwarders that lie on the way](forwarders.md)
+- [Quick checks](quick-checks.md)
 - [Fuzzing](fuzzing.md)
 - [Rules that are cheap to broadcast and hard to break by accident](game-rules.md)
 - [Coordinators that are alive and useless](gray-failures.md)
