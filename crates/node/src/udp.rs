@@ -159,7 +159,7 @@ mod tests {
         // What comes after that read wakes the event loop again.
         let count = udp.receive(9, |_, datagram| {
             taken.push(datagram[0]);
-            (1..6).for_each(send);
+            (1..6).filter(|_| datagram[0] == 0).for_each(send);
         });
         assert!(count == 1 || !os::READS_SEVERAL_DATAGRAMS);
         while taken.len() < 6 {
