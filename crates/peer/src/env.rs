@@ -61,7 +61,6 @@ impl Env {
         }
         if let Some(hint) = self.routes.vouched(self.net.now, cell) {
             self.feeds.on_receipt(&mut self.net, (cell, hint), from, (receipt, draft), self.planted);
-            self.feeds.on_witness(&mut self.net, (cell, hint), None);
         }
     }
 

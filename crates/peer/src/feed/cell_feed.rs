@@ -63,7 +63,6 @@ pub(super) struct Feed {
     pub children: Vec<Child>,
     early: Vec<(EventBatch, SealedBatch)>,
     pub drafts: Drafts,
-    pub witnesses: super::two_trips::Witnesses,
     /// Batches of a coordinator that has yet to call us, and who passed each on.
     unvouched: Vec<(Contact, SealedBatch)>,
     pub subscribed: Time,
@@ -117,7 +116,6 @@ impl Feed {
             children: Vec::new(),
             early: Vec::new(),
             drafts: Drafts::default(),
-            witnesses: Default::default(),
             unvouched: Vec::new(),
             subscribed: now,
             pour_at: Time::NEVER,

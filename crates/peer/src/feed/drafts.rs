@@ -40,11 +40,6 @@ impl Drafts {
         self.waiting.extend(fits.then_some(Waiting { coordinator, own, majority, content }));
     }
 
-    pub fn take_batches_if(&mut self, is_committed: impl Fn(&wire::Bytes) -> bool) -> Vec<wire::Bytes> {
-        let taken = self.waiting.extract_if(.., |it| matches!(&it.content, Drafted::Batch(it) if is_committed(it)));
-        taken.filter_map(|it| if let Drafted::Batch(batch) = it.content { Some(batch) } else { None }).collect()
-    }
-
     /// Takes the receipt of a voter of its configuration. Returns the drafts that it commits, each with its coordinator.
     pub fn count(&mut self, voter: PeerId, receipt: Receipt) -> Vec<(Contact, Drafted)> {
         if !self.receipts.iter().any(|(of, further)| *of == voter && further.covers(&receipt)) {

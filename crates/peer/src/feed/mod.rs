@@ -12,7 +12,6 @@
 mod cell_feed;
 mod drafts;
 mod replicated_view;
-mod two_trips;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -232,7 +231,6 @@ impl Feeds {
             }
             FeedTalk::Attachment => {}
             FeedTalk::Draft(..) | FeedTalk::Notify(..) | FeedTalk::Receipt(_) => {}
-            FeedTalk::Propose(..) | FeedTalk::Witness(_) => {}
         }
         self.pass_on_attachment(net, cell);
         self.stirred = true;

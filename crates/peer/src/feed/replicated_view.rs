@@ -56,10 +56,6 @@ impl EventBatch {
         Version(self.after.0.saturating_add(self.events.len() as u64))
     }
 
-    pub fn actions(self) -> Vec<ActionId> {
-        self.into_events().filter_map(|it| it.action).collect()
-    }
-
     fn into_events(self) -> impl Iterator<Item = Committed> {
         let (after, tick) = (self.after, self.tick);
         (1..).zip(self.events).map(move |(n, (cause, event))| {

@@ -109,12 +109,6 @@ impl Host {
         }
     }
 
-    pub fn on_propose(&mut self, env: &mut Env, cell: CellId, id: wire::ActionId) {
-        if let Some(replica) = self.replicas.get(&cell) {
-            replica.on_propose(env, id);
-        }
-    }
-
     pub fn on_notify(&mut self, env: &mut Env, from: Contact, cell: CellId, index: Index, watchers: Vec<Contact>) {
         if let Some(replica) = self.replicas.get_mut(&cell) {
             replica.on_notify(env, from, index, watchers);

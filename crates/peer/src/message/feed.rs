@@ -41,8 +41,6 @@ pub(crate) enum FeedTalk {
     Notify(Index, Vec<Contact>),
     /// From a voter to a watcher.
     Receipt(Receipt),
-    Propose(wire::ActionId, Bytes),
-    Witness(wire::ActionId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -120,12 +120,9 @@ impl Message {
                 }
             },
             Self::Feed(_, talk) => match talk {
-                FeedTalk::Assign { .. }
-                | FeedTalk::Draft(..)
-                | FeedTalk::Notify(..)
-                | FeedTalk::Receipt(_)
-                | FeedTalk::Propose(..)
-                | FeedTalk::Witness(_) => Needs::Seat,
+                FeedTalk::Assign { .. } | FeedTalk::Draft(..) | FeedTalk::Notify(..) | FeedTalk::Receipt(_) => {
+                    Needs::Seat
+                }
                 FeedTalk::Subscribe { .. } | FeedTalk::Renew => Needs::Admission,
                 FeedTalk::Unsubscribe | FeedTalk::Batch(_) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
                     Needs::Nothing

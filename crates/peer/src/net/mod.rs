@@ -143,7 +143,6 @@ impl Net {
         }
         let care = match &message {
             Message::Request(_, CellRequest::Act { .. }) => Care::Twice,
-            Message::Feed(_, crate::message::FeedTalk::Witness(_)) => Care::IfEasy,
             message if message.is_step_of_a_crossing() => Care::Twice,
             Message::Group(_, message) if message.is_repeated() => Care::Repeated,
             Message::Group(_, message) if message.is_handover() => Care::Twice,

@@ -222,12 +222,6 @@ impl Peer {
             Message::Feed(cell, FeedTalk::Renew) if host.feeds_directly(cell, from.id) == Some(false) => {}
             Message::Feed(cell, FeedTalk::Notify(index, watchers)) => host.on_notify(env, from, cell, index, watchers),
             Message::Feed(cell, FeedTalk::Draft(receipt, draft)) => env.on_receipt(from, cell, receipt, Some(draft)),
-            Message::Feed(cell, FeedTalk::Propose(id, _)) => host.on_propose(env, cell, id),
-            Message::Feed(cell, FeedTalk::Witness(id)) => {
-                if let Some(hint) = env.routes.vouched(env.net.now, cell) {
-                    env.feeds.on_witness(&mut env.net, (cell, hint), Some((from.id, id)));
-                }
-            }
             Message::Feed(cell, FeedTalk::Receipt(receipt)) => env.on_receipt(from, cell, receipt, None),
             Message::Feed(cell, talk) => {
                 env.feeds.on_talk(&mut env.net, from, cell, talk, body, self.player.is_on_the_move())

@@ -392,9 +392,6 @@ impl Actions {
                 let left =
                     if is_once { env.routes.request_once(&mut env.net, cell, act) } else { env.request(cell, act) };
                 open.is_hedged = false;
-                if let Some(hint) = env.routes.vouched(now, cell).filter(|_| !crossing && open.sent.is_none()) {
-                    env.feeds.propose(&mut env.net, (cell, hint), key.id, &open.action);
-                }
                 if let Some(to) = open.way.and_then(|way| way.end(Grid::of(&env.net.world), cell))
                     && open.sent.is_none()
                     && left

@@ -36,13 +36,6 @@ impl Replica {
         }
     }
 
-    pub fn on_propose(&self, env: &mut Env, id: ActionId) {
-        for watcher in self.owed.iter().flat_map(|it| &it.watchers) {
-            let word = Message::Feed(self.cell, FeedTalk::Witness(id));
-            env.disk.test_and_wait(crate::disk::Waiter::Send(*watcher, Box::new(word)));
-        }
-    }
-
     /// `asker` coordinates `source`. It is never dialled: that would be too slow, and on a player's word.
     pub fn on_approach(&self, env: &mut Env, player: PlayerId, (source, asker): (CellId, PeerId), id: ActionId) {
         let (net, group) = (&env.net, &self.group);
