@@ -5,7 +5,7 @@ use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Hash, PeerId, Planted, Secret
 
 use crate::chunks::Chunks;
 use crate::disk::{Disk, Record};
-use crate::feed::Feeds;
+use crate::feed::{Feeds, WithReceipt};
 use crate::message::{CellRequest, Draft, Drafted};
 use crate::net::{Net, Signal};
 use crate::routes::Routes;
@@ -52,15 +52,15 @@ impl Env {
         }
     }
 
-    pub fn on_receipt(&mut self, from: Contact, cell: CellId, receipt: group::Receipt, draft: Option<Draft>) {
+    pub fn on_receipt(&mut self, from: Contact, cell: CellId, receipt: group::Receipt, with: WithReceipt) {
         // A traveller may know only an earlier configuration, whose receipts would never come.
-        if let Some(Draft { content: Drafted::Reply(reply), .. }) = &draft
+        if let WithReceipt::Draft(Draft { content: Drafted::Reply(reply), .. }) = &with
             && self.routes.is_voter(&self.net, cell, from.id)
         {
             self.routes.learn(&mut self.net, cell, from, reply.hint.clone());
         }
         if let Some(hint) = self.routes.vouched(self.net.now, cell) {
-            self.feeds.on_receipt(&mut self.net, (cell, hint), from, (receipt, draft), self.planted);
+            self.feeds.on_receipt(&mut self.net, (cell, hint), from, (receipt, with), self.planted);
         }
     }
 

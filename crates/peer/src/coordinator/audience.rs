@@ -186,6 +186,11 @@ impl Audience {
         !self.tree.relays().is_empty()
     }
 
+    pub fn relays_under_root(&self) -> impl Iterator<Item = Contact> {
+        let direct = self.tree.relays().iter().filter(|&&relay| self.is_direct(relay) == Some(true));
+        direct.filter_map(|relay| self.relays.get(relay).copied())
+    }
+
     pub fn needs_signatures(&self) -> bool {
         self.len() >= CROWD || self.has_relays()
     }

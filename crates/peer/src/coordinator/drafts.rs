@@ -1,37 +1,39 @@
 //! Sending an entry's events ahead of its commit, to watchers who count the voters' receipts themselves (`feed/drafts.rs`).
 //!
 //! The events come from a second state, to which each entry is applied as it is proposed. Nothing else looks at that state.
+//! In a crowd only the relays under the root get drafts, so that their children are no later than the root's own.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use group::{Entry, Payload};
-use wire::{Bytes, Contact, Index, PeerId, PlayerId, Time, encode};
+use wire::{Bytes, Contact, Index, PeerId, PlayerId, Time};
 
+use super::budget::PACKET_OVERHEAD;
 use super::sessions::reply_in;
 use super::{Coordinator, Desk};
 use crate::cell::{Applied, Fact, State};
-use crate::feed::{EventBatch, MAX_DRAFT_BYTES};
-use crate::message::{Draft, Drafted, FeedTalk, Message, SessionReply};
+use crate::feed::{EventBatch, MAX_DRAFT_BYTES, SplitKey, seal};
+use crate::message::{Draft, Drafted, FeedTalk, Load, Message, SealedBatch, SessionReply};
 use crate::net::Net;
+use crate::sizes::CROWD;
 
-/// Each voter sends each watcher a packet for each entry, and has to shake hands with each.
-const MAX_WATCHERS: usize = 8;
-/// So a voter sends a hundred receipts a second at most, which is 70 kbit/s, or fifty at once.
-const A_RECEIPT: Duration = Duration::from_millis(10);
+/// The share of the uplink that one cell's drafts may take, in percent.
+const SHARE: u64 = 20;
 const BURST: Duration = Duration::from_millis(500);
 /// A contact is longer than an entry, so the watchers are named only when they change, and this often in case that was lost.
 const NAME_AGAIN: Duration = Duration::from_secs(4);
 const TIME_TO_DIAL: Duration = Duration::from_secs(1);
 /// In one entry. With the watchers, they must be no more than a voter takes.
 const MAX_STRANGERS: usize = 4;
+/// A cell with so many watchers has always just committed, and takes a traveller in without an entry that could introduce it.
+const BUSY: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Drafts {
     /// With every entry that has been proposed.
     ahead: Option<Box<State>>,
-    /// Of entries that are not yet applied. A batch waits here until our own disk has its entry.
-    open: VecDeque<(Index, Option<Bytes>)>,
+    open: VecDeque<Open>,
     /// For the travellers whom those entries take in.
     replies: Vec<(Index, PlayerId, Box<SessionReply>)>,
     /// They get this entry's receipts only so that the voters have sessions with them afterwards.
@@ -44,26 +46,32 @@ pub(super) struct Drafts {
     named_at: Time,
 }
 
+/// The draft of an entry that is not yet applied.
+struct Open {
+    index: Index,
+    /// It waits here until our own disk has its entry.
+    unsent: Option<Drafted>,
+    key: Option<SplitKey>,
+}
+
 impl Drafts {
     /// Whether the events of this entry have been sent ahead, to watchers whom the voters have had time to dial.
     pub fn has_gone_ahead(&self, index: Index, now: Time) -> bool {
-        self.open.contains(&(index, None)) && now - self.named_at >= TIME_TO_DIAL
+        self.open.iter().any(|it| it.index == index && it.unsent.is_none()) && now - self.named_at >= TIME_TO_DIAL
     }
 }
 
 impl Coordinator {
+    /// Each voter sends each of them a packet for each entry, and has to shake hands with each.
     fn drafted_to(&self, me: Contact) -> impl Iterator<Item = Contact> {
-        let is_small = self.audience.len() <= MAX_WATCHERS && !self.audience.has_relays();
-        is_small
-            .then(|| self.audience.candidates().map(|(it, _)| it).filter(move |it| it.id != me.id))
-            .into_iter()
-            .flatten()
+        let all = (!self.audience.needs_signatures()).then(|| self.audience.candidates().map(|(it, _)| it));
+        all.into_iter().flatten().filter(move |it| it.id != me.id).chain(self.audience.relays_under_root()).take(CROWD)
     }
 
     /// Has the voters call `stranger` with the next entry. A handshake takes longer than the trip that a receipt saves.
     pub(super) fn introduce(&mut self, desk: &Desk, stranger: Contact) {
         let (net, drafts) = (&desk.env.net, &mut self.drafts);
-        if self.audience.len() < MAX_WATCHERS
+        if self.audience.len() < BUSY
             && drafts.strangers.len() < MAX_STRANGERS
             && stranger.id != net.me.id
             && !net.is_backed_up()
@@ -72,12 +80,18 @@ impl Coordinator {
         }
     }
 
+    /// A draft costs as much as the batch that follows it.
+    fn can_afford_drafts(&self, net: &Net, watchers: usize) -> bool {
+        let bytes_a_second = watchers * self.audience.stream_kbit as usize * 1000 / 8;
+        self.capacity.load() == Load::Light && net.time_to_send(bytes_a_second, SHARE) <= Duration::from_secs(1)
+    }
+
     /// `data` is about to be proposed.
     pub(super) fn draft(&mut self, desk: &Desk, data: &Bytes) -> Option<()> {
         let (env, ahead) = (&*desk.env, self.drafts.ahead.take());
-        let (now, world, watchers) = (env.net.now, &env.net.world, self.drafted_to(env.net.me).count() as u32);
+        let (now, world, watchers) = (env.net.now, &env.net.world, self.drafted_to(env.net.me).count());
         let mut ahead = match ahead {
-            _ if watchers == 0 => return None,
+            _ if watchers == 0 || !self.can_afford_drafts(&env.net, watchers) => return None,
             Some(ahead) => ahead,
             None => {
                 let (log, out) = (desk.group.snapshot(), &mut Applied::default());
@@ -89,19 +103,27 @@ impl Coordinator {
         ahead.apply(world, env.planted, &entry, &mut applied).ok()?;
         let ahead = self.drafts.ahead.insert(ahead);
         let (index, tick) = (desk.group.last_index().next(), ahead.game.tick());
-        if !applied.events.is_empty() && self.drafts.paid_at - now <= BURST && !env.net.is_backed_up() {
-            let batch = encode(&EventBatch::new(self.epoch, before, tick, applied.events));
-            if batch.len() <= MAX_DRAFT_BYTES {
-                self.drafts.paid_at = self.drafts.paid_at.max(now) + A_RECEIPT * watchers;
-                self.drafts.open.push_back((index, Some(batch)));
-                for fact in applied.facts {
-                    if let Fact::Arrived(player) = fact
-                        && let Some((_, session)) = ahead.session(player)
-                    {
-                        let reply = reply_in(desk, ahead, player, session, Index(0));
-                        self.drafts.replies.push((index, player, Box::new(reply)));
-                    }
-                }
+        if applied.events.is_empty() || self.drafts.paid_at - now > BURST || env.net.is_backed_up() {
+            return None;
+        }
+        let mut batch = EventBatch::new(self.epoch, before, tick, applied.events);
+        batch.digest = self.audience.has_relays().then(|| EventBatch::digest_of(&ahead.game.cell().view()));
+        let SealedBatch { batch, signature } = seal(&env.net, self.cell, &batch, batch.digest.is_some());
+        if batch.len() > MAX_DRAFT_BYTES {
+            return None;
+        }
+        let cost = env.net.time_to_send((batch.len() + PACKET_OVERHEAD) * watchers, SHARE);
+        self.drafts.paid_at = self.drafts.paid_at.max(now) + cost;
+        self.drafts.open.push_back(match signature.map(|it| SplitKey::lock(&it, desk.group.config().majority() - 1)) {
+            Some((locked, key)) => Open { index, unsent: Some(Drafted::Locked(batch, locked.into())), key: Some(key) },
+            None => Open { index, unsent: Some(Drafted::Batch(batch)), key: None },
+        });
+        for fact in applied.facts {
+            if let Fact::Arrived(player) = fact
+                && let Some((_, session)) = ahead.session(player).filter(|_| !self.audience.has_relays())
+            {
+                let reply = reply_in(desk, ahead, player, session, Index(0));
+                self.drafts.replies.push((index, player, Box::new(reply)));
             }
         }
         Some(())
@@ -113,7 +135,7 @@ impl Coordinator {
     }
 
     pub(super) fn send_drafts(&mut self, desk: &mut Desk) {
-        self.drafts.open.retain(|&(index, _)| index > desk.group.applied());
+        self.drafts.open.retain(|it| it.index > desk.group.applied());
         self.drafts.replies.retain(|&(index, ..)| index > desk.group.applied());
         self.drafts.strangers.retain(|&(index, _)| index > desk.group.applied());
         let Some(own) = self.drafts.open.front().and_then(|_| desk.group.own_receipt()) else { return };
@@ -126,22 +148,23 @@ impl Coordinator {
                 desk.env.net.send_if_easy(&traveller, draft(index, Drafted::Reply(reply)));
             }
         }
-        let written = self.drafts.open.iter_mut().take_while(|(index, _)| *index <= own.index);
-        for (index, batch) in Vec::from_iter(written.filter_map(|(index, batch)| Some((*index, batch.take()?)))) {
-            let draft = draft(index, Drafted::Batch(batch));
+        let written = self.drafts.open.iter_mut().take_while(|it| it.index <= own.index);
+        for (index, content) in Vec::from_iter(written.filter_map(|it| Some((it.index, it.unsent.take()?)))) {
+            let draft = draft(index, content);
             self.drafted_to(desk.env.net.me).for_each(|watcher| desk.env.net.send_if_easy(&watcher, draft.clone()));
         }
     }
 
-    /// What is to go to a voter with this message, if it has an entry whose draft waits for receipts.
-    pub fn notice_with(&mut self, net: &Net, voter: PeerId, message: &group::Message) -> Option<Message> {
-        let is_open = |index: &Index| {
-            self.drafts.open.iter().any(|(open, _)| open == index)
-                || self.drafts.strangers.iter().any(|(with, _)| with == index)
+    /// Asks the voter at `place` for receipts, if this message to it has entries whose drafts wait for some.
+    pub fn notify_with(&mut self, net: &mut Net, (voter, place): (&Contact, u8), message: &group::Message) {
+        let notice = |index| match self.drafts.open.iter().find(|it| it.index == index) {
+            Some(open) => Some((index, open.key.as_ref().map(|key| key.share(place)))),
+            None => self.drafts.strangers.iter().any(|&(with, _)| with == index).then_some((index, None)),
         };
-        let index = message.numbered_entries().map(|(index, _)| index).filter(is_open).last()?;
+        let notices = Vec::from_iter(message.numbered_entries().filter_map(|(index, _)| notice(index)));
+        let Some(&(last, _)) = notices.last() else { return };
         let mut watchers = Vec::from_iter(self.drafted_to(net.me));
-        for &(_, stranger) in self.drafts.strangers.iter().filter(|&&(with, _)| with <= index) {
+        for &(_, stranger) in self.drafts.strangers.iter().filter(|&&(with, _)| with <= last) {
             if watchers.iter().all(|it| it.id != stranger.id) {
                 watchers.push(stranger);
             }
@@ -151,12 +174,13 @@ impl Coordinator {
             *named_at = net.now;
         }
         told.retain(|&(_, until)| net.now < until && *named == watchers);
-        if told.iter().any(|&(it, _)| it == voter) {
-            watchers.clear();
-        } else {
-            told.push((voter, net.now + NAME_AGAIN));
+        if told.iter().all(|&(it, _)| it != voter.id) {
+            told.push((voter.id, net.now + NAME_AGAIN));
             named.clone_from(&watchers);
+            net.send_if_easy(voter, Message::Feed(self.cell, FeedTalk::Watchers(watchers)));
         }
-        Some(Message::Feed(self.cell, FeedTalk::Notify(index, watchers)))
+        for (index, share) in notices {
+            net.send_if_easy(voter, Message::Feed(self.cell, FeedTalk::Notify(self.epoch, index, share)));
+        }
     }
 }

@@ -87,7 +87,7 @@ pub(super) struct Child {
     served_until: Time,
 }
 
-pub(super) fn seal(net: &Net, cell: CellId, batch: &EventBatch, signed: bool) -> SealedBatch {
+pub(crate) fn seal(net: &Net, cell: CellId, batch: &EventBatch, signed: bool) -> SealedBatch {
     let batch = encode(batch);
     SealedBatch { signature: signed.then(|| net.identity.sign(SIGNED_BATCH, &signed_form(net, cell, &batch))), batch }
 }
@@ -394,11 +394,16 @@ impl Feed {
     }
 
     /// One that follows a gap is dropped, since the parent sends both.
-    pub fn take_committed_draft(&mut self, net: &mut Net, batch: Bytes) {
+    pub fn take_committed_draft(&mut self, net: &mut Net, sealed: SealedBatch) {
         let Some(parent) = self.parent.filter(|parent| self.is_signer(parent.id)) else { return };
-        let sealed = SealedBatch { batch, signature: None };
+        // A relay's children need the signature, which one false share of its key would have spoilt.
+        let can_pass_on = || match &sealed.signature {
+            Some(signature) => parent.id.signed(SIGNED_BATCH, &signed_form(net, self.cell, &sealed.batch), signature),
+            None => self.children.is_empty(),
+        };
         if let Some(batch) = self.open(net, parent.id, &sealed)
             && self.replicated.as_ref().is_some_and(|replicated| replicated.is_next(&batch))
+            && can_pass_on()
         {
             self.hear(net, parent.id);
             self.take(net, batch, sealed);

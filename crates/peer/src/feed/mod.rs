@@ -11,23 +11,24 @@
 
 mod cell_feed;
 mod drafts;
+mod locks;
 mod replicated_view;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use game::Game;
-use group::Receipt;
 use link::Care;
-use wire::{Blob, Bug, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, PeerId, Planted, Time};
+use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, PeerId, Time};
 
-pub(crate) use self::cell_feed::sign_pass;
-use self::cell_feed::{Feed, LEASE, seal};
-pub(crate) use self::drafts::MAX_DRAFT_BYTES;
+use self::cell_feed::{Feed, LEASE};
+pub(crate) use self::cell_feed::{seal, sign_pass};
+pub(crate) use self::drafts::{MAX_DRAFT_BYTES, WithReceipt};
+pub(crate) use self::locks::SplitKey;
 use self::replicated_view::Reach;
 pub(crate) use self::replicated_view::{EventBatch, PARENT_TICKS, ReplicatedView};
 use crate::chunks::{Chunks, Reader};
-use crate::message::{Answer, CellRequest, Draft, Drafted, FeedTalk, Hint, Message, RouteTalk};
-use crate::net::{Net, Signal};
+use crate::message::{CellRequest, FeedTalk, Hint, Message};
+use crate::net::Net;
 use crate::routes::Routes;
 
 /// Feeds that this peer keeps at others' bidding.
@@ -230,47 +231,12 @@ impl Feeds {
                 self.keep_attachment(cell, body)
             }
             FeedTalk::Attachment => {}
-            FeedTalk::Draft(..) | FeedTalk::Notify(..) | FeedTalk::Receipt(_) => {}
+            FeedTalk::Draft(..) | FeedTalk::Watchers(_) | FeedTalk::Notify(..) | FeedTalk::Receipt(..) => {}
         }
         self.pass_on_attachment(net, cell);
         self.stirred = true;
         let due = self.feeds.get(&cell).map_or(Time::NEVER, Feed::due);
         self.wake = Some(self.wake().min(due));
-    }
-
-    /// A coordinator's receipt comes with its `draft`.
-    pub fn on_receipt(
-        &mut self,
-        net: &mut Net,
-        (cell, hint): (CellId, &Hint),
-        from: Contact,
-        (receipt, draft): (Receipt, Option<Draft>),
-        planted: Planted,
-    ) {
-        // A relay's children need signed batches.
-        let Some(feed) = self.feeds.get_mut(&cell).filter(|it| it.parent.is_some() && it.children.is_empty()) else {
-            return;
-        };
-        let draft = draft.filter(|_| feed.has_latest_signer(receipt.epoch, from.id));
-        if receipt.config > hint.config && draft.is_some() {
-            net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, config: hint.config }));
-        }
-        if receipt.config == hint.config && hint.voters.iter().any(|voter| voter.id == from.id) {
-            if let Some(Draft { majority, content }) = draft {
-                let majority = usize::from(majority).max(hint.majority());
-                feed.drafts.hold(from, receipt, majority - usize::from(planted.has(Bug::ShowBeforeMajority)), content);
-            }
-            for (coordinator, content) in feed.drafts.count(from.id, receipt) {
-                match content {
-                    Drafted::Batch(batch) => feed.take_committed_draft(net, batch),
-                    Drafted::Reply(reply) => {
-                        let reply = Message::Answer(cell, Answer::SessionReply(reply));
-                        net.signals.push_back(Signal::Proven(coordinator, Box::new(reply)));
-                    }
-                }
-                self.stirred = true;
-            }
-        }
     }
 
     pub fn on_attachment_read(&mut self, net: &mut Net, cell: CellId, contents: Blob) {

@@ -10,7 +10,7 @@ use super::recovery::sleeping::Objection;
 use super::replica::Replica;
 use crate::cell::Clock;
 use crate::env::Env;
-use crate::message::{Answer, CellMessage, CellRequest, Message, RouteTalk, ThawTalk};
+use crate::message::{Answer, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, ThawTalk};
 use crate::net::Net;
 
 impl Host {
@@ -109,9 +109,9 @@ impl Host {
         }
     }
 
-    pub fn on_notify(&mut self, env: &mut Env, from: Contact, cell: CellId, index: Index, watchers: Vec<Contact>) {
+    pub fn on_notify(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: FeedTalk) {
         if let Some(replica) = self.replicas.get_mut(&cell) {
-            replica.on_notify(env, from, index, watchers);
+            replica.on_notify(env, from, talk);
         }
     }
 

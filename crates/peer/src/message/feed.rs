@@ -37,10 +37,12 @@ pub(crate) enum FeedTalk {
     Attachment,
     /// From the coordinator: what follows from an entry that is on its own disk. It counts once a majority has sent receipts.
     Draft(Receipt, Draft),
-    /// From the coordinator to a voter: send these watchers your receipt, once your disk has this entry. None means the same as before.
-    Notify(Index, Vec<Contact>),
+    /// From the coordinator to a voter: these watchers get drafts.
+    Watchers(Vec<Contact>),
+    /// The same: send them your receipt, once your disk has this entry.
+    Notify(Epoch, Index, Option<KeyShare>),
     /// From a voter to a watcher.
-    Receipt(Receipt),
+    Receipt(Receipt, Vec<(Index, KeyShare)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub(crate) struct Draft {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Drafted {
     Batch(Bytes),
+    /// To a relay.
+    Locked(Bytes, Box<LockedSignature>),
     /// To the traveller whom the entry takes in.
     Reply(Box<SessionReply>),
 }
@@ -63,4 +67,15 @@ pub(crate) enum Drafted {
 pub(crate) struct SealedBatch {
     pub batch: Bytes,
     pub signature: Option<Signature>,
+}
+
+/// A batch's signature, under a key that a majority's [`KeyShare`]s give: see `feed/locks.rs`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LockedSignature(pub Signature);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct KeyShare {
+    /// Its voter's, in the configuration.
+    pub place: u8,
+    pub value: u64,
 }

@@ -31,7 +31,7 @@ pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, Moderators, Ruling};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
-pub(crate) use self::feed::{Draft, Drafted, FeedTalk, SealedBatch};
+pub(crate) use self::feed::{Draft, Drafted, FeedTalk, KeyShare, LockedSignature, SealedBatch};
 pub(crate) use self::load::{Load, RateLimit};
 pub(crate) use self::names::kinds;
 pub(crate) use self::order::OrderTalk;
@@ -120,9 +120,11 @@ impl Message {
                 }
             },
             Self::Feed(_, talk) => match talk {
-                FeedTalk::Assign { .. } | FeedTalk::Draft(..) | FeedTalk::Notify(..) | FeedTalk::Receipt(_) => {
-                    Needs::Seat
-                }
+                FeedTalk::Assign { .. }
+                | FeedTalk::Draft(..)
+                | FeedTalk::Watchers(_)
+                | FeedTalk::Notify(..)
+                | FeedTalk::Receipt(..) => Needs::Seat,
                 FeedTalk::Subscribe { .. } | FeedTalk::Renew => Needs::Admission,
                 FeedTalk::Unsubscribe | FeedTalk::Batch(_) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
                     Needs::Nothing

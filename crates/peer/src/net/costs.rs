@@ -7,7 +7,7 @@ use super::{Net, UNFIT_COST};
 use crate::placement::aim::Aim;
 use crate::placement::nearness::{Focus, Site};
 use crate::placement::{Candidate, Spread};
-use crate::sizes::CROWD;
+use crate::sizes::{CROWD, LARGE_CROWD};
 
 impl Net {
     pub fn site(&self, id: PeerId) -> Site {
@@ -50,10 +50,11 @@ impl<'a> Costs<'a> {
     /// Milliseconds that an action would lose to this coordinator: to distance, and to its uplink.
     pub fn of_site(&self, site: &Site) -> u32 {
         let trips_ms = self.focus.round_trip_ms(site) + site.commit_ms(&self.voters, self.voters.len() / 2 + 1);
-        // A crowd is itself the load, so whoever has it would always look worse than its equals. And it has more to lose by a
+        // A crowd is itself the load, so whoever has it would always look worse than its equals. A large one has more to lose by a
         // line that is overrun, or hard to call, than by distance.
+        let trips_ms = if self.crowd >= LARGE_CROWD { trips_ms / 2 } else { trips_ms };
         let (way_ms, delay_ms) = match self.crowd >= CROWD {
-            true => (trips_ms / 2 + 2 * site.calling_ms(), site.vitals.delay_ms.saturating_sub(site.vitals.load_ms)),
+            true => (trips_ms + 2 * site.calling_ms(), site.vitals.delay_ms.saturating_sub(site.vitals.load_ms)),
             false => (trips_ms + site.calling_ms(), site.vitals.delay_ms),
         };
         // An action passes its coordinator's uplink twice.

@@ -106,6 +106,8 @@ pub(crate) struct Net {
     pub goodbye: Option<Goodbye>,
     /// Until when a recruit that was invited may yet ask for its first chunk.
     pub expects_copying_until: Time,
+    /// When the share of the uplink for receipts will have carried all that were sent.
+    pub receipts_sent_by: Time,
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
@@ -280,6 +282,12 @@ impl Net {
         self.links.wait(self.now, Class::Event)
     }
 
+    /// How long a share of the uplink takes for so many bytes. Nothing is held back while the uplink is unknown.
+    pub fn time_to_send(&self, bytes: usize, percent: u64) -> Duration {
+        let kbit = u64::from(self.links.own_vitals().uplink_kbit) * percent / 100;
+        Duration::from_micros((bytes as u64 * 8_000).checked_div(kbit).unwrap_or(0))
+    }
+
     /// Whether so much waits for the uplink that an answer would be asked for again before it had left. Whatever its
     /// asker will repeat is then better not answered: the repeats would soon leave room for nothing else.
     pub fn is_backed_up(&self) -> bool {
@@ -451,6 +459,7 @@ impl Net {
             census: Census::default(),
             goodbye: None,
             expects_copying_until: Time(0),
+            receipts_sent_by: Time(0),
             quests,
             signals,
             effects,

@@ -85,6 +85,7 @@ impl Peer {
             census: Default::default(),
             goodbye: None,
             expects_copying_until: Time(0),
+            receipts_sent_by: Time(0),
             quests: Default::default(),
             signals: Default::default(),
             effects: Vec::new(),

@@ -5,6 +5,7 @@ use link::{Condition, Health};
 use wire::{Blob, CellId, Contact, NamedPeer};
 
 use super::Peer;
+use crate::feed::WithReceipt;
 use crate::message::{Answer, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk};
 use crate::net::Signal;
 use crate::{Effect, admission};
@@ -220,9 +221,15 @@ impl Peer {
                     .feeds_directly(cell, from.id)
                     .unwrap_or_else(|| env.feeds.admits(&env.net, cell, from.id, pass.as_deref())) => {}
             Message::Feed(cell, FeedTalk::Renew) if host.feeds_directly(cell, from.id) == Some(false) => {}
-            Message::Feed(cell, FeedTalk::Notify(index, watchers)) => host.on_notify(env, from, cell, index, watchers),
-            Message::Feed(cell, FeedTalk::Draft(receipt, draft)) => env.on_receipt(from, cell, receipt, Some(draft)),
-            Message::Feed(cell, FeedTalk::Receipt(receipt)) => env.on_receipt(from, cell, receipt, None),
+            Message::Feed(cell, talk @ (FeedTalk::Watchers(_) | FeedTalk::Notify(..))) => {
+                host.on_notify(env, from, cell, talk)
+            }
+            Message::Feed(cell, FeedTalk::Draft(receipt, draft)) => {
+                env.on_receipt(from, cell, receipt, WithReceipt::Draft(draft))
+            }
+            Message::Feed(cell, FeedTalk::Receipt(receipt, shares)) => {
+                env.on_receipt(from, cell, receipt, WithReceipt::Shares(shares))
+            }
             Message::Feed(cell, talk) => {
                 env.feeds.on_talk(&mut env.net, from, cell, talk, body, self.player.is_on_the_move())
             }

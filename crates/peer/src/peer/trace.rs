@@ -58,8 +58,11 @@ impl Gist {
                 let (after, last) = (batch.after, batch.version());
                 (after < last).then_some((cell, Self::Events { after, last }))
             }
-            Message::Feed(cell, FeedTalk::Receipt(receipt)) => Some((cell, Self::Acknowledgment(receipt.index))),
-            Message::Feed(cell, FeedTalk::Draft(receipt, Draft { content: Drafted::Batch(batch), .. })) => {
+            Message::Feed(cell, FeedTalk::Receipt(receipt, _)) => Some((cell, Self::Acknowledgment(receipt.index))),
+            Message::Feed(
+                cell,
+                FeedTalk::Draft(receipt, Draft { content: Drafted::Batch(batch) | Drafted::Locked(batch, _), .. }),
+            ) => {
                 let batch: EventBatch = decode(&batch).ok()?;
                 Some((cell, Self::Draft { index: receipt.index, after: batch.after, last: batch.version() }))
             }

@@ -1,38 +1,50 @@
-//! A voter tells a small cell's watchers what it tells the coordinator: that its disk has an entry. And it tells a
+//! A voter tells the watchers who get drafts what it tells the coordinator: that its disk has an entry. And it tells a
 //! traveller's source that it is there to take the next (`coordinator/reservations.rs`).
+
+use std::time::Duration;
 
 use group::Role;
 use link::Condition;
-use wire::{ActionId, CellId, Contact, Index, PeerId, PlayerId};
+use wire::{ActionId, CellId, Contact, Epoch, Index, PeerId, PlayerId};
 
 use super::Replica;
 use crate::coordinator::say_fit;
 use crate::env::Env;
-use crate::message::{FeedTalk, Message};
+use crate::message::{FeedTalk, KeyShare, Message};
 use crate::net::Net;
+use crate::sizes::CROWD;
 
 /// More than a coordinator names, and than it has entries with drafts under way.
-const MAX_WATCHERS: usize = 16;
+const MAX_WATCHERS: usize = 2 * CROWD;
 const MAX_OWED: usize = 8;
+/// A receipt on the wire, and the share of a peer's uplink that those of all its cells may take, in percent.
+const RECEIPT_BYTES: usize = 110;
+const RECEIPT_SHARE: u64 = 10;
+const BURST: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Owed {
     watchers: Vec<Contact>,
-    entries: Vec<Index>,
+    entries: Vec<(Epoch, Index, Option<KeyShare>)>,
 }
 
 impl Replica {
-    pub fn on_notify(&mut self, env: &mut Env, from: Contact, index: Index, watchers: Vec<Contact>) {
-        if self.group.coordinator().is_some_and(|it| it.id == from.id)
-            && watchers.len() <= MAX_WATCHERS
-            && env.routes.tellers.may_add(&env.net, from.id, watchers.iter())
-        {
-            let owed = self.owed.get_or_insert_default();
-            owed.entries.drain(..(owed.entries.len() + 1).saturating_sub(MAX_OWED));
-            owed.entries.push(index);
-            if !watchers.is_empty() {
-                owed.watchers = watchers;
+    pub fn on_notify(&mut self, env: &mut Env, from: Contact, talk: FeedTalk) {
+        if self.group.coordinator().is_none_or(|it| it.id != from.id) {
+            return;
+        }
+        let owed = self.owed.get_or_insert_default();
+        match talk {
+            FeedTalk::Watchers(watchers)
+                if watchers.len() <= MAX_WATCHERS && env.routes.tellers.may_add(&env.net, from.id, watchers.iter()) =>
+            {
+                owed.watchers = watchers
             }
+            FeedTalk::Notify(epoch, index, share) => {
+                owed.entries.drain(..(owed.entries.len() + 1).saturating_sub(MAX_OWED));
+                owed.entries.push((epoch, index, share));
+            }
+            _ => {}
         }
     }
 
@@ -55,15 +67,19 @@ impl Replica {
         if let Some(owed) = &mut self.owed
             && let Some(receipt) = message.receipt()
         {
-            if owed.entries.extract_if(.., |index| *index <= receipt.index).count() > 0 && !net.is_backed_up() {
-                let receipt = Message::Feed(self.cell, FeedTalk::Receipt(receipt));
+            let due = Vec::from_iter(owed.entries.extract_if(.., |it| it.0 == receipt.epoch && it.1 <= receipt.index));
+            let has_room = net.receipts_sent_by - net.now <= BURST && !net.is_backed_up();
+            if !due.is_empty() && has_room {
+                let cost = net.time_to_send(RECEIPT_BYTES * owed.watchers.len(), RECEIPT_SHARE);
+                net.receipts_sent_by = net.receipts_sent_by.max(net.now) + cost;
+                let shares = due.into_iter().filter_map(|(_, index, share)| Some((index, share?))).collect();
+                let receipt = Message::Feed(self.cell, FeedTalk::Receipt(receipt, shares));
                 owed.watchers.iter().for_each(|watcher| net.send_if_easy(watcher, receipt.clone()));
             }
         } else if let Some(coordinator) = self.awake.as_mut().and_then(|it| it.coordinator.as_mut())
-            && self.group.config().on_peer(to.id).is_some_and(|member| member.voter)
-            && let Some(notice) = coordinator.notice_with(net, to.id, message)
+            && let Some(place) = self.group.config().voters().position(|voter| voter.contact.id == to.id)
         {
-            net.send_if_easy(to, notice);
+            coordinator.notify_with(net, (to, place as u8), message);
         }
     }
 }
