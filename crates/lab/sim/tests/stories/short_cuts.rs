@@ -16,7 +16,7 @@ use crate::transfers::back_from_the_destination;
 /// Less than any message of a crossing waits to be repeated.
 const AT_ONCE: Duration = Duration::from_millis(480);
 
-fn is(packet: &Packet, kind: &str) -> bool {
+pub fn is(packet: &Packet, kind: &str) -> bool {
     let kinds = packet.head.strip_prefix(&[0]).and_then(peer::hostile::kinds_of);
     kinds.is_some_and(|(kinds, _)| kinds.iter().any(|it| it == kind))
 }
