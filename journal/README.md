@@ -10,6 +10,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Bugs](bugs.md)
 - [Certificates, in place of hearsay](certificates.md)
 - [Three trips: voters answer the watchers](three-trips.md)
+- [Two trips: measured, and not kept](two-trips.md)
 - [Fault tests that were changed](changed-tests.md)
 - [Stored worlds keep opening](stored-worlds.md)
 - [The checker: strict with evidence, silent without](checker.md)

@@ -116,3 +116,20 @@ So a twentieth of the packets may cost `worldwide` 2 to 6 ms, which is less than
 | With many partners, ping each as seldom as every 5 s (dc33102f) | `worldwide`'s median failover went from 620, 612 and 648 ms to 754, 660 and 670. We blame this change, but did not run it alone. |
 | No receipts from the voters that get their entries in batches (119ea5b0) | The slowest voters are sometimes those nearest the watcher. |
 | Move a group for a small gain only after a long visit (8cff68cf) | It saved no copies. |
+
+## What the mean peer sends
+
+Counted in the simulator with real QUIC: `evening` at 200 peers and 200 KB, from 90 to 110 s, seed 7020. It sent 63 datagrams a second, and synced 12.2 times.
+
+| datagrams a second | |
+| --- | --- |
+| Appends, and their answers | 9.7 and 9.9. Some 1.5 entries go to five followers each, and the rest are the other three's batches. |
+| Receipts | 9.1 |
+| Pings and pongs | 11.4 with partners, and 2.0 with strangers |
+| Nothing but QUIC's acknowledgment | 6.7 |
+| Actions with their copies, drafts, batches | 1.7, 1.6, 2.0 |
+| Bandwidth probes, handshakes, the overlay | 1.4, 1.2, 1.3 |
+| Checkpoints, routes, heartbeats, notices of vitals | 1.0, 0.9, 0.8, 0.8 |
+
+No one item is large. By our reckoning 40 needs all of these, none of which is built: no entry for a mere tick (4 to 6 fewer, and 2 to 3 syncs), batches every eight entries (4), followers who answer the coordinator late
+when they have sent receipts (5), no acknowledgments of actions and batches (2), and half the pings (5). The last three may each cost the tail.

@@ -36,9 +36,40 @@ None of these rivals was built.
 | The coordinator names whom to notify | Followers read the watchers from the state | A quiet cell's followers do not apply its log. And the coordinator can now choose for each entry, with nothing to keep in step. Naming them every time made an append 258 bytes long, so they are named when they change, and every 4 s. |
 | The draft waits for the coordinator's own sync, and is its receipt | A draft at once, and a receipt later | It saves a packet. The way through a follower has a sync and two last miles more, so the draft is first anyway. |
 | A voter dials a watcher at its first receipt | It dials on arrival | A player who does nothing costs nothing. The first action in a cell takes four trips. |
-| A hundred receipts a second for each voter, in cells of up to eight | All cells | Receipts grow with the square of the crowd. |
+| At first, a hundred receipts a second for each voter, in cells of up to eight | All cells | Receipts grow with the square of the crowd. |
 
-## Not built: two trips
+## Larger cells
 
-Lending a lingering player's peer the right to order entries, or Fast Paxos, would save the first trip too. The model of distances gives that a sixth of the median and nothing of the p99, which is made of
-players who share a cell across an ocean.
+With 20 and 175 players we [only tied with etcd](etcd.md). Twenty took four trips, like etcd, and 175 took five, through a relay.
+
+- **Up to 31 watchers all get drafts.** The fixed hundred receipts a second became a tenth of the voter's own uplink, over all its cells, and a fifth of the coordinator's for drafts.
+- **In a crowd the relays under the root get them,** while the load is light and that fifth suffices. Their children are then no later than the root's own.
+- **Under 200 players, distance counts in full when a coordinator is chosen.** It had counted half from 32 on.
+
+The comparison's scenario, simulated with modelled QUIC, `seen_ms` p50 / p99 on seeds 8401 to 8403:
+
+| | | packets a second, mean |
+| --- | --- | --- |
+| 20 players, before | 114 / 154, 154 / 192, 156 / 200 | 55, 51, 55 |
+| with drafts | 86 / 121, 123 / 151, 99 / 127 | **174, 183, 182** |
+| 175 players, before | 150 / 204, 140 / 185, 148 / 312 | 75, 75, 75 |
+| with drafts for relays | 125 / 160, 144 / 184, 158 / 210 | 84, 86, 85 |
+| and distance in full | 125 / 160, 130 / 168, 138 / 184 | 84, 86, 84 |
+
+In the fourth row the relay's hop had gone from the breakdown in all three runs, but two had ended with a remote coordinator. Twenty players triple their cell's packets, which fills 8% of the busiest uplink.
+From 32 watchers until there are relays nobody gets drafts: a voter would send 2,000 receipts a second.
+
+### A relay must not pass a draft on early
+
+Its children believe whatever the coordinator has signed. With a signed draft, a lying relay could show them an action that is then lost.
+
+| option | |
+| --- | --- |
+| Trust the relay | Any player can become one. |
+| Voters sign their receipts, and the relay passes five on | 320 bytes a batch, which would double a stream, and 200 signatures a second for each watcher to check. |
+| **The signature is under a key that is split among the followers** | About ten bytes in each notice and receipt. The children see no change. |
+
+A false share spoils the signature, which the relay checks, and the coordinator's batch comes a trip later. Shares know nothing of incarnations. So a lying relay could still be early for an entry that a
+majority had on disk, if one of that majority then came back on an old disk and the coordinator died too.
+
+[Two trips](two-trips.md) were measured, and not kept.
