@@ -35,12 +35,13 @@ fn a_missed_line_fails_the_gate_only_if_it_held_in_the_kept_result() {
 }
 
 #[test]
-fn a_run_may_add_a_line_but_neither_loosen_one_nor_drop_one_that_held() {
+fn a_run_may_add_or_tighten_a_line_but_neither_loosen_one_nor_drop_one_that_held() {
     let dir = tempfile::tempdir().unwrap();
     let with = |more: &str, args: &[&str]| gate(dir.path(), &format!("{QUICK}{more}"), args).0;
     assert_eq!(with("a.expect.'seen_ms.p50'.max = 9000", &["a"]), 2);
     assert_eq!(with("a.expect.'ack_ms.p50'.max = 9000", &["a", "--keep"]), 0);
     assert_eq!(with("", &["a"]), 1);
+    assert_eq!(with("a.expect = { 'ack_ms.p50'.max = 9000, 'seen_ms.p50'.max = 1 }", &["a"]), 1);
     assert_eq!([with("", &["c"]), gate(dir.path(), "b.peers.online = 10", &[]).0], [2, 2]);
 }
 

@@ -1,5 +1,6 @@
 //! Reads the list of the gate's runs.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use stage::scenario::Bound;
 use stage::{Director, NoGroups, Order, Overrides, Population, Scenario};
 use wire::Time;
 
@@ -55,7 +57,7 @@ pub fn read(root: &Path) -> Result<List> {
         let added = entry.try_into().map_err(anyhow::Error::from).and_then(|entry| list.add(root, &name, entry));
         added.with_context(|| format!("cannot use the run `{name}` of {RUNS}"))?;
     }
-    list.runs.sort_by_cached_key(|run| std::cmp::Reverse((run.threads, peer_time(&run.scenario))));
+    list.runs.sort_by_cached_key(|run| Reverse((run.threads, peer_time(&run.scenario))));
     Ok(list)
 }
 
@@ -104,7 +106,11 @@ impl List {
         let original = original?;
         let scenario = original.with(&changes.to_string(), Overrides::default())?;
         for (figure, limit) in &original.expect {
-            ensure!(scenario.expect.get(figure) == Some(limit), "{file} sets the limit of `{figure}`, and it stays");
+            let is_as_strict = |it: &Bound| it.min >= limit.min && it.max.map(Reverse) >= limit.max.map(Reverse);
+            ensure!(
+                scenario.expect.get(figure).is_some_and(is_as_strict),
+                "{file} has a stricter limit for `{figure}`"
+            );
         }
         for figure in &show {
             ensure!(judge::is_figure(figure), "`show` names `{figure}`, which is no figure of the report");
