@@ -16,6 +16,20 @@ Two cases are newer:
 
 ## The figures
 
+At `b26c730f`, where [voters answer twenty watchers and a crowd's relays](three-trips.md#larger-cells). The command is the one below, for N = 8411 to 8413, with `--players 20,175,900 --cases seen,continents`.
+
+| `seen_ms` p50 / p99 | Driftmoor | etcd | median ratios |
+| --- | --- | --- | --- |
+| 20 players | 110 / 139, 112 / 141, 104 / 127 | 134 / 169, 141 / 173, 142 / 171 | 0.79 / 0.81 |
+| 175 players | 140 / 181, 145 / 182, 136 / 176 | 166 / 216, 166 / 217, 151 / 192 | 0.87 / 0.84 |
+| `continents` | 186 / 281, 248 / 339, 243 / 327 | 221 / 348, 310 / 494, 296 / 540 | 0.82 / 0.69 |
+| 900 players | 221 / **infinite**, 255 / **1,516**, 209 / **infinite** | infinite | |
+
+With 900 the machine did not keep up in any round: our links ran 42, 11 and 5 ms late at p99. The simulator gives the first and the last of those seeds 169 / 212 and 189 / 235. We have not traced why real peers lost actions.
+etcd with only some fifty of the 900 watching had 168 / 232, 173 / 233 and 167 / 242.
+
+## The figures before that
+
 At `28f9b183`, with etcd 3.4.23, on a machine of 32 cores that ran nothing else. For N = 8401, 8402 and 8403, eight minutes each:
 
     target/release/driftmoor-compare --out DIR --seed N --rounds 1 --players 20,175 --cases seen,alone,continents,failover

@@ -73,3 +73,14 @@ A false share spoils the signature, which the relay checks, and the coordinator'
 majority had on disk, if one of that majority then came back on an old disk and the coordinator died too.
 
 [Two trips](two-trips.md) were measured, and not kept.
+
+## Five friends, in their browsers
+
+`npm run clicks` times a chat line from the key press until it is in each other friend's page, on real peers behind the lab's default lines. Alternately on a quiet machine, seeds 51 to 53, 200 sightings each:
+
+| ms | p50 | p99 |
+| --- | --- | --- |
+| `aef3d4e` | 133, 116, 120 | 202, 203, 185 |
+| `b26c730f` | 105, 100, 97 | 208, 199, 174 |
+
+The median gains a sixth. The p99 rests on two sightings and shows no gain. The browsers had no GPU, and we did not trace the slowest.

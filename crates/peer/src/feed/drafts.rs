@@ -53,7 +53,12 @@ impl Drafts {
     }
 
     fn keep_shares(&mut self, receipt: Receipt, shares: Vec<(Index, KeyShare)>) {
-        self.shares.extend(shares.into_iter().take(MAX_DRAFTS).map(|(index, share)| (receipt.up_to(index), share)));
+        for (index, share) in shares.into_iter().take(MAX_DRAFTS) {
+            // An append that is repeated brings its share again.
+            if shares_of(&self.shares, receipt.up_to(index)).all(|kept| kept.place != share.place) {
+                self.shares.push((receipt.up_to(index), share));
+            }
+        }
         self.shares.drain(..self.shares.len().saturating_sub(MAX_SHARES));
     }
 
