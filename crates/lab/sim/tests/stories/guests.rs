@@ -4,9 +4,10 @@ use api::{InviteOptions, Reply, Request};
 use driftmoor_sim::Sim;
 use peer::stored;
 use stage::scenario::DiskFate;
-use stage::{FOUNDER, PeerNo};
+use stage::{FOUNDER, Order, PeerNo};
 use wire::{CellId, Invite};
 
+use crate::invitations::expel;
 use crate::telling::{Telling, secs};
 
 const FRIENDS: u32 = 5;
@@ -128,6 +129,28 @@ fn nor_does_one_that_comes_while_only_three_friends_are_online() {
     // The branch of the friend who invited the guest is a minority too.
     settles_at(&mut sim, 7);
     quits_and_freezes_nothing(sim, &guests, &[0, 1, 2, 3, 4].map(PeerNo));
+}
+
+#[test]
+fn nor_does_it_while_two_friends_are_replaced_who_are_too_old_or_expelled() {
+    for are_too_old in [true, false] {
+        let (mut sim, unfit) = (founded(FRIENDS), [3, 4].map(PeerNo));
+        thirty_guests(&mut sim, FOUNDER);
+        for peer in sim.all_but(&unfit).into_iter().filter(|_| are_too_old) {
+            sim.obey(Order::Install(peer));
+            sim.crash(peer, DiskFate::Kept);
+            sim.restart(peer);
+            sim.run_for(secs(1));
+        }
+        settles_at(&mut sim, 9);
+        if are_too_old {
+            sim.obey(Order::Switch(FOUNDER));
+        } else {
+            assert!(unfit.into_iter().all(|friend| expel(&mut sim, FOUNDER, friend)));
+        }
+        settles_at(&mut sim, 5);
+        sim.assert_promises_kept();
+    }
 }
 
 #[test]

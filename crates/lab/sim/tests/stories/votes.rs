@@ -308,3 +308,19 @@ fn two_who_quit_together_just_after_a_death_leave_the_cell_to_any_two() {
         sim.assert_promises_kept();
     }
 }
+
+/// Swarm seed 2000910286. A goodbye does not last as long as the absent are waited for after a start.
+#[test]
+fn a_goodbye_just_after_a_start_does_not_wait_for_voters_who_have_yet_to_come() {
+    for (peers, present) in [(3, 2), (5, 3), (7, 4)] {
+        let mut sim = world(1, peers, 0);
+        sim.peers().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+        let present = Vec::from_iter(sim.peers().take(present));
+        present.iter().for_each(|peer| sim.restart(*peer));
+        sim.within(8, "every cell runs", |sim| cells(sim).all(|cell| sim.coordinator(cell).is_some()));
+        let took = say_goodbye(&mut sim, &present[..present.len() / 2], Duration::ZERO);
+        assert!(took < secs(10), "among {peers} it took {took:?}");
+        assert_no_cell_is_frozen(&mut sim);
+        sim.assert_promises_kept();
+    }
+}

@@ -209,12 +209,10 @@ impl MembershipController {
         // A pair first settles who votes, or the one who is to give up its vote would hand the cell straight back.
         let is_pair = group.config().voters().count() == 2;
         // And leavers are shed while the group needs them, since they will not wait for a coordinator that is at ease.
-        let needs_leavers =
-            || group.config().voters().any(|it| net.is_leaving(it.contact.id)) && leaving::would_stop(net, group);
         if is_strained
             && watchers > 0
             && !is_pair
-            && !needs_leavers()
+            && !leaving::needs_leavers(net, group)
             && group.is_established()
             && !group.is_handing_over()
         {

@@ -17,8 +17,13 @@ pub(super) fn stayers<'a>(net: &'a Net, group: &'a Group) -> impl Iterator<Item 
 }
 
 /// Whether those are no majority.
-pub(super) fn would_stop(net: &Net, group: &Group) -> bool {
+fn would_stop(net: &Net, group: &Group) -> bool {
     stayers(net, group).filter(|stayer| stayer.voter).count() < group.config().majority()
+}
+
+/// Whether the group can commit only for as long as some goodbyes last.
+pub(super) fn needs_leavers(net: &Net, group: &Group) -> bool {
+    group.config().voters().any(|it| net.is_leaving(it.contact.id)) && would_stop(net, group)
 }
 
 /// The peers that could be recruited, as far as this one knows.

@@ -24,6 +24,7 @@ use link::{Condition, Health};
 use wire::PeerId;
 
 use super::electorate::Electorate;
+use super::leaving::{needs_leavers, stayers};
 use crate::net::Net;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
@@ -49,7 +50,9 @@ pub(super) fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
     if group.is_vacant(member.id) || net.links.state(peer).1 == Condition::Leaving {
         return Some(Loss::Certain);
     }
-    let down = net.standing(peer) == Standing::Down && (net.now - net.booted >= STARTING_UP || net.links.heard(peer));
+    // Leavers would be gone before that wait is over, and the majority with them.
+    let may_be_starting = || net.now - net.booted < STARTING_UP && !net.links.heard(peer) && !needs_leavers(net, group);
+    let down = net.standing(peer) == Standing::Down && !may_be_starting();
     (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
 }
 
@@ -102,7 +105,7 @@ pub(super) fn shed_before_leaving(net: &Net, group: &Group) -> Option<Change> {
     // An odd group that sheds just one needs as many as before, and has fewer to choose from.
     let mut lost = group.config().voters().filter(|it| !is_later(it) && loss(net, group, it).is_some());
     let in_vain = lost.next().filter(|it| {
-        let is_deserted = super::leaving::stayers(net, group).next().is_none();
+        let is_deserted = stayers(net, group).next().is_none();
         is_deserted && lost.next().is_none() && group.config().voters().count() % 2 == 1 && !group.is_vacant(it.id)
     });
     shed_sparing(net, group, |it| is_later(it) || in_vain.is_some_and(|spared| spared.id == it.id))
@@ -138,7 +141,9 @@ pub(super) fn replace_unfit(net: &Net, group: &Group) -> Option<Change> {
     let are_enough = remaining >= if net.is_small_world() { 1 } else { FEWEST_VOTERS };
     let can_go = |it: &&Member| !it.voter || are_enough && up - usize::from(is_up(it)) > (all - 1) / 2;
     let unfit = group.config().members.iter().filter(|it| is_unfit(it) && it.id != group.me());
-    unfit.filter(can_go).min_by_key(|it| is_up(it)).map(|member| removal(group, member))
+    let member = unfit.filter(can_go).min_by_key(|it| is_up(it))?;
+    let staying = Electorate::new(net, group, |voter| !is_up(voter) || is_unfit(voter));
+    staying.demotion_before_shedding().filter(|_| member.voter).or(Some(removal(group, member)))
 }
 
 /// A third voter that still runs, as with a full disk, if the other two are equals. They could spare neither as a pair.
