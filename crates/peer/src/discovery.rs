@@ -30,7 +30,8 @@ pub struct Outlook {
     pub is_alone: bool,
     /// Whether this peer is to announce the world, and to look for other parts of it. One that is alone always is.
     pub is_announcer: bool,
-    /// Whether a search may be its only way to meet a stranger: it is hidden and has no rendezvous peer, or has yet to get in.
+    /// Whether a search may be its only way to meet a stranger: it is hidden and has no rendezvous peer. Or it can run no cell
+    /// without others, and has nobody to tell it whether it is hidden.
     pub is_stranded: bool,
     /// Those who have a host name, and do not answer where they were.
     pub missing: Vec<NamedPeer>,

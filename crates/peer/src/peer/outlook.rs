@@ -22,14 +22,15 @@ impl Peer {
     }
 
     pub fn outlook(&self) -> Outlook {
-        let Net { overlay, world, links, lineages, me, .. } = &self.env.net;
+        let net @ Net { overlay, world, links, lineages, me, .. } = &self.env.net;
         let is_alone = overlay.is_empty() || !overlay.is_joined();
         Outlook {
             contacts: self.best_contacts(),
             is_alone,
             // Any key will do on which all agree.
             is_announcer: is_alone || overlay.is_among_closest(Key::of_cell(world, CellId(0)), ANNOUNCERS),
-            is_stranded: links.own_vitals().reach.is_hidden() && me.via.is_none() || is_alone && lineages.own.is_none(),
+            is_stranded: links.own_vitals().reach.is_hidden() && me.via.is_none()
+                || is_alone && (lineages.own.is_none() || !self.host.is_in_touch(net)),
             missing: self.host_names.others.iter().filter(|named| !overlay.is_in_touch(named.id)).cloned().collect(),
         }
     }

@@ -4,6 +4,7 @@
 //! begins when an old peer calls, or when it is time to call some who have yet to hear. An old peer takes anybody who
 //! answers for online, and might count on its vote. So a round is short, and whoever has heard then gets silence.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -24,6 +25,9 @@ const SILENCE: Duration = Duration::from_secs(600);
 /// Those who have yet to hear are called after a gap that grows by half, from the first of these to the second.
 const GAPS: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(600));
 const CALLS_A_ROUND: usize = 8;
+/// The packets of a call that nobody answers take nearly this long at [`MAX_KBIT`]. Calls that were any closer would wait for
+/// each other until all their handshakes ran out.
+const BETWEEN_CALLS: Duration = Duration::from_millis(500);
 /// After so long, old peers are only answered.
 const CALL_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
 /// A round's packets do not pass the peer's scheduler, so they get a small part of the slowest line.
@@ -56,6 +60,9 @@ struct Audience {
     round: Option<Round>,
     call_at: Time,
     gap: Duration,
+    /// Those whose turn has come, and when the next of them may be dialled.
+    due: VecDeque<Contact>,
+    dial_at: Time,
 }
 
 struct Round {
@@ -77,6 +84,8 @@ impl Announcer {
             round: None,
             call_at: net.now,
             gap: GAPS.0,
+            due: VecDeque::new(),
+            dial_at: net.now,
         };
         let ancestors = decode::<Vec<Announcement>>(record?).ok()?.into_iter().map(audience).collect();
         Some(Box::new(Self { own_world: WorldFilter::new(&net.identity, &net.world), ancestors }))
@@ -88,8 +97,8 @@ impl Announcer {
     }
 
     /// The shell has found these in that world. They may be calling us at this moment, which opens both routers.
-    pub fn on_discovered(&mut self, net: &mut Net, contacts: &[Contact]) {
-        self.ancestors.iter_mut().take(1).for_each(|it| it.call(net, contacts));
+    pub fn on_discovered(&mut self, net: &Net, contacts: &[Contact]) {
+        self.ancestors.iter_mut().take(1).for_each(|it| _ = it.call(net, contacts));
     }
 
     /// Returns whether the datagram is of an earlier world.
@@ -105,7 +114,7 @@ impl Announcer {
     pub fn wake(&self) -> Time {
         let rounds = self.ancestors.iter().filter_map(|it| it.round.as_ref());
         let wakes = rounds.map(|round| round.ends.min(round.links.next_wake()));
-        wakes.chain(self.ancestors.iter().map(|it| it.call_at)).fold(Time::NEVER, Time::min)
+        wakes.chain(self.ancestors.iter().map(Audience::next_call)).fold(Time::NEVER, Time::min)
     }
 }
 
@@ -129,12 +138,25 @@ impl Audience {
         }
     }
 
-    fn call(&mut self, net: &mut Net, contacts: &[Contact]) {
-        // One who has shown its lineage here has followed.
-        let knows = |peer| self.have_heard.contains_key(&peer) || net.lineages.of(peer).is_some();
-        for contact in Vec::from_iter(contacts.iter().filter(|it| !knows(it.id)).take(CALLS_A_ROUND)) {
-            self.tell(net, contact);
+    fn next_call(&self) -> Time {
+        if self.due.is_empty() { self.call_at } else { self.dial_at }
+    }
+
+    /// One who has shown its lineage here has followed.
+    fn knows(&self, net: &Net, peer: PeerId) -> bool {
+        self.have_heard.contains_key(&peer) || net.lineages.of(peer).is_some()
+    }
+
+    /// The first few who have yet to hear go ahead of any others who are due. Returns how far it got in the list.
+    fn call(&mut self, net: &Net, contacts: &[Contact]) -> usize {
+        let unaware = contacts.iter().zip(1..).filter(|(it, _)| !self.knows(net, it.id));
+        let chosen = Vec::from_iter(unaware.take(CALLS_A_ROUND));
+        for (&contact, _) in chosen.iter().rev().copied() {
+            self.due.retain(|it| it.id != contact.id);
+            self.due.push_front(contact);
         }
+        self.due.truncate(2 * CALLS_A_ROUND);
+        chosen.last().map_or(0, |&(_, place)| place)
     }
 
     fn tell(&mut self, net: &mut Net, to: &Contact) {
@@ -152,13 +174,18 @@ impl Audience {
         let now = net.now;
         if now >= self.call_at && !self.still_calls(net) {
             self.call_at = Time::NEVER;
-        } else if now >= self.call_at {
+        } else if now >= self.call_at && self.due.is_empty() {
             let mut to_call = std::mem::take(&mut self.announcement.to_call);
-            self.call(net, &to_call);
-            let turn = CALLS_A_ROUND.min(to_call.len());
+            let turn = self.call(net, &to_call);
             to_call.rotate_left(turn);
             (self.announcement.to_call, self.call_at, self.gap) =
                 (to_call, now + self.gap, GAPS.1.min(self.gap * 3 / 2));
+        }
+        if let Some(contact) = self.due.pop_front_if(|_| now >= self.dial_at).filter(|it| !self.knows(net, it.id)) {
+            // An earlier call of this round may have gone by an outdated contact.
+            self.round(net).told.remove(&contact.id);
+            self.tell(net, &contact);
+            self.dial_at = now + BETWEEN_CALLS;
         }
         self.round.iter_mut().for_each(|round| round.links.tick(now));
         while let Some(output) = self.round.as_mut().and_then(|round| round.links.poll()) {

@@ -155,6 +155,11 @@ impl Loopback {
         self.under_way.retain(|(_, to, _)| !peers.contains(to));
     }
 
+    /// Gives a stopped peer an address that nobody knows.
+    pub fn move_house(&mut self, peer: usize) {
+        self.machines[peer].folder.addr.set_port(1);
+    }
+
     pub fn cut_the_power(&mut self, peers: &[usize]) {
         self.kill(peers);
         peers.iter().for_each(|&peer| self.machines[peer].folder.guard.mark = None);
@@ -179,6 +184,7 @@ impl Loopback {
     fn step(&mut self, peer: usize, delivery: Option<Delivery>) {
         let (machine, mut effects) = (&mut self.machines[peer], Vec::new());
         let Some(process) = &mut machine.process else { return };
+        crate::trace::enter(self.now, stage::PeerNo(peer as u32));
         match delivery {
             Some(Delivery::Datagram(from, datagram)) => process.receive(self.now, from, &datagram),
             Some(Delivery::Input(input)) => process.handle(self.now, input),

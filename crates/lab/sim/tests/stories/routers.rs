@@ -272,3 +272,39 @@ fn it_gets_in_by_the_dht_or_once_an_open_member_can_be_called() {
         sim.assert_promises_kept();
     }
 }
+
+/// Swarm seed 910473. Nobody has told it since its restart what it is behind.
+#[test]
+fn a_restarted_symmetric_peer_that_has_long_been_alone_soon_reads_of_an_open_newcomer() {
+    // Wherever in a minute its searches fall.
+    for wait in [300, 320, 340] {
+        let mut sim = Sim::story(&format!("{HOMES}\nworld.cells_per_peer = 0.1\nworld.cell_kb = 10"));
+        let (hermit, invite) = (behind(&sim, Nat::Symmetric), sim.invite(behind(&sim, Nat::Cone)));
+        sim.peers().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+        sim.restart(hermit);
+        sim.open_rendezvous();
+        sim.run_for(secs(wait));
+        let mut newcomer = sim.join_with(invite.clone());
+        while nat(&sim, newcomer) != Nat::Open {
+            sim.crash(newcomer, DiskFate::Kept);
+            newcomer = sim.join_with(invite.clone());
+        }
+        sim.within(30, "the two have met", |sim| sim.status(hermit).contacts > 0);
+    }
+}
+
+/// Swarm seed 2000910496. Calls to the absent, and to their go-betweens, must leave room for the one who answers.
+#[test]
+fn whichever_friend_is_the_only_one_online_hears_of_a_successor_at_the_first_call() {
+    let keys = "peers.online = 24\npeers.nat = [[0.25, 'open'], [0.75, 'cone']]\nworld.cells_per_peer = 0.05";
+    let mut sim = Sim::story(keys);
+    sim.run_for(secs(60));
+    for friend in 1..24 {
+        let mut peers = sim.copy_to_loopback(&Vec::from_iter(sim.peers()));
+        peers.move_house(0);
+        peers.refound(0, &peers.everybody()[1..]).unwrap();
+        peers.discover();
+        peers.start(&[friend]);
+        peers.follow(friend).unwrap();
+    }
+}
