@@ -29,7 +29,7 @@ impl Coordinator {
 
 /// A voter that lacks the rules halts at the switch. So it takes a majority that has them, and either half of the rest
 /// too, which is seven of nine, or all who are running. Meanwhile the membership controller replaces the others.
-/// One that has not said what it runs is `presumed` to have those.
+/// The seven must be running, or the majority might need one who halts. One that has not said what it runs is `presumed` to have those.
 fn can_run(desk: &Desk, rules: RulesId, presumed: u16) -> bool {
     if desk.env.game.opens(rules).is_err() {
         return false;
@@ -42,6 +42,9 @@ fn can_run(desk: &Desk, rules: RulesId, presumed: u16) -> bool {
     let (able, others): (Vec<_>, Vec<_>) =
         config.voters().map(|voter| voter.contact.id).partition(|voter| latest_of(*voter) >= rules.version);
     let is_everybody = others.iter().all(|voter| net.standing(*voter) == Standing::Down);
-    let spare = if is_everybody { 0 } else { (able.len() + others.len() - config.majority()).div_ceil(2) };
-    able.len() >= config.majority() + spare
+    if is_everybody {
+        return able.len() >= config.majority();
+    }
+    let spare = (able.len() + others.len() - config.majority()).div_ceil(2);
+    able.iter().filter(|voter| net.standing(**voter) == Standing::Up).count() >= config.majority() + spare
 }

@@ -3,7 +3,7 @@
 use api::{Amendment, Cause, Outcome, Refusal, ReleaseCount, Reply, Request, Wait};
 use driftmoor_sim::Sim;
 use rules::Action;
-use stage::scenario::DiskFate;
+use stage::scenario::{Direction, DiskFate};
 use stage::{Order, PeerNo};
 use wire::{CellId, Data, OrderTerms, encode};
 
@@ -159,5 +159,48 @@ fn three_friends_update_on_different_evenings() {
         sim.travel(friend, empty_cell(&sim));
     }
     assert_eq!(sim.voters(CellId(0)).len(), 3);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_group_fills_its_seats_though_all_peers_near_its_key_are_too_old() {
+    let (mut sim, cell) = (Sim::story("peers.online = 31\nworld.cells_per_peer = 0.03\nworld.cell_kb = 10"), CellId(0));
+    let (key, mut peers) = (overlay::Key::of_cell(sim.population().world(), cell), Vec::from_iter(sim.peers()));
+    peers.sort_by_key(|peer| key.distance(overlay::Key::of_peer(sim.id(*peer))));
+    let updated = peers.split_off(overlay::CLOSEST + 1);
+    updated.iter().for_each(|peer| update(&mut sim, *peer));
+    sim.obey(Order::Switch(updated[0]));
+    let has_moved = |voters: Vec<_>| voters.len() == 9 && voters.iter().all(|voter| updated.contains(voter));
+    assert!(sim.run_until(secs(90), |sim| has_moved(sim.voters(cell))), "{:?} of {updated:?}", sim.voters(cell));
+    // By now too few of its members are near its key.
+    let lost = *sim.voters(cell).iter().find(|voter| **voter != updated[0]).unwrap();
+    sim.crash(lost, DiskFate::Kept);
+    sim.within(30, "it is whole again", |sim| has_moved(sim.voters(cell)) && !sim.voters(cell).contains(&lost));
+    sim.gets_through(10, updated[0]);
+    assert_eq!(sim.look(updated[0]).view.rules, NEW);
+    sim.assert_promises_kept();
+}
+
+/// Swarm seed 2000920020. Eight of nine have the rules, but the ninth is one of the five who run.
+#[test]
+fn a_cell_does_not_switch_while_its_majority_needs_a_voter_who_is_too_old() {
+    let (mut sim, cell) = (Sim::story("peers.online = 14\nworld.cells_per_peer = 0.07"), CellId(0));
+    sim.run_for(secs(10));
+    let laggard = sim.voters(cell)[0];
+    sim.peers().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.all_but(&[laggard]).into_iter().for_each(|peer| sim.obey(Order::Install(peer)));
+    sim.peers().for_each(|peer| sim.restart(peer));
+    sim.run_for(secs(10));
+    let updated = Vec::from_iter(sim.voters(cell).into_iter().filter(|voter| *voter != laggard));
+    assert_eq!(updated.len(), 8);
+    updated[4..].iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
+    let cut = sim.partition(&[laggard], Direction::Both);
+    sim.run_for(secs(10));
+    sim.obey(Order::Switch(updated[0]));
+    sim.run_for(secs(10));
+    sim.mend(cut);
+    sim.run_for(secs(30));
+    sim.gets_through(10, updated[0]);
+    assert_eq!(sim.look(updated[0]).view.rules, NEW);
     sim.assert_promises_kept();
 }

@@ -254,7 +254,8 @@ impl Recruiter {
         (self.search, self.swap) = (Search::NotBefore(net.now), None);
         self.edge = self.edge_of(net, closest);
         let is_whole = self.vacancies(net, group) == 0 && self.recruits.is_empty();
-        if self.has_drifted(net, group, closest) {
+        // If nobody near the key will serve, a seat is better filled from farther off than left empty.
+        if self.has_drifted(net, group, closest) && (is_whole || self.fruitless == 0) {
             self.swap = Some(Swap::Drift);
         } else if is_whole && self.could_spread(net, group, closest) {
             self.swap = Some(Swap::Spread);
