@@ -85,6 +85,10 @@ impl Group {
             _ => Fitness::Fit,
         };
         let (config, applied) = (&self.node.store().config, self.applied());
+        // One that had halted, as for want of the rules, has its seat again after a restart.
+        if fitness != Fitness::Vacant {
+            self.vacated &= !config.members.iter().position(|it| it.id == member).map_or(0, |place| 1 << place);
+        }
         self.excuses.0.retain(|it| it.member != member && config.get(it.member).is_some());
         self.excuses.0.extend((fitness != Fitness::Fit).then_some(Excuse { member, fitness, at: now, applied }));
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftmoor_group::Change;
 
-use crate::crew::{Crew, seat};
+use crate::crew::{Crew, contact, seat};
 
 fn halt(crew: &mut Crew, name: char) {
     let now = crew.now;
@@ -48,4 +48,20 @@ fn it_is_succeeded_though_its_last_entries_arrive_after_the_news_or_the_news_is_
         crew.run_for(Duration::from_secs(10));
         crew.assert_agreed("BC");
     }
+}
+
+/// Swarm seed 2000920020. Those who have promised to a thaw ask for their release only if they can resume.
+#[test]
+fn a_member_that_had_halted_counts_towards_a_majority_again_once_it_has_restarted() {
+    let mut crew = Crew::of("ABC");
+    crew.crash("C");
+    halt(&mut crew, 'B');
+    let now = crew.now;
+    crew.with_group('A', |group| group.suspend(now));
+    crew.run_for(Duration::from_secs(10));
+    let can_resume = |crew: &Crew| crew.group('A').can_resume(crew.now, |peer| peer != contact('C').id);
+    assert!(!can_resume(&crew));
+    crew.crash("B");
+    crew.restart("B");
+    crew.until("A counts on B", can_resume);
 }
