@@ -1,7 +1,7 @@
 //! Worlds whose faults have taken their last open peer.
 //!
 //! Voters behind symmetric routers then run and reach nobody. That is no excuse: one open peer is started again, and
-//! the whole recovery is demanded from then.
+//! the whole recovery is demanded from then. For a mere player one is started only once all the others have played without.
 
 use sim::Sim;
 use stage::PeerNo;
@@ -9,10 +9,22 @@ use stage::scenario::Nat;
 
 use crate::waiver::cells;
 
-/// Starts one, if the judge finds a majority that cannot meet without. It is no voter if that can be helped, so that it
-/// mends nothing else.
+/// Starts one, if the judge finds a majority that cannot meet without.
 pub(crate) fn start_if_lacking(sim: &mut Sim) -> Option<PeerNo> {
     sim.cells_that_lack_an_open_peer().first()?;
+    start(sim)
+}
+
+/// Whether a player is behind a symmetric router, no open peer has a process, and some cell has other voters.
+pub(crate) fn is_needed_by(sim: &Sim, peer: PeerNo) -> bool {
+    let nat = |peer| sim.population().traits(peer).nat;
+    nat(peer) == Nat::Symmetric
+        && sim.peers().all(|other| nat(other) != Nat::Open || sim.peer(other).is_none())
+        && cells(sim).any(|cell| sim.voters(cell) != [peer])
+}
+
+/// It is no voter if that can be helped, so that it mends nothing else.
+pub(crate) fn start(sim: &mut Sim) -> Option<PeerNo> {
     let is_open = |peer: &PeerNo| sim.population().traits(*peer).nat == Nat::Open;
     let members = sim.peers().filter(is_open).filter(|peer| !sim.population().is_turned_away(*peer));
     let peer = members.min_by_key(|peer| cells(sim).filter(|cell| sim.voters(*cell).contains(peer)).count())?;
@@ -63,6 +75,15 @@ mod tests {
         // As if by a bug of their own, the voters hear from nobody again.
         sim.voters(CellId(0)).into_iter().for_each(|voter| _ = sim.partition(&[voter], Direction::Both));
         assert!(recover(&mut sim, &blows).1.is_err());
+    }
+
+    #[test]
+    fn only_a_symmetric_peer_needs_one_and_only_while_none_runs() {
+        let has_hermit = |(sim, _): (Sim, _)| sim.peers().any(|peer| is_needed_by(&sim, peer));
+        assert_eq!(
+            [world("symmetric", 0), world("symmetric", 1), world("cone", 0)].map(has_hermit),
+            [true, false, false]
+        );
     }
 
     #[test]

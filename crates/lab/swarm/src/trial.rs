@@ -175,12 +175,22 @@ pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), Strin
         }
         sim.run_for(SECOND);
     }
-    let waiver = Waiver { open_peer, ..Waiver::of(sim, blows, &players) };
+    let mut waiver = Waiver { open_peer, ..Waiver::of(sim, blows, &players) };
     players.retain(|peer| !waiver.players.contains(peer));
     let lost = Vec::from_iter(waiver.cells.keys().copied());
-    let recovered =
-        is_mended(sim, &lost, &players).and_then(|()| can_act(sim, &players)).and_then(|()| are_kept_out(sim));
+    let in_reach = Vec::from_iter(players.iter().copied().filter(|it| !open_peer::is_needed_by(sim, *it)));
+    let mut recovered = has_recovered(sim, &lost, &in_reach);
+    if recovered.is_ok() && in_reach != players {
+        waiver.open_peer = open_peer::start(sim);
+        // One who is cut off may be in play by a stale view, so nothing shows sooner that it is over.
+        sim.run_for(RECOVERY_S * SECOND);
+        recovered = has_recovered(sim, &lost, &players);
+    }
     (waiver, recovered.map_err(|why| why + &routers(sim)))
+}
+
+fn has_recovered(sim: &mut Sim, lost: &[CellId], players: &[PeerNo]) -> Result<(), String> {
+    is_mended(sim, lost, players).and_then(|()| can_act(sim, players)).and_then(|()| are_kept_out(sim))
 }
 
 /// The running peers, but for those that were turned away or are too old.

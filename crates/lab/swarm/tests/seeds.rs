@@ -110,19 +110,22 @@ fn a_transfer_to_a_cell_whose_voters_cannot_meet_ends_once_an_open_peer_is_back(
 }
 
 #[test]
-#[should_panic(expected = "cell 1 has only 2 voters")]
 fn a_group_that_sheds_its_cut_off_voters_as_two_more_end_their_goodbyes_goes_on() {
     recovers(&draw(THAWS + 910_286));
 }
 
 #[test]
-#[should_panic(expected = "has heard of no successor")]
 fn each_of_twenty_members_hears_of_a_successor_within_half_a_minute() {
     recovers(&draw(THAWS + 910_496));
 }
 
 #[test]
-#[should_panic(expected = "a transfer outlasted the settling")]
 fn a_rebooted_voter_behind_a_router_is_confirmed_before_anybody_audits_its_cell() {
     recovers(&draw(910_473));
+}
+
+/// Its faults take every open peer for good, and leave a player behind a symmetric router.
+#[test]
+fn a_player_who_can_reach_nobody_plays_once_an_open_peer_is_back() {
+    recovers(&draw(THAWS + 910_436));
 }
