@@ -27,7 +27,8 @@ async def play(name, options, turns):
     """The trial's cases, and whether it came to its end."""
     async with turns:
         with tempfile.TemporaryDirectory(prefix="driftmoor-trial-") as root:
-            stage, began, trouble = Stage(Path(root), options.binary, options.other, f"{options.seed} {name}"), time.monotonic(), None
+            stage = Stage(Path(root), options.binary, options.other, options.next, f"{options.seed} {name}")
+            began, trouble = time.monotonic(), None
             try:
                 await TRIALS[name](stage)
             except Exception:
@@ -66,6 +67,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=3, help="how many trials run side by side (default 3)")
     parser.add_argument("--binary", default=os.environ.get("DRIFTMOOR"), help="default: $DRIFTMOOR")
     parser.add_argument("--other", default=os.environ.get("DRIFTMOOR_OTHER"), help="one of other formats; default: $DRIFTMOOR_OTHER")
+    parser.add_argument("--next", default=os.environ.get("DRIFTMOOR_NEXT"), help="driftmoor-next; default: $DRIFTMOOR_NEXT")
     parser.add_argument("--out", type=Path, help="keep the logs of the trials that fail here")
     options = parser.parse_args()
     if not options.binary:

@@ -1,4 +1,4 @@
-"""Trials of docs/PATCHES.md in which an order is written by somebody who has missed the last."""
+"""Trials of docs/PATCHES.md among friends: orders by somebody who has missed the last, and a release that takes three evenings."""
 
 import asyncio
 from asyncio import sleep
@@ -81,3 +81,48 @@ async def patch_from_an_old_folder(stage: Stage) -> None:
         return "ticks = 18" in await tables_of(bo)
 
     stage.expect("O1", "a patch is refused, or else comes to hold", said[0] or await until(20, holds), said)
+
+
+@trial
+async def three_friends_update_on_different_evenings(stage: Stage) -> None:
+    """The founder updates first, and gives the order on the second evening, when one friend has yet to update."""
+    if not stage.next_binary:
+        stage.not_checked.append("a release among friends, which takes --next")
+        return
+    friends = ada, bo, cy = await stage.world(3)
+    owned: dict[Friend, list[int]] = {}
+
+    async def evening(updater: Friend) -> None:
+        for friend in stage.rng.sample(friends, 3):
+            await friend.leave()
+            friend.reboot()
+        updater.binary = stage.next_binary
+        for friend in stage.rng.sample(friends, 3):
+            friend.start()
+        await play(friends)
+
+    async def play(players: list[Friend]) -> None:
+        for friend in players:
+            stage.expect("O5", f"{friend.name} plays", await friend.plays())
+            await friend.sail(stage.rng.randrange(CELLS))
+            items = await friend.items()
+            stage.expect("O5", f"{friend.name} has all that was saved, once", items == owned.get(friend, items), items)
+            await friend.do("gather")
+            owned[friend] = await friend.items()
+
+    async def is_told() -> bool:
+        return any(waiting["cause"] == "too_old" for waiting in (await cy.status())["waiting"])
+
+    await play(friends)
+    await evening(ada)
+    await evening(bo)
+    release = "patch", "--release", "--download=https://example.org/next"
+    stage.expect("O5", "two of three are too few for an order", (said := await ada.run(*release))[0], said)
+    stage.expect("O5", "it can be given anyway", not (said := await ada.run(*release, "--anyway"))[0], said)
+    stage.expect("O5", "the old program is told so", await until(30, is_told))
+    await play([ada, bo])
+    await evening(cy)
+    for friend in friends:
+        rules = (await friend.scene())["view"]["rules"]
+        stage.expect("O5", f"{friend.name} plays by the new rules", rules == (await friend.status())["in_force"]["own_rules"], rules)
+    await stage.whole(friends)
