@@ -143,6 +143,9 @@ impl<'a> Conductor<'a> {
             Order::Switch(peer) => self.at(peer, |seat| {
                 _ = venue.runtime.spawn(crate::ask::publish(seat.places.folder.clone(), population.order(0)))
             }),
+            Order::Patch { peer, number } => self.at(peer, |seat| {
+                _ = venue.runtime.spawn(crate::ask::publish(seat.places.folder.clone(), population.patch(0, number)))
+            }),
             Order::Cut(cut) => {
                 self.cuts.add(cut);
                 venue.network.set_cuts(&self.cuts);

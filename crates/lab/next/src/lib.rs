@@ -31,6 +31,18 @@ pub fn order(founder: &Identity, world: &World) -> Order {
     Order::sign(founder, world, None, OrderTerms { tables, ..OrderTerms::first(RULES) }).expect("she is the founder")
 }
 
+/// A patch under this release's rules, which outranks those of lower numbers and never the [`order`].
+pub fn patch(founder: &Identity, world: &World, number: u32, adds_item: bool) -> Order {
+    const END_OF_ITEMS: &str = "]\n\nbiomes = [";
+    const ITEM: &str = r#"{ id = "gizmo", name = "Gizmo", about = "New.", from = { driftwood = 1 }, ticks = 5 },"#;
+    let text = Driftmoor.write_tables(&[]).replacen("ticks = 15", &format!("ticks = {}", 5 + number % 10), 1);
+    let text = text.replacen(END_OF_ITEMS, &[ITEM, END_OF_ITEMS].concat(), adds_item.into());
+    let tables = Driftmoor.read_tables(&[], &text).expect("it strands nothing").encoded;
+    let mut terms = OrderTerms { tables, number, ..OrderTerms::first(rules::id()) };
+    terms.charter.serial = number;
+    Order::sign(founder, world, None, terms).expect("she is the founder")
+}
+
 /// The new action, in place of one that says something.
 pub fn shout_for(action: Bytes) -> Bytes {
     if let Ok(rules::Action::Say { text }) = decode(&action) { encode(&Action::Shout(text)) } else { action }

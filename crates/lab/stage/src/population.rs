@@ -97,6 +97,13 @@ impl Population {
         api::Request::Publish { tag, order: wire::Data(order) }
     }
 
+    /// And in a `patch` event. The order of a release has no new item, and none may be taken back.
+    pub fn patch(&self, tag: api::Tag, number: u32) -> api::Request {
+        let adds_item = self.scenario().events.iter().all(|event| event.kind != crate::scenario::Kind::Order);
+        let order = wire::encode(&next::patch(&self.identity(FOUNDER), self.world(), number, adds_item));
+        api::Request::Publish { tag, order: wire::Data(order) }
+    }
+
     pub fn addresses(&self) -> &Addresses {
         &self.addresses
     }

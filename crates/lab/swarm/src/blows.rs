@@ -143,7 +143,7 @@ impl Blows {
             Order::Condition { peer, conditions } => {
                 (Trouble::Unsound(peer), conditions != Conditions::sound(&sim.population().traits(peer)))
             }
-            Order::Install(_) | Order::Switch(_) => return,
+            Order::Install(_) | Order::Switch(_) | Order::Patch { .. } => return,
             Order::Move(_) | Order::Gather { .. } | Order::Began { .. } | Order::Dispersed(_) | Order::Settle => return,
         };
         _ = if begins { self.troubles.insert(trouble) } else { self.troubles.remove(&trouble) };

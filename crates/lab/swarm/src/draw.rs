@@ -12,7 +12,8 @@
 //!
 //! Those from [`THAWS`] on have them in a larger world, beside outages that are long enough for its cells to be thawed.
 //!
-//! In each of the three ranges, the seeds from [`HABITS`] on also draw what people do that is no fault.
+//! In each of the three ranges, the seeds from [`HABITS`] on also draw what people do that is no fault, and those from [`PATCHES`] on
+//! patches of the catalog too.
 //!
 //! Changing a draw here changes what seeds mean, so the failures that the tests keep are scenarios.
 
@@ -31,6 +32,7 @@ pub const SMALL_WORLDS: u64 = 1_000_000_000;
 pub const THAWS: u64 = 2_000_000_000;
 /// Counted from the start of a range.
 pub const HABITS: u64 = 1_000;
+pub const PATCHES: u64 = 50_000_000;
 /// A goodbye may take twenty seconds, while a group needs its vote.
 const LONGEST_GOODBYE: Duration = Duration::from_secs(22);
 const MAX_LOST: u32 = GROUP_SIZE as u32 / 2;
@@ -103,6 +105,9 @@ pub fn draw(seed: u64) -> Scenario {
     if seed % SMALL_WORLDS >= HABITS {
         Dice(dice::rng(seed, "swarm habits", &[])).add_habits(&mut scenario);
         Dice(dice::rng(seed, "swarm releases", &[])).add_release(&mut scenario);
+    }
+    if seed % SMALL_WORLDS >= PATCHES {
+        Dice(dice::rng(seed, "swarm patches", &[])).add_patches(&mut scenario);
     }
     Dice(dice::rng(seed, "swarm routers", &[])).install_routers(&mut scenario);
     scenario.events.sort_by_key(|event| event.at);
@@ -274,6 +279,15 @@ impl Dice {
         if self.0.u8(..5) > 0 {
             let at = Span(self.one_of(&faults).saturating_sub(self.span(10..=3_000).0));
             scenario.events.push(Event { at, lasts: None, every: None, until: None, kind: Kind::Order });
+        }
+    }
+
+    /// In one world in three, up to three patches come just before other events. One that follows a release's order is out of date.
+    fn add_patches(&mut self, scenario: &mut Scenario) {
+        let others = Vec::from_iter(scenario.events.iter().map(|event| event.at.0));
+        for _ in 0..if self.0.u8(..3) == 0 { self.0.u8(1..=3) } else { 0 } {
+            let at = Span(self.one_of(&others).saturating_sub(self.span(10..=3_000).0));
+            scenario.events.push(Event { at, lasts: None, every: None, until: None, kind: Kind::Patch });
         }
     }
 

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-use driftmoor_swarm::{HABITS, SMALL_WORLDS, THAWS, draw, on_all_cores, swarm, trial};
+use driftmoor_swarm::{HABITS, PATCHES, SMALL_WORLDS, THAWS, draw, on_all_cores, swarm, trial};
 use peer::Rare;
 use stage::{Overrides, Scenario};
 use wire::Planted;
@@ -40,6 +40,14 @@ fn worlds_with_shared_and_void_invites_overlapping_goodbyes_and_lost_disks_keep_
     let failures: Vec<_> = findings.failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     assert!(findings.waivers.len() <= 35, "recovery was waived in {:?}", findings.waivers);
+}
+
+#[test]
+fn small_worlds_that_are_patched_among_their_faults_keep_their_promises_and_recover() {
+    let is_patched = |seed: &u64| draw(*seed).events.iter().any(|event| event.kind == stage::scenario::Kind::Patch);
+    let seeds = (SMALL_WORLDS + PATCHES..).filter(is_patched).take(20);
+    let findings = swarm(seeds, Planted::default(), |_| ControlFlow::Continue(()));
+    assert!(findings.failures.is_empty(), "{:?}", findings.failures);
 }
 
 #[test]

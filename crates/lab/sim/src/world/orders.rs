@@ -32,6 +32,9 @@ impl Sim {
             Order::Switch(peer) => {
                 self.engine.with(peer, |host, context| host.tell(context, self.population.order(0).encode()))
             }
+            Order::Patch { peer, number } => {
+                self.engine.with(peer, |host, context| host.tell(context, self.population.patch(0, number).encode()))
+            }
             Order::Move(peer) => self.engine.with(peer, |host, _| host.renumber()),
             Order::Pause(peer) => {
                 self.probe_cells_of(peer);

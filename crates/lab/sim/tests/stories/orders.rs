@@ -204,3 +204,16 @@ fn a_cell_does_not_switch_while_its_majority_needs_a_voter_who_is_too_old() {
     assert_eq!(sim.look(updated[0]).view.rules, NEW);
     sim.assert_promises_kept();
 }
+
+#[test]
+fn the_labs_patch_reaches_its_players_who_make_the_new_item() {
+    let mut sim = Sim::story("players.actions_per_s = 2\nplayers.mix = { gather = 0.5, craft = 0.4, cross = 0.1 }");
+    sim.obey(Order::Patch { peer: PeerNo(3), number: 2 });
+    sim.obey(Order::Patch { peer: PeerNo(4), number: 1 });
+    let gizmo = "gizmo".parse().unwrap();
+    let has_one =
+        |sim: &Sim, player| sim.sight(player).is_some_and(|it| it.satchel.all().any(|item| item.kind == gizmo));
+    sim.within(60, "somebody has one", |sim| sim.players().any(|player| has_one(sim, player)));
+    assert_eq!(ticks_of_a_plank(&mut sim, FOUNDER), 7);
+    sim.assert_promises_kept();
+}

@@ -57,6 +57,7 @@ impl Director {
                 }
             }
             Kind::Order => self.give_order(),
+            Kind::Patch => self.give_patch(),
             Kind::Crash { disk, .. } => who.into_iter().for_each(|peer| self.crash(peer, disk, end)),
             Kind::Pause { .. } => who.into_iter().for_each(|peer| self.pause(peer, end)),
             Kind::Partition { direction, links, .. } => {

@@ -33,6 +33,11 @@ pub enum Order {
     Install(PeerNo),
     /// Give the peer the founder's order to switch to the next release's rules.
     Switch(PeerNo),
+    /// Give it her patch of the catalog. A later one has a higher number.
+    Patch {
+        peer: PeerNo,
+        number: u32,
+    },
     /// The peer, which is not running, gets another address. Only `sim` can do that.
     Move(PeerNo),
     Pause(PeerNo),
@@ -70,6 +75,7 @@ impl Order {
             | Self::Crash { peer, .. }
             | Self::Install(peer)
             | Self::Switch(peer)
+            | Self::Patch { peer, .. }
             | Self::Move(peer)
             | Self::Pause(peer)
             | Self::Resume(peer)

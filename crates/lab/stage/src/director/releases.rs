@@ -1,4 +1,4 @@
-//! The `upgrade` and `order` events.
+//! The `upgrade`, `order` and `patch` events.
 
 use std::time::Duration;
 
@@ -43,10 +43,19 @@ impl Director {
     }
 
     pub(super) fn give_order(&mut self) {
-        let rng = &mut dice::rng(self.seed(), "order", &[self.now.0]);
-        match self.roster.draw(rng, |life: &Life| life.process == Process::Running) {
+        match self.any_running() {
             Some(peer) => self.orders.push(Order::Switch(peer)),
             None => self.plan_unless_settled(self.now + ORDER_AGAIN, Task::GiveOrder),
         }
+    }
+
+    pub(super) fn give_patch(&mut self) {
+        let number = (self.now.0 / 1000) as u32;
+        self.orders.extend(self.any_running().map(|peer| Order::Patch { peer, number }));
+    }
+
+    fn any_running(&self) -> Option<PeerNo> {
+        let rng = &mut dice::rng(self.seed(), "order", &[self.now.0]);
+        self.roster.draw(rng, |life: &Life| life.process == Process::Running)
     }
 }

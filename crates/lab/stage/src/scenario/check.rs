@@ -137,6 +137,7 @@ impl Scenario {
             Kind::Scatter { .. }
             | Kind::Upgrade { .. }
             | Kind::Order
+            | Kind::Patch
             | Kind::Crash { .. }
             | Kind::Pause { .. }
             | Kind::Upload { .. }

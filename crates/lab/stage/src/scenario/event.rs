@@ -34,6 +34,7 @@ pub enum Kind {
     Clock { who: Who, offset: Offset, rate: f64 },
     Upgrade { who: Who, over: Span },
     Order,
+    Patch,
 }
 
 /// What a crashed peer finds when it starts again. All but `Kept` are reboots too.
@@ -112,7 +113,7 @@ pub enum Amount {
 macro_rules! who_of {
     ($kind:expr) => {
         match $kind {
-            Kind::Login { .. } | Kind::Crowd { .. } | Kind::Order => None,
+            Kind::Login { .. } | Kind::Crowd { .. } | Kind::Order | Kind::Patch => None,
             Kind::Logoff { who, .. }
             | Kind::Scatter { who, .. }
             | Kind::Crash { who, .. }
@@ -148,6 +149,7 @@ impl Kind {
             Self::Clock { .. } => "clock",
             Self::Upgrade { .. } => "upgrade",
             Self::Order => "order",
+            Self::Patch => "patch",
         }
     }
 

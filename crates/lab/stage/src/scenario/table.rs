@@ -95,11 +95,12 @@ impl EventTable {
             },
             "upgrade" => Kind::Upgrade { who: who()?, over: over() },
             "order" => Kind::Order,
+            "patch" => Kind::Patch,
             "lie" => return Err("the lab cannot play the event `lie` yet: it needs peers that run altered code".into()),
             other => {
                 return Err(format!(
                     "unknown kind `{other}`, expected logoff, login, crowd, scatter, crash, pause, partition, flaky, \
-                     degrade, upload, stall, disk_full, clock, upgrade or order"
+                     degrade, upload, stall, disk_full, clock, upgrade, order or patch"
                 ));
             }
         })
@@ -132,9 +133,12 @@ impl From<Event> for EventTable {
             }
             Kind::Scatter { over, .. } | Kind::Upgrade { over, .. } => Self { over: Some(over), ..common },
             Kind::Crash { disk, .. } => Self { disk: Some(disk), ..common },
-            Kind::Pause { .. } | Kind::Upload { .. } | Kind::Stall { .. } | Kind::DiskFull { .. } | Kind::Order => {
-                common
-            }
+            Kind::Pause { .. }
+            | Kind::Upload { .. }
+            | Kind::Stall { .. }
+            | Kind::DiskFull { .. }
+            | Kind::Order
+            | Kind::Patch => common,
             Kind::Partition { direction, links, .. } => {
                 Self { direction: Some(direction), links: Some(links), ..common }
             }
