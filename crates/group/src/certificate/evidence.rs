@@ -34,7 +34,7 @@ pub(crate) struct Exchange {
     shown: Vec<(MemberId, Index)>,
     /// Of changes that are not committed yet.
     signatures: Vec<(Statement, MemberId, Signature)>,
-    /// Recruits whose snapshots had only the last link.
+    /// Recruits whose snapshots had only the last links.
     recruits: Vec<MemberId>,
     /// Whom a proof was last sent to, and from which configuration.
     proved: Option<(MemberId, Index)>,
@@ -189,10 +189,11 @@ impl Group {
                 evidence.proof = self.chain.links_after(known).for_one_at(known);
             }
             None if message.snapshot().is_some() => {
-                evidence.proof = self.chain.latest(1);
+                let links = self.most_links_that_a_voter_lacks().max(1);
+                evidence.proof = self.chain.latest(links);
                 let config = &self.node.store().config;
                 self.exchange.recruits.retain(|&it| it != message.to && config.get(it).is_some());
-                self.exchange.recruits.extend((self.chain.count_after(Index(0)) > 1).then_some(message.to));
+                self.exchange.recruits.extend((self.chain.count_after(Index(0)) > links).then_some(message.to));
             }
             _ => {}
         }
@@ -204,6 +205,13 @@ impl Group {
         evidence.signatures = self.signed_by(message).iter().filter(may_sign).map(sign).collect();
         evidence.checkpoint = evidence.checkpoint.or_else(|| self.countersign_checkpoint(message));
         message.evidence = (evidence != Evidence::default()).then(|| Box::new(evidence));
+    }
+
+    /// A recruit may soon need that voter for a majority, and be the only one left to show it who the members are.
+    fn most_links_that_a_voter_lacks(&self) -> usize {
+        let others = self.config().voters().filter(|voter| voter.id != self.me && !self.is_vacant(voter.id));
+        let earliest = others.map(|voter| self.exchange.believed_by(voter.id).unwrap_or_default()).min();
+        earliest.map_or(0, |config| self.chain.count_after(config))
     }
 
     /// Recruits that have filled their seats get the rest of the chain, once no copy waits for the uplink.

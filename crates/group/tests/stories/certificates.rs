@@ -360,3 +360,16 @@ fn only_a_majority_that_agrees_with_itself_outvotes_a_replica() {
         }
     }
 }
+
+/// Swarm seed 921027. The coordinator dies while its uplink is still too busy to hand the whole chain down.
+#[test]
+fn recruits_can_prove_their_seats_to_a_voter_that_was_away_when_they_came() {
+    let mut crew = Crew::of("ABCDE");
+    crew.hold(|letter| letter.is("Past"));
+    crew.crash("E");
+    "CD".chars().for_each(|name| crew.change('A', Change::Remove(seat(name))));
+    "FG".chars().for_each(|name| recruit(&mut crew, 'A', name));
+    crew.crash("AB");
+    crew.restart("E");
+    crew.save("EFG", "by a majority that had never met");
+}
