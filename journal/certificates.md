@@ -41,7 +41,7 @@ still have their seats, the hearsay was false, and the log wakes. That one rule 
 - **Sleeping and waking took turns for ever.** Two rebooted voters of three could not elect, gave way to a false group, woke by the roll call, and gave way again. The roll call's rule now also keeps a running replica from giving way.
 - **A certificate went with every message until it was acknowledged.** That is two or three times 400 bytes, for each member and each change. With five of six friends leaving at once over one thin line, the goodbyes ran out
   with votes kept, in 2 seeds of 8. And of 500 cells, at most 2 had shed three dead voters at once, where the test's scene has 10. Each certificate is now sent once, reliably: 0 of 8, and 9.
-- **Handing the chain to a recruit competed with its chunks.** Two friends who returned to 29 cells missed their 9.5 s. The chain now waits until no copy does, and a snapshot carries one link where it had four.
+- **Handing the chain to a recruit competed with its chunks.** Two friends who returned to 29 cells missed their 9.5 s. The chain now waits until no copy does, and a snapshot carries one link where it had four, or as many as [a voter lacks](fresh-seeds.md).
 - **24 KB forgot who had last had five voters** after 24 lone voters in a row (155). A group that has shrunk now keeps up to 96 KB, back to its last link with three signatures.
 - **Stored logs have no signatures,** and the voter who is behind may be needed to sign the first. Below five voters it takes a fellow's word until then. From five on it counts only once a majority that is up to date has signed.
 

@@ -103,13 +103,13 @@ From 910000, 1000910000 and 2000910000: 1,500 ordinary worlds, 1,000 small ones 
 
 | seed | what happened | what came of it |
 | --- | --- | --- |
-| 2000910093, 2000910133, 2000910347 | After an order, a group stayed short. All peers near its key were members or too old, and one farther off was asked only if it beat a near one. | **Mended.** If none of the near ones can serve, all are asked. By reading, a group that has also drifted from its key still asks only the near ones. |
+| 2000910093, 2000910133, 2000910347 | After an order, a group stayed short. All peers near its key were members or too old, and one farther off was asked only if it beat a near one. | **Mended.** If none of the near ones can serve, all are asked. So they are for a group that has [drifted](fresh-seeds.md#found-by-reading). |
 | 911085 | An avatar never landed, since its destination never took an order. Three of its five voters were too old, and seven who could have replaced them were one branch, whose votes were withheld on their account. | **Mended.** A voter who is too old no longer counts in the rule of the minority. |
 | 2000910218 | An item seemed lost in a successor of 26 peers. | **The swarm was wrong.** It read only the founder's folder, which had given up four cells. It now reads all. |
-| 2000910286 | Three of seven voters were cut off while two more said goodbye. The coordinator had just restarted, and so waited 20 s before it demoted the three. The two leavers ran out of time in the same half second, before they too were shed. Two of four voters were left, and the cell froze for good. | **Open.** Had it shed nobody, the cell would have gone on once the cut was mended. A coordinator would have to know how long a leaver has left. |
-| 2000910436 | No open peer was left, the DHT was off, and a restarted peer reached nobody. | That is [bug 235](bug-235-no-open-peer-left-to-call.md). The swarm starts an open peer only for voters who cannot meet. |
-| 2000910496 | One of 21 members had not heard of a successor after 30 s. | **Open,** and not traced. |
-| 910473 | A bare majority had waited for 97 s, and was confirmed just as the audit began. The audit met a transfer into that cell under way. | **Open.** The transfer ended a second later. Why the confirmation came only then was not traced. |
+| 2000910286 | Three of seven voters were cut off while two more said goodbye. The coordinator had just restarted, and so waited 20 s before it demoted the three. The two leavers ran out of time in the same half second, before they too were shed. Two of four voters were left, and the cell froze for good. | **Mended** [later](fresh-seeds.md). |
+| 2000910436 | No open peer was left, the DHT was off, and a restarted peer reached nobody. | No code could do better. The swarm now [starts an open peer](fresh-seeds.md#a-player-who-can-reach-nobody) for such a player too. |
+| 2000910496 | One of 21 members had not heard of a successor after 30 s. | **Mended** [later](fresh-seeds.md). |
+| 910473 | A bare majority had waited for 97 s, and was confirmed just as the audit began. The audit met a transfer into that cell under way. | **Mended** [later](fresh-seeds.md). |
 
 One of the fixed seeds, 1000000115, failed as its timing changed. A voter took its seat back from a learner's old log, and then skipped to the latest configuration. So it never believed the one that had signed the group's checkpoint,
 and a frozen group makes no other. It now asks for what it has skipped.
