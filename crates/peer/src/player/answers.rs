@@ -117,6 +117,9 @@ impl Player {
                 self.login.number = login.number.saturating_add(1);
                 self.request_session_at(now);
             }
+            // It may come before the order does.
+            Answer::StaleRead { scene, .. }
+                if env.game.load_view(&scene.view).is_ok_and(|view| view.rules() > env.game.id().version) => {}
             Answer::StaleRead { crossings, scene } if scene.cell == cell => self.on_stale_read(crossings, *scene),
             _ => {}
         }
