@@ -47,6 +47,8 @@ impl Leeway {
         let none = Self::default();
         match action {
             Action::Gather { .. } | Action::Harvest { .. } => Self { gains: 1, ..none },
+            // The lab's patch adds it, and it is made of one driftwood.
+            Action::Craft { kind } if "gizmo".parse().ok() == Some(*kind) => Self { gains: 1, losses: 1, ..none },
             Action::Craft { kind } => Self { gains: 1, losses: kind.recipe().map_or(0, |r| r.cost.count()), ..none },
             Action::Build { design, .. } => Self { losses: design.info().cost.count(), ..none },
             Action::Drop { item } | Action::Put { item, .. } | Action::Plant { item, .. } | Action::Use { item } => {
