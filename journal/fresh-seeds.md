@@ -1,6 +1,6 @@
 # What fresh seeds found once releases and certificates were in
 
-None of these lost, forked or duplicated anything. Three froze a cell for good. A seed flips with any change of timing, so each cause has a scripted story too, which was seen to fail without its fix.
+None of these lost, forked or duplicated anything. Three froze a cell for good. A seed flips with any change of timing, so most causes have a scripted story too. Each of those was seen to fail without its fix.
 
 ## A goodbye is shorter than the wait after a start
 
@@ -55,7 +55,25 @@ Test: the group's `certificates::recruits_can_prove_their_seats_…`.
 ## A short queue put off the news of a stall
 
 **Seed 920000.** A newcomer queued for three seconds and then met a slow cell. Its eight seconds of patience began anew after the queue, so `status` was silent at ten. They now begin anew only after a queue that outlasted them.
-This one has no story. The swarm does not yet count a place in a queue as being told, so a queue of over eight seconds could fail a seed.
+This one has no story.
+
+In **seed 921150** the queue itself took ten seconds, and the swarm was wrong: `status` had shown the newcomer's place throughout. After a queue of six seconds or more, its ten seconds now begin anew.
+
+## An old program showed a cell of later rules
+
+**Seeds 921295 and 2000921102.** A peer that had not heard of the order was given a stale view of a cell that had switched. Only fresh views were checked for their rules. It now ignores such a one.
+This has no story either, only the first seed's scenario.
+
+## The judge knew only the built-in recipes
+
+Once the swarm drew patches, five of the first seventy seeds or so lost items "that no action explains". The judge took the craft of an added item to cost nothing. It now knows that the lab's costs one.
+
+## Open
+
+Neither was traced to its cause.
+
+- **Seed 2000921125.** A group stays at seven voters. Its coordinator recruits again every 0.7 s, and by its vitals always the same peer. Perhaps that one answers the poll and refuses the invitation, which nothing remembers.
+- **Seed 921475.** An open newcomer, whose inviter crashed with it two seconds later, is still joining two minutes after both are back. The DHT is off.
 
 ## Found by reading
 

@@ -61,6 +61,9 @@ rendezvous peer, so a world whose only open peer is old would fall apart.
 In the ten seconds after the order `seen_ms.p99` was 327, against 247 before and 229 after, and a peer sent 251 packets a second against 92: all laggards are replaced at once.
 Spreading that out has not been tried. A live run of 24 peers and two programs, with two coordinators losing power every ten seconds through the roll and the switch, broke no promise.
 
+`patch-day` ran live with 60 peers and two programs, on a machine with three times as much work as cores. It broke no promise, froze no cell and left no action under the old rules.
+It missed its four lines of speed (`seen_ms.p99` was 1,440), which says little there. Three friends on real processes are in `audit/trials/patches.py`.
+
 ## Wrong guesses
 
 - That an old program cannot read a checkpoint of later rules. A game's saved cell may look just the same, so the order at the checkpoint's end now decides.

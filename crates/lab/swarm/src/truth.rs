@@ -13,6 +13,8 @@ use wire::{Rng, Time};
 const SECOND: Duration = Duration::from_secs(1);
 /// As promised.
 const TOLD_WITHIN: Duration = Duration::from_secs(10);
+/// `status` shows a newcomer's place in the queue. After one that has lasted this long, the time to be told begins anew.
+const LONG_QUEUE: Duration = Duration::from_secs(6);
 /// For those who have come to find each other, be confirmed and elect.
 const STARTS_WITHIN: Duration = Duration::from_secs(30);
 /// For replicas that were left behind to find that out.
@@ -31,6 +33,7 @@ struct Shown {
     read: usize,
     is_marked: bool,
     held_since: Option<Time>,
+    is_in_a_long_queue: bool,
 }
 
 impl Watch {
@@ -67,6 +70,12 @@ impl Watch {
         let is_staying = sim.is_running(player) && sim.peer(player).is_some_and(|peer| !peer.is_leaving());
         let is_held = is_staying && (shown.is_marked || !sim.is_in_play(player));
         shown.held_since = is_held.then(|| shown.held_since.unwrap_or(sim.now()));
+        let is_queued = is_held && sim.admission(player).is_queued();
+        let is_long = shown.held_since.is_some_and(|since| sim.now() - since >= LONG_QUEUE);
+        shown.is_in_a_long_queue = is_queued && (is_long || shown.is_in_a_long_queue);
+        if shown.is_in_a_long_queue {
+            shown.held_since = Some(sim.now());
+        }
         shown.held_since.map(|since| sim.now() - since)
     }
 }
