@@ -13,6 +13,6 @@ has not yet heard of any. It stays alone, and its player's actions are refused f
 - *It could be told sooner, but not always in time.* A longer goodbye, or a leaver's list of its latest contacts, only moves the moment: the last forwarder may crash, or the peer's own line be down meanwhile, as in the test.
 
 What is left is a meeting place outside the world, which is what the DHT and host names are for, or guessing among 65,000 ports, which [is not done](routers.md#not-done).
-[CONNECTING.md](../docs/CONNECTING.md#finding-a-world-that-has-moved) promises the way back only by those means, and now says what happens without them. The swarm has no excuse for this, so such a seed fails.
+[CONNECTING.md](../docs/CONNECTING.md#finding-a-world-that-has-moved) promises the way back only by those means, and now says what happens without them. The swarm turns the DHT on for a peer that had [crashed before any of the running open peers came](fresh-seeds.md#a-player-who-can-reach-nobody). Any other such seed fails.
 
 **Tests.** `routers::a_symmetric_peer_that_knows_no_open_one_finds_the_world_without_the_dht` is expected to fail. `it_finds_it_by_the_dht_or_by_a_new_invite` passes.

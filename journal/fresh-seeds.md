@@ -85,4 +85,6 @@ Neither was traced to its cause.
 
 **Seed 2000910436** is simpler than [235](bug-235-no-open-peer-left-to-call.md). No open peer ran at all, so no packet could pass between a player behind a symmetric router and anybody else.
 As for [293](bug-293-delivered-transfer-has-not-ended.md), that excuses nothing. The groups must be whole and all other players must act. Only then is one open peer started, and that player must act too.
-A seed like 235, in which an open peer runs and is not found, still fails.
+
+With the timing of these fixes, **seed 910473** became 235 itself. The newcomers got in without the DHT, so the swarm no longer turned it on. The symmetric voter had crashed 23 ms after the first of them came, and all older open peers had left.
+Such a world now gets the DHT for its recovery, and no excuse (`swarm/src/hermits.rs`). The rule goes by the lab's own record of who ran when, so a peer that forgets an open one still fails.

@@ -16,10 +16,11 @@ use stage::scenario::DiskFate;
 use stage::{Arrival, Conditions, CutId, Order, PeerNo};
 use wire::{CellId, Index, MemberId, PeerId, Time};
 
+use crate::hermits::Hermits;
 use crate::shut_out::ShutOut;
 
 /// Nobody can know at once that a peer has gone, so a vote that it is given within this long counts as one that it had.
-const UNNOTICED: Duration = Duration::from_millis(1500);
+pub(crate) const UNNOTICED: Duration = Duration::from_millis(1500);
 /// How often the disks are read in that time.
 const GLANCE: Duration = Duration::from_secs(1);
 /// A goodbye has no excuse if nothing has gone wrong for this long, and nothing does until it is over.
@@ -42,6 +43,7 @@ pub(crate) struct Blows {
     /// By newcomer, the peers that its inviter must have known to be online.
     known_to_inviter: BTreeMap<PeerNo, Vec<PeerNo>>,
     pub shut_out: ShutOut,
+    pub hermits: Hermits,
     /// Who has lost a disk, in each cell where it has not been seen confirmed since.
     unmended: BTreeSet<(CellId, PeerNo)>,
     /// When each seat was last seen confirmed after such a loss.
@@ -127,6 +129,7 @@ impl Blows {
     /// Takes an order that is about to be carried out.
     pub fn note(&mut self, sim: &Sim, order: &Order) {
         self.shut_out.note(sim, order);
+        self.hermits.note(sim, order);
         let (trouble, begins) = match *order {
             Order::Terminate(peer) => return self.strike(sim, peer, DiskFate::Kept, true),
             Order::Vanish(peer) => return self.strike(sim, peer, DiskFate::Kept, false),

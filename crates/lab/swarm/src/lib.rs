@@ -9,6 +9,7 @@
 
 mod blows;
 mod draw;
+mod hermits;
 mod laggards;
 mod leap;
 mod open_peer;

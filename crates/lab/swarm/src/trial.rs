@@ -161,6 +161,7 @@ pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), Strin
         outsiders.extend(marooned(sim, &running));
         let needs_dht = |peer: &PeerNo| {
             blows.shut_out.includes(sim, *peer)
+                || blows.hermits.includes(sim, *peer)
                 || !outsiders.contains(peer) && has_outlived_a_good_invite(sim, blows, *peer)
         };
         if running.iter().any(needs_dht) {
