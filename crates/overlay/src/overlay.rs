@@ -53,6 +53,7 @@ pub struct Overlay<V> {
     silent: Vec<(Contact, Time)>,
     /// A lookup for a cell has ended without a host, and none has been found since.
     finds_no_host: bool,
+    has_seen_a_move: bool,
     first_join: FirstJoin,
     outputs: VecDeque<Output<V>>,
 }
@@ -79,6 +80,7 @@ impl<V: Serialize> Overlay<V> {
             last_lookup: LookupId(0),
             silent: Vec::new(),
             finds_no_host: false,
+            has_seen_a_move: false,
             first_join: FirstJoin::Over,
             outputs: VecDeque::new(),
         };
@@ -214,6 +216,7 @@ impl<V: Serialize> Overlay<V> {
     /// Notes that a peer is alive at this address. It costs a hash, so it is not meant for every packet.
     pub fn heard(&mut self, now: Time, contact: Contact) {
         if contact.id != self.table.me {
+            self.has_seen_a_move |= self.radius().is_none() && self.table.has_elsewhere(contact);
             self.table.insert(contact, now);
             self.welcome(now, contact.id);
         }
@@ -262,6 +265,11 @@ impl<V: Serialize> Overlay<V> {
     /// What is worth remembering on disk. The absent come last: a peer that is cut off knows nobody else.
     pub fn contacts(&self) -> Vec<Contact> {
         self.table.entries().iter().map(|entry| entry.contact).chain(self.table.absent().iter().copied()).collect()
+    }
+
+    /// Whether one of only a few contacts has changed its address since this was last asked.
+    pub fn take_news_of_a_move(&mut self) -> bool {
+        std::mem::take(&mut self.has_seen_a_move)
     }
 
     /// How many contacts are believed to be alive.

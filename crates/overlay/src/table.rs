@@ -97,6 +97,12 @@ impl Table {
         self.entries.get(self.rank(self.distance_to(peer))).filter(|entry| entry.contact.id == peer)
     }
 
+    /// Whether this peer is known, present or absent, at another address.
+    pub fn has_elsewhere(&self, contact: Contact) -> bool {
+        let mut known = self.entries.iter().map(|entry| &entry.contact).chain(&self.absent);
+        known.find(|it| it.id == contact.id).is_some_and(|it| it.addr != contact.addr)
+    }
+
     /// Adds or refreshes a contact, if there is a place for it.
     pub fn insert(&mut self, contact: Contact, checked: Time) {
         if !self.admission.has_room(contact, self.entries.iter().map(|entry| entry.contact)) {

@@ -160,6 +160,16 @@ impl Loopback {
         self.machines[peer].folder.addr.set_port(1);
     }
 
+    /// Kills these peers, and starts each on another port.
+    pub fn restart_elsewhere(&mut self, peers: &[usize]) {
+        self.kill(peers);
+        for &peer in peers {
+            let addr = &mut self.machines[peer].folder.addr;
+            addr.set_port(addr.port() + 1);
+        }
+        self.start(peers);
+    }
+
     pub fn cut_the_power(&mut self, peers: &[usize]) {
         self.kill(peers);
         peers.iter().for_each(|&peer| self.machines[peer].folder.guard.mark = None);

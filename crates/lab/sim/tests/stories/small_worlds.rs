@@ -358,3 +358,25 @@ fn the_first_sail_to_a_new_island_is_not_refused_because_friends_are_away() {
 fn nor_is_it_among_a_dozen() {
     assert!(sails_at_the_first_try(12, 1));
 }
+
+/// A host has its groups' addresses in their logs too. This peer has only its routing table.
+#[test]
+fn a_peer_that_hosts_nothing_is_killed_and_still_knows_where_its_friends_have_just_moved() {
+    let mut sim = founded(1, 1);
+    for _ in 0..11 {
+        let newcomer = sim.join(FOUNDER);
+        sim.gets_through(5, newcomer);
+    }
+    sim.run_for(secs(60));
+    let mut peers = sim.copy_to_loopback(&Vec::from_iter(sim.peers()));
+    let mut friends = peers.everybody();
+    peers.start(&friends);
+    peers.run_for(secs(20));
+    let player = friends.remove(friends.iter().position(|&peer| peers.status(peer).hosted.is_empty()).unwrap());
+
+    peers.restart_elsewhere(&friends);
+    peers.run_for(secs(3));
+    assert!(peers.status(player).hosted.is_empty());
+    peers.restart_elsewhere(&[player]);
+    peers.save(player, Action::Say { text: "found you".into() }).unwrap();
+}
