@@ -36,6 +36,7 @@ pub fn run(chosen: &[Stage]) -> Result<()> {
         Outcome { stage, passed, began, ended: start.elapsed(), log }
     });
     println!("{}\nThe logs are in {}", report::summary(&outcomes), output_dir().display());
+    print!("{}", report::last_words(&outcomes));
     let failed = outcomes.iter().filter(|outcome| !outcome.passed).count();
     ensure!(failed == 0, "{failed} of {} stages failed", outcomes.len());
     Ok(())
