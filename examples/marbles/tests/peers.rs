@@ -1,6 +1,9 @@
 //! Marbles on real peers: processes, sockets and disks.
 
+use std::cell::RefCell;
+use std::fs::{self, File};
 use std::path::Path;
+use std::pin::pin;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -17,6 +20,31 @@ const PEERS: usize = 5;
 const FIRST: &str = env!("CARGO_BIN_EXE_marbles");
 const SECOND: &str = env!("CARGO_BIN_EXE_marbles2");
 
+thread_local! {
+    /// What the story has last set out to do.
+    static STEP: RefCell<String> = RefCell::default();
+}
+
+fn step(what: impl Into<String>) {
+    STEP.set(what.into());
+}
+
+/// Tells a story in a new folder. If it hangs, this says where, and how each peer is.
+async fn tell(story: impl AsyncFnOnce(&Path)) {
+    let root = tempfile::tempdir().unwrap();
+    // Its peers run for as long as it is kept.
+    let mut story = pin!(story(root.path()));
+    if tokio::time::timeout(PATIENCE, &mut story).await.is_err() {
+        let last = STEP.take();
+        let files = fs::read_dir(root.path()).unwrap().map(|entry| entry.unwrap().path());
+        for log in files.filter(|file| file.extension().is_some_and(|it| it == "log")) {
+            run(SECOND, &log.with_extension(""), &["status"]).await;
+            println!("Its log ends: {}", fs::read_to_string(log).unwrap().lines().last().unwrap_or_default());
+        }
+        panic!("the story hung at this step: {last}");
+    }
+}
+
 fn marbles(release: &str, folder: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(release);
     command.arg("--dir").arg(folder).args(arguments).stderr(Stdio::null()).kill_on_drop(true);
@@ -29,7 +57,9 @@ async fn start(release: &str, folder: &Path, arguments: &[&str]) -> (Child, Clie
         .args(["--listen", "127.0.0.1:0", "--map-port", "never", "--dht", "off", "--lan", "off", "--marks"])
         .arg(folder.with_extension("marks"));
     command.arg("--state").arg(folder.with_extension("state"));
-    let process = command.stdout(Stdio::null()).spawn().unwrap();
+    let log = File::options().create(true).append(true).open(folder.with_extension("log")).unwrap();
+    let process = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();
+    step(format!("{} starts", folder.display()));
     loop {
         match Client::in_folder(folder).await {
             Ok(client) => return (process, client),
@@ -40,6 +70,7 @@ async fn start(release: &str, folder: &Path, arguments: &[&str]) -> (Child, Clie
 
 /// A refused action was certainly not saved, so it can be made again.
 async fn insist(client: &Client, action: Action) -> Outcome<Breach> {
+    step(format!("{action:?}"));
     loop {
         match client.act_within(PATIENCE, action.clone()).await {
             Outcome::Refused { .. } => tokio::time::sleep(Duration::from_millis(200)).await,
@@ -48,9 +79,8 @@ async fn insist(client: &Client, action: Action) -> Outcome<Breach> {
     }
 }
 
-async fn story() {
-    let root = tempfile::tempdir().unwrap();
-    let folder = |peer: usize| root.path().join(format!("peer-{peer}"));
+async fn story(root: &Path) {
+    let folder = |peer: usize| root.join(format!("peer-{peer}"));
     let mut peers = vec![start(FIRST, &folder(0), &["new", "--local", "--cells", "9"]).await];
     let home = peers[0].1.scene().await.cell;
     let invite = peers[0].1.invite().await.unwrap();
@@ -58,6 +88,7 @@ async fn story() {
         peers.push(start(FIRST, &folder(peer), &["join", &invite]).await);
     }
     let (ada, bob) = (peers[1].1.clone(), peers[2].1.clone());
+    step("Bob sees everybody");
     bob.until(|scene| scene.view.players.len() == PEERS).await;
 
     let marble = (home, 0);
@@ -66,12 +97,14 @@ async fn story() {
     assert!(matches!(insist(&bob, Action::Write("Bring it back!".into())).await, Outcome::Saved { .. }));
 
     // The founder's peer dies, once no cell depends on it alone.
+    step("everybody votes");
     while !peers[0].1.status().await.unwrap().hosted.iter().all(|cell| cell.voters.len() == PEERS) {
         tokio::time::sleep(Duration::from_millis(200)).await;
     }
     peers[0].0.kill().await.unwrap();
 
     assert!(matches!(insist(&ada, Action::Go(Direction::West)).await, Outcome::Saved { .. }));
+    step("Ada arrives, and drops the marble");
     let abroad = ada.until(|scene| scene.cell != home).await;
     assert_eq!(abroad.private, Pocket::from([marble]));
     let dropped = marbles(FIRST, &folder(1), &["act", &format!(r#"{{"drop": [{home}, 0]}}"#)]).output().await.unwrap();
@@ -85,14 +118,16 @@ async fn story() {
 
 #[tokio::test]
 async fn a_marble_is_carried_to_the_next_yard_after_the_founder_has_died() {
-    tokio::time::timeout(PATIENCE, story()).await.expect("the story never ended");
+    tell(story).await;
 }
 
 /// Returns all that the command printed.
 async fn run(release: &str, folder: &Path, arguments: &[&str]) -> String {
+    let command = format!("{} {arguments:?}", folder.file_name().unwrap().display());
+    step(&command);
     let output = marbles(release, folder, arguments).stderr(Stdio::piped()).output().await.unwrap();
     let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-    println!("{arguments:?}: {printed}");
+    println!("{command}: {printed}");
     printed
 }
 
@@ -102,9 +137,8 @@ async fn run_until(release: &str, folder: &Path, arguments: &[&str], words: &str
     }
 }
 
-async fn second_story() {
-    let root = tempfile::tempdir().unwrap();
-    let [ann, bo, cy, tables] = ["ann", "bo", "cy", "tables"].map(|name| root.path().join(name));
+async fn second_story(root: &Path) {
+    let [ann, bo, cy, tables] = ["ann", "bo", "cy", "tables"].map(|name| root.join(name));
     let mut peers = vec![start(FIRST, &ann, &["new", "--local", "--cells", "9"]).await];
     for friend in [&bo, &cy] {
         let invite = peers[0].1.invite().await.unwrap();
@@ -124,17 +158,26 @@ async fn second_story() {
     assert!(run(SECOND, &ann, &["patch", "--release"]).await.contains("nothing was ordered"));
 
     let grabber = update(1, &bo).await;
-    std::fs::write(&tables, "8").unwrap();
+    fs::write(&tables, "8").unwrap();
     let order = ["patch", tables.to_str().unwrap(), "--release", "--anyway", "--download", "example.org/marbles"];
-    assert!(run(SECOND, &ann, &order).await.contains("That is order 1"));
+    let mut answer = run(SECOND, &ann, &order).await;
+    // Bo may have coordinated all of Ann's cells. Until one has elected another, she rightly signs nothing.
+    while answer.contains("nothing was ordered: this peer is not in touch") {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        answer = run(SECOND, &ann, &order).await;
+    }
+    assert!(answer.contains("That is order 1"));
     run_until(FIRST, &cy, &["status"], "example.org/marbles").await;
     for (grabs, way) in [(2, r#"{"go": "west"}"#), (3, r#"{"go": "north"}"#), (3, r#"{"go": "east"}"#)] {
         for action in [vec![r#""grab""#; grabs], vec![way]].concat() {
             run_until(SECOND, &bo, &["act", action], "saved").await;
         }
     }
+    step("Bo sees eight marbles in his pocket");
     grabber.until(|scene| scene.private.len() == 8).await;
-    update(2, &cy).await.until(|scene| scene.stale.is_none() && scene.private == Pocket::from([marble])).await;
+    let latecomer = update(2, &cy).await;
+    step("Cy plays again, with his marble");
+    latecomer.until(|scene| scene.stale.is_none() && scene.private == Pocket::from([marble])).await;
 
     peers[2].0.kill().await.unwrap();
     assert!(run(FIRST, &cy, &["run"]).await.contains("this program has rules 1"));
@@ -142,5 +185,5 @@ async fn second_story() {
 
 #[tokio::test]
 async fn the_second_release_rolls_through_a_world_of_the_first() {
-    tokio::time::timeout(PATIENCE, second_story()).await.expect("the story never ended");
+    tell(second_story).await;
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
+use std::panic::Location;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
@@ -240,6 +241,25 @@ impl World {
         })
         .await
     }
+
+    /// Prints each running peer's `status`, or else the last line of its log.
+    fn describe(&self) {
+        let ask = |peer| {
+            let mut status = self.command(peer, &["status"]).into_std();
+            (peer, status.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn())
+        };
+        // All at once, since each that is paused takes seconds to give up on.
+        for (peer, asking) in Vec::from_iter(self.running().into_iter().map(ask)) {
+            match asking.and_then(|it| it.wait_with_output()) {
+                Ok(said) if said.status.success() => {
+                    eprintln!("--- peer {peer}\n{}", String::from_utf8_lossy(&said.stdout))
+                }
+                _ => {
+                    eprintln!("--- peer {peer} does not answer\n{}", self.log(peer).lines().last().unwrap_or_default())
+                }
+            }
+        }
+    }
 }
 
 impl Drop for World {
@@ -250,6 +270,7 @@ impl Drop for World {
             eprintln!("a peer panicked: {}", &log[log.find("panicked").unwrap()..]);
         }
         if std::thread::panicking() || panicked.is_some() {
+            self.describe();
             eprintln!("the peers' folders and logs are kept in {}", self.root.path().display());
             self.root.disable_cleanup(true);
         }
@@ -272,12 +293,15 @@ pub fn copy_over(from: &Path, to: &Path) {
     }
 }
 
-pub async fn within<T>(what: &str, future: impl Future<Output = T>) -> T {
-    timeout(PATIENCE, future).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"))
+#[track_caller]
+pub fn within<T>(what: &str, future: impl Future<Output = T>) -> impl Future<Output = T> {
+    let place = Location::caller();
+    async move { timeout(PATIENCE, future).await.unwrap_or_else(|_| panic!("gave up waiting for {what}, at {place}")) }
 }
 
-pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    within(what, async {
+#[track_caller]
+pub fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> impl Future<Output = T> {
+    within(what, async move {
         loop {
             match attempt().await {
                 Some(found) => return found,
@@ -285,7 +309,6 @@ pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<
             }
         }
     })
-    .await
 }
 
 /// A scene that shows everything saved so far, and names its coordinator.
