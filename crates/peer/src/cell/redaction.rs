@@ -4,16 +4,17 @@
 //! its wards' in each thaw. No copy needs any of those: a world that is made of copies has new groups.
 
 use group::{Checkpoint, Entry, Payload};
-use wire::{Bytes, CellId, Tick, decode, encode};
+use wire::{Bytes, CellId, Tick, decode, decode_head, encode};
 
 use super::{Command, Custody, FencingToken, Proposal, State};
 
 /// `None` if it cannot be read.
 pub(crate) fn redact_checkpoint(checkpoint: &Checkpoint) -> Option<Checkpoint> {
-    let mut parts: (State<()>, CellId, Tick, Vec<FencingToken>, Bytes) = decode(&checkpoint.state).ok()?;
+    let (mut parts, order) =
+        decode_head::<(State<()>, CellId, Tick, Vec<FencingToken>, Bytes)>(&checkpoint.state).ok()?;
     parts.0.custody = Custody::default();
     parts.0.children.values_mut().for_each(|child| child.founders.clear());
-    Some(Checkpoint { state: encode(&parts), ..checkpoint.clone() })
+    Some(Checkpoint { state: [&encode(&parts), order].concat().into(), ..checkpoint.clone() })
 }
 
 /// `None` if it cannot be read.

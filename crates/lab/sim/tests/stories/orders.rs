@@ -66,6 +66,23 @@ fn a_patch_reaches_every_player_and_a_cell_that_slept_or_is_born_later_takes_the
 }
 
 #[test]
+fn a_cell_that_has_a_patch_in_its_checkpoint_can_be_backed_up() {
+    let mut sim = crate::small_worlds::world_of(3);
+    assert!(orders(&mut sim, FOUNDER, planks_in(16)));
+    let cell = sim.cell_of(FOUNDER).unwrap();
+    sim.travel(FOUNDER, empty_cell(&sim));
+    let left = sim.cell_of(FOUNDER).unwrap();
+    sim.travel(FOUNDER, cell);
+    sim.run_for(secs(120));
+    let reply = sim.ask(FOUNDER, |tag| Request::Snapshot { tag, cell: left });
+    let Reply::Read { data, .. } = reply else { panic!("{reply:?}") };
+    let (world, founder) = (*sim.population().world(), sim.population().identity(FOUNDER));
+    let survey = peer::backup::Survey::of(&rules::Driftmoor, world, &[wire::decode(&data.0).unwrap()]).unwrap();
+    let heir = survey.refound(world.succeeded_by([0; 32]).founded_by(founder.id()), |_| true);
+    assert!(heir.order(&founder).is_some(), "the copy has lost the patch");
+}
+
+#[test]
 fn a_forged_replayed_or_earlier_order_changes_nothing_and_nor_does_a_dismissed_deputy() {
     let (mut sim, deputy) = (Sim::story(""), PeerNo(4));
     let naming = |deputies| Amendment { deputies: Some(deputies), ..Amendment::default() };
