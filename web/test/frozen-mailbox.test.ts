@@ -14,7 +14,7 @@ test("a friend and a letter are not shown as saved while the writer's mailbox is
   const [world, browser, faults] = [await World.start(PEERS), await launch(), []];
   const clients = Array.from({ length: PEERS }, (_, peer) => inFolder(world.folder(peer)));
   let stopped: number[] = [];
-  const thaw = () => stopped.splice(0).forEach((peer) => world.signal(peer, "SIGCONT"));
+  const thaw = () => world.signal(stopped.splice(0), "SIGCONT");
   onTestFinished(async () => {
     thaw();
     clients.forEach((client) => client.close());
@@ -34,7 +34,7 @@ test("a friend and a letter are not shown as saved while the writer's mailbox is
   await button(page, "Friends").click();
 
   stopped = [...new Set([outsider, ...hosts[0]!])].filter((it) => it !== 0 && it !== friend).slice(0, MAJORITY);
-  stopped.forEach((peer) => world.signal(peer, "SIGSTOP"));
+  world.signal(stopped, "SIGSTOP");
   await button(page, `Befriend ${peers[friend]!.name}`).click();
   await page.getByLabel("Your letter").fill("Hello");
   await button(page, "Send").click();

@@ -75,10 +75,11 @@ export class World {
     return this.survey?.cells.find(({ cell }) => cell === this.survey?.peers[0]?.cell);
   }
 
-  /** Sends a signal to one peer, which is a child of the launcher. */
-  signal(peer: number, signal: NodeJS.Signals): void {
-    const query = ["-P", `${this.launcher.pid}`, "-f", this.folder(peer)];
-    process.kill(parseInt(execFileSync("pgrep", query, { encoding: "utf8" })), signal);
+  /** Sends a signal to these peers at one moment. Finding one can take long enough for a group to drop the last. */
+  signal(peers: number[], signal: NodeJS.Signals): void {
+    const find = (peer: number) =>
+      parseInt(execFileSync("pgrep", ["-P", `${this.launcher.pid}`, "-f", this.folder(peer)], { encoding: "utf8" }));
+    for (const pid of peers.map(find)) process.kill(pid, signal);
   }
 
   order(order: Order): void {
