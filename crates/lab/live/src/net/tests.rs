@@ -44,7 +44,8 @@ impl Street {
         first.plan = plan(first.plan.port, machines as usize, 0);
         let others: Vec<_> = (1..machines).map(|n| Ports::claim(Plan { machine: n, ..first.plan.clone() })).collect();
         let clock = Clock::starting_at(Instant::now());
-        let ports = [first].into_iter().chain(others.into_iter().map(Result::unwrap));
+        // The first holds the block, so it is dropped last. Otherwise the others would take the next test's datagrams.
+        let ports = others.into_iter().map(Result::unwrap).chain([first]);
         Self { networks: ports.map(|ports| Network::start(ports, &population, clock)).collect(), population }
     }
 
