@@ -34,7 +34,10 @@ async fn the_first_invite_to_a_guarded_world_is_under_217_characters_and_admits_
 
 #[tokio::test]
 async fn limits_and_withdrawals_hold_while_the_maker_and_the_founder_are_offline() {
-    let mut world = World::of(5).await;
+    let mut world = World::of(4).await;
+    // Peers swap names once a second, and the maker's must outlive it.
+    let witness = world.join(1).await;
+    eventually("the maker's name", async || world.client(witness).status().await.ok()?.lineage[1].name.take()).await;
     let once = invite(&world, 1, &["--uses", "1"]).await;
     let brief = invite(&world, 1, &["--expires", "1s"]).await;
     let (regretted, labelled) = (invite(&world, 1, &[]).await, invite(&world, 1, &["--for", "the club"]).await);
