@@ -22,8 +22,12 @@ async fn promised(world: &World, player: usize, count: u32) -> Vec<usize> {
 #[tokio::test]
 async fn a_frozen_cell_resumes_with_everything_once_six_voters_have_each_been_online() {
     let mut world = World::founded_with(&["--thaws"], 20).await;
-    // The first cells all have the first nine peers as their voters. This one is born among twenty.
-    let (cell, travellers) = (CellId(7), 10..20);
+    // The first cells have the root's voters, and the players' keys decide which those are. This one is born among twenty.
+    let mut born = Vec::new();
+    for peer in world.running() {
+        born.extend(world.client(peer).status().await.unwrap().hosted.iter().map(|it| it.cell));
+    }
+    let (cell, travellers) = ((7..).map(CellId).find(|cell| !born.contains(cell)).unwrap(), 10..20);
     for peer in travellers.clone() {
         save(world.client(peer), Action::Sail { cell }).await;
         eventually("a landing", async || (fresh(world.client(peer)).await.cell == cell).then_some(())).await;
