@@ -29,9 +29,16 @@ const MAX_WRAPPING: usize = 4 << 10;
 const LONG_LIST: usize = 2048;
 const LISTED_CHUNK: Duration = Duration::from_micros(60);
 
-/// When each sender's debt will be paid.
+/// When each sender's debts will be paid.
 #[derive(Default)]
-pub(crate) struct Allowances(Map<PeerId, Time>);
+pub(crate) struct Allowances(Map<(PeerId, Account), Time>);
+
+/// A backup has its own, or a player who keeps crossing would leave nothing for it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Account {
+    Backup,
+    Other,
+}
 
 impl Allowances {
     pub fn admit(&mut self, now: Time, from: PeerId, message: &Message, len: usize) -> bool {
@@ -51,10 +58,14 @@ impl Allowances {
         }
         let listing = (chunks > LONG_LIST).then(|| LISTED_CHUNK * chunks as u32);
         let Some(cost) = cost_of(message).max(listing) else { return true };
-        if self.0.len() >= MAX_DEBTORS && !self.0.contains_key(&from) {
+        let debtor = match message {
+            Message::Request(_, CellRequest::Snapshot(_)) => (from, Account::Backup),
+            _ => (from, Account::Other),
+        };
+        if self.0.len() >= 2 * MAX_DEBTORS && !self.0.contains_key(&debtor) {
             return true;
         }
-        let paid_at = self.0.entry(from).or_insert(now);
+        let paid_at = self.0.entry(debtor).or_insert(now);
         let admitted = *paid_at - now <= CREDIT;
         if admitted {
             *paid_at = now.max(*paid_at) + cost;
@@ -144,4 +155,12 @@ fn cost_of(message: &Message) -> Option<Duration> {
         _ => return None,
     };
     Some(Duration::from_millis(millis))
+}
+
+#[test]
+fn a_player_who_is_deep_in_debt_can_make_a_backup_but_not_a_flood_of_them() {
+    let (mut allowances, cell) = (Allowances::default(), wire::CellId(0));
+    let mut admitted = |message| (0..1000).filter(|_| allowances.admit(Time(0), PeerId([1; 32]), &message, 9)).count();
+    assert_eq!(admitted(Message::Route(cell, RouteTalk::Peek)), 13);
+    assert_eq!(admitted(Message::Request(cell, CellRequest::Snapshot(0))), 61);
 }
