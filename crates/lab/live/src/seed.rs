@@ -1,7 +1,6 @@
 //! Writes the starting world straight to the peers' folders, after checking that the machine can hold the run.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::path::Path;
 use std::time::UNIX_EPOCH;
 
@@ -75,7 +74,7 @@ pub fn write_world(world: &StartingWorld, population: &Population, plan: &Plan, 
         anyhow::Ok(())
     })?;
     // Or the peers' first syncs would wait behind gigabytes.
-    rustix::fs::syncfs(File::open(&scratch.disk)?).context("cannot sync the starting world")
+    os::sync_tree(&scratch.disk).context("cannot sync the starting world")
 }
 
 /// What `driftmoor new` writes first. That command draws a world at random, and all machines need the seed's.

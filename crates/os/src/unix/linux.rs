@@ -13,8 +13,32 @@ pub const ALLOW_FRAGMENTS: [(i32, i32, i32); 3] = [
 
 use rustix::time::{ClockId, clock_gettime};
 
+/// `syncfs` is one flush for any number of files, but waits for all that other programs have written too, which beside a
+/// compiler takes minutes. So many files take a few seconds one by one, even on a spinning disk.
+const SYNCED_ONE_BY_ONE: usize = 256;
+
 pub fn sync_tree(dir: &Path) -> io::Result<()> {
-    Ok(rustix::fs::syncfs(File::open(dir)?)?)
+    match open_a_small_tree(dir) {
+        Some(files) => files.iter().try_for_each(File::sync_all),
+        None => Ok(rustix::fs::syncfs(File::open(dir)?)?),
+    }
+}
+
+/// `None` also if some part is not ours to read, such as `lost+found`.
+fn open_a_small_tree(dir: &Path) -> Option<Vec<File>> {
+    let (mut found, mut unread) = (Vec::new(), vec![dir.to_owned()]);
+    while let Some(next) = unread.pop() {
+        for entry in std::fs::read_dir(&next).ok()? {
+            let entry = entry.ok().filter(|_| found.len() < SYNCED_ONE_BY_ONE)?;
+            match entry.file_type().ok()? {
+                kind if kind.is_dir() => unread.push(entry.path()),
+                kind if kind.is_file() => found.push(File::open(entry.path()).ok()?),
+                _ => {}
+            }
+        }
+        found.push(File::open(next).ok()?);
+    }
+    Some(found)
 }
 
 /// The standard library does not ask where it is built for musl.
