@@ -785,3 +785,15 @@ Nobody else has checked these yet. Neither limit was changed.
 - `copies::a_copy_is_renewed_…` failed in 12 of 48 runs on a busy machine. It counts all copying while one line spreads. The first such line cost 58 to 230 KB, the second 15 to 47, and later ones about 18.
   We take the excess for the islands that are made ahead just then. It now measures the second.
 - `client_api::an_owners_word_…` failed once, and in none of 24 more runs. A stop signal reaches a process's threads one after another, so the old run may have answered. That cause is reasoned. It now waits until the process has stopped.
+
+### Tests that failed now and then
+
+Nobody else has checked these yet. No limit and no assertion was changed. [rare-failures.md](rare-failures.md) has the figures.
+
+| the test | what was wrong with it | the change |
+| --- | --- | --- |
+| Marbles' `the_second_release_rolls_…` | It gave the order in the instant after it had killed a coordinator. A founder without one rightly refuses. | It asks again after that one refusal, and no other. |
+| `invitations::limits_and_withdrawals_…` | It wanted the name of a maker whom it had killed before peers first swap names. | The maker invites the fifth peer, where the founder did, and dies once that knows its name. |
+| `thaws::a_frozen_cell_resumes_…` | Cell 7 was sometimes born early, with the root's voters. Then its custodian froze with it. | It takes the first cell from 7 on that nobody hosts. |
+| `frozen-mailbox.test.ts` | It stopped five voters over up to 3.5 s, so the group dropped the first and never froze. | It finds all five processes, and then stops them. |
+| `live`'s `net::tests` | A test of two machines freed its block of ports while the second still listened there. | The first is dropped last. |

@@ -24,5 +24,4 @@ The parts were not timed apart. One run from an empty `target`, with the gate's 
 
 **What it costs.** Tests in real time now meet a busy machine, and several that rested on timing had to be [mended](changed-tests.md).
 
-**Not done.** The gate took 29 minutes on 30 cores, where the aim is 15. On two cores the tests in real time were stopped after half an hour, at 183 of 339. One had failed:
-`invitations::limits_and_withdrawals_hold_while_the_maker_and_the_founder_are_offline`.
+**Not done.** The gate took 29 minutes on 30 cores, where the aim is 15. For two cores, see [rare-failures.md](rare-failures.md).
