@@ -9,7 +9,7 @@ failed then ran alone, a dozen copies or more at once. Four causes were in the p
 | --- | --- | --- | --- |
 | Marbles' last player never played again. | A friend's new address was saved only every two minutes. A peer that hosted nothing, was killed, and came back on a new port knew nobody. It now saves within a second, while it has under 32 contacts. | 20 of 286 | 0 of 300 |
 | A backup after a patch was partial. | A checkpoint ends with its order, and redaction refused those bytes. So **no such cell could be backed up or copied.** The test mostly ended before any checkpoint. | 7 of 140 | 0 of 180 |
-| A backup beside players who keep crossing was partial. | The asker's crossings used up its allowance at the other coordinator. Snapshots now have their own. This was reasoned from which cells were silent, and not traced. | about 1 in 8 | 0 of 180 |
+| A backup beside players who keep crossing was partial. | The asker's crossings used up its allowance at the other coordinator. Snapshots now have their own. This was reasoned from which cells were silent, and not traced. | 21 of 176 | 0 of 180 |
 | Every test that founds a world from a backup hung for two minutes, all at once. | `syncfs` waits for all that any program has written. Up to 256 files are now synced one by one. The lab's starting world is synced the same way. | over 30, in one spell | no such spell came again |
 | Marbles' order was refused. | [The test](changed-tests.md#tests-that-failed-now-and-then). | 16 of 487 | 0 of 300 |
 | A guest did not know its inviter's name. | The test. | 4 of 161 | 0 of 192 |
