@@ -39,8 +39,7 @@ impl Coordinator {
             return;
         }
         self.neighbours.next_round = now + ROUND;
-        let grid = Grid::of(&desk.env.net.world);
-        let cells = Vec::from_iter(Direction::ALL.into_iter().filter_map(|side| grid.neighbour(self.cell, side)));
+        let cells = self.cells_around(desk);
         cells.iter().for_each(|&cell| desk.env.routes.warm(&mut desk.env.net, cell));
         if !std::mem::replace(&mut self.neighbours.is_lived_in, true) {
             return;
@@ -50,6 +49,24 @@ impl Coordinator {
         if !desk.env.net.is_small_world() {
             cells.iter().for_each(|&cell| desk.env.routes.foresee(&mut desk.env.net, cell));
         }
+        self.greet_neighbours(desk, &cells);
+    }
+
+    /// The next crossing would otherwise pay for the handshakes with a neighbour's new coordinator.
+    pub(super) fn on_neighbour_routed(&mut self, desk: &mut Desk, cell: CellId) {
+        let coordinator = desk.env.routes.coordinator(cell).map(|it| it.id);
+        if self.neighbours.greeted.iter().rfind(|it| it.0 == cell).is_some_and(|it| Some(it.1) != coordinator) {
+            self.greet_neighbours(desk, &self.cells_around(desk));
+        }
+    }
+
+    fn cells_around(&self, desk: &Desk) -> Vec<CellId> {
+        let grid = Grid::of(&desk.env.net.world);
+        Direction::ALL.into_iter().filter_map(|side| grid.neighbour(self.cell, side)).collect()
+    }
+
+    fn greet_neighbours(&mut self, desk: &mut Desk, cells: &[CellId]) {
+        let now = desk.env.net.now;
         let led = |&cell: &CellId| Some((cell, desk.env.routes.vouched(now, cell)?.coordinator?));
         let coordinators = Vec::from_iter(cells.iter().filter_map(led));
         self.neighbours.greeted.retain(|&(.., at)| now - at < GREET_AGAIN);

@@ -155,6 +155,7 @@ impl Coordinator {
             self.offer(desk, crossing);
         }
         self.hurry_outbox(desk, cell);
+        self.on_neighbour_routed(desk, cell);
     }
 
     pub(super) fn on_cell_message(
@@ -177,7 +178,11 @@ impl Coordinator {
             CellMessage::Offer { player, id, vitals, rules } => {
                 // The view, the attachment and both handshakes then overlap the commits that follow.
                 if !self.audience.is_enrolled(player.id) {
+                    let is_stranger = !desk.env.net.links.is_warm(now, player.id) && player.id != desk.env.net.me.id;
                     self.enrol(desk, player, vitals, None);
+                    if is_stranger && self.audience.len() <= ALWAYS_ROOM && self.feeds_directly(player.id) == Some(true) {
+                        desk.env.feeds.serve_unasked(&mut desk.env.net, self.cell, player);
+                    }
                 }
                 self.reserve(desk, player, from, id, rules);
             }

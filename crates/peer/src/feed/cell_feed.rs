@@ -288,6 +288,12 @@ impl Feed {
         self.pour(net, Care::Reliable);
     }
 
+    /// The view may overtake the assignment and be dropped, so the child's own subscription is served all the same.
+    pub fn serve_unasked(&mut self, net: &mut Net, to: Contact) {
+        self.on_subscribe(net, to, None, None, false);
+        self.children.iter_mut().filter(|child| child.contact.id == to.id).for_each(|it| it.served_until = net.now);
+    }
+
     pub fn on_renew(&mut self, now: Time, from: PeerId) {
         self.children.iter_mut().filter(|child| child.contact.id == from).for_each(|child| child.until = now + LEASE);
     }

@@ -184,6 +184,14 @@ impl Feeds {
         }
     }
 
+    /// Sends the view right behind an assignment that has to wait for a handshake. That saves a traveller two trips.
+    pub fn serve_unasked(&mut self, net: &mut Net, cell: CellId, traveller: Contact) {
+        if let Some(feed) = self.feeds.get_mut(&cell).filter(|_| !net.is_backed_up()) {
+            feed.serve_unasked(net, traveller);
+            self.pass_on_attachment(net, cell);
+        }
+    }
+
     fn kept_attachment(&self, cell: CellId) -> Option<Hash> {
         self.attachments.iter().find(|(of, ..)| *of == cell).map(|&(_, hash, _)| hash)
     }

@@ -121,6 +121,11 @@ impl Host {
         {
             return env.net.answer(&from, cell, Answer::Overloaded(key));
         }
+        if let CellRequest::FromCell { body: CellMessage::Hello | CellMessage::Offer { .. } | CellMessage::Reserved { .. }, .. } = request
+            && let Some(replica) = self.replicas.get_mut(&cell)
+        {
+            replica.note_caller(env.net.now, from);
+        }
         // It is no reason to wake the cell.
         if let CellRequest::FromCell { from: neighbour, hint, body: CellMessage::Hello } = request {
             return env.routes.learn(&mut env.net, neighbour, from, hint);
@@ -178,6 +183,8 @@ impl Host {
         env.net.send(&from, Message::Route(cell, hint.map_or(RouteTalk::NotHere, RouteTalk::Here)));
         if doubt {
             self.explain_stall(&mut env.net, from, cell);
+        } else if let Some(replica) = self.replicas.get_mut(&cell) {
+            replica.note_caller(env.net.now, from);
         }
     }
 

@@ -26,7 +26,10 @@ impl Surroundings {
     /// The action `id`, which leads from the one cell to the other, has just been sent.
     pub fn approach(&self, env: &mut Env, from: CellId, to: CellId, id: ActionId) {
         let told = self.0.iter().find(|(cell, _)| *cell == to).map(|&(_, coordinator)| coordinator);
-        let Some(coordinator) = told.or(env.routes.coordinator(to)) else { return };
+        let Some(coordinator) = told.or(env.routes.coordinator(to)) else {
+            // The search ends with a call to the coordinator, who would otherwise call only once it has the offer.
+            return env.routes.search(&mut env.net, to);
+        };
         let followers = followers_at_hand(env, to, coordinator.id);
         let tell = followers.as_ref().and(env.routes.coordinator(from)).map(|it| it.id);
         let approach = Message::Request(to, CellRequest::Approach { from, id, tell });

@@ -1,5 +1,6 @@
 //! One cell on one peer: its group, its state while it is awake, and, on the coordinator, those who tend it.
 
+mod callers;
 mod checkpoints;
 mod outputs;
 mod receipts;
@@ -68,6 +69,7 @@ pub(super) struct Replica {
     probe_at: Time,
     /// Who is to be sent a receipt for which entry.
     owed: Option<Box<receipts::Owed>>,
+    callers: Option<Box<callers::Callers>>,
     /// The last epoch in which the players were called ahead of an election.
     called_in: Epoch,
     ousting: Ousting,
@@ -127,6 +129,7 @@ impl Replica {
             probe_at: now + PROBE_EVERY + PROBE_EVERY * env.net.rng.u32(..100) / 100,
             called_in: Epoch(0),
             owed: None,
+            callers: None,
             wake: Time::NEVER,
             dirty: false,
         };
@@ -331,6 +334,7 @@ impl Replica {
             let silence = if self.is_awake() { mind_silence(&env.net, &mut self.group) } else { Time::NEVER };
             self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
             self.call_players_ahead(env);
+            self.redirect_callers(&mut env.net);
             self.held.release(&mut env.net, self.cell, &self.group);
             let wake = self.tend(env).min(self.group.next_wake()).min(vigil).min(ousting).min(silence);
             if !self.group.has_news() {

@@ -1,0 +1,43 @@
+//! Telling those who keep a route to this cell that its coordinator has changed.
+//!
+//! A neighbour checks its route only every few seconds. A crossing in between would go to the former coordinator first, and
+//! then wait for a handshake with the new one.
+
+use std::time::Duration;
+
+use group::Role;
+use wire::{Contact, Time};
+
+use super::Replica;
+use crate::message::{Message, RouteTalk};
+use crate::net::Net;
+
+/// A little longer than a neighbour takes to ask again.
+const REMEMBERED_FOR: Duration = Duration::from_secs(15);
+/// The coordinators of four neighbours, and as many others.
+const MAX_CALLERS: usize = 8;
+
+/// Who has lately been told that this member coordinates, and until when that is remembered.
+#[derive(Default)]
+pub(super) struct Callers(Vec<(Contact, Time)>);
+
+impl Replica {
+    pub fn note_caller(&mut self, now: Time, caller: Contact) {
+        if self.group.role() == Role::Coordinator {
+            let Callers(callers) = &mut **self.callers.get_or_insert_default();
+            callers.retain(|&(other, until)| other.id != caller.id && now < until);
+            callers.drain(..(callers.len() + 1).saturating_sub(MAX_CALLERS));
+            callers.push((caller, now + REMEMBERED_FOR));
+        }
+    }
+
+    pub(super) fn redirect_callers(&mut self, net: &mut Net) {
+        self.callers.take_if(|callers| callers.0.last().is_none_or(|&(_, until)| net.now >= until));
+        let has_successor = |_: &mut _| self.group.coordinator().is_some_and(|it| it.id != net.me.id);
+        for (caller, until) in self.callers.take_if(has_successor).into_iter().flat_map(|it| it.0) {
+            if net.now < until && !net.is_backed_up() {
+                net.send(&caller, Message::Route(self.cell, RouteTalk::Here(net.hint_of(&self.group))));
+            }
+        }
+    }
+}
