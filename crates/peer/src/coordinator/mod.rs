@@ -265,6 +265,9 @@ impl Coordinator {
             CellRequest::Approach { from: source, id, tell } => {
                 self.on_approach(desk, from, source, id, tell.is_some())
             }
+            CellRequest::Relayed { from: source, hint, player, id } => {
+                self.on_relayed(desk, from, (source, hint), player, id)
+            }
             CellRequest::IsBorn(child) => births::tell_if_born(desk, from, self.cell, child),
             CellRequest::CreateChild(child, leads) => self.on_create_child(desk, from, child, &leads),
             CellRequest::FromCell { from: cell, hint, body } if desk.env.net.world.contains(cell) => {

@@ -37,6 +37,26 @@ pub(crate) fn say_fit(
 }
 
 impl Coordinator {
+    /// The reservation and the call to the traveller then overlap the source's handshake.
+    pub(super) fn on_relayed(
+        &mut self,
+        desk: &mut Desk,
+        member: Contact,
+        (source, hint): (CellId, Hint),
+        player: Contact,
+        id: ActionId,
+    ) {
+        if desk.group.config().on_peer(member.id).is_some()
+            && desk.env.net.world.contains(source)
+            && !self.is_swamped(desk)
+            && desk.env.routes.tellers.may_add(&desk.env.net, member.id, [&player].into_iter())
+        {
+            desk.env.routes.learn(&mut desk.env.net, source, member, hint.into_hearsay());
+            desk.env.net.check(player);
+            self.reserve(desk, player, source, id, 0);
+        }
+    }
+
     /// The player's own word that it has asked `source` to let it cross.
     pub(super) fn on_approach(
         &mut self,

@@ -93,16 +93,24 @@ impl Coordinator {
 
     fn offer(&self, desk: &mut Desk, crossing: &Crossing) {
         let vitals = self.audience.vitals(crossing.player.id);
-        self.send_to_cell(
-            desk,
-            crossing.to,
-            CellMessage::Offer {
-                player: crossing.player,
-                id: crossing.key.id,
-                vitals,
-                rules: desk.state.ordered_rules(),
-            },
-        );
+        let offer = CellMessage::Offer {
+            player: crossing.player,
+            id: crossing.key.id,
+            vitals,
+            rules: desk.state.ordered_rules(),
+        };
+        // The voter who has answered our lookup can pass it on sooner than a handshake would end.
+        let net = &mut desk.env.net;
+        let is_at_hand = |it: &Contact| it.id == net.me.id || net.links.is_warm(net.now, it.id);
+        if let Some(hint) =
+            desk.env.routes.hint(crossing.to).filter(|_| crossing.unanswered == 1 && !net.is_backed_up())
+            && hint.coordinator.is_some_and(|it| !is_at_hand(&it))
+            && let Some(voter) = hint.voters.iter().copied().find(is_at_hand)
+        {
+            let request = CellRequest::FromCell { from: self.cell, hint: net.hint_of(desk.group), body: offer.clone() };
+            net.send(&voter, Message::Request(crossing.to, request));
+        }
+        self.send_to_cell(desk, crossing.to, offer);
         self.name_destination(desk, crossing);
     }
 

@@ -135,6 +135,13 @@ impl Host {
         {
             return replica.on_approach(env, from.id, (source, asker), id);
         }
+        if let CellRequest::FromCell { from: source, ref hint, body: CellMessage::Offer { player, id, .. } } = request
+            && let Some(coordinator) = self.replicas.get(&cell).and_then(|it| it.group.coordinator())
+            && coordinator.id != env.net.me.id
+        {
+            let relayed = CellRequest::Relayed { from: source, hint: hint.clone(), player, id };
+            env.net.send(&coordinator, Message::Request(cell, relayed));
+        }
         let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
         if replica
             .and_then(|replica| {

@@ -74,6 +74,13 @@ pub(crate) enum CellRequest {
     },
     /// From a player here: somebody whom I have invited is joining, and its avatar will come from that cell.
     Invited(CellId),
+    /// From a fellow member: that cell's coordinator has made me this offer, and may still be shaking hands with you.
+    Relayed {
+        from: CellId,
+        hint: Hint,
+        player: Contact,
+        id: ActionId,
+    },
 }
 
 impl CellRequest {
@@ -82,7 +89,7 @@ impl CellRequest {
         match self {
             Self::Apply(_) => Needs::Nothing,
             Self::FromCell { .. } => Needs::Seat,
-            Self::Approach { .. } => Needs::Admission,
+            Self::Approach { .. } | Self::Relayed { .. } => Needs::Admission,
             Self::Thaw(_, talk) => match talk {
                 ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,
                 ThawTalk::Cede(..) => Needs::Seat,

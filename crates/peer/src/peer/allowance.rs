@@ -124,6 +124,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Admission(AdmissionTalk::Who | AdmissionTalk::Lineage(..) | AdmissionTalk::Digest(_)) => 20,
         Message::Admission(_) | Message::Request(_, CellRequest::Invites(..)) => 100,
         Message::Request(_, CellRequest::Apply(_) | CellRequest::Approach { .. } | CellRequest::Expect { .. }) => 250,
+        Message::Request(_, CellRequest::Relayed { .. }) => 50,
         Message::Bans(BanTalk::Want { .. }) => 400,
         Message::Bans(_) => 100,
         // A whole view, or many events.

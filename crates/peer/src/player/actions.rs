@@ -386,7 +386,12 @@ impl Actions {
                     wake = wake.min(seek_until);
                     continue;
                 }
-                let way = far.and_then(|far| env.routes.hint(far)).cloned().map(Box::new);
+                // A coordinator who has only just taken over may not know the way yet.
+                let again = open
+                    .way
+                    .filter(|_| open.put_to[0] == Some(cell))
+                    .and_then(|it| it.end(Grid::of(&env.net.world), cell));
+                let way = far.or(again).and_then(|far| env.routes.hint(far)).cloned().map(Box::new);
                 let act = open.request(now, (cell, login), key, deadline, way);
                 let is_once = self.pace.is_heavy && !crossing && open.put_to[0].is_none();
                 let left =
