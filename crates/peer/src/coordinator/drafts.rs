@@ -25,7 +25,7 @@ const BURST: Duration = Duration::from_millis(500);
 const NAME_AGAIN: Duration = Duration::from_secs(4);
 const TIME_TO_DIAL: Duration = Duration::from_secs(1);
 /// In one entry. With the watchers, they must be no more than a voter takes.
-const MAX_STRANGERS: usize = 4;
+const MAX_STRANGERS: usize = 6;
 /// A cell with so many watchers has always just committed, and takes a traveller in without an entry that could introduce it.
 const BUSY: usize = 8;
 

@@ -262,9 +262,7 @@ impl Coordinator {
             CellRequest::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
             CellRequest::Apply(application) => self.on_application(desk, from, *application),
             CellRequest::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),
-            CellRequest::Approach { from: source, id, tell } => {
-                self.on_approach(desk, from, source, id, tell.is_some())
-            }
+            CellRequest::Approach { from: source, id, .. } => self.on_approach(desk, from, source, id),
             CellRequest::Relayed { from: source, hint, player, id } => {
                 self.on_relayed(desk, from, (source, hint), player, id)
             }

@@ -4,6 +4,7 @@
 //! rests on the answer. It only keeps a player from departing for a cell that is frozen or full.
 //!
 //! Where sessions are open, the player asks the followers as well, and each tells the source that it is fit. That takes two trips for four.
+//! Otherwise they send the source their receipts for the reservation, which takes three.
 
 use std::time::Duration;
 
@@ -58,19 +59,12 @@ impl Coordinator {
     }
 
     /// The player's own word that it has asked `source` to let it cross.
-    pub(super) fn on_approach(
-        &mut self,
-        desk: &mut Desk,
-        player: Contact,
-        source: CellId,
-        id: ActionId,
-        asks_all: bool,
-    ) {
+    pub(super) fn on_approach(&mut self, desk: &mut Desk, player: Contact, source: CellId, id: ActionId) {
         if let Some(asker) = desk.env.routes.coordinator(source)
             && !self.is_swamped(desk)
         {
             // The reservation follows all the same, since too few of the others may be able to tell the source.
-            if asks_all && self.seems_fit(desk) {
+            if self.seems_fit(desk) {
                 let rules = Some(desk.state.ordered_rules());
                 say_fit(desk.env, desk.group, self.cell, (source, asker), (player.id, id), rules);
             }
@@ -84,6 +78,10 @@ impl Coordinator {
             self.answer_crossing(desk, player, from, id, true);
         } else if self.under_way.insert(Repeatable::Reservation(player)) {
             self.introduce(desk, traveller);
+            // Most soon go back, and that coordinator then needs our voters' signatures.
+            if let Some(there) = desk.env.routes.vouched(desk.env.net.now, from).and_then(|it| it.coordinator) {
+                self.introduce(desk, there);
+            }
             self.submit(desk.env.net.now, Command::Reserve { player, from, id });
         }
     }

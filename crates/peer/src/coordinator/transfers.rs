@@ -88,6 +88,10 @@ impl Coordinator {
             desk.env.routes.seek_destination(&mut desk.env.net, to);
             self.offer(desk, &crossing);
             self.crossings.insert(player.id, crossing);
+            // Who leaves a cell that is lived in often comes straight back, and that coordinator then needs our voters' word.
+            if let Some(there) = desk.env.routes.coordinator(to).filter(|_| self.neighbours.has_greeted(to)) {
+                self.introduce(desk, there);
+            }
         }
     }
 
@@ -201,12 +205,6 @@ impl Coordinator {
                     if crossing.was_unknown {
                         self.name_destination(desk, crossing);
                     }
-                    // Who leaves a cell that is lived in often comes straight back, and that coordinator then needs our voters' word.
-                    if let Some(there) =
-                        desk.env.routes.coordinator(from).filter(|_| room && self.neighbours.has_greeted(from))
-                    {
-                        self.introduce(desk, there);
-                    }
                     self.conclude(now, player, (!room).then_some(Refusal::DestinationFull));
                 }
             }
@@ -253,6 +251,24 @@ impl Coordinator {
                     self.submit_casually(now, Command::Untrail(player, crossings));
                 }
             }
+        }
+    }
+
+    pub fn is_offering_to(&self, cell: CellId) -> bool {
+        self.crossings.values().any(|crossing| crossing.to == cell)
+    }
+
+    /// A follower that has just written an entry is fit. Only its coordinator can say that there is room.
+    pub fn on_destinations_receipt(&mut self, desk: &mut Desk, cell: CellId, voter: PeerId, receipt: group::Receipt) {
+        let now = desk.env.net.now;
+        let is_of_a_follower =
+            |it: &&Hint| it.config == receipt.config && it.coordinator.is_some_and(|it| it.id != voter);
+        let Some(hint) = desk.env.routes.vouched(now, cell).filter(is_of_a_follower) else { return };
+        let bound_there = self.crossings.values_mut().filter(|it| it.to == cell);
+        for player in Vec::from_iter(
+            bound_there.filter_map(|it| it.count_fit(hint, voter, receipt.epoch).then_some(it.player.id)),
+        ) {
+            self.conclude(now, player, None);
         }
     }
 

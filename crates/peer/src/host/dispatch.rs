@@ -109,6 +109,13 @@ impl Host {
         }
     }
 
+    pub fn on_receipt(&mut self, env: &mut Env, from: PeerId, cell: CellId, receipt: group::Receipt) {
+        let is_waiting = |replica: &Replica| replica.coordinator().is_some_and(|it| it.is_offering_to(cell));
+        self.touch_where(is_waiting, |replica| {
+            replica.coordinate(env, |coordinator, desk| coordinator.on_destinations_receipt(desk, cell, from, receipt));
+        });
+    }
+
     pub fn on_notify(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: FeedTalk) {
         if let Some(replica) = self.replicas.get_mut(&cell) {
             replica.on_notify(env, from, talk);

@@ -228,6 +228,7 @@ impl Peer {
                 env.on_receipt(from, cell, receipt, WithReceipt::Draft(draft))
             }
             Message::Feed(cell, FeedTalk::Receipt(receipt, shares)) => {
+                host.on_receipt(env, from.id, cell, receipt);
                 env.on_receipt(from, cell, receipt, WithReceipt::Shares(shares))
             }
             Message::Feed(cell, talk) => {

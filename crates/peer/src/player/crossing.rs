@@ -15,7 +15,7 @@ impl Surroundings {
     pub fn learn(&mut self, env: &mut Env, teller: PeerId, mut coordinators: Vec<(CellId, Contact)>) {
         coordinators.truncate(Direction::ALL.len());
         if env.routes.tellers.may_add(&env.net, teller, coordinators.iter().map(|(_, it)| it)) {
-            for (_, coordinator) in &coordinators {
+            for (_, coordinator) in coordinators.iter().filter(|(_, it)| it.id != teller) {
                 env.net.show_lineage(link::Class::Lookup, coordinator);
                 env.net.check(*coordinator);
             }

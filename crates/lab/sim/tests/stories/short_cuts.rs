@@ -93,6 +93,17 @@ fn the_voters_of_a_cell_that_is_lived_in_call_the_coordinator_that_a_player_leav
 }
 
 #[test]
+fn a_traveller_who_has_never_been_there_departs_on_the_receipts_of_a_cell_that_is_lived_in() {
+    let (mut sim, Journey { traveller, to, crossing, .. }) = first_journey();
+    let resident = sim.all_but(&[traveller])[0];
+    (sim.cell_of(resident) != Some(to)).then(|| sim.travel(resident, to));
+    sim.run_for(secs(60));
+    lose(&mut sim, "CellMessage Reserved", traveller);
+    sim.send(traveller, crossing);
+    assert!(sim.run_until(AT_ONCE, |sim| sim.cell_of(traveller) == Some(to)));
+}
+
+#[test]
 fn a_newcomers_first_cell_finds_its_home_before_it_is_admitted() {
     let (mut sim, Journey { traveller: inviter, from, .. }) = first_journey();
     let (coordinator, asked) = (sim.coordinator(from).unwrap(), Arc::new(Mutex::new(Vec::new())));
