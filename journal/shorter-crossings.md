@@ -44,6 +44,33 @@ Three fresh seeds, run alternately with and without, for 60 s with 200 KB cells.
 **Built and left out:** the destination takes the avatar on the receipts of the source's voters, which would save one more trip. An outsider's count would then move an avatar, and such a count had [just been wrong](bug-295-short-list-of-voters.md).
 It has no model and was not measured. It belongs with certified deliveries.
 
+### The slowest tenth
+
+We read the messages of the slowest crossings in both scenarios. None of those waited for a batched follower, as far as we could tell, and one seemed to have lost a packet. They waited for:
+
+| cause | what it cost in `evening` | mend |
+| --- | --- | --- |
+| The destination had handed over within the last 12 s | A redirect, and handshakes with the source and the player: 130 to 240 ms | The former coordinator tells those who keep a route to it. They greet the new one and tell their players at once. |
+| The source handed over during the crossing | Its successor looked the destination up: 110 to 160 ms | An action that is sent again brings the way. |
+| A sail to a far cell | A lookup of 80 to 210 ms, and a handshake of 90 to 130 | The voter who answered the lookup passes the offer on. The player looks too, and a stranger is sent the view unasked. |
+| At the median, the reservation | Four trips, since the destination's voters had no session with the source | A lived-in cell's voters keep those open, and the source counts their receipts. |
+
+`cross_ms` p50 / p99. One seed, 400 peers, 60 KB cells and some 700 crossings a run, so a p99 rests on seven.
+
+| each on top of the last | `evening` | packets a second | `worldwide` | packets a second |
+| --- | --- | --- | --- | --- |
+| Before | 228 / 432 | 72 | 383 / 1,052 | 94 |
+| Handovers are told, the player looks, the view goes unasked | 223 / 412 | 75 | 380 / 852 | 94 |
+| Certified deliveries, which are a change of their own | 214 / 417 | 78 | 367 / 854 | 99 |
+| Offers are passed on, sessions are kept open, receipts count | 206 / 414 | 81 | 338 / 766 | 100 |
+
+The parts of a row were not measured apart, but for passing offers on. In a world of 200 with sessions of four minutes, that took the median of some 38 sails from 353 to 330 ms.
+
+**`evening`'s p99 is its sails.** They are one crossing in a hundred, and took 408 to 534 ms in the last row. Of the 715 others, four took over 400. So the p99 falls on either side of 400 by how many newcomers a run has.
+The lookup is what is left, and nothing can begin it sooner, since a client names the far cell only as it sails.
+
+**A wrong guess:** that voters could dial the destination once the crossing had begun. Behind routers the handshake mostly ends too late.
+
 ### What could still be done, none of it built
 
 - *The source freezes the avatar while it asks,* and delivers as soon as the answer comes: two trips less, with a fresh answer. A later coordinator must then deliver, and only the first may abort.
