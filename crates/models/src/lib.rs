@@ -1,6 +1,7 @@
 //! Small, exhaustive models of the protocols whose mistakes could not be undone.
 //!
 //! - [`transfer`]: an avatar crosses between cells, and is in exactly one of them at every moment.
+//! - [`exports`]: its destination takes it on the signatures of the source's voters, before any of them knows of the commit.
 //! - [`switch`]: it does so while the cells take up later rules.
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
 //! - [`restart::lost`]: it has no disk at all, or another member has an old one too.
@@ -15,6 +16,7 @@
 //! code. `journal/model-checking.md` tells the counterexamples and what is left out.
 
 pub mod certificates;
+pub mod exports;
 pub mod restart;
 pub mod ring;
 pub mod switch;
@@ -32,6 +34,7 @@ pub trait Checkable:
 }
 
 impl Checkable for certificates::Certificates {}
+impl Checkable for exports::Exports {}
 impl Checkable for restart::Restarts {}
 impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::marked::CatchingUp {}
