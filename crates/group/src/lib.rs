@@ -53,7 +53,7 @@ mod standby;
 mod succession;
 mod thrift;
 
-pub use certificate::{Proof, Signer, Standpoint, Verdict};
+pub use certificate::{Attestation, ExportCertificate, Proof, Signer, Standpoint, Subject, Verdict};
 pub use checkpoint::{Checkpoint, ChunkList};
 pub use configuration::{Change, Configuration, Member};
 pub use era::Era;

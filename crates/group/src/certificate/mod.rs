@@ -10,11 +10,14 @@
 //! Each replica keeps the latest links in its [`CertificateLog`], and a [`Proof`] is a part of that. [`screening`] has the rules for messages.
 //! They only ever make a member ignore one, as if it were lost, so Raft's own safety does not rest on them.
 //!
+//! A third kind is for other cells, who must not learn the seats: see [`exports`].
+//!
 //! Left out: ordinary entries and votes are not signed, so a member that lies can still take the lead and add or drop entries.
 
 mod chain;
 mod checkpoints;
 mod evidence;
+mod exports;
 mod own_signatures;
 mod proof;
 mod screening;
@@ -28,6 +31,7 @@ pub(crate) use self::chain::CertificateLog;
 pub use self::checkpoints::Verdict;
 pub(crate) use self::checkpoints::{CheckpointCertificate, Round};
 pub(crate) use self::evidence::{Evidence, Exchange};
+pub use self::exports::{Attestation, ExportCertificate, Subject};
 pub(crate) use self::proof::Link;
 pub use self::proof::{Proof, Standpoint};
 use crate::Configuration;

@@ -29,7 +29,9 @@ impl State {
         self.play(setting, None, |game, effects| game.advance(tick, effects));
         self.border.expire_reservations(self.game.tick());
         for command in commands {
-            self.obey(setting, command);
+            if !command.is_hearsay() || self.game.awaits_upgrade() {
+                self.obey(setting, command);
+            }
         }
         self.proposals = self.proposals.wrapping_add(1);
         Ok(())
@@ -83,8 +85,9 @@ impl State {
                     self.border.past.merge(from, departure, past);
                     self.make_room(setting);
                 }
-                setting.out.facts.push(Fact::Delivered { from, departure, receipt });
+                setting.out.facts.push(Fact::Delivered { from, departure, player, receipt });
             }
+            Command::Import(import) => self.import(setting, *import),
             Command::Forget(number) => {
                 if let Some((to, traveller)) = self.border.outbound.remove(&number)
                     && setting.planted.has(Bug::AbortAfterDeparture)

@@ -12,7 +12,7 @@
 //!     [Forget]
 //! ```
 //!
-//! Brackets are log entries. Before `Depart` the source has committed nothing, so a crossing that is cut short there
+//! `Deliver` and `Delivered` each carry a certificate: see `export`. Brackets are log entries. Before `Depart` the source has committed nothing, so a crossing that is cut short there
 //! needs no cleaning up: the reservation lapses by itself.
 //!
 //! A source that has gone back in time gives out numbers again. If its owner accepted that loss it is in another [`Era`],
@@ -36,6 +36,7 @@ pub(crate) struct TransferNumber(u64);
 
 impl TransferNumber {
     pub const FIRST: Self = Self(1);
+    pub const LAST: Self = Self(u64::MAX);
 
     pub(super) fn is_multiple_of(self, n: u64) -> bool {
         self.0.is_multiple_of(n)
@@ -144,12 +145,16 @@ impl Border {
     }
 
     pub fn receipt(&self, from: CellId, number: TransferNumber, traveller: &Traveller) -> Receipt {
-        let Some(taken) = self.taken.get(&(from, Era::of(traveller.epoch))) else { return Receipt::New };
+        self.receipt_of(from, Departure { number, epoch: traveller.epoch }, traveller.player)
+    }
+
+    pub fn receipt_of(&self, from: CellId, Departure { number, epoch }: Departure, player: PlayerId) -> Receipt {
+        let Some(taken) = self.taken.get(&(from, Era::of(epoch))) else { return Receipt::New };
         match taken.above.get(&number) {
-            Some(&first) if first == (traveller.epoch, traveller.player) => Receipt::Repeated,
+            Some(&first) if first == (epoch, player) => Receipt::Repeated,
             Some(_) => Receipt::Forked,
             None if number >= taken.floor => Receipt::New,
-            None if traveller.epoch > taken.last.epoch => Receipt::Forked,
+            None if epoch > taken.last.epoch => Receipt::Forked,
             None => Receipt::Finished,
         }
     }

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, ChunkRef, Contact, Malformed, MemberId, PlayerId, Signature, Tick, decode};
 
 use super::{
-    Delivery, Departure, FencingToken, Finding, InviteChange, Login, Mail, Post, Receipt, RequestKey, ThawCommand,
-    TransferNumber, Whereabouts,
+    Delivery, Departure, FencingToken, Finding, Import, InviteChange, Login, Mail, Post, Receipt, RequestKey,
+    ThawCommand, TransferNumber, Whereabouts,
 };
 
 /// One entry of a cell's log.
@@ -72,6 +72,7 @@ pub(crate) enum Command {
         key: RequestKey,
         why: Refusal,
     },
+    /// This and the next three are what an `Import` comes to. By themselves they count only in logs from before certificates.
     Arrive(CellId, Box<Delivery>),
     Forget(TransferNumber),
     /// At an avatar's home.
@@ -108,6 +109,8 @@ pub(crate) enum Command {
     Invites(InviteChange),
     /// The cell goes on under this order, if that is genuine and outranks its last.
     Switch(Box<wire::Order>),
+    /// Another cell's word. It counts if its certificate is sound.
+    Import(Box<Import>),
 }
 
 /// How a new avatar begins.
@@ -147,11 +150,12 @@ pub(crate) enum Fact {
         number: TransferNumber,
     },
     Arrived(PlayerId),
-    /// Its home has yet to hear of that.
-    Dated(PlayerId),
+    /// Its home has yet to hear where it is.
+    NewsForHome(PlayerId),
     Delivered {
         from: CellId,
         departure: Departure,
+        player: PlayerId,
         receipt: Receipt,
     },
     /// The game cannot read the avatar. The transfer stays open, so nothing is lost.

@@ -43,7 +43,7 @@ impl State {
         self.sessions.entry(player).and_modify(|(_, session)| session.crossings = here.crossings);
         if !self.note_at_home(player, here) {
             self.border.trails.insert(player, here);
-            setting.out.facts.push(Fact::Dated(player));
+            setting.out.facts.push(Fact::NewsForHome(player));
         }
     }
 }

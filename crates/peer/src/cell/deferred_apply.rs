@@ -8,7 +8,7 @@
 use game::{Game, Intent};
 use wire::{Malformed, Tick};
 
-use super::{Command, Proposal, State};
+use super::{Command, Export, Proposal, State};
 
 pub(crate) struct DeferredApply {
     pub tick: Tick,
@@ -29,6 +29,7 @@ impl DeferredApply {
         for command in commands {
             match command {
                 Command::Login { .. } | Command::Register { .. } | Command::Arrive(..) => self.crowd += 1,
+                Command::Import(import) if matches!(import.export, Export::Delivery(_)) => self.crowd += 1,
                 Command::Act { action, .. } => {
                     let Intent { bulk, stores, .. } = rules.inspect(&action).unwrap_or_default();
                     self.room = self.room.and_then(|room| room.checked_sub(bulk)).filter(|_| stores.is_none());

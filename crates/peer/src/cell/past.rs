@@ -49,6 +49,14 @@ impl Default for Past {
 }
 
 impl Past {
+    /// Whether a cell with this past may once have had the `earlier` one.
+    pub fn includes(&self, earlier: &Self) -> bool {
+        let has_all = |ours: &BTreeMap<_, _>| {
+            earlier.departures.as_ref().is_some_and(|it| it.iter().all(|(cell, then)| ours.get(cell) >= Some(then)))
+        };
+        earlier.clock <= self.clock && self.departures.as_ref().is_none_or(has_all)
+    }
+
     /// Takes in an arrival, and the past of the cell that it came from.
     pub fn merge(&mut self, from: CellId, departure: Departure, theirs: Self) {
         self.clock = self.clock.max(theirs.clock);

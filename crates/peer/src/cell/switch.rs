@@ -128,6 +128,7 @@ impl From<StoredLanding> for Landing {
 
 #[cfg(test)]
 mod tests {
+    use crate::cell::{Export, Import};
     use game::Game;
     use wire::{Admission, CellId, Contact, Epoch, Identity, OrderTerms, Planted};
 
@@ -210,7 +211,9 @@ mod tests {
         let request = RequestKey::new(wire::ActionId(1), None, &action);
         apply(&mut source, Command::Depart { token, key: request, action }).unwrap();
 
-        let arrival = Command::Arrive(home, Box::new(source.border.delivery(TransferNumber::FIRST).unwrap().1));
+        let export = Export::Delivery(Box::new(source.border.delivery(TransferNumber::FIRST).unwrap().1));
+        let arrival =
+            Command::Import(Box::new(Import::on_the_word_of(&key(1), &world(), (home, destination.id()), export)));
         for (command, has_landed) in [(arrival.clone(), false), (switch_by(&key(1)), false), (arrival, true)] {
             apply(&mut destination, command).unwrap();
             assert_eq!(destination.session(player.id).is_some(), has_landed);

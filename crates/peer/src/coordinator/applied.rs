@@ -7,10 +7,10 @@ use super::outbox::OutboxItem;
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::Rare;
 use crate::backup::Snapshot;
-use crate::cell::{Applied, Fact};
+use crate::cell::{Applied, Export, Fact, TransferNotice};
 use crate::env::Env;
 use crate::feed::EventBatch;
-use crate::message::{Answer, CellMessage};
+use crate::message::Answer;
 
 impl Coordinator {
     /// Passes on what has just been applied. The cell's version was `before` until then.
@@ -94,15 +94,15 @@ impl Coordinator {
                 self.under_way.remove(&Repeatable::Reservation(player));
                 self.answer_crossing(desk, player, from, id, room);
             }
-            Fact::Dated(player) => self.outbox.add(now, OutboxItem::TellHome(player)),
+            Fact::NewsForHome(player) => self.outbox.add(now, OutboxItem::TellHome(player)),
             Fact::Aborted => desk.env.net.rare(self.cell, Rare::TransferAborted),
             Fact::Departed { player, number } => {
                 self.audience.release(player);
                 self.outbox.add(now, OutboxItem::Deliver(number));
             }
-            Fact::Delivered { from, departure, receipt } => {
+            Fact::Delivered { from, departure, player, receipt } => {
                 self.under_way.remove(&Repeatable::Arrival(from, departure.number));
-                self.answer_delivery(desk, from, departure, receipt);
+                self.answer_delivery(desk, from, (departure, player), receipt);
             }
             Fact::Undeliverable { from, number } => {
                 self.under_way.remove(&Repeatable::Arrival(from, number));
@@ -113,7 +113,7 @@ impl Coordinator {
                 );
             }
             Fact::Noted { player, crossings, teller } => {
-                self.send_to_cell(desk, teller, CellMessage::Noted(player, crossings));
+                self.export(desk, teller, Export::Notice(TransferNotice::Noted(player, crossings)));
             }
             Fact::ChildCreated(child) => self.on_child_created(desk, child),
             Fact::Thaw(ward) => self.custodian.on_applied(desk, ward),

@@ -13,6 +13,8 @@ mod budget;
 mod capacity;
 mod cascade;
 mod drafts;
+mod exports;
+mod imports;
 mod invites;
 mod neighbours;
 mod outbox;
@@ -40,6 +42,8 @@ use self::budget::Budget;
 use self::capacity::Capacity;
 use self::cascade::Cascade;
 use self::drafts::Drafts;
+use self::exports::Exports;
+use self::imports::Imports;
 use self::neighbours::Neighbours;
 use self::outbox::CellOutbox;
 use self::queue::Queue;
@@ -112,6 +116,8 @@ pub(crate) struct Coordinator {
     undecided: Map<FencingToken, Vec<RequestKey>>,
     crossings: Map<PlayerId, Crossing>,
     outbox: CellOutbox,
+    exports: Exports,
+    imports: Imports,
     births: Map<CellId, Birth>,
     pub custodian: Custodian,
     questions: Vec<(Contact, Question, Awaited)>,
@@ -143,6 +149,8 @@ impl Coordinator {
             undecided: Map::default(),
             crossings: Map::default(),
             outbox: CellOutbox::left_in(now, desk.state),
+            exports: Exports::default(),
+            imports: Imports::default(),
             births: Map::default(),
             custodian: Custodian::left_in(desk),
             questions: Vec::new(),
@@ -271,7 +279,7 @@ impl Coordinator {
             CellRequest::FromCell { from: cell, hint, body } if desk.env.net.world.contains(cell) => {
                 let epoch = hint.epoch;
                 desk.env.routes.learn(&mut desk.env.net, cell, from, hint);
-                self.on_cell_message(desk, cell, (from.id, epoch), body);
+                self.on_cell_message(desk, cell, (from, epoch), body);
             }
             CellRequest::FromCell { .. } => {}
         }
@@ -282,7 +290,7 @@ impl Coordinator {
         let hint = match &body {
             CellMessage::Offer { .. } | CellMessage::Moved(..) | CellMessage::Hello => net.hint_of(desk.group),
             // A new avatar comes without an offer.
-            CellMessage::Deliver(delivery) if delivery.traveller.session.crossings == 0 => net.hint_of(desk.group),
+            CellMessage::Deliver(delivery, _) if delivery.traveller.session.crossings == 0 => net.hint_of(desk.group),
             _ => Hint::of_coordinator(self.epoch, net.me),
         };
         desk.env.request(to, CellRequest::FromCell { from: self.cell, hint, body })
@@ -302,6 +310,7 @@ impl Coordinator {
         self.announce_standby(desk);
         let roll = self.audience.call_roll(&mut desk.env.net, &mut self.budget);
         let crossings = self.tend_crossings(desk);
+        self.tend_exports(desk);
         let outbox = self.send_outbox(desk);
         let births = self.tend_births(desk);
         let thaws = self.custodian.tend(desk);

@@ -6,8 +6,7 @@ use std::time::Duration;
 use wire::{CellId, Map, PlayerId, Time};
 
 use super::{Coordinator, Desk};
-use crate::cell::{State, TransferNumber, tree};
-use crate::message::CellMessage;
+use crate::cell::{Export, State, TransferNotice, TransferNumber, tree};
 
 /// Longer than a handshake and a commit take. It doubles, up to the limit.
 const RETRY: Duration = Duration::from_millis(600);
@@ -93,7 +92,7 @@ impl Coordinator {
         let border = &desk.state.border;
         let body = match item {
             OutboxItem::Deliver(number) => {
-                border.delivery(number).map(|(to, delivery)| (to, CellMessage::Deliver(Box::new(delivery))))
+                border.delivery(number).map(|(to, delivery)| (to, Export::Delivery(Box::new(delivery))))
             }
             // A home that searches for an avatar relies on it that the cell which it names has had it.
             OutboxItem::TellHome(player)
@@ -107,7 +106,7 @@ impl Coordinator {
                 if is_unknown && !self.outbox.may_look_up(desk.env.net.now) {
                     return;
                 }
-                trail.map(|&trail| (home, CellMessage::Moved(player, trail)))
+                trail.map(|&trail| (home, Export::Notice(TransferNotice::Moved(player, trail))))
             }
             OutboxItem::WakeFounders(child) => return self.wake_founders(desk, child, tries),
         };
@@ -115,7 +114,8 @@ impl Coordinator {
             self.outbox.finish(item);
             return;
         };
-        if self.send_to_cell(desk, to, body) && tries > 0 {
+        self.export(desk, to, body);
+        if tries > 0 {
             desk.env.doubt(to);
         }
     }

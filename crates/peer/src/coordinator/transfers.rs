@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
-use group::Era;
-use protocol::{Refusal, Trouble};
+use protocol::Refusal;
 use wire::{Bytes, CellId, Contact, Epoch, PeerId, PlayerId, Time};
 
-use super::outbox::OutboxItem;
-use super::{Coordinator, Desk, Repeatable};
-use crate::Rare;
-use crate::cell::{Command, Departure, FencingToken, Receipt, RequestKey};
+use super::{Coordinator, Desk};
+use crate::cell::{Command, Export, FencingToken, Import, RequestKey, TransferNotice};
 use crate::message::{Answer, CellMessage, CellRequest, Hint, Message};
 use crate::net::Net;
 
@@ -87,6 +84,7 @@ impl Coordinator {
             };
             desk.env.routes.seek_destination(&mut desk.env.net, to);
             self.offer(desk, &crossing);
+            self.prepare_signers(desk, to);
             self.crossings.insert(player.id, crossing);
             // Who leaves a cell that is lived in often comes straight back, and that coordinator then needs our voters' word.
             if let Some(there) = desk.env.routes.coordinator(to).filter(|_| self.neighbours.has_greeted(to)) {
@@ -174,10 +172,12 @@ impl Coordinator {
         &mut self,
         desk: &mut Desk,
         from: CellId,
-        (teller, epoch): (PeerId, Epoch),
+        (teller, epoch): (Contact, Epoch),
         body: CellMessage,
     ) {
         let now = desk.env.net.now;
+        let import = |export, certificate: Box<_>| Import { from, export, certificate: *certificate };
+        let notice = |notice, certificate| import(Export::Notice(notice), certificate);
         match body {
             CellMessage::Later { player, wait_ms } => {
                 if let Some(crossing) = self.crossings.get_mut(&player).filter(|it| it.to == from) {
@@ -192,11 +192,13 @@ impl Coordinator {
                 if !self.audience.is_enrolled(player.id) {
                     let is_stranger = !desk.env.net.links.is_warm(now, player.id) && player.id != desk.env.net.me.id;
                     self.enrol(desk, player, vitals, None);
-                    if is_stranger && self.audience.len() <= ALWAYS_ROOM && self.feeds_directly(player.id) == Some(true) {
+                    if is_stranger && self.audience.len() <= ALWAYS_ROOM && self.feeds_directly(player.id) == Some(true)
+                    {
                         desk.env.feeds.serve_unasked(&mut desk.env.net, self.cell, player);
                     }
                 }
                 self.reserve(desk, player, from, id, rules);
+                desk.env.routes.expect_certificate(&mut desk.env.net, from);
             }
             CellMessage::Hello => {}
             CellMessage::Reserved { rules, .. } if rules < desk.state.ordered_rules() => {}
@@ -211,46 +213,24 @@ impl Coordinator {
             CellMessage::Fit { player, id, config, rules } => {
                 if let Some(crossing) = self.crossings.get_mut(&player).filter(|it| it.key.id == id && it.to == from)
                     && let Some(hint) = desk.env.routes.vouched(now, from).filter(|it| it.config == config)
-                    && (hint.coordinator.is_some_and(|it| it.id != teller) || rules >= Some(desk.state.ordered_rules()))
-                    && crossing.count_fit(hint, teller, epoch)
+                    && (hint.coordinator.is_some_and(|it| it.id != teller.id)
+                        || rules >= Some(desk.state.ordered_rules()))
+                    && crossing.count_fit(hint, teller.id, epoch)
                 {
                     self.conclude(now, player, None);
                 }
             }
-            CellMessage::Deliver(delivery) => {
-                let (number, epoch) = (delivery.number, delivery.traveller.epoch);
-                match desk.state.border.receipt(from, number, &delivery.traveller) {
-                    Receipt::New => {
-                        self.submit_once(now, Repeatable::Arrival(from, number), Command::Arrive(from, delivery))
-                    }
-                    receipt => self.answer_delivery(desk, from, Departure { number, epoch }, receipt),
-                }
+            CellMessage::Deliver(delivery, it) => self.on_import(desk, teller, import(Export::Delivery(delivery), it)),
+            CellMessage::Delivered(departure, player, it) => {
+                self.on_import(desk, teller, notice(TransferNotice::Delivered(departure, player), it))
             }
-            CellMessage::Delivered(number) => {
-                if let Some((_, traveller)) = desk.state.border.outbound.get(&number).filter(|(to, _)| *to == from)
-                    && self.outbox.finish(OutboxItem::Deliver(number))
-                {
-                    self.outbox.add(now, OutboxItem::TellHome(traveller.player));
-                    self.submit_casually(now, Command::Forget(number));
-                }
+            CellMessage::Moved(player, to, it) => {
+                self.on_import(desk, teller, notice(TransferNotice::Moved(player, to), it))
             }
-            CellMessage::Moved(player, to)
-                if desk.state.homed.get(&player).is_some_and(|known| known.crossings >= to.crossings) =>
-            {
-                self.send_to_cell(desk, from, CellMessage::Noted(player, to.crossings));
+            CellMessage::Noted(player, crossings, it) => {
+                self.on_import(desk, teller, notice(TransferNotice::Noted(player, crossings), it))
             }
-            CellMessage::Moved(player, to)
-                if desk.state.homed.contains_key(&player) && desk.env.net.world.contains(to.cell) =>
-            {
-                self.submit(now, Command::Moved { player, to, teller: from });
-            }
-            CellMessage::Moved(..) => {}
-            CellMessage::Noted(player, crossings) => {
-                let covered = desk.state.border.trails.get(&player).is_some_and(|trail| trail.crossings <= crossings);
-                if covered && self.outbox.finish(OutboxItem::TellHome(player)) {
-                    self.submit_casually(now, Command::Untrail(player, crossings));
-                }
-            }
+            CellMessage::Attested(subject, attestation) => self.on_attested(desk, teller.id, subject, *attestation),
         }
     }
 
@@ -292,18 +272,5 @@ impl Coordinator {
         let holds_out = self.awaits_relief && self.audience.len() >= bearable;
         self.audience.len() >= ALWAYS_ROOM
             && (holds_out || self.audience.is_swamped(net) || self.budget.is_swamped(net))
-    }
-
-    /// The source gives up its copy of the avatar on this answer, so it gets none on a guess.
-    pub(super) fn answer_delivery(&mut self, desk: &mut Desk, source: CellId, departure: Departure, receipt: Receipt) {
-        if receipt != Receipt::New {
-            desk.env.net.rare(self.cell, Rare::DeliveryRepeated);
-        }
-        let has_accepted_a_loss = |hint: &Hint| Era::of(hint.epoch) > Era::of(departure.epoch);
-        match receipt {
-            Receipt::Forked => desk.env.raise(source, Trouble::Forked, None),
-            Receipt::Finished if !desk.env.routes.hint(source).is_some_and(has_accepted_a_loss) => {}
-            _ => _ = self.send_to_cell(desk, source, CellMessage::Delivered(departure.number)),
-        }
     }
 }

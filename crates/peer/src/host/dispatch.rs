@@ -10,7 +10,7 @@ use super::recovery::sleeping::Objection;
 use super::replica::Replica;
 use crate::cell::Clock;
 use crate::env::Env;
-use crate::message::{Answer, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, ThawTalk};
+use crate::message::{Answer, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk};
 use crate::net::Net;
 
 impl Host {
@@ -122,20 +122,35 @@ impl Host {
         }
     }
 
+    pub fn on_signing(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: SigningTalk) {
+        if let Some(replica) = self.touch(cell) {
+            replica.on_signing(env, from, talk);
+        }
+    }
+
     pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, request: CellRequest) {
         if let CellRequest::Act { key, .. } = request
             && self.has_no_room_for_request(env, cell, &request)
         {
             return env.net.answer(&from, cell, Answer::Overloaded(key));
         }
-        if let CellRequest::FromCell { body: CellMessage::Hello | CellMessage::Offer { .. } | CellMessage::Reserved { .. }, .. } = request
+        if let CellRequest::FromCell {
+            body: CellMessage::Hello | CellMessage::Offer { .. } | CellMessage::Reserved { .. },
+            ..
+        } = request
             && let Some(replica) = self.replicas.get_mut(&cell)
         {
             replica.note_caller(env.net.now, from);
         }
+        if let CellRequest::FromCell { from: teller, .. } = request
+            && let Some(own) = self.hint(&env.net, teller).filter(|_| env.net.is_tiny_world())
+        {
+            env.routes.prefer_own_signers(&env.net, teller, &own);
+        }
         // It is no reason to wake the cell.
         if let CellRequest::FromCell { from: neighbour, hint, body: CellMessage::Hello } = request {
-            return env.routes.learn(&mut env.net, neighbour, from, hint);
+            env.routes.learn(&mut env.net, neighbour, from, hint);
+            return env.routes.expect_certificate(&mut env.net, neighbour);
         }
         if let CellRequest::Approach { from: source, id, tell: Some(asker) } = request
             && let Some(replica) = self.replicas.get(&cell).filter(|it| it.group.role() != Role::Coordinator)

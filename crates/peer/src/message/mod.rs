@@ -16,6 +16,7 @@ mod poll;
 mod request;
 mod route;
 mod seat;
+mod signing;
 mod successor;
 mod thaw;
 
@@ -39,6 +40,7 @@ pub(crate) use self::poll::{Known, PollTalk};
 pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
 pub(crate) use self::route::{Footing, Hint, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
+pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 
@@ -77,6 +79,7 @@ pub(crate) enum Message {
     Successor(SuccessorTalk),
     Order(OrderTalk),
     Append(CellId, AppendTalk),
+    Signing(CellId, SigningTalk),
 }
 
 /// What a sender must have shown for its message to count.
@@ -110,6 +113,7 @@ impl Message {
             Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
             Self::Group(..) | Self::Append(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
+            Self::Signing(..) => Needs::Seat,
             Self::Request(_, request) => request.needs(),
             Self::Route(_, talk) => match talk {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou { .. } => {
@@ -178,7 +182,7 @@ impl Message {
     pub fn is_step_of_a_crossing(&self) -> bool {
         match self {
             Self::Request(_, CellRequest::FromCell { body, .. }) => {
-                matches!(body, CellMessage::Offer { .. } | CellMessage::Reserved { .. } | CellMessage::Deliver(_))
+                matches!(body, CellMessage::Offer { .. } | CellMessage::Reserved { .. } | CellMessage::Deliver(..))
             }
             Self::Answer(_, Answer::SessionReply(reply)) => reply.asked == 0,
             _ => false,
@@ -209,7 +213,7 @@ impl Message {
             | Self::Providers(_)
             | Self::Admission(_)
             | Self::Bans(_) => None,
-            Self::Copies(_) | Self::Successor(_) | Self::Order(_) | Self::Append(..) => None,
+            Self::Copies(_) | Self::Successor(_) | Self::Order(_) | Self::Append(..) | Self::Signing(..) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }

@@ -27,6 +27,7 @@ pub(crate) fn kinds(message: &Message) -> Vec<String> {
         Message::Deposit { talk, .. } => vec![of(&**talk)],
         Message::Admission(it) => vec![of(it)],
         Message::Append(_, it) => vec![of(it)],
+        Message::Signing(_, it) => vec![of(it)],
         Message::Order(it) => vec![of(it)],
         Message::Bans(it) => vec![of(it)],
         Message::Copies(it) => vec![of(it)],

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use group::Position;
+use group::{Attestation, ExportCertificate, Position, Subject};
 use link::Vitals;
 use protocol::Tag;
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature};
 
 use super::{Application, Hint, InviteRequest, Needs, ThawTalk};
-use crate::cell::{Delivery, Login, RequestKey, Start, TransferNumber, Whereabouts};
+use crate::cell::{Delivery, Departure, Export, Login, RequestKey, Start, TransferNotice, Whereabouts};
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
 pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
@@ -141,12 +141,13 @@ pub(crate) enum CellMessage {
         player: PlayerId,
         wait_ms: u16,
     },
-    Deliver(Box<Delivery>),
-    Delivered(TransferNumber),
+    /// With too few signatures, it is ahead of its commit, and the rest come as `Attested`.
+    Deliver(Box<Delivery>, Box<ExportCertificate>),
+    Delivered(Departure, PlayerId, Box<ExportCertificate>),
     /// To an avatar's home.
-    Moved(PlayerId, Whereabouts),
+    Moved(PlayerId, Whereabouts, Box<ExportCertificate>),
     /// From it: it knows of this many crossings.
-    Noted(PlayerId, u64),
+    Noted(PlayerId, u64, Box<ExportCertificate>),
     /// From a neighbour, only so that its sender is believed by the time that it has a traveller.
     Hello,
     /// From any voter that a traveller has approached: my disk works, and I follow this coordinator. A majority's stand for `Reserved`.
@@ -157,4 +158,20 @@ pub(crate) enum CellMessage {
         /// From the coordinator, which has room: the latest under which an avatar could land.
         rules: Option<u16>,
     },
+    /// From any voter: my signature of a delivery.
+    Attested(Subject, Box<Attestation>),
+}
+
+impl CellMessage {
+    pub fn of(export: Export, certificate: ExportCertificate) -> Self {
+        let certificate = Box::new(certificate);
+        match export {
+            Export::Delivery(delivery) => Self::Deliver(delivery, certificate),
+            Export::Notice(TransferNotice::Delivered(departure, player)) => {
+                Self::Delivered(departure, player, certificate)
+            }
+            Export::Notice(TransferNotice::Moved(player, to)) => Self::Moved(player, to, certificate),
+            Export::Notice(TransferNotice::Noted(player, crossings)) => Self::Noted(player, crossings, certificate),
+        }
+    }
 }

@@ -368,6 +368,7 @@ fn class_of(message: &Message) -> Class {
         // A peer that can bear nothing else can still play.
         Message::Request(_, CellRequest::Act { .. } | CellRequest::Enter(_) | CellRequest::Stay) => Class::Vote,
         Message::Group(..) | Message::Append(..) | Message::Request(_, CellRequest::FromCell { .. }) => Class::Commit,
+        Message::Signing(..) => Class::Commit,
         Message::Copies(_) | Message::Successor(_) | Message::Order(_) => Class::Lookup,
         Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,

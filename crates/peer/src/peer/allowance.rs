@@ -47,7 +47,7 @@ impl Allowances {
             Message::Request(_, CellRequest::Act { .. } | CellRequest::Mail(..)) => game::MAX_ACTION + MAX_WRAPPING,
             Message::Request(_, CellRequest::Thaw(_, ThawTalk::Promise(_) | ThawTalk::Cede(..))) => MAX_PROMISE,
             Message::Admission(AdmissionTalk::Have { .. }) => 2 * MAX_REQUEST,
-            Message::Request(..) | Message::Admission(_) => MAX_REQUEST,
+            Message::Request(..) | Message::Admission(_) | Message::Signing(..) => MAX_REQUEST,
             Message::Bans(_) => 2 * MAX_REQUEST,
             Message::Successor(_) => crate::message::Notice::MAX_LEN,
             _ => link::MAX_MESSAGE,

@@ -168,6 +168,7 @@ impl Peer {
                     self.dispatch(coordinator, Message::Group(cell, append), body);
                 }
             }
+            Message::Signing(cell, talk) => host.on_signing(env, from, cell, talk),
             Message::Compare(cell, comparison) => host.on_comparison(env, from, cell, comparison),
             Message::Request(cell, request) => host.on_request(env, from, cell, request),
             Message::Seat(cell, talk) => host.on_seat(env, from, cell, talk),

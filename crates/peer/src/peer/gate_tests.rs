@@ -29,7 +29,8 @@ const OPEN: [(&str, &str); 6] = [
     ),
     (
         "only from a member of the configuration",
-        "Group, Append Share, Append Shared, Offer Retiring, Offer Room, Feed Watchers, Feed Notify, Feed Receipt",
+        "Group, Append Share, Append Shared, Offer Retiring, Offer Room, Feed Watchers, Feed Notify, Feed Receipt, \
+        Signing Sign, Signing Signed, Signing Dial",
     ),
     ("silence would mislead", "Poll Ask"),
     ("only from a founder", "Offer Woken"),

@@ -7,8 +7,8 @@ pub use link::is_ping;
 
 pub use crate::cell::RequestKey;
 use crate::cell::{
-    Contents, Delivery, Founding, Instance, Login, Report, SessionRecord, State, TransferNumber, Traveller,
-    Whereabouts, tree,
+    Contents, Delivery, Departure, Export, Founding, Import, Instance, Login, Report, SessionRecord, State,
+    TransferNotice, TransferNumber, Traveller, Whereabouts, tree,
 };
 use crate::feed::EventBatch;
 use crate::message::{
@@ -24,8 +24,10 @@ pub enum Lie {
     Coordinating { with: Vec<Contact> },
     /// Here is an avatar for you.
     Deliver { to: CellId, player: PlayerId },
-    /// I have the first avatar that ever left you.
-    Delivered { to: CellId },
+    /// The same, with the last number that there is, and all before it are finished.
+    DeliverLast { to: CellId, player: PlayerId },
+    /// I have the first avatar that ever left you, which is this player's and left in this epoch.
+    Delivered { to: CellId, player: PlayerId, epoch: Epoch },
     /// There is room for this player, who may depart.
     Reserved { to: CellId, player: PlayerId, id: ActionId },
     /// To a player's home: the avatar is here, after more crossings than it will ever make.
@@ -224,7 +226,11 @@ pub fn brings_an_snapshot(head: &[u8], of: CellId) -> bool {
 }
 
 pub fn delivers_an_avatar(head: &[u8]) -> bool {
-    matches!(message_in(head), Some(Message::Request(_, CellRequest::FromCell { body: CellMessage::Deliver(_), .. })))
+    matches!(message_in(head), Some(Message::Request(_, CellRequest::FromCell { body: CellMessage::Deliver(..), .. })))
+}
+
+pub fn has_a_whole_certificate(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Request(_, CellRequest::FromCell { body: CellMessage::Deliver(_, it), .. })) if it.names_a_majority())
 }
 
 pub fn tells_of_expulsions(head: &[u8]) -> bool {
@@ -252,7 +258,12 @@ impl Peer {
         let hint = |voters| Hint { epoch, coordinator: Some(me), config: Index(1 << 40), voters, ..Hint::default() };
         let from_cell =
             |to, body| Message::Request(to, CellRequest::FromCell { from: cell, hint: hint(vec![me]), body });
-        let (number, far) = (TransferNumber::FIRST, |cell| Whereabouts { cell, crossings: 1 << 40 });
+        let export = |to, export| {
+            let import = Import::on_the_word_of(&self.env.net.identity, &world, (cell, to), export);
+            from_cell(to, CellMessage::of(import.export, import.certificate))
+        };
+        let number = if matches!(lie, Lie::DeliverLast { .. }) { TransferNumber::LAST } else { TransferNumber::FIRST };
+        let far = |cell| Whereabouts { cell, crossings: 1 << 40 };
         let read = |shelf: &[(Key, Bytes)]| group::records::Stored::read(shelf.iter().map(|(key, it)| (key.slot, it)));
         let sequel = |mut snapshot: group::LogSnapshot, to| {
             snapshot.entries.push(group::Entry { epoch, payload: group::Payload::Data(Bytes::new()) });
@@ -270,25 +281,24 @@ impl Peer {
         };
         let message = match lie {
             Lie::Coordinating { with } => Message::Route(cell, RouteTalk::Here(hint([vec![me], with].concat()))),
-            Lie::Deliver { to, player } => {
+            Lie::Deliver { to, player } | Lie::DeliverLast { to, player } => {
                 let (avatar, session) =
                     (self.env.game.avatar(player, "Impostor"), SessionRecord::new(Login::default(), me.addr));
                 let traveller = Traveller { player, avatar, session, landing: Default::default(), epoch: Epoch(1) };
-                from_cell(
+                export(
                     to,
-                    CellMessage::Deliver(Box::new(Delivery {
-                        number,
-                        floor: number,
-                        traveller,
-                        past: Default::default(),
-                    })),
+                    Export::Delivery(Box::new(Delivery { number, floor: number, traveller, past: Default::default() })),
                 )
             }
-            Lie::Delivered { to } => from_cell(to, CellMessage::Delivered(number)),
+            Lie::Delivered { to, player, epoch } => {
+                export(to, Export::Notice(TransferNotice::Delivered(Departure { number, epoch }, player)))
+            }
             Lie::Reserved { to, player, id } => {
                 from_cell(to, CellMessage::Reserved { player, id, room: true, rules: u16::MAX })
             }
-            Lie::Moved(player) => from_cell(tree::home_of(&world, player), CellMessage::Moved(player, far(cell))),
+            Lie::Moved(player) => {
+                export(tree::home_of(&world, player), Export::Notice(TransferNotice::Moved(player, far(cell))))
+            }
             Lie::Saved(key) => {
                 Message::Answer(cell, Answer::Outcome(key, Outcome::Saved { cell, version: Version(1) }))
             }
@@ -488,8 +498,11 @@ impl Peer {
 }
 
 impl crate::net::Net {
-    /// Ahead of everything else, and unpaced.
+    /// Ahead of everything else, and unpaced. Only one who is alone lies to itself.
     fn shout(&mut self, to: &Contact, message: &Message) {
+        if to.id == self.me.id && self.overlay.is_empty() {
+            return self.send(to, message.clone());
+        }
         self.links.send(self.now, to, link::Class::Vote, wire::encode(message), wire::Blob::default());
     }
 }

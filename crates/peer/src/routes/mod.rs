@@ -15,6 +15,7 @@ mod directions;
 mod eras;
 mod parents;
 mod search;
+mod signers;
 mod tellers;
 mod trust;
 mod witnesses;
@@ -29,6 +30,7 @@ use self::claims::Claims;
 pub(crate) use self::crowd::Company;
 use self::crowd::Crowd;
 use self::eras::Eras;
+use self::signers::Signers;
 use self::tellers::Tellers;
 use self::witnesses::Witnesses;
 pub(crate) use self::witnesses::{is_near, may_second};
@@ -72,6 +74,8 @@ struct Route {
     /// It rests on witnesses, and our own replica has not borne it out.
     is_witnessed: bool,
     renew_at: Time,
+    signers: Signers,
+    seek_signers_at: Time,
     witnesses: Option<Box<Witnesses>>,
     /// One who has been expelled and seems to be all that hosts the cell. Until then it may invite us, and nothing else.
     expelled_host: Option<Box<(PeerId, Time)>>,
@@ -243,6 +247,7 @@ impl Routes {
                 (known.config, known.voters, route.teller) = (hint.config, hint.voters, Some(teller));
                 known.tidy();
                 known.vacant = hint.vacant;
+                route.signers.note_size(known);
             }
             known.footing = hint.footing;
         }

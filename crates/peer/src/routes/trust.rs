@@ -6,6 +6,7 @@ use group::Standing;
 use wire::{CellId, Contact, Epoch, Index, PeerId, Time};
 
 use super::search::{ASKED_A_ROUND, ROUND};
+use super::signers::Signers;
 use super::witnesses::{self, Testimony};
 use super::{INTEREST, Routes, claims};
 use crate::cell::tree;
@@ -148,7 +149,25 @@ impl Routes {
         if own && hint.coordinator.is_some_and(|it| net.standing(it.id) == Standing::Up) && !hint.is_stranded() {
             self.prefer_own(net.now, cell, &hint);
         }
+        // No true news would ever outdo an epoch and a configuration that their own coordinator does not know of.
+        let is_disowned = |known: &Hint| {
+            known.coordinator.is_some_and(|it| it.id == teller.id)
+                && hint.epoch < known.epoch
+                && hint.config < known.config
+                && !hint.voters.is_empty()
+        };
+        if hint.coordinator.is_some_and(|it| it.id != teller.id) && self.vouched(net.now, cell).is_some_and(is_disowned)
+        {
+            self.route(net, cell).hint = hint.clone();
+            self.route(net, cell).vouched_until = net.now;
+            self.open_search(net, cell, false, 0);
+            net.signals.push_back(Signal::Routed(cell));
+        }
         // Our own replica may have been left behind, unless it has a coordinator.
+        let is_behind = self.vouched(net.now, cell).is_some_and(|known| known.config > hint.config);
+        if own && hint.coordinator.is_some() && !hint.voters.is_empty() && !is_behind {
+            self.route(net, cell).signers = Signers::agreed_by(&[&hint]);
+        }
         let known = self.vouched(net.now, cell);
         if own && hint.coordinator.is_some() || known.is_some_and(|known| known.names(teller.id)) {
             // Or it could go on naming itself for ever.
@@ -224,7 +243,8 @@ impl Routes {
     }
 
     fn believe(&mut self, net: &mut Net, cell: CellId, sound: Vec<Testimony>) {
-        self.route(net, cell).witnesses = None;
+        let route = self.route(net, cell);
+        route.signers = route.witnesses.take().unwrap_or_default().signers;
         for Testimony { teller, hint, .. } in sound {
             self.yield_to_a_later_era(net.now, cell, &hint);
             if self.vouched(net.now, cell).is_none_or(|known| hint.config >= known.config) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use overlay::Key;
 use wire::{CellId, Contact, PeerId, Time};
 
+use super::signers::Signers;
 use crate::message::Hint;
 use crate::net::Net;
 
@@ -28,6 +29,8 @@ const LOOKUPS_UNOPPOSED: u8 = 2;
 pub(super) struct Witnesses {
     heard: Vec<Testimony>,
     lookups: u8,
+    /// Once the case is closed, those on whom the witnesses agreed.
+    pub signers: Signers,
 }
 
 pub(super) struct Testimony {
@@ -92,6 +95,13 @@ impl Witnesses {
             return Vec::new();
         }
         let heard = std::mem::take(self).heard;
+        let has_two_near = heard.iter().filter(|it| it.near).count() >= 2;
+        let accounts = heard.iter().zip(&verdicts).filter(|&(it, &sound)| sound || it.near || !has_two_near);
+        // One who names none of those who are believed has another group in mind.
+        let is_of_it = |hint: &&Hint| {
+            heard.iter().zip(&verdicts).any(|(it, &sound)| sound && (hint.names(it.teller.id) || it.hint == **hint))
+        };
+        self.signers = Signers::agreed_by(&Vec::from_iter(accounts.map(|(it, _)| &it.hint).filter(is_of_it)));
         heard.into_iter().zip(verdicts).filter_map(|(witness, sound)| sound.then_some(witness)).collect()
     }
 }

@@ -66,6 +66,24 @@ fn but_not_if_most_of_their_disks_have_filled_up_since_their_last_write() {
     assert_eq!(sim.act(journey.traveller, journey.crossing.clone()), refused);
 }
 
+#[test]
+fn a_destination_takes_an_avatar_on_the_signatures_that_the_sources_voters_send_it() {
+    let (mut sim, Journey { traveller, to, crossing, .. }, _) = back_from_the_destination();
+    sim.run_for(secs(2));
+    sim.intercept(
+        |_, _, _, it| if peer::hostile::has_a_whole_certificate(&it.head) { Verdict::Drop } else { Verdict::Pass },
+    );
+    sim.send(traveller, crossing);
+    assert!(sim.run_until(AT_ONCE, |sim| sim.cell_of(traveller) == Some(to)));
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn or_else_on_the_certificate_that_their_coordinator_gathers() {
+    lands_at_once_without("CellMessage Attested");
+}
+
 /// Of a player who has stayed long enough for its cell to have greeted the neighbours.
 fn first_journey() -> (Sim, Journey) {
     let mut sim = Sim::story("peers.online = 40\nworld.cells_per_peer = 5\nworld.cell_kb = 20");

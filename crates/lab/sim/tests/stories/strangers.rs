@@ -41,17 +41,39 @@ fn border() -> (Sim, Journey, PeerNo) {
 }
 
 #[test]
-fn a_stranger_cannot_deliver_an_avatar_though_a_voter_of_the_source_could() {
+fn neither_a_stranger_nor_a_voter_of_the_source_can_deliver_an_avatar() {
     let (mut sim, journey, liar) = border();
     let (hosts, player) = (sim.voters(journey.to), PeerId([7; 32]));
     let lie = Lie::Deliver { to: journey.to, player };
     insist(&mut sim, 15, liar, &hosts, journey.from, &lie);
     assert!(!sim.audit_of(journey.traveller, journey.to).ledger.avatars.contains(&player));
 
-    // The lie is a good one, then. `docs/SECURITY.md` owns up to this.
     let voter = sim.voters(journey.from).into_iter().find(|voter| !hosts.contains(voter)).unwrap();
     insist(&mut sim, 8, voter, &hosts, journey.from, &lie);
-    assert!(sim.audit_of(journey.traveller, journey.to).ledger.avatars.contains(&player));
+    assert!(!sim.audit_of(journey.traveller, journey.to).ledger.avatars.contains(&player));
+}
+
+/// The lie is a good one, then.
+#[test]
+fn the_only_voter_of_the_source_could() {
+    let mut sim = Sim::story("peers.online = 1\nworld.cells_per_peer = 4");
+    let (voter, player) = (sim.peers().next().unwrap(), PeerId([7; 32]));
+    let to = sim.cell_of(voter).unwrap();
+    let victim = sim.contact(voter);
+    sim.tamper(voter, |peer| peer.lie(victim, CellId(to.0 ^ 1), Lie::DeliverLast { to, player }));
+    sim.run_for(secs(2));
+    assert!(sim.audit_of(voter, to).ledger.avatars.contains(&player));
+}
+
+#[test]
+fn a_voter_of_the_source_cannot_close_a_border_with_a_huge_number() {
+    let (mut sim, journey, _) = border();
+    let hosts = sim.voters(journey.to);
+    let voter = sim.voters(journey.from).into_iter().find(|voter| !hosts.contains(voter)).unwrap();
+    insist(&mut sim, 3, voter, &hosts, journey.from, &Lie::DeliverLast { to: journey.to, player: PeerId([7; 32]) });
+    sim.run_for(secs(2));
+    sim.travel(journey.traveller, journey.to);
+    assert_eq!(sim.whereabouts(&journey), journey.to);
 }
 
 #[test]
@@ -129,13 +151,28 @@ fn a_stranger_cannot_lure_an_avatar_towards_a_cell_that_has_no_majority() {
 
 #[test]
 fn a_stranger_cannot_finish_a_transfer() {
-    let (mut sim, journey, liar) = border();
+    a_false_receipt_changes_nothing(false);
+}
+
+#[test]
+fn nor_can_a_voter_of_the_destination() {
+    a_false_receipt_changes_nothing(true);
+}
+
+fn a_false_receipt_changes_nothing(is_from_a_voter: bool) {
+    let (mut sim, journey, stranger) = border();
     let hosts = sim.destinations_majority(&journey);
+    let voter =
+        sim.voters(journey.to).into_iter().find(|it| !hosts.contains(it) && Some(*it) != sim.coordinator(journey.from));
+    let liar = if is_from_a_voter { voter.unwrap() } else { stranger };
     crate::transfers::departure(&mut sim, &journey, &hosts);
+    let source = sim.coordinator(journey.from).unwrap();
+    let epoch = sim.status(source).hosted.iter().find(|it| it.cell == journey.from).unwrap().epoch;
+    let lie = Lie::Delivered { to: journey.from, player: sim.id(journey.traveller), epoch };
     hosts.iter().for_each(|host| sim.crash(*host, DiskFate::UnsyncedLost));
 
     let sources = sim.voters(journey.from);
-    insist(&mut sim, 12, liar, &sources, journey.to, &Lie::Delivered { to: journey.from });
+    insist(&mut sim, 12, liar, &sources, journey.to, &lie);
     assert_eq!(sim.audit_of(liar, journey.from).outbound.len(), 1, "the source still holds the avatar");
     hosts.iter().for_each(|host| sim.restart(*host));
     sim.within(20, "the landing", |sim| sim.cell_of(journey.traveller) == Some(journey.to));
@@ -145,7 +182,19 @@ fn a_stranger_cannot_finish_a_transfer() {
 
 #[test]
 fn a_stranger_cannot_make_a_home_lose_its_avatar() {
-    let (mut sim, journey, liar) = border();
+    let (sim, journey, liar) = border();
+    false_news_for_a_home_changes_nothing(sim, journey, liar);
+}
+
+#[test]
+fn nor_can_a_voter_of_the_cell_that_it_speaks_for() {
+    let (sim, journey, _) = border();
+    let home = sim.voters(peer::genesis::home_of(sim.population().world(), sim.id(journey.traveller)));
+    let liar = sim.voters(journey.to).into_iter().find(|it| !home.contains(it)).unwrap();
+    false_news_for_a_home_changes_nothing(sim, journey, liar);
+}
+
+fn false_news_for_a_home_changes_nothing(mut sim: Sim, journey: Journey, liar: PeerNo) {
     let player = sim.id(journey.traveller);
     let home = sim.voters(peer::genesis::home_of(sim.population().world(), player));
     insist(&mut sim, 12, liar, &home, journey.to, &Lie::Moved(player));

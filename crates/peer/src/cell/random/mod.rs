@@ -141,11 +141,16 @@ impl Play {
         let (source, border) = (CellId(from as u32), &self.cells[from].state.border);
         let Some(&number) = pick(border.outbound.keys(), &mut self.rng) else { return (from, Vec::new()) };
         let (to, delivery) = border.delivery(number).unwrap();
-        let to = to.0 as usize;
+        let import = |way, export| {
+            Command::Import(Box::new(super::Import::on_the_word_of(&self.keys[0], &self.world, way, export)))
+        };
+        let departure = super::Departure { number, epoch: delivery.traveller.epoch };
+        let receipt = super::TransferNotice::Delivered(departure, delivery.traveller.player);
+        let (destination, to) = (to, to.0 as usize);
         if self.cells[to].state.border.has_taken(source, number, &delivery.traveller) && self.rng.bool() {
-            (from, vec![Command::Forget(number)])
+            (from, vec![import((destination, source), super::Export::Notice(receipt))])
         } else {
-            (to, vec![Command::Arrive(source, Box::new(delivery))])
+            (to, vec![import((source, destination), super::Export::Delivery(Box::new(delivery)))])
         }
     }
 

@@ -4,6 +4,7 @@ mod callers;
 mod checkpoints;
 mod outputs;
 mod receipts;
+mod signing;
 mod sleep;
 mod stale_read;
 mod stalls;
@@ -72,6 +73,7 @@ pub(super) struct Replica {
     callers: Option<Box<callers::Callers>>,
     /// The last epoch in which the players were called ahead of an election.
     called_in: Epoch,
+    signing: Option<Box<signing::Signing>>,
     ousting: Ousting,
     pub held: HeldRequests,
     /// When it is to be driven again, as the host has noted it.
@@ -128,6 +130,7 @@ impl Replica {
             held: HeldRequests::default(),
             probe_at: now + PROBE_EVERY + PROBE_EVERY * env.net.rng.u32(..100) / 100,
             called_in: Epoch(0),
+            signing: None,
             owed: None,
             callers: None,
             wake: Time::NEVER,
@@ -328,6 +331,7 @@ impl Replica {
                     env.disk.wait(Waiter::Replica(self.cell));
                 }
             }
+            self.sign_applied(env);
             let vigil =
                 self.awake.as_mut().map_or(Time::NEVER, |it| it.standby.keep_vigil(&mut env.net, &mut self.group));
             let ousting = self.ousting.tend(&mut env.net, &mut self.group);

@@ -27,12 +27,14 @@ impl Replica {
                 env.net.links.anticipate(to.id);
             }
         }
+        self.ask_for_signatures(env, outputs);
         self.coordinator().inspect(|coordinator| coordinator.cascade.send(&mut env.net, cell, &self.group, outputs));
         // In a crowd a short append would overtake a long one, which goes reliably, and both would have to be sent again.
         let is_crowded = self.coordinator().is_some_and(|coordinator| coordinator.crowd() >= CROWD);
         let is_busy = self.coordinator().is_some_and(|it| it.is_heavily_loaded() && !it.awaits_relief);
         for output in outputs.drain(..) {
             if let Output::Send(to, message) = &output {
+                message.receipt().inspect(|&receipt| self.sign_logged(env, receipt));
                 self.accompany(&mut env.net, to, message);
             }
             match output {

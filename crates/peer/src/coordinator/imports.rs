@@ -1,0 +1,124 @@
+//! Taking in what other cells export, once it is certified by their voters.
+
+use std::collections::VecDeque;
+
+use group::{Attestation, Era, Subject};
+use protocol::Trouble;
+use wire::{CellId, Contact, PeerId, PlayerId};
+
+use super::outbox::OutboxItem;
+use super::{Coordinator, Desk, Repeatable};
+use crate::Rare;
+use crate::cell::{Command, Departure, Export, Import, Receipt, TransferNotice};
+use crate::message::{CellMessage, CellRequest, Hint, Message};
+
+/// Whatever is dropped for want of room costs only a trip.
+const MAX_AHEAD: usize = 4;
+const MAX_EARLY: usize = 16;
+
+/// Deliveries and signatures that have come ahead of their certificates.
+#[derive(Default)]
+pub(super) struct Imports {
+    ahead: VecDeque<(Subject, Import)>,
+    early: VecDeque<(PeerId, Subject, Attestation)>,
+    /// Their whole certificates follow, and need no answer of their own.
+    taken: VecDeque<Subject>,
+}
+
+fn push_within<T>(list: &mut VecDeque<T>, most: usize, item: T) {
+    list.truncate(most - 1);
+    list.push_front(item);
+}
+
+impl Coordinator {
+    pub(super) fn on_import(&mut self, desk: &mut Desk, teller: Contact, import: Import) {
+        let (subject, imports) = (import.subject(&desk.env.net.world, self.cell), &mut self.imports);
+        if !import.certificate.names_a_majority() {
+            push_within(&mut imports.ahead, MAX_AHEAD, (subject, import));
+            return self.complete(desk, subject);
+        }
+        imports.ahead.retain(|it| it.0 != subject);
+        if let Some(at) = imports.taken.iter().position(|&it| it == subject) {
+            imports.taken.remove(at);
+        } else if import.certificate.certifies(subject) {
+            if desk.env.routes.knows_signers(import.from, &import.certificate) {
+                return self.take_import(desk, import);
+            }
+            let Import { from, export, certificate } = import;
+            let again =
+                CellRequest::FromCell { from, hint: Hint::default(), body: CellMessage::of(export, certificate) };
+            desk.env.routes.seek_signers(&mut desk.env.net, from, Some((teller, Message::Request(self.cell, again))));
+        }
+    }
+
+    pub(super) fn on_attested(&mut self, desk: &mut Desk, voter: PeerId, subject: Subject, attestation: Attestation) {
+        push_within(&mut self.imports.early, MAX_EARLY, (voter, subject, attestation));
+        self.complete(desk, subject);
+    }
+
+    fn complete(&mut self, desk: &mut Desk, subject: Subject) {
+        let Imports { ahead, early, taken } = &mut self.imports;
+        let Some(at) = ahead.iter().position(|it| it.0 == subject) else { return };
+        let Import { from, certificate, .. } = &mut ahead[at].1;
+        early.iter().filter(|it| it.1 == subject).for_each(|&(voter, _, it)| _ = certificate.add(subject, voter, it));
+        early.retain(|it| it.1 != subject);
+        if certificate.certifies(subject)
+            && desk.env.routes.knows_signers(*from, certificate)
+            && let Some((.., import)) = ahead.remove(at)
+        {
+            push_within(taken, MAX_AHEAD, subject);
+            self.take_import(desk, import);
+        }
+    }
+
+    fn take_import(&mut self, desk: &mut Desk, import: Import) {
+        let (now, from) = (desk.env.net.now, import.from);
+        let command = |import| Command::Import(Box::new(import));
+        match import.export {
+            Export::Delivery(ref delivery) => {
+                let departure = Departure { number: delivery.number, epoch: delivery.traveller.epoch };
+                let player = delivery.traveller.player;
+                match desk.state.border.receipt_of(from, departure, player) {
+                    Receipt::New => self.submit_once(now, Repeatable::Arrival(from, departure.number), command(import)),
+                    receipt => self.answer_delivery(desk, from, (departure, player), receipt),
+                }
+            }
+            Export::Notice(notice) if !desk.state.awaits(&desk.env.net.world, from, notice) => {}
+            Export::Notice(TransferNotice::Delivered(departure, _)) => {
+                if self.outbox.finish(OutboxItem::Deliver(departure.number)) {
+                    self.submit_casually(now, command(import));
+                }
+            }
+            Export::Notice(TransferNotice::Moved(player, to)) => match desk.state.homed.get(&player) {
+                Some(known) if known.crossings >= to.crossings => {
+                    self.export(desk, from, Export::Notice(TransferNotice::Noted(player, to.crossings)))
+                }
+                _ => self.submit(now, command(import)),
+            },
+            Export::Notice(TransferNotice::Noted(player, _)) => {
+                if self.outbox.finish(OutboxItem::TellHome(player)) {
+                    self.submit_casually(now, command(import));
+                }
+            }
+        }
+    }
+
+    /// The source gives up its copy of the avatar on this answer, so it gets none on a guess.
+    pub(super) fn answer_delivery(
+        &mut self,
+        desk: &mut Desk,
+        source: CellId,
+        (departure, player): (Departure, PlayerId),
+        receipt: Receipt,
+    ) {
+        if receipt != Receipt::New {
+            desk.env.net.rare(self.cell, Rare::DeliveryRepeated);
+        }
+        let has_accepted_a_loss = |hint: &Hint| Era::of(hint.epoch) > Era::of(departure.epoch);
+        match receipt {
+            Receipt::Forked => desk.env.raise(source, Trouble::Forked, None),
+            Receipt::Finished if !desk.env.routes.hint(source).is_some_and(has_accepted_a_loss) => {}
+            _ => self.export(desk, source, Export::Notice(TransferNotice::Delivered(departure, player))),
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! Within a group: gathering the signatures for what its cell exports.
+
+use group::{Attestation, Subject};
+use serde::{Deserialize, Serialize};
+use wire::{CellId, Contact, Index, PeerId};
+
+use crate::cell::ExportSummary;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum SigningTalk {
+    Sign(Box<SigningRequest>),
+    Signed(Subject, Box<Attestation>),
+    /// A departure is coming for the cell that this peer coordinates, so open a session.
+    Dial(Contact),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SigningRequest {
+    /// The state after this entry bears it out.
+    pub index: Index,
+    pub to: CellId,
+    pub summary: ExportSummary,
+    /// That cell's coordinator, if a player waits. It is sent the signature too.
+    pub tell: Option<PeerId>,
+}
