@@ -42,7 +42,7 @@ Three fresh seeds, run alternately with and without, for 60 s with 200 KB cells.
 `worldwide`'s `join_ms.p99` went from 2,508, 3,223 and 3,100 to 2,296, 2,771 and 2,516, of some twenty joins a run.
 
 **Built and left out:** the destination takes the avatar on the receipts of the source's voters, which would save one more trip. An outsider's count would then move an avatar, and such a count had [just been wrong](bug-295-short-list-of-voters.md).
-It has no model and was not measured. It belongs with certified deliveries.
+It came back with signatures and a model, as [certified deliveries](certified-deliveries.md).
 
 ### The slowest tenth
 
@@ -75,8 +75,6 @@ The lookup is what is left, and nothing can begin it sooner, since a client name
 
 - *The source freezes the avatar while it asks,* and delivers as soon as the answer comes: two trips less, with a fresh answer. A later coordinator must then deliver, and only the first may abort.
   That one could do both, so this does not go with certificates.
-- *Certified deliveries* need add no trip. A voter applies a `Depart` to a second state when it logs it, and signs the delivery with its acknowledgment, so that committing yields the certificate.
-  A later coordinator collects the signatures again. Receipts are signed likewise, off the player's path. Followers of small cells would have to load the state that they now put off applying.
 
 ## Births
 
