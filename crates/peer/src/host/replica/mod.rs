@@ -89,6 +89,8 @@ struct Awake {
     log_bytes: usize,
     /// The crowd at which to measure our uplink again, since a coordinator may be about to be chosen by it.
     gauge_at: usize,
+    /// When a player in a crowd may next have a stale read.
+    stale_read_at: Time,
     sealed: NewChunks,
     coordinator: Option<Coordinator>,
     standby: Standby,

@@ -47,6 +47,7 @@ impl Replica {
                 active,
                 log_bytes,
                 gauge_at,
+                stale_read_at: env.net.now,
                 sealed: NewChunks::default(),
                 coordinator: None,
                 standby: Standby::default(),

@@ -1,5 +1,7 @@
 //! Showing the last committed state without asking the group.
 
+use std::time::Duration;
+
 use group::Role;
 use protocol::{Scene, Staleness};
 use wire::Contact;
@@ -7,6 +9,10 @@ use wire::Contact;
 use super::{Awake, Replica};
 use crate::env::Env;
 use crate::message::Answer;
+
+/// A newcomer whose view is late asks every voter for a stale one, and in a crowd those would make all views later still. So while
+/// a crowd's log has moved within this long, a member gives only one in this long.
+const CROWDED_GAP: Duration = Duration::from_secs(2);
 
 impl Replica {
     /// Shows a player the last committed state, whether or not the group has a majority.
@@ -16,7 +22,14 @@ impl Replica {
             return;
         }
         let (hint, cell) = (env.net.hint_of(&self.group), self.cell);
-        let Some(Awake { state, .. }) = self.rouse(env, self.group.applied()) else { return };
+        let is_crowded = self.is_crowded(&env.net);
+        let Some(Awake { state, active, stale_read_at, .. }) = self.rouse(env, self.group.applied()) else { return };
+        if afar.is_none() && is_crowded && env.net.now - *active < CROWDED_GAP && player.id != env.net.me.id {
+            if env.net.now < *stale_read_at {
+                return;
+            }
+            *stale_read_at = env.net.now + CROWDED_GAP;
+        }
         let scene = |(view, private), last_action| Scene {
             cell,
             epoch: hint.epoch,
