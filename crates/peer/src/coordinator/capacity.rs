@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use group::{Member, Standing};
 use wire::{Map, PlayerId, Set, Time};
 
 use super::audience::Offered;
@@ -13,7 +14,7 @@ use super::proposals::MAX_BACKLOG;
 use super::{Coordinator, Desk};
 use crate::cell::RECORDED_ACTIONS;
 use crate::message::{Load, RateLimit};
-use crate::sizes::CROWD;
+use crate::sizes::{CROWD, GROUP_SIZE};
 
 /// About as long as it takes until an announced rate shows in what arrives.
 const WINDOW: Duration = Duration::from_millis(250);
@@ -38,6 +39,8 @@ const LEAST_COPIES: usize = 2;
 const LEAST_FAN_OUT: f32 = 4.0;
 /// A cell is full after so many windows in a row, which the actions that pile up in a stall do not last. A far overfilled one counts twice.
 const FULL_AFTER: u32 = 4;
+/// With this many actions in a window for each player, it is full as soon as it has a queue.
+const FRANTIC: usize = 2;
 /// It is then held at this fill, so that it can recover from a hitch.
 const STEADY: f32 = 0.98;
 /// A queue of this many seconds is the ordinary wait for the next entry.
@@ -166,13 +169,23 @@ impl Coordinator {
 
         let unrelayed_kbit = usable_kbit / (self.audience.len() as f32 + 2.0 * copies as f32);
         let at_relays = event_ratio / unrelayed_kbit.max(self.audience.relay_kbit as f32 / LEAST_FAN_OUT);
-        let mut fill = log_kbit * at_root(copies).max(at_relays);
+        // A learner catches up on what is left over, and would never get its vote in a cell that left nothing.
+        let lags = |it: &Member| {
+            !it.voter && net.standing(it.contact.id) == Standing::Up && !desk.group.keeps_up(net.now, it.id)
+        };
+        let kept_copies = if desk.group.config().members.iter().any(lags) { GROUP_SIZE / 2 } else { 0 };
+        let mut fill = log_kbit * at_root(copies.max(kept_copies)).max(at_relays);
         // Whatever the arithmetic has missed shows as a queue. Behind slow disks there is always one, and it does no harm.
         let queue_s = self.queue.len() as f32 / (capacity.actions + CROWD) as f32 / taken * span_ms / 1000.0;
         let is_held_by_uplink = capacity.is_heavy && desk.group.backlog() < MAX_BACKLOG - MAX_BACKLOG / 4;
         capacity.queue_s = if is_held_by_uplink { (queue_s - ORDINARY_QUEUE_S).clamp(0.0, 1.0) } else { 0.0 };
         // What is held back for the queue's sake is no sign of room.
         fill *= 1.0 + 1.25 * capacity.queue_s;
+        // The arithmetic is that of a tree which may take seconds to unfold. Those who act faster than any hand need not wait for it.
+        if capacity.queue_s > 0.0 && capacity.interval_ms.is_none() && capacity.actions >= FRANTIC * self.audience.len()
+        {
+            (fill, capacity.overfilled) = (fill.max(1.0 + capacity.queue_s), FULL_AFTER);
+        }
         // Each player whom a new coordinator calls brings all that has piled up.
         if capacity.interval_ms.is_some() || !self.audience.is_calling_roll() {
             capacity.steer(fill, span_ms);
