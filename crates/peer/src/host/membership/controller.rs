@@ -78,10 +78,14 @@ pub(in crate::host) struct MembershipController {
     compare: bool,
     handover_at: Time,
     crowd_round: Time,
+    /// Until then a queue may come of our taking over, or be the same that made the last coordinator leave.
+    settled_at: Time,
     /// The last entry applied, while a later one is committed and waits for our own disk, and since when.
     disk_lag: Option<(Index, Time)>,
     /// Our uplink at the last look.
     uplink_kbit: u32,
+    /// Those who are there now. A successor is chosen for the crowd to come, but has only these to dial.
+    watchers: usize,
     /// When we first handed the cell over for want of uplink while it was short of voters. It outlasts the epoch.
     pub overrun_at: Option<Time>,
 }
@@ -99,8 +103,10 @@ impl MembershipController {
             compare: false,
             handover_at,
             crowd_round,
+            settled_at: now + SETTLE_IN + REGAUGING,
             disk_lag: None,
             uplink_kbit: 0,
+            watchers: orphans,
             overrun_at,
         }
     }
@@ -162,8 +168,10 @@ impl MembershipController {
             .filter(|(vitals, _)| vitals.uplink_kbit > 0)
             .map(|(vitals, it)| (costs.of_site(&Site { id: it.id, vitals }), it));
         let best = costed.min_by_key(|(cost, contact)| (*cost, contact.id));
-        if let Some((_, contact)) = best.filter(|(cost, _)| cost + margin(coordinator.crowd()) + WORTH_A_SEAT < to_beat)
-        {
+        // A better standby costs the players no handover, only uplink while it catches up.
+        let is_cheap = stays && !coordinator.is_heavily_loaded();
+        let worth = WORTH_A_SEAT + margin(if is_cheap { 0 } else { coordinator.crowd() });
+        if let Some((_, contact)) = best.filter(|(cost, _)| cost + worth < to_beat) {
             self.recruiter.recruit_for_crowd(net, contact);
         }
     }
@@ -188,6 +196,7 @@ impl MembershipController {
     pub fn tend(&mut self, env: &mut Env, group: &mut Group, tick: Tick, coordinator: Option<&Coordinator>) -> Time {
         coordinator.inspect(|coordinator| self.mind_crowd(env, group, coordinator));
         let (watchers, crowd) = coordinator.map_or((0, 0), |it| (it.crowd(), it.forecast()));
+        self.watchers = watchers;
         let net = &mut env.net;
         if net.condition() != Condition::Well {
             return self.retire(net, group, tick, crowd);
@@ -220,6 +229,17 @@ impl MembershipController {
             let own_cost = own_cost(&self.costs(net, group, crowd), net.me.id);
             self.seek_relief(net, group, (watchers, crowd), own_cost);
         }
+        // An upload in the home passes for the crowd's own load at first, and a second later no order gets through the router.
+        let ours = net.links.own_vitals();
+        if watchers >= CROWD
+            && ours.is_overrun()
+            && ours.is_slowed_by_others()
+            && net.now >= self.settled_at
+            && !group.is_handing_over()
+        {
+            let own_cost = self.costs(net, group, crowd).of(net.me.id) + u32::from(ours.load_ms);
+            self.seek_relief(net, group, (watchers, crowd), own_cost);
+        }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
         let has_slow_watcher = || {
             let is_slow = |(it, _): (wire::Contact, _)| net.vitals(it.id).is_slow();
@@ -246,6 +266,7 @@ impl MembershipController {
                     let own_cost = own_cost(&costs, net.me.id).saturating_sub(doubt);
                     // A handover would only put off the coming of a recruit that is better still, so it must halve the cost.
                     let awaited = self.recruiter.coming(net, group).filter(|_| !is_strained).map(|it| costs.of(it));
+                    let awaited = awaited.map(|cost| cost + if crowd >= CROWD { 2 * margin(watchers) } else { 0 });
                     let to_beat = awaited.fold(own_cost, u32::min).max(own_cost / 2);
                     if crowd < CROWD || !self.had_better_hold_out(net, group) {
                         self.seek_relief(net, group, (watchers, crowd), to_beat);
@@ -362,7 +383,7 @@ impl MembershipController {
         if let Some((_, voter, contact)) = best.filter(|&(cost, ..)| good_enough(cost)) {
             let (ours, theirs) = (net.links.own_vitals(), net.vitals(contact.id));
             tracing::debug!(cell = self.cell.0, crowd, ?ours, ?theirs, "handing over");
-            group.hand_over_after(net.now, voter, self.notice(net, contact.id, crowd));
+            group.hand_over_after(net.now, voter, self.notice(net, contact.id, crowd.min(self.watchers)));
         }
     }
 
@@ -396,6 +417,11 @@ impl MembershipController {
         }
         if let Some(retiring) = self.retiring(net, group).filter(|_| serving > GROUP_SIZE) {
             return Some(Change::Remove(retiring));
+        }
+        // Newcomers wait for the handover, and the successor can drop a voter at its ease.
+        let is_relieved = || config.voters().any(|voter| is_much_stronger(net, voter.contact.id));
+        if crowd >= CROWD && self.compare && net.now >= self.handover_at && is_relieved() {
+            return None;
         }
         if voters > GROUP_SIZE {
             let costs = self.costs(net, group, crowd);
