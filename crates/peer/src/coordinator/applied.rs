@@ -46,7 +46,10 @@ impl Coordinator {
                         desk.env.net.answer(&asker, self.cell, Answer::Snapshot(tag, Box::new(snapshot)))
                     }
                 }
-                Question::SessionRequest { login, asked, config } => {
+                Question::SessionRequest { asked, fresh_at: Some(seen), .. } if seen <= desk.state.version => {
+                    self.under_way.remove(&Repeatable::SessionRequest(asker.id, asked));
+                }
+                Question::SessionRequest { login, asked, config, .. } => {
                     self.send_session_reply(desk, asker, login, asked, config)
                 }
                 Question::Invites { serial, maker } => self.list_invites(desk, asker, serial, maker),

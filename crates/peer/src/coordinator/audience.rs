@@ -2,6 +2,7 @@
 //!
 //! A new coordinator *calls the roll*: the relays at once, so that events flow again, and then the players, as fast as
 //! its uplink can shake their hands. In a crowd they wait to be called, since nobody could answer them all at once.
+//! One whom a relay feeds then only says where it hangs, and is not answered.
 
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use crate::cell::{Post, State};
 use crate::feed::sign_pass;
 use crate::message::{Answer, FeedTalk, Message, WATCH_LEASE};
 use crate::net::Net;
-use crate::sizes::CROWD;
+use crate::sizes::{CROWD, LARGE_CROWD};
 
 const REVIEW: Duration = Duration::from_secs(1);
 /// Relays are reminded of their duty every so many reviews, which keeps their feeds alive.
@@ -26,6 +27,10 @@ const LEAST_STREAM: (usize, usize) = (180, 1000);
 /// than this, for long enough to have reached the complainer.
 const FLOWING: Duration = Duration::from_millis(230);
 const RESUMING: Duration = Duration::from_millis(250);
+/// A new coordinator's first batches take this much longer: each relay has to subscribe, and to pass on all that has piled up.
+const TAKING_OVER: Duration = Duration::from_millis(750);
+/// For so many reviews it is still working that off, and a tree that was built for such a rate would be needlessly deep.
+const CATCHING_UP: u32 = 2;
 /// A coordinator is chosen for the crowd that there will be after this many reviews, since a handover costs more the
 /// later it comes.
 const FORESIGHT: usize = 60;
@@ -50,6 +55,8 @@ pub(super) struct Audience {
     complaints: Vec<PeerId>,
     reviewed: Time,
     reviews: u32,
+    /// The first review that shows the usual rate.
+    first_usual_review: u32,
     /// When a batch last went out, and when one last did after a pause.
     published: Time,
     resumed: Time,
@@ -98,8 +105,9 @@ impl Audience {
             complaints: Vec::new(),
             reviewed: now,
             reviews: 0,
+            first_usual_review: if state.game.present_count() >= LARGE_CROWD { CATCHING_UP } else { 0 },
             published: now,
-            resumed: now,
+            resumed: now + TAKING_OVER,
             streamed: 0,
             stream_kbit: 0,
             offered: Offered::default(),
@@ -115,6 +123,8 @@ impl Audience {
             audience.tree.inherit(post.relay.id, post.vitals.into(), parent);
             audience.relays.insert(post.relay.id, post.relay);
         }
+        // A weaker root could never work off what has piled up.
+        audience.tree.relieve(None);
         audience.announce(net);
         audience
     }
@@ -219,14 +229,23 @@ impl Audience {
         }
     }
 
+    pub fn would_leave_under(&self, peer: PeerId, relay: PeerId) -> bool {
+        self.tree.place_of(peer).map_or(self.tree.relays().contains(&relay), |(parent, _)| parent == Some(relay))
+    }
+
     pub fn enrol(&mut self, net: &mut Net, contact: Contact, vitals: Vitals, view_bytes: usize, perch: Parent) {
+        self.take_in(net, contact, vitals, view_bytes, perch);
+        self.tree.changed.push(contact.id);
+        self.announce(net);
+    }
+
+    /// The same, without a word to the watcher.
+    pub fn take_in(&mut self, net: &Net, contact: Contact, vitals: Vitals, view_bytes: usize, perch: Parent) {
         self.watchers.insert(contact.id, Watcher { contact, until: net.now + WATCH_LEASE, vitals: Some(vitals) });
         // Our own player reads the root's replicated view.
         if contact.id != net.me.id {
             self.tree.note_root_backlog(net.now, net.links.backlog(Class::View));
             self.tree.join(net.now, contact.id, vitals, view_bytes, perch);
-            self.tree.changed.push(contact.id);
-            self.announce(net);
         }
     }
 
@@ -269,7 +288,7 @@ impl Audience {
     /// Returns what the batch costs on the wire.
     pub fn count_published(&mut self, now: Time, bytes: usize) -> usize {
         if now - self.published > FLOWING {
-            self.resumed = now;
+            self.resumed = self.resumed.max(now);
         }
         (self.published, self.streamed) = (now, self.streamed + bytes + PACKET_OVERHEAD);
         bytes + PACKET_OVERHEAD
@@ -290,19 +309,20 @@ impl Audience {
         lapsed.iter().for_each(|&peer| self.release(peer));
 
         let kbit = (self.streamed * 8 / span.as_millis() as usize) as u32;
+        let is_catching_up = self.reviews < self.first_usual_review;
         // A mean that began at zero would make the relays that a new coordinator inherits look needless.
-        let mean = if self.reviews == 0 && self.has_relays() { kbit } else { self.stream_kbit };
+        let mean = if self.reviews == self.first_usual_review && self.has_relays() { kbit } else { self.stream_kbit };
         self.stream_kbit = (mean * 3 + kbit).div_ceil(4);
         let sent = sent_promptly(net) - std::mem::replace(&mut self.sent, sent_promptly(net));
         let other_kbit = ((sent * 8 / span.as_millis() as u64) as u32).saturating_sub(kbit * self.direct() as u32);
-        self.other_kbit = (self.other_kbit * 2 + other_kbit) / 3;
+        self.other_kbit = if is_catching_up { 0 } else { (self.other_kbit * 2 + other_kbit) / 3 };
         (self.reviewed, self.reviews, self.streamed) = (net.now, self.reviews + 1, 0);
         let (relays, complaints) = (self.tree.relays().len(), self.complaints.len());
         tracing::debug!(cell = self.cell.0, watchers = self.len(), direct = self.direct(), relays, complaints, kbit, other_kbit, usage = ?net.links.usage());
         self.complaints.clear();
         self.growth = (self.len(), self.growth_now());
         // Until the roll has been called, the relays look idle.
-        if self.roll.is_empty() {
+        if self.roll.is_empty() && !is_catching_up {
             config.members.iter().for_each(|member| self.tree.excuse(member.contact.id));
             // One quiet second moves nobody.
             let stream_kbit = self.stream_kbit.max(mean).max(least_stream_kbit(self.len()));

@@ -82,10 +82,10 @@ impl Budget {
         net.now + wait.max(if net.is_backed_up() { CONGESTED } else { Duration::ZERO })
     }
 
-    /// The call brings a session request, and the actions that have piled up.
+    /// The call brings a session request and the actions that have piled up, which the transport acknowledges.
     pub fn charge_call(&mut self, net: &Net, player: PeerId) {
         let handshake = if net.links.is_warm(net.now, player) { 0 } else { HANDSHAKE_BYTES };
-        self.called_by = self.called_by.max(net.now) + time_to_send(net, handshake + SESSION_BYTES, ROLL_SHARE);
+        self.called_by = self.called_by.max(net.now) + time_to_send(net, handshake + 2 * PACKET_OVERHEAD, ROLL_SHARE);
         self.charge(net, handshake + PACKET_OVERHEAD);
     }
 

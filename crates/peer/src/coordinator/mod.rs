@@ -34,7 +34,7 @@ use std::time::Duration;
 use group::Group;
 use link::Vitals;
 use protocol::Tag;
-use wire::{CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Tick, Time};
+use wire::{CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Tick, Time, Version};
 
 use self::audience::Audience;
 use self::births::Birth;
@@ -82,7 +82,7 @@ enum Repeatable {
 enum Question {
     Audit(Tag),
     Snapshot(Tag),
-    SessionRequest { login: Login, asked: u32, config: Index },
+    SessionRequest { login: Login, asked: u32, config: Index, fresh_at: Option<Version> },
     Invites { serial: u32, maker: PeerId },
     Admission(PeerId, wire::CodeId),
 }
@@ -232,6 +232,9 @@ impl Coordinator {
             }
             CellRequest::Stay if desk.state.session(from.id).is_none() => self.redirect(desk, from),
             CellRequest::Stay => self.audience.hear(&mut desk.env.net, from),
+            CellRequest::Enter(entrance) if self.costs_nothing(desk, from, &entrance) => {
+                self.on_enter(desk, from, *entrance)
+            }
             CellRequest::Enter(_) | CellRequest::Starved(_) if desk.env.net.is_backed_up() => {
                 if desk.state.game.is_present(from.id) {
                     self.audience.touch(now, from);

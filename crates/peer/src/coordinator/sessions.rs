@@ -4,7 +4,7 @@ use link::Vitals;
 use wire::{Bug, CellId, Contact, Index, PeerId, PlayerId};
 
 use super::budget::{ARRIVAL_BYTES, SESSION_BYTES};
-use super::{Coordinator, Desk, Question, Repeatable};
+use super::{Coordinator, Desk, FULL_QUEUE, Question, Repeatable};
 use crate::cell::{Command, Login, SessionRecord, State, tree as family};
 use crate::env::Env;
 use crate::message::{Answer, Entrance, Hint, SessionReply};
@@ -15,8 +15,17 @@ const VIEW_BYTES: (usize, usize) = (4_000, 75);
 const MAX_EXPECTED: usize = 8;
 
 impl Coordinator {
+    /// Whether a player only says where it hangs, and needs neither a parent nor a reply. After a failover nearly all of a crowd do.
+    pub(super) fn costs_nothing(&self, desk: &Desk, player: Contact, entrance: &Entrance) -> bool {
+        entrance.fresh_at.is_some()
+            && self.questions.len() < FULL_QUEUE
+            && is_in(desk.state, player, entrance.login)
+            && entrance.perch.is_some_and(|relay| self.audience.would_leave_under(player.id, relay))
+    }
+
     pub(super) fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
-        let (now, Entrance { login, asked, vitals, perch, config, start, seen }) = (desk.env.net.now, entrance);
+        let (now, stays_put) = (desk.env.net.now, self.costs_nothing(desk, player, &entrance));
+        let Entrance { login, asked, vitals, perch, config, start, seen, fresh_at } = entrance;
         if seen.is_some_and(|seen| desk.group.lacks(&seen)) {
             desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
             return desk.env.net.answer(&player, self.cell, Answer::Forked);
@@ -29,15 +38,15 @@ impl Coordinator {
                 self.audience.touch(now, player);
                 return;
             }
-            self.enrol(desk, player, vitals, perch);
+            match stays_put {
+                true => self.audience.take_in(&desk.env.net, player, vitals, 0, perch),
+                false => self.enrol(desk, player, vitals, perch),
+            }
             if desk.env.planted.has(Bug::ServeLaggingView) && session.login == login {
                 return self.send_session_reply(desk, player, login, asked, config);
             }
-            let is_in = session.login == login
-                && desk.state.contact(player.id) == Some(player)
-                && desk.state.game.is_present(player.id);
-            return match is_in {
-                true => self.ask(now, player, Question::SessionRequest { login, asked, config }),
+            return match is_in(desk.state, player, login) {
+                true => self.ask(now, player, Question::SessionRequest { login, asked, config, fresh_at }),
                 false => self.submit(now, Command::Login { player, login, asked }),
             };
         }
@@ -131,6 +140,12 @@ impl Coordinator {
             self.submit_casually(desk.env.net.now, Command::Logout(token));
         }
     }
+}
+
+fn is_in(state: &State, player: Contact, login: Login) -> bool {
+    state.sought_session(player.id, login).is_some_and(|session| session.login == login)
+        && state.contact(player.id) == Some(player)
+        && state.game.is_present(player.id)
 }
 
 /// An unasked reply, as of `state`, to a player who knows the voters of `config`.

@@ -32,6 +32,9 @@ const MAX_CHILDREN: u32 = 36;
 /// But the root may have one for each so many kbit/s. Its last child then waits some 12 ms, which is less than any relay adds.
 const ROOT_KBIT_EACH: u32 = 130;
 const MAX_ROOT_CHILDREN: u32 = 100;
+/// A root on fibre may have still more, at a rate that leaves a weaker successor fewer to place.
+const FIBRE_KBIT_EACH: u32 = 200;
+const MAX_FIBRE_CHILDREN: u32 = 200;
 /// What passing through a relay adds to the distance, and the round trip that is taken for peers who have no location yet.
 const RELAYING_MS: u32 = 10;
 const UNKNOWN_MS: u32 = 100;
@@ -171,7 +174,7 @@ impl Tree {
         }
         self.insert(peer, Node::leaf(now, vitals));
         match perch.filter(|perch| self.relays.contains(perch)) {
-            Some(relay) => self.hang(peer, Some(relay)),
+            Some(relay) => self.set_parent(peer, Some(relay)),
             None => self.place(peer, None),
         }
 
@@ -231,25 +234,21 @@ impl Tree {
         self.nodes.entry(peer).and_modify(|node| node.duty = Duty::Barred);
     }
 
-    /// Moves a node that does not hear its parent.
+    /// Moves a node that does not hear its parent. The fault may be its own line's, over which a handshake with another relay
+    /// would take seconds. So a leaf goes to the root, with which it has a session, and a nearer one later makes room.
     pub fn rehang(&mut self, peer: PeerId) {
-        if let Some(node) = self.nodes.get(&peer) {
-            self.place(peer, Some(node.parent));
+        let has_room = self.root_children < self.slots(None) + self.slots(None) / 4;
+        match self.nodes.get(&peer) {
+            Some(node) if node.duty != Duty::Relay && has_room && !self.is_heavy => self.hang(peer, None),
+            Some(node) => self.place(peer, Some(node.parent)),
+            None => {}
         }
     }
 
     /// Adapts to a new rate of events.
     pub fn rebalance(&mut self, now: Time, root_kbit: u32, stream_kbit: u32) {
         (self.now, self.root_kbit, self.stream_kbit) = (now, root_kbit, stream_kbit.max(1));
-        for parent in self.parents().collect::<Vec<_>>() {
-            // A little over is borne, so that a wavering rate moves nobody.
-            if self.load(parent) > self.slots(parent) + self.slots(parent) / 8 {
-                let mut children = self.children_of(parent);
-                children.sort_by_key(|child| (self.nodes[child].children, self.remoteness_ms(&self.nodes[child])));
-                children.truncate((self.load(parent) - self.slots(parent)) as usize);
-                children.into_iter().for_each(|child| self.place(child, Some(parent)));
-            }
-        }
+        self.parents().collect::<Vec<_>>().into_iter().for_each(|parent| self.relieve(parent));
         for _ in 0..LIFTS {
             let Some(relay) = self.sunken_relay() else { break };
             self.raise(relay, None);
@@ -278,6 +277,16 @@ impl Tree {
                 None if roomy || spare > 2 * self.slots(Some(relay)) => self.retire(relay),
                 None => return,
             }
+        }
+    }
+
+    /// Moves the children that a parent has no room for. A little over is borne, so that a wavering rate moves nobody.
+    pub fn relieve(&mut self, parent: Parent) {
+        if self.load(parent) > self.slots(parent) + self.slots(parent) / 8 {
+            let mut children = self.children_of(parent);
+            children.sort_by_key(|child| (self.nodes[child].children, self.remoteness_ms(&self.nodes[child])));
+            children.truncate((self.load(parent) - self.slots(parent)) as usize);
+            children.into_iter().for_each(|child| self.place(child, Some(parent)));
         }
     }
 
@@ -413,11 +422,15 @@ impl Tree {
         if self.ancestors(parent).any(|above| above == peer) {
             return;
         }
+        self.set_parent(peer, parent);
+        self.changed.push(peer);
+    }
+
+    fn set_parent(&mut self, peer: PeerId, parent: Parent) {
         let node = self.nodes.get_mut(&peer).expect("only nodes are hung");
         let former = std::mem::replace(&mut node.parent, parent);
         *self.load_mut(former) -= 1;
         *self.load_mut(parent) += 1;
-        self.changed.push(peer);
     }
 
     fn parents(&self) -> impl Iterator<Item = Parent> {
@@ -466,6 +479,7 @@ impl Tree {
                     (self.other_kbit / self.stream_kbit).max(if self.is_heavy { 0 } else { MEMBERS_AS_CHILDREN });
                 // In a crowd that needs relays anyway, more children of the root would only hold those up.
                 let widest = (self.root_kbit / ROOT_KBIT_EACH).clamp(MAX_CHILDREN, MAX_ROOT_CHILDREN);
+                let widest = widest.max((self.root_kbit / FIBRE_KBIT_EACH).min(MAX_FIBRE_CHILDREN));
                 let most = (2 * widest).saturating_sub(self.nodes.len() as u32).clamp(MAX_CHILDREN, widest);
                 streams.saturating_sub(others).clamp(4, most)
             }

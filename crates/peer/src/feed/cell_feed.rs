@@ -38,7 +38,7 @@ const MAX_VIEW_BACKLOG: usize = 64 << 10;
 /// this often. The links would drop what waits too long, and each gap would be asked for again, and again.
 const MAX_EVENT_BACKLOG: usize = 32 << 10;
 const POUR_AGAIN: Duration = Duration::from_millis(10);
-const MAX_CHILDREN: usize = 128;
+const MAX_CHILDREN: usize = 256;
 /// Batches that may overtake a paced snapshot.
 const MAX_EARLY: usize = 256;
 /// Of a relay's batches that have yet to be checked, alone or together: several seconds of the largest crowd's events.
@@ -210,7 +210,7 @@ impl Feed {
                 net.send(&dropped, Message::Feed(self.cell, FeedTalk::Unsubscribe));
             }
             // The new parent needs a handshake and a round trip before it can be heard.
-            self.heard = net.now + PATIENCE.1;
+            self.heard = net.now + PATIENCE.1 + 3 * Duration::from_millis(net.links.own_vitals().delay_ms.into());
         } else if relay && net.now - self.heard < PATIENCE.0 {
             return;
         } else if self.outgoing.is_some() && net.now < self.subscribed + SUBSCRIBE_AGAIN {

@@ -6,7 +6,7 @@ use group::{Attestation, ExportCertificate, Position, Subject};
 use link::Vitals;
 use protocol::Tag;
 use serde::{Deserialize, Serialize};
-use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature};
+use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature, Version};
 
 use super::{Application, Hint, InviteRequest, Needs, ThawTalk};
 use crate::cell::{Delivery, Departure, Export, Login, RequestKey, Start, TransferNotice, Whereabouts};
@@ -117,6 +117,8 @@ pub(crate) struct Entrance {
     pub start: Option<Box<(Start, Hint)>>,
     /// That of this cell's latest session reply to the player.
     pub seen: Option<Position>,
+    /// In a crowd, how far the player's view has got, if that is fresh. Then only a cell that has not got so far need reply.
+    pub fresh_at: Option<Version>,
 }
 
 /// Between cells. Each may be repeated at any time.

@@ -200,6 +200,14 @@ pub fn is_a_shared_append(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Append(_, crate::message::AppendTalk::Shared { .. })))
 }
 
+/// Whether it is a session reply, or names a watcher's parent.
+pub fn answers_a_session_request(head: &[u8]) -> bool {
+    matches!(
+        message_in(head),
+        Some(Message::Answer(_, Answer::SessionReply(_)) | Message::Feed(_, FeedTalk::Assign { .. }))
+    )
+}
+
 pub fn is_a_lineage(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Admission(AdmissionTalk::Lineage(..))))
 }
@@ -476,6 +484,7 @@ impl Peer {
                         config: Index(0),
                         start: None,
                         seen: None,
+                        fresh_at: None,
                     })),
                 )
             }

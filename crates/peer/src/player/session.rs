@@ -156,7 +156,9 @@ impl Player {
         let shown = if let Place::In(visit) = &self.place { Some(visit).filter(|it| it.cell == cell) } else { None };
         self.seen.on_session_request(cell, self.asked, shown.map(|visit| visit.version));
         let seen = self.seen.position(cell);
-        let entrance = Entrance { login: self.login, asked: self.asked, vitals, perch, config, start, seen };
+        let is_fresh = |it: &&Visit| it.fresh >= self.asked && it.stale.is_none() && !it.is_out_of_sight();
+        let fresh_at = shown.filter(is_fresh).filter(|_| env.routes.is_in_a_crowd()).map(|visit| visit.version);
+        let entrance = Entrance { login: self.login, asked: self.asked, vitals, perch, config, start, seen, fresh_at };
         if env.request(cell, CellRequest::Enter(Box::new(entrance)))
             && let Some(coordinator) = env.routes.coordinator(cell)
         {

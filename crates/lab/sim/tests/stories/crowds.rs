@@ -6,7 +6,7 @@ use std::time::Duration;
 use api::Reply;
 use driftmoor_sim::{Sim, Verdict};
 use peer::Note;
-use peer::hostile::Demand;
+use peer::hostile::{Demand, answers_a_session_request};
 use rules::Action;
 use stage::PeerNo;
 use stage::scenario::DiskFate;
@@ -83,6 +83,20 @@ fn the_tree_outlives_its_coordinator_and_nobody_needs_a_new_view() {
     sim.assert_promises_kept();
 }
 
+#[test]
+fn a_new_coordinator_sends_neither_a_reply_nor_a_place_to_those_whom_relays_feed() {
+    let mut sim = crowd();
+    let relayed: u32 = relays(&mut sim).into_iter().map(|relay| sim.status(relay).feeding).sum();
+    let (coordinator, since) = (sim.coordinator(SQUARE).unwrap(), sim.now());
+    let tape = sim.record(|sim| sim.crash(coordinator, DiskFate::Kept));
+    let is_answered =
+        |player: &PeerNo| tape.iter().any(|(_, to, packet)| to == player && answers_a_session_request(&packet.head));
+    let spared = sim.peers().filter(|player| !is_answered(player)).count();
+    assert!(spared * 2 > relayed as usize, "{spared} of {relayed}");
+    assert!(longest_silence(&sim, since, coordinator) < secs(2));
+    sim.assert_promises_kept();
+}
+
 fn crowd_behind_deep_queues(seed: u64) -> Sim {
     let homes = "peers.online = 120\npeers.queue_ms = 500\nworld.cells_per_peer = 0.005";
     let mut sim = Sim::story(&format!("seed = {seed}\nplayers.actions_per_s = 1\n{homes}"));
@@ -100,7 +114,6 @@ fn a_crowd_soon_leaves_a_relay_whose_household_begins_to_upload() {
 }
 
 #[test]
-#[should_panic(expected = "not within 2 s: another coordinates")]
 fn a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload() {
     for seed in 1..=4 {
         let mut sim = crowd_behind_deep_queues(seed);
