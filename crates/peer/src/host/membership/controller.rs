@@ -78,8 +78,6 @@ pub(in crate::host) struct MembershipController {
     compare: bool,
     handover_at: Time,
     crowd_round: Time,
-    /// Until then a queue may come of our taking over, or be the same that made the last coordinator leave.
-    settled_at: Time,
     /// The last entry applied, while a later one is committed and waits for our own disk, and since when.
     disk_lag: Option<(Index, Time)>,
     /// Our uplink at the last look.
@@ -103,7 +101,6 @@ impl MembershipController {
             compare: false,
             handover_at,
             crowd_round,
-            settled_at: now + SETTLE_IN + REGAUGING,
             disk_lag: None,
             uplink_kbit: 0,
             watchers: orphans,
@@ -227,17 +224,6 @@ impl MembershipController {
         {
             // Before any change of the configuration, which would have to pass the same queue.
             let own_cost = own_cost(&self.costs(net, group, crowd), net.me.id);
-            self.seek_relief(net, group, (watchers, crowd), own_cost);
-        }
-        // An upload in the home passes for the crowd's own load at first, and a second later no order gets through the router.
-        let ours = net.links.own_vitals();
-        if watchers >= CROWD
-            && ours.is_overrun()
-            && ours.is_slowed_by_others()
-            && net.now >= self.settled_at
-            && !group.is_handing_over()
-        {
-            let own_cost = self.costs(net, group, crowd).of(net.me.id) + u32::from(ours.load_ms);
             self.seek_relief(net, group, (watchers, crowd), own_cost);
         }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
@@ -372,7 +358,10 @@ impl MembershipController {
         };
         let is_sudden = crowd > 0 && net.links.own_vitals().is_overrun();
         let unready = |it: Contact| {
-            UNREADY_COST * u32::from(is_sudden && group.standby().is_some_and(|standby| standby.id != it.id))
+            // A standby with a line like ours would be overrun in its turn.
+            let is_relief = crowd >= CROWD && is_much_stronger(net, it.id);
+            UNREADY_COST
+                * u32::from(is_sudden && !is_relief && group.standby().is_some_and(|standby| standby.id != it.id))
         };
         let best = group
             .config()
@@ -417,11 +406,6 @@ impl MembershipController {
         }
         if let Some(retiring) = self.retiring(net, group).filter(|_| serving > GROUP_SIZE) {
             return Some(Change::Remove(retiring));
-        }
-        // Newcomers wait for the handover, and the successor can drop a voter at its ease.
-        let is_relieved = || config.voters().any(|voter| is_much_stronger(net, voter.contact.id));
-        if crowd >= CROWD && self.compare && net.now >= self.handover_at && is_relieved() {
-            return None;
         }
         if voters > GROUP_SIZE {
             let costs = self.costs(net, group, crowd);
