@@ -151,24 +151,27 @@ impl MembershipController {
         let costs = self.costs(net, group, coordinator.forecast());
         let voters = group.config().voters().map(|voter| voter.contact.id);
         let trusted = voters.filter(|&voter| voter == net.me.id || net.now >= self.handover_at);
-        let mut rivals: Vec<_> = trusted.chain(self.recruiter.coming(net, group)).map(|peer| costs.of(peer)).collect();
+        let mut rivals: Vec<_> = trusted
+            .chain(self.recruiter.coming(net, group))
+            .map(|peer| (costs.of(peer), net.vitals(peer).uplink_kbit))
+            .collect();
         rivals.sort_unstable();
         // Finding a standby is for whoever will stay.
-        let stays = rivals.first().is_some_and(|best| costs.of(net.me.id) <= best + margin(coordinator.crowd()));
+        let stays = rivals.first().is_some_and(|(best, _)| costs.of(net.me.id) <= best + margin(coordinator.crowd()));
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
-        let to_beat = rivals.last().copied().unwrap_or(0);
+        let (to_beat, rivals_kbit) = rivals.last().copied().unwrap_or_default();
         let outsiders =
             coordinator.candidates().filter(|(contact, _)| self.recruiter.is_eligible(net, group, *contact));
         // What it said on entering may be out of date, and it will keep or lose its seat by what the links say.
         let measured = outsiders.map(|(it, vitals)| (net.links.vitals(it.id).unwrap_or(vitals), it));
         let costed = measured
             .filter(|(vitals, _)| vitals.uplink_kbit > 0)
-            .map(|(vitals, it)| (costs.of_site(&Site { id: it.id, vitals }), it));
-        let best = costed.min_by_key(|(cost, contact)| (*cost, contact.id));
-        // A better standby costs the players no handover, only uplink while it catches up.
-        let is_cheap = stays && !coordinator.is_heavily_loaded();
-        let worth = WORTH_A_SEAT + margin(if is_cheap { 0 } else { coordinator.crowd() });
-        if let Some((_, contact)) = best.filter(|(cost, _)| cost + worth < to_beat) {
+            .map(|(vitals, it)| (costs.of_site(&Site { id: it.id, vitals }), it, vitals.uplink_kbit));
+        let best = costed.min_by_key(|(cost, contact, _)| (*cost, contact.id));
+        // A stronger standby costs the players no handover. Distances waver, and would have us copy the cell again and again.
+        let is_cheap = |kbit: u32| stays && !coordinator.is_heavily_loaded() && kbit / 3 >= rivals_kbit / 2;
+        let worth = |kbit| WORTH_A_SEAT + margin(if is_cheap(kbit) { 0 } else { coordinator.crowd() });
+        if let Some((_, contact, _)) = best.filter(|&(cost, _, kbit)| cost + worth(kbit) < to_beat) {
             self.recruiter.recruit_for_crowd(net, contact);
         }
     }
