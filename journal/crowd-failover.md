@@ -61,3 +61,52 @@ One more cost 100 ms of p99 for ten seconds: a recruit catching up was sent 256 
 
 If the coordinator dies just after all eight followers' uplinks have been cut to 3 Mbit/s, unknown to them, 300 players
 take 20 to 30 s to get back under 300 ms. They see everything, late.
+
+## On household lines
+
+**The problem.** In the gate's `household-festival` a successor with 9.8 Mbit/s inherited 29 relays from one with twice that, and 1,450 commands queued for three seconds.
+All figures here are simulated at 1,000 peers, from one seed. The short `world-fair` gathers its crowd in 45 s, and kills the coordinator 13 s later.
+
+Traces showed four causes.
+
+- **The standby was weak.** A seat went to a better player only if that saved as much as a handover must, which is 40 ms among 900. Twice the uplink saves 23.
+  Half as much uplink again now needs to save only 10. A successor that is weaker all the same narrows the root at once, and not after the roll.
+- **Everybody was answered.** A call brought a session request, and that an assignment and a reply, neither of which told a relayed player anything. A player whose view is fresh now says how far it has got.
+  It gets a reply only if the cell has not got so far, which would be a fork, and an assignment only if it must move. What is left for each player is the call and the transport's acknowledgment.
+- **Healthy relays were dismissed.** In the first second, 43 complaints cost ten of 38 relays their duty. Complaints now count only after that second.
+- **The tree was rebuilt for the backlog's rate.** A large crowd's now rests for two reviews.
+
+| | before | after |
+| --- | --- | --- |
+| Short `world-fair`, the first two mends: seconds until the queue has drained | 4.0 | 1.5 |
+| the same: `saved_within_1s` | 0.955 | 0.990 |
+| The gate's `household-festival`, all four: `crowd_seen_ms.p99` | 1,676 | 311 |
+| the same: `crowd_back_ms.p99`, `saved_within_1s` | 680, 0.9875 | 279, 0.9990 |
+
+They were not measured one by one, and these runs still had the low bar for seats that is described below.
+
+**Not built:** sending the news down the tree. A call is about as long as the acknowledgment that the player's next action costs anyway, and comes a hop and a commit sooner.
+
+**A handover's notice** was as long as it takes to dial the crowd that was forecast. A host with 2 Mbit/s and 50 players so waited 3 s. It now goes by those who are there.
+
+**What failed.**
+
+- Handing over before the tenth voter is dropped, to save a commit. The successor saw under 32 players, took itself for the voter to drop, and gave the cell back to a weak host. `cross_ms.p99` went from 2,744 to 8,352.
+- The low bar for any better standby, and not only a stronger one. One `world-fair` got a near majority by it (p50 274). Another copied the cell again and again (376, and a p99 of 1,084).
+- Handing over at once on an unexplained queue, but only after seven seconds in office. An upload then moved a crowd of 120 within 1.2 to 1.8 s on eleven seeds of eleven, though one seed of the story needed a second election.
+  But when all nine hosts sagged together, the successor still believed in its old line, and committed nothing for three seconds. It would have to measure itself before it stands.
+
+**What is left.** A crowd that forms on weak hosts waits three seconds or more for a strong one, and each of the seven steps of that passes a full router. Those arrivals decide `cross_ms.p99` and `stalled_players`.
+
+## Whole classes of bad lines
+
+In `own/line-classes`, voters on fibre reported delays of 200 ms whenever the mobile players' lines faded, and the crowd changed its coordinator eight times in 80 s.
+A peer took three late partners in a row for a queue on its own downlink, and a busy peer meets that by chance all the time. A queue now has not lasted if six of the last sixteen packets were on time.
+
+| 300 peers, the first 135 s, one seed | `crowd_seen_ms.p99` | `others_seen_ms.p99` | `saved_within_1s` | `stalled_players` |
+| --- | --- | --- | --- | --- |
+| before | 1,152 | 1,752 | 0.9865 | 0.19 |
+| A leaf that complains goes to the root, and a root on fibre has up to 200 children | 1,364 | 2,028 | 0.9847 | 0.22 |
+| That, and the downlink's mend | 506 | 598 | 0.9946 | 0.12 |
+
+**Wrong guess:** that leaves on bad lines, chasing one new relay after another, were the main cause. The second row showed no gain by itself.

@@ -78,8 +78,6 @@ so young that pings were still frequent. Timed exactly from the first missed pin
 - After an upload has begun it still takes 1.3 to 2.3 s to move a cell, and `shared-line` misses its 0.02. The order cannot leave before the router has overflowed. Only an election without it could be quicker, and that is a needless one.
 - An upload at a crowd's coordinator stalls a fifth to two thirds of all players. In six seeds with 120 players the successor was elected after 1.0 to 2.9 s, and the longest silence was 0.7 to 2.0 s.
   Even an order given after 0.6 s took 1.2 s more to get through the router.
-- In the gate's `household-festival`, 900 players on thin lines take 4 s to get over their coordinator's death, though the cell commits again after 1.0 s. That is over 1% of their actions, so `crowd_seen_ms.p99` is 1,676 where
-  it was 640 before this work, and the gate fails. It is one seed. A trace shows 1,450 commands queued at the successor for three seconds, while its log goes no faster than usual and one class of
-  messages takes 6.6 of its 9.8 Mbit/s. We suspect the roll call's session replies and the 29 relays at the root, which later become 14.
+- In the gate's `household-festival`, 900 players on thin lines took 4 s to get over their coordinator's death. [That has since been traced](crowd-failover.md#on-household-lines).
 - A crowd that forms on weak hosts waits up to 5 s to get in.
 - The cost in packets was not measured apart from other changes.

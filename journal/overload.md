@@ -55,3 +55,14 @@ The small copy at 22 a second, three times what it can take, saves 2,240 to 2,40
 - **That a plan should stand until it breaks.** One spike left a third copy for good, and a full cell at 82% of its best rate.
 
 At twenty actions a second, a sixth of the players never arrived. Their crossings waited while forty later actions pushed them out of the session record, and ended unknown.
+
+## While a crowd pours in
+
+One seed each, at the gate's size.
+
+- **Stale reads fed themselves.** A newcomer whose view is late asks all nine voters for a stale one, again and again. Those took 2.3 of a coordinator's 5.7 Mbit/s, and 4,000 commands queued. While a crowd's log moves, a member now gives one in two seconds.
+- **A queue stood in a cell that was not full by its arithmetic,** since the root still had 11 to 18 children where that assumes four. A crowd that acts eight times a second is now limited at its first queue.
+- **A strong voter was passed over** for a recruit that was no better, for eight seconds. A recruit must now be better by a handover's margin to be waited for.
+- **A learner never caught up** in a full cell, on what was left over. While one lags, the cell reckons with four copies of the log.
+
+Over the first minute `taken_seen_ms.p99` was 5,392 with only the second of these, and 792 with the first three. From the twentieth second on, each slice of ten was under 450. **The first twenty seconds still miss the 500.**
