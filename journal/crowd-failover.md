@@ -74,7 +74,7 @@ Traces showed four causes.
 - **Everybody was answered.** A call brought a session request, and that an assignment and a reply, neither of which told a relayed player anything. A player whose view is fresh now says how far it has got.
   It gets a reply only if the cell has not got so far, which would be a fork, and an assignment only if it must move. What is left for each player is the call and the transport's acknowledgment.
 - **Healthy relays were dismissed.** In the first second, 43 complaints cost ten of 38 relays their duty. Complaints now count only after that second.
-- **The tree was rebuilt for the backlog's rate.** A large crowd's now rests for two reviews.
+- **The tree was rebuilt for the backlog's rate.** One with twelve relays or more now rests for two reviews.
 
 | | before | after |
 | --- | --- | --- |
@@ -96,7 +96,13 @@ They were not measured one by one, and these runs still had the low bar for seat
 - Handing over at once on an unexplained queue, but only after seven seconds in office. An upload then moved a crowd of 120 within 1.2 to 1.8 s on eleven seeds of eleven, though one seed of the story needed a second election.
   But when all nine hosts sagged together, the successor still believed in its old line, and committed nothing for three seconds. It would have to measure itself before it stands.
 
+**When all nine hosts sag together.** With the mends above, that story failed even without the last rule. The successor was chosen before it had measured its line. Then entries of 8 KB took seconds beside a recruit's snapshot, the followers
+disowned it, and the snapshot began again. Smaller entries in that state brought the strong coordinator after 10.8 s in place of 13.7. Waiting two seconds for the followers' figures, and not one, brought it after 7.0. A coordinator that sags alone now keeps its crowd for that second too.
+
+**An upload at the coordinator.** Its story now passes, with 1.15, 1.998, 1.998 and 1.02 s of the 2 allowed. No mend that was kept aims at it, so that is luck and no margin.
+
 **What is left.** A crowd that forms on weak hosts waits three seconds or more for a strong one, and each of the seven steps of that passes a full router. Those arrivals decide `cross_ms.p99` and `stalled_players`.
+On the gate's seed it took seven seconds, and 25 crossings were refused where 2 had been. Among fewer than 32 players, a new coordinator does not know that a crowd is forming.
 
 ## Whole classes of bad lines
 

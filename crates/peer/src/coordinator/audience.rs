@@ -16,7 +16,7 @@ use crate::cell::{Post, State};
 use crate::feed::sign_pass;
 use crate::message::{Answer, FeedTalk, Message, WATCH_LEASE};
 use crate::net::Net;
-use crate::sizes::{CROWD, LARGE_CROWD};
+use crate::sizes::CROWD;
 
 const REVIEW: Duration = Duration::from_secs(1);
 /// Relays are reminded of their duty every so many reviews, which keeps their feeds alive.
@@ -31,6 +31,8 @@ const RESUMING: Duration = Duration::from_millis(250);
 const TAKING_OVER: Duration = Duration::from_millis(750);
 /// For so many reviews it is still working that off, and a tree that was built for such a rate would be needlessly deep.
 const CATCHING_UP: u32 = 2;
+/// With fewer, the root can narrow by moving leaves alone, which shortens the catching up and deepens nothing.
+const MANY_RELAYS: usize = 12;
 /// A coordinator is chosen for the crowd that there will be after this many reviews, since a handover costs more the
 /// later it comes.
 const FORESIGHT: usize = 60;
@@ -105,7 +107,7 @@ impl Audience {
             complaints: Vec::new(),
             reviewed: now,
             reviews: 0,
-            first_usual_review: if state.game.present_count() >= LARGE_CROWD { CATCHING_UP } else { 0 },
+            first_usual_review: if state.crew.len() >= MANY_RELAYS { CATCHING_UP } else { 0 },
             published: now,
             resumed: now + TAKING_OVER,
             streamed: 0,

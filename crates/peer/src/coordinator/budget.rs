@@ -40,6 +40,8 @@ const LONGEST_DEBT: Duration = Duration::from_millis(500);
 /// for longer than that.
 const CONGESTED: Duration = Duration::from_millis(5);
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
+/// How long the whole uplink may take for all copies of an entry, while a much stronger successor is on its way.
+const ENTRY_BESIDE_RELIEF_MS: usize = 60;
 
 pub(super) struct Budget {
     proposed: Time,
@@ -132,6 +134,12 @@ impl Budget {
     pub fn is_swamped(&self, net: &Net) -> bool {
         self.sent_by - net.now > SWAMPED || is_congested(net)
     }
+}
+
+/// The most bytes for an entry to `members` while a successor's snapshot has most of the uplink. One of the usual size could take
+/// seconds, in which the followers would disown us, and the next coordinator would begin the snapshot again.
+pub(super) fn entry_beside_relief(net: &Net, members: usize) -> usize {
+    (net.links.own_vitals().uplink_kbit as usize * ENTRY_BESIDE_RELIEF_MS / 8 / members).max(BULKY)
 }
 
 /// Whether what is sent now would wait long.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use wire::{Contact, Time, encode};
 
+use super::budget::entry_beside_relief;
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::cell::{Command, Proposal};
 
@@ -69,8 +70,12 @@ impl Coordinator {
         }
 
         let mut bytes = 0;
+        let room = match self.awaits_relief {
+            true => entry_beside_relief(&desk.env.net, desk.group.config().members.len()).min(MAX_ENTRY_BYTES),
+            false => MAX_ENTRY_BYTES,
+        };
         let fits = |command: &&Command| {
-            let fits = bytes < MAX_ENTRY_BYTES;
+            let fits = bytes < room;
             bytes += wire::encoded_len(command);
             fits
         };

@@ -133,10 +133,11 @@ impl MembershipController {
         if coordinator.forecast() < CROWD {
             return;
         }
-        // What has slowed our line may have slowed the followers' too. They hear of it, and measure theirs.
+        // What has slowed our line may have slowed the followers' too. They hear of it through our full router, and
+        // then measure theirs.
         let uplink_kbit = net.links.own_vitals().uplink_kbit;
         if uplink_kbit < std::mem::replace(&mut self.uplink_kbit, uplink_kbit) / 2 {
-            self.handover_at = net.now + CROWD_ROUND;
+            self.handover_at = net.now + 2 * CROWD_ROUND;
         }
         if net.now < self.crowd_round || !group.is_established() {
             return;
