@@ -104,6 +104,9 @@ disowned it, and the snapshot began again. Smaller entries in that state brought
 **What is left.** A crowd that forms on weak hosts waits three seconds or more for a strong one, and each of the seven steps of that passes a full router. Those arrivals decide `cross_ms.p99` and `stalled_players`.
 On the gate's seed it took seven seconds, and 25 crossings were refused where 2 had been. Among fewer than 32 players, a new coordinator does not know that a crowd is forming.
 
+`homes::a_coordinator_that_loses_a_fifth_of_its_packets_hands_over` now fails with twelve players. Loss is measured by pings alone, about five a second, and in fifteen seconds that mean reached 0.15.
+A line counts as strained from 0.25. Doubling what a loss counts for did not help, and was dropped.
+
 ## Whole classes of bad lines
 
 In `own/line-classes`, voters on fibre reported delays of 200 ms whenever the mobile players' lines faded, and the crowd changed its coordinator eight times in 80 s.
