@@ -17,7 +17,7 @@ for the source's coordinator to hear of the commit, though the voters' acknowled
 | A follower loads a second state for each export, and keeps it only from eight players on | Keeping it always | Most followers keep no state at all. |
 | The whole certificate follows by way of the coordinator | Only the straight way | A signature that is lost, or a session that is not open, then costs one trip and no timer. |
 | The receiver keeps a cell's signers apart from its route | The route's voters | One voter can change a route, and would name itself as the whole group. |
-| Entries without certificates count only until a cell's first upgrade | A flag on old deliveries | A delivery that an old world left under way is simply signed by the voters now. No message can claim to be old. |
+| A delivery that an old world left under way is signed by the voters now | A flag on old deliveries | No message can claim to be old. |
 
 `models/src/exports.rs` has five voters and four epochs, in 4.5 million states. Each of its four guards is needed. Without "own epoch" it finds the Raft paper's figure 8 in twelve steps.
 It does not model how signers come to be known.
@@ -41,6 +41,10 @@ With [the other savings](shorter-crossings.md#the-slowest-tenth), on one fresh s
 
 - **A liar who could no longer use up a border's numbers still closed it.** Its false epoch stayed in the route after it had stopped lying. A route now lapses when its coordinator disowns that epoch. A liar who keeps at it still diverts the route.
 - **The first story of a false receipt passed without its guard.** It guessed the departure's epoch, and two handovers came in between.
+
+- **Followers were to ignore an arrival without a certificate, once their cell had been upgraded.** A second reader saw that only Driftmoor's rules have such an upgrade. Any other game's stored world would have lost the transfers
+  since its last checkpoint. The check is gone. It stopped nobody, since a coordinator that can propose a bare arrival can also sign a certificate of its own.
+- **Among a few friends a cell's signers were never learnt,** by a coordinator without a replica of it. The same reader found that.
 
 ## What is left
 

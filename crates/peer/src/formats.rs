@@ -6,8 +6,8 @@ use rules::Action;
 use wire::{ActionId, CellId, Contact, Epoch, Hash, Identity, MemberId, Planted, Rng, Tick, World, encode};
 
 use crate::cell::{
-    Applied, Command, Delivery, Instance, Login, NOWHERE, Proposal, RequestKey, SIGNED_ACTION, Start, State,
-    Whereabouts, signed_form,
+    Applied, Command, Delivery, Export, ExportSummary, Import, Instance, Login, NOWHERE, Proposal, RequestKey,
+    SIGNED_ACTION, Start, State, TransferNotice, Whereabouts, signed_form,
 };
 use crate::disk::Stamp;
 use crate::feed::EventBatch;
@@ -46,6 +46,16 @@ fn records_change_only_with_their_version() {
 fn a_log_and_what_it_comes_to_change_only_with_the_version_of_the_rules() {
     let schema = Schema::default().with::<Proposal>().with::<State<()>>();
     formats::check!("cell", rules::limits::RULES_VERSION, format!("{schema}\nrandom log {:.16}\n", random_log()));
+}
+
+/// An import whose signatures no longer held would be passed over when its log is replayed.
+#[test]
+fn what_is_signed_in_a_logged_import_changes_only_with_the_version_of_the_rules() {
+    let (world, voter) = (World::new([1; 32], 2, 3), Identity::from_secret([1; 32]));
+    let notice = Export::Notice(TransferNotice::Noted(voter.id(), 1));
+    let import = Import::on_the_word_of(&voter, &world, (CellId(0), CellId(1)), notice);
+    let (schema, hash) = (Schema::default().with::<ExportSummary>(), Hash::of(&encode(&import)));
+    formats::check!("imports", rules::limits::RULES_VERSION, format!("{schema}\nsigned import {hash:.16}\n"));
 }
 
 /// The hash is the one that the release of those rules recorded. It is never renewed.

@@ -15,12 +15,15 @@ pub(crate) fn start_if_lacking(sim: &mut Sim) -> Option<PeerNo> {
     start(sim)
 }
 
-/// Whether a player is behind a symmetric router, no open peer has a process, and some cell has other voters.
+/// Whether a player is behind a symmetric router, no open peer has a process, though one could be started, and the player's cell or
+/// home has other voters.
 pub(crate) fn is_needed_by(sim: &Sim, peer: PeerNo) -> bool {
     let nat = |peer| sim.population().traits(peer).nat;
+    let home = peer::genesis::home_of(sim.population().world(), sim.population().identity(peer).id());
     nat(peer) == Nat::Symmetric
         && sim.peers().all(|other| nat(other) != Nat::Open || sim.peer(other).is_none())
-        && cells(sim).any(|cell| sim.voters(cell) != [peer])
+        && sim.peers().any(|other| nat(other) == Nat::Open && !sim.population().is_turned_away(other))
+        && sim.cell_of(peer).is_none_or(|cell| [cell, home].iter().any(|&it| sim.voters(it) != [peer]))
 }
 
 /// It is no voter if that can be helped, so that it mends nothing else.

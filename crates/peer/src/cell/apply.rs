@@ -29,9 +29,7 @@ impl State {
         self.play(setting, None, |game, effects| game.advance(tick, effects));
         self.border.expire_reservations(self.game.tick());
         for command in commands {
-            if !command.is_hearsay() || self.game.awaits_upgrade() {
-                self.obey(setting, command);
-            }
+            self.obey(setting, command);
         }
         self.proposals = self.proposals.wrapping_add(1);
         Ok(())

@@ -72,7 +72,7 @@ pub(crate) enum Command {
         key: RequestKey,
         why: Refusal,
     },
-    /// This and the next three are what an `Import` comes to. By themselves they count only in logs from before certificates.
+    /// This and the next three are what an `Import` comes to. Only an earlier release proposed them by themselves.
     Arrive(CellId, Box<Delivery>),
     Forget(TransferNumber),
     /// At an avatar's home.

@@ -82,13 +82,6 @@ impl Import {
     }
 }
 
-impl Command {
-    /// Whether it rests on another cell's word, and has no certificate of that.
-    pub(super) fn is_hearsay(&self) -> bool {
-        matches!(self, Self::Arrive(..) | Self::Forget(_) | Self::Moved { .. } | Self::Untrail(..) | Self::EndSearch(_))
-    }
-}
-
 /// Whether applying this entry may give its cell something to export.
 pub(crate) fn may_export(rules: &dyn game::Game, entry: &group::Entry) -> bool {
     Proposal::of(rules, entry).into_iter().flatten().flat_map(|it| it.commands).any(|command| match command {
@@ -209,13 +202,12 @@ mod tests {
     }
 
     #[test]
-    fn every_voter_takes_an_avatar_only_with_a_certificate_of_just_that() {
+    fn an_import_counts_only_with_a_certificate_of_just_that() {
         let (source, mut destination, delivery) = under_way();
         let (player, export) = (delivery.traveller.player, Export::Delivery(delivery.clone()));
         let sound = signed(source.id(), destination.id(), export.clone());
-        let altered = Export::Delivery(Box::new(Delivery { number: TransferNumber::LAST, ..*delivery.clone() }));
+        let altered = Export::Delivery(Box::new(Delivery { number: TransferNumber::LAST, ..*delivery }));
         for command in [
-            Command::Arrive(source.id(), delivery),
             Command::Import(Box::new(Import { export: altered, ..*sound.clone() })),
             Command::Import(signed(source.id(), source.id(), export)),
         ] {
@@ -237,7 +229,7 @@ mod tests {
                 Export::Notice(TransferNotice::Delivered(Departure { number, epoch }, player)),
             ))
         };
-        for command in [Command::Forget(number), receipt(here, Epoch(1)), receipt(destination.id(), Epoch(2))] {
+        for command in [receipt(here, Epoch(1)), receipt(destination.id(), Epoch(2))] {
             apply(&mut source, command);
             assert_eq!(source.border.outbound.len(), 1);
         }

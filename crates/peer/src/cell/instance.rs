@@ -79,11 +79,6 @@ impl Instance {
         self.cell.set_era(era.0);
     }
 
-    /// Whether its log is still that of a release which had no certificates. The first entry of any later one ends that.
-    pub(super) fn awaits_upgrade(&self) -> bool {
-        self.cell.next_rules().is_some_and(|next| next.version <= self.rules.base().version)
-    }
-
     pub(super) fn upgrade(&mut self, next: RulesId, out: &mut Effects) {
         if self.cell.next_rules() == Some(next) && next.version <= self.rules.base().version {
             self.cell.upgrade(self.tick, out);

@@ -19,6 +19,8 @@ use crate::sizes::CROWD;
 
 /// A certificate serves for a few repeats. Its receiver may not know these signers, so they are then gathered afresh.
 const KEPT_FOR: Duration = Duration::from_secs(3);
+/// One that had to be gathered again may be for a frozen cell. Each gathering wakes every voter, and costs an entry.
+const REGATHERED_KEPT_FOR: Duration = Duration::from_secs(30);
 /// Signatures are awaited for longer than the slowest group takes to commit.
 const AWAITED_FOR: Duration = Duration::from_secs(20);
 
@@ -37,6 +39,7 @@ struct Gathering {
     certificate: ExportCertificate,
     stage: Stage,
     until: Time,
+    is_regathered: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,6 +63,7 @@ impl Gathering {
             certificate: ExportCertificate::for_voters_of(group.config()),
             stage: Stage::Proposed,
             until: env.net.now + KEPT_FOR,
+            is_regathered: index <= group.applied(),
         }
     }
 
@@ -167,6 +171,9 @@ impl Coordinator {
         let is_ready = |it: &&mut Gathering| it.stage == Stage::Due && it.certificate.names_a_majority();
         while let Some(gathering) = self.exports.open.iter_mut().find(is_ready) {
             gathering.stage = Stage::Idle;
+            if std::mem::take(&mut gathering.is_regathered) {
+                gathering.until = desk.env.net.now + REGATHERED_KEPT_FOR;
+            }
             let (to, body) = gathering.message();
             self.send_to_cell(desk, to, body);
         }

@@ -55,6 +55,7 @@ impl Witnesses {
         let near = is_near(net, cell, teller.id) && admission.admits(teller.id);
         let new = Testimony { teller, hint, near, until: net.now + HEARD_FOR };
         if net.is_tiny_world() && new.is_admitted(net) {
+            self.signers = Signers::agreed_by(&[&new.hint]);
             return vec![new];
         }
         let same = |old: &Testimony| old.teller.id == teller.id || admission.is_one_home(old.teller.addr, teller.addr);

@@ -168,3 +168,19 @@ fn a_peer_whose_limited_uplink_stays_full_hands_on_its_busy_seats_and_takes_no_m
     sim.gets_through(5, frugal);
     sim.assert_promises_kept();
 }
+
+#[test]
+fn among_friends_a_coordinator_takes_a_traveller_from_a_cell_that_it_has_no_room_for() {
+    let (mut sim, founder) = (crate::small_worlds::world_of(3), PeerNo(0));
+    let from = sim.cell_of(founder).unwrap();
+    (0..150).for_each(|byte| sim.saves(founder, Action::Write { data: Data(vec![byte; 16_000].into()) }));
+    sim.run_for(secs(30));
+    let (frugal, to) = (sim.join(founder), CellId(from.0 + 1));
+    sim.limit(frugal, disk(MB));
+    sim.gets_through(5, frugal);
+    sim.travel(frugal, to);
+    sim.within(300, "it coordinates where it plays", |sim| sim.coordinator(to) == Some(frugal));
+    assert!(!sim.voters(from).contains(&frugal));
+    sim.travel(founder, to);
+    sim.assert_promises_kept();
+}
