@@ -84,7 +84,12 @@ pub(crate) fn install() {
             // A subscriber that the caller has set is left alone.
             // QUIC's and TLS's own lines would be a hundred times as many.
             let ours = tracing_subscriber::filter::Targets::new().with_target("driftmoor", filter.log);
-            tracing::subscriber::set_global_default(tracing_subscriber::registry().with(Log.with_filter(ours))).ok();
+            // A line that is not printed must not be formatted either, which takes longer than the run itself.
+            let in_time = tracing_subscriber::filter::dynamic_filter_fn(|_, _| {
+                RUNNING.get().is_some_and(|(now, _)| filter.seconds.contains(&(now.0 as f64 / 1e6)))
+            });
+            let log = Log.with_filter(in_time).with_filter(ours);
+            tracing::subscriber::set_global_default(tracing_subscriber::registry().with(log)).ok();
         }
         let report = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
