@@ -14,6 +14,9 @@ const OUTER_MS: u32 = 3;
 const WORTH_A_COPY_MS: (u32, u32) = (8, 50);
 /// For each such gain more, another recruit copies at the same time.
 const WORTH_ANOTHER_MS: u32 = 12;
+/// Half a minute more outweighs any usual difference in load or place. Even the longest copy does not outweigh an ocean among few.
+const MS_A_SECOND_OF_COPYING: u32 = 4;
+const LONGEST_COPY_S: u32 = 60;
 
 /// Where a group should be.
 pub struct Aim {
@@ -50,6 +53,11 @@ impl Aim {
     pub fn weigh<T>(&self, candidate: &mut Candidate<T>, site: &Site) {
         let outer = if self.is_coarse { BEYOND } else { OUTER_MS * self.seats_a_ms() };
         candidate.handicap = self.handicap(site) + outer * u32::from(candidate.rank >= NEIGHBOURHOOD);
+    }
+
+    /// What it counts against a recruit, in seats of load, that its copy would take so many seconds.
+    pub fn for_copying(&self, seconds: u32) -> u32 {
+        seconds.min(LONGEST_COPY_S) * MS_A_SECOND_OF_COPYING * self.seats_a_ms()
     }
 
     fn seats_a_ms(&self) -> u32 {

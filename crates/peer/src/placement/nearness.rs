@@ -6,6 +6,8 @@
 pub use link::{Location, Vitals};
 use wire::{PeerId, Reach};
 
+/// What a copy gets from holders who have nothing to spare, or through forwarders.
+const SLOWEST_COPY_KBIT: u64 = 400;
 /// Taken for the round trip to a peer that has no location yet, so that it is chosen only for want of others.
 const UNKNOWN_MS: u32 = 400;
 const UNKNOWN_KBIT: u32 = 2_000;
@@ -54,6 +56,17 @@ impl Site {
             Reach::Cone => 15,
             Reach::Symmetric => 30,
         }
+    }
+
+    /// How long it would take to copy so many bytes, by the spare uplinks of the `holders` that it can reach without a forwarder.
+    /// Behind a symmetric router those are only the open ones, to whom all its like turn too.
+    pub fn copying_s(&self, bytes: u64, holders: &[Site]) -> u32 {
+        let is_direct = |holder: &&Site| {
+            let ends = [self.vitals.reach, holder.vitals.reach];
+            !ends.contains(&Reach::Symmetric) || !ends.iter().all(|it| it.is_hidden())
+        };
+        let kbit: u64 = holders.iter().filter(is_direct).map(|it| u64::from(it.vitals.spare_kbit)).sum();
+        (bytes / 125 / kbit.max(SLOWEST_COPY_KBIT)) as u32
     }
 }
 

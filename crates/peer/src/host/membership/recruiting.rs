@@ -285,7 +285,13 @@ impl Recruiter {
 
     fn weigh(&self, net: &Net, group: &Group, candidates: &mut [Candidate<Contact>]) {
         let aim = self.moving.aim(net, group, candidates);
-        candidates.iter_mut().for_each(|it| aim.weigh(it, &net.site(it.peer.id)));
+        let holders = net.voter_sites(group.config());
+        let bytes = group.checkpoint().chunks.to_vec().iter().map(|chunk| u64::from(chunk.len)).sum();
+        for candidate in candidates {
+            let site = net.site(candidate.peer.id);
+            aim.weigh(candidate, &site);
+            candidate.handicap += aim.for_copying(site.copying_s(bytes, &holders));
+        }
     }
 
     pub fn on_offer(&mut self, net: &mut Net, group: &Group, from: Contact, offer: OfferTalk) {
