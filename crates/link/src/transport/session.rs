@@ -279,11 +279,14 @@ impl Session {
     }
 
     pub fn queue_message(&mut self, now: Time, class: Class, packet: Packet, twice: bool) -> bool {
+        let is_long = packet.head.len() > FULL_PACKET && packet.body.is_empty();
         let (copy, rest) = (twice.then(|| packet.head.clone()), stream::encode(packet));
-        // A question that is repeated while it waits for a handshake would be answered twice.
-        let is_same = |it: &&mut Outgoing| matches!(&it.what, Unsent::Message { rest: first, .. } if *first == rest);
-        if class == Class::Lookup
-            && !self.is_open()
+        // A question that is repeated while it waits for a handshake would be answered twice. And a long answer to
+        // a repeated question would only hold up all else, so that more is repeated.
+        let is_same = |it: &&mut Outgoing| {
+            it.class == class && matches!(&it.what, Unsent::Message { rest: first, .. } if *first == rest)
+        };
+        if (is_long || class == Class::Lookup && !self.is_open())
             && let Some(first) = self.outbox.iter_mut().find(is_same)
         {
             first.since = now;
