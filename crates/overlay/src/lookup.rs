@@ -6,6 +6,8 @@ use crate::{Distance, Key};
 
 /// A lookup has converged when the closest this many peers that it knows of have answered.
 pub const CLOSEST: usize = 20;
+/// Where somebody waits, so many of them will do. The last few are hidden and overseas, or have lost a packet.
+pub const MOST_OF_THE_CLOSEST: usize = 15;
 /// A peer tells the [`CLOSEST`] to it when it moves, so it is enough to ask this many of them.
 const NEAREST_FEW: usize = 4;
 /// On the way, the closest this many candidates are asked at once, and the quickest answer leads on.
@@ -14,6 +16,8 @@ const WIDTH: usize = 3;
 const WIDTH_AMONG_HOSTS: usize = 5;
 /// Once a host has answered, the caller is most likely about to finish the lookup.
 const WIDTH_ONCE_FOUND: usize = 1;
+/// A hidden peer takes two handshakes, so an open one is asked first unless it is this many times as far from the key.
+const OPEN_ADVANTAGE: u64 = 4;
 /// Stops a lookup that is being led on for ever, or knows only the dead.
 const MAX_ASKED: usize = 160;
 /// Farther candidates are forgotten.
@@ -135,7 +139,11 @@ impl Lookup {
     pub fn pick(&mut self, radius: Option<Distance>) -> Vec<Contact> {
         let (width, wanted) = (self.width(radius), self.wanted());
         let hopeful = self.candidates.iter_mut().filter(|c| !matches!(c.progress, Progress::Slow | Progress::Failed));
-        let front = hopeful.take(wanted).filter(|candidate| !candidate.progress.has_answered()).take(width);
+        let mut front = Vec::from_iter(hopeful.take(wanted).filter(|candidate| !candidate.progress.has_answered()));
+        if self.goal != Goal::Peer {
+            front.sort_by_key(|it| it.distance.0 / if it.contact.via.is_some() { 1 } else { OPEN_ADVANTAGE });
+        }
+        let front = front.into_iter().take(width);
         let picked = front.filter(|candidate| candidate.progress == Progress::Unasked).take(MAX_ASKED - self.asked);
         let picked: Vec<Contact> = picked
             .map(|candidate| {
@@ -169,7 +177,7 @@ impl Lookup {
     }
 
     /// Whether nothing that is worth waiting for is in flight. Call it after [`pick`](Self::pick).
-    pub fn has_converged(&self) -> bool {
+    pub fn has_converged(&self, is_among_many: bool) -> bool {
         // Any peer can stand in for a slow one, unless the slow one may be the only host in reach.
         let waits_for_slow = match self.goal {
             Goal::Cell(_) => true,
@@ -178,10 +186,9 @@ impl Lookup {
         };
         let is_awaited = |progress| progress == Progress::Asked || (waits_for_slow && progress == Progress::Slow);
         let progress = self.candidates.iter().map(|candidate| candidate.progress);
-        !progress
-            .filter(|&progress| progress.has_answered() || is_awaited(progress))
-            .take(self.wanted())
-            .any(is_awaited)
+        let mut closest = progress.filter(|&it| it.has_answered() || is_awaited(it)).take(self.wanted());
+        let has_most = || closest.clone().filter(|it| it.has_answered()).count() >= MOST_OF_THE_CLOSEST;
+        self.goal == Goal::PeersAtHand && is_among_many && has_most() || !closest.any(is_awaited)
     }
 
     pub fn leads(&self) -> Vec<Contact> {

@@ -143,6 +143,11 @@ impl<V: Serialize> Overlay<V> {
         self.queries.delay = delay;
     }
 
+    /// How long a stranger may take to answer, with its handshake, before it counts as slow.
+    pub fn patience(&self) -> Duration {
+        self.queries.patience()
+    }
+
     pub fn tick(&mut self, now: Time) {
         if self.queries.next_due() <= now {
             for query in self.queries.overdue(now) {
@@ -168,7 +173,7 @@ impl<V: Serialize> Overlay<V> {
         self.start(now, key, Goal::Peers)
     }
 
-    /// The same, but it does not try the absent, nor wait for a silent minority.
+    /// The same, but it does not try the absent, nor wait for a silent minority, nor among many for the slowest few.
     pub fn find_peers_at_hand(&mut self, now: Time, key: Key) -> LookupId {
         self.start(now, key, Goal::PeersAtHand)
     }
@@ -402,7 +407,7 @@ impl<V: Serialize> Overlay<V> {
         for to in lookup.pick(self.table.radius()) {
             self.ask(now, to, key, cell, Purpose::Lookup(id));
         }
-        if self.lookups[place].has_converged() {
+        if self.lookups[place].has_converged(self.table.radius().is_some()) {
             let lookup = self.lookups.swap_remove(place);
             self.finds_no_host |= cell.is_some() && !lookup.has_found_a_host();
             let closest = lookup.closest();

@@ -109,7 +109,9 @@ fn candidates(desk: &Desk, child: CellId, mut found: Vec<Contact>, askers: &[Con
     found.retain(|it| is_in(it.id) && may_host(net, it.id));
     let voters = desk.group.config().voters().map(|voter| net.freshen(voter.contact));
     let others = known.iter().copied().chain(voters).filter(|_| is_few);
-    for peer in [net.me].into_iter().chain(others).filter(|it| may_host(net, it.id)) {
+    // A coordinator is well placed, so it would win a seat in most of its 512 children, however far from their keys.
+    let me = Some(net.me).filter(|_| is_few || !net.is_outlying(child, net.me.id));
+    for peer in me.into_iter().chain(others).filter(|it| may_host(net, it.id)) {
         if found.iter().all(|it| it.id != peer.id)
             && (found.is_empty() || net.world.admission.has_room(peer, found.iter().copied()))
         {

@@ -53,7 +53,8 @@ impl Net {
         let mut peers = found.to_vec();
         peers.sort_by_cached_key(distance);
         // Nearer ones that the lookup has not found did not answer.
-        if let Some(edge) = peers.get(overlay::CLOSEST - 1).map(distance) {
+        let fewest = if self.overlay.radius().is_some() { overlay::MOST_OF_THE_CLOSEST } else { overlay::CLOSEST };
+        if let Some(edge) = peers.get(peers.len().clamp(fewest, overlay::CLOSEST) - 1).map(distance) {
             let known = self.overlay.closest(key, WIDER_NEIGHBOURHOOD).into_iter();
             // A table that is far from the key has only a few there, and they would be turned to for every cell around.
             let reach = (edge.0 / overlay::CLOSEST as u64).saturating_mul(FARTHEST_RANK);
