@@ -63,3 +63,26 @@ With quicker births as well, at reduced sizes:
 | the same, asking for an unborn parent at once too. Other changes came between | 2,624 / 6,448 | 0.11 | 3,192 |
 
 `launch` still misses its line for crossings, and `worldwide-launch` its line for stalls. Its slowest joins had waited for lookups to miss their homes' parents.
+
+## A second pass
+
+These were built together, and not measured apart:
+
+- A lookup asks an open peer before a hidden one, unless it is four times as far from the key. A second witness is sought first among those who need the fewest handshakes.
+- Among many, the search for founders ends once fifteen of the twenty nearest have answered.
+- A newcomer asks its home's parent as soon as it is admitted, asks for its first view with its announcement, and passes the way to its first cell on to its home.
+- A long message that already waits for a peer is not queued a second time.
+- A parent's coordinator is no candidate for a child whose key is far from it.
+- A recruit counts for less the longer its copy would take, by the spare uplinks of the holders that it can reach directly.
+
+One simulated run each, on seed 1. The first three are shortened.
+
+| | before | after |
+| --- | --- | --- |
+| `own/growth` to 250 peers, `join_ms.p99` | 2,104 | 1,596 |
+| 300 arrivals on `worldwide`'s network, `join_ms.p99` and `stalled_players` | 4,720 and 0.036 | 3,520 and 0.013 |
+| `worldwide` at 400 peers with 167 joins, `join_ms` p50 / p99 | 1,524 / 2,768 | 1,460 / **2,992** |
+| `poor-lines` at 400, `repair_s.p99` | 259 | 100 |
+
+**200 real peers on four cores** still do not play well. In one try, on a machine whose load was 200 to 700, half of all actions took over 3 s, and one transfer had not ended by the audit. Its avatar was still on its way, and not lost.
+They sent three times their usual packets, where they had sent thirty times.

@@ -50,14 +50,22 @@ impl Coordinator {
                 false => self.submit(now, Command::Login { player, login, asked }),
             };
         }
-        let unborn =
-            family::home_of(&desk.env.net.world, player.id) == self.cell && desk.state.lead_to(player.id).is_none();
-        match start.filter(|start| unborn && desk.env.net.world.contains(start.0.cell)).map(|start| *start) {
-            Some((start, hint)) => {
+        let is_home = family::home_of(&desk.env.net.world, player.id) == self.cell;
+        let lead = desk.state.lead_to(player.id);
+        match start.filter(|start| is_home && desk.env.net.world.contains(start.0.cell)).map(|start| *start) {
+            Some((start, hint)) if lead.is_none() => {
                 desk.env.routes.follow(&mut desk.env.net, start.cell, player, hint);
                 self.submit(now, Command::Register { player, login, start });
             }
-            None => self.redirect(desk, player),
+            // The avatar has been made, and waits for a way that its player has found meanwhile.
+            Some((start, hint))
+                if lead.is_some_and(|it| it.cell == start.cell && it.crossings == 0)
+                    && desk.env.routes.coordinator(start.cell).is_none() =>
+            {
+                desk.env.routes.follow(&mut desk.env.net, start.cell, player, hint);
+                self.redirect(desk, player)
+            }
+            _ => self.redirect(desk, player),
         }
     }
 
@@ -67,7 +75,10 @@ impl Coordinator {
         if home != family::home_of(&net.world, player.id) || self.budget.is_swamped(net) {
             return;
         }
-        if !hint.voters.is_empty() {
+        if hint.voters.is_empty() {
+            // The inviter has had us look for it, with a whole routing table.
+            desk.env.routes.give_directions(net, home, &player);
+        } else {
             desk.env.routes.follow(net, home, player, hint);
         }
         let has_room = self.audience.len() < desk.state.game.present_count() + MAX_EXPECTED;

@@ -324,6 +324,12 @@ impl Net {
         self.links.state(peer) == (Health::Up, Condition::Leaving)
     }
 
+    /// Until a question is answered: one, and one more for each handshake. A hidden peer's rendezvous peer is dialled first.
+    pub fn round_trips_to(&self, peer: &Contact) -> u8 {
+        let is_cold = |peer| peer != self.me.id && !self.links.is_warm(self.now, peer);
+        if is_cold(peer.id) { 2 + u8::from(peer.via.is_some_and(|via| is_cold(via.id))) } else { 1 }
+    }
+
     /// A contact as it was last heard from.
     pub fn freshen(&self, contact: Contact) -> Contact {
         if contact.id == self.me.id { self.me } else { self.links.contact(contact.id).unwrap_or(contact) }

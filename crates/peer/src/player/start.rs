@@ -29,10 +29,12 @@ pub(super) struct Beginning {
     home: CellId,
     stage: Stage,
     admission: Admission,
-    /// Its inviter has met unborn cells, or has not said that it has not, so its home is likely to be one.
-    is_home_unborn: bool,
-    /// Whether the first cell has been told to expect the player, and if so, whether of the home's voters too.
-    announced: Option<bool>,
+    /// It has come with an invite, and remembers no avatar.
+    is_new: bool,
+    /// Its inviter has met unborn cells, or admission is over and its home has still not been found.
+    may_home_be_unborn: bool,
+    /// The coordinator of the first cell that has been told to expect the player, and whether of the home's voters too.
+    announced: Option<(PeerId, bool)>,
 }
 
 enum Stage {
@@ -59,7 +61,8 @@ impl Beginning {
             home: tree::home_of(&net.world, net.me.id),
             stage,
             admission: Admission::Admitted,
-            is_home_unborn: false,
+            is_new: is_new && inviter.is_some(),
+            may_home_be_unborn: false,
             announced: None,
         }
     }
@@ -77,7 +80,7 @@ impl Beginning {
     }
 
     fn seek_birth(&self, env: &mut Env) {
-        if self.is_home_unborn && !self.admission.is_queued() {
+        if self.may_home_be_unborn && !self.admission.is_queued() {
             env.routes.seek_destination(&mut env.net, self.home);
         }
     }
@@ -119,7 +122,7 @@ impl Beginning {
         if !matches!(self.stage, Stage::AskingStrangers(..)) && hint.coordinator.is_some() {
             env.routes.follow(&mut env.net, cell, from, hint);
         }
-        self.is_home_unborn |= has_met_the_unborn;
+        self.may_home_be_unborn |= has_met_the_unborn;
         self.seek_birth(env);
     }
 
@@ -137,12 +140,14 @@ impl Beginning {
                 return Some(env.net.booted + OVERDUE);
             } else if env.routes.hint(self.start.cell).is_none() {
                 env.routes.warm(&mut env.net, self.start.cell);
-                self.is_home_unborn = true;
-                self.seek_birth(env);
             }
         }
         if self.admission != Admission::Admitted {
             return Some(Time::NEVER);
+        }
+        // Only the admitted may ask for a birth. A lookup takes over a second to miss a cell, and the parent knows at once.
+        if !std::mem::replace(&mut self.may_home_be_unborn, true) && self.is_new {
+            self.seek_birth(env);
         }
         let is_led = |hint: &Hint| hint.coordinator.is_some() && !hint.is_stranded();
         match self.stage {
@@ -158,13 +163,23 @@ impl Beginning {
             _ => {}
         }
         self.stage = Stage::Chosen;
-        let hint = env.routes.hint(self.home).cloned().unwrap_or_default();
-        let news = Some(!hint.voters.is_empty());
-        if self.announced < news && self.start.cell != self.home {
-            let request = CellRequest::Expect { from: self.home, hint, vitals: env.net.links.own_vitals() };
-            self.announced = if env.request(self.start.cell, request) { news } else { self.announced };
+        if self.start.cell != self.home {
+            self.announce(env);
         }
         None
+    }
+
+    /// Tells the first cell to expect the player, and asks for its view in the same breath.
+    fn announce(&mut self, env: &mut Env) {
+        let (cell, hint) = (self.start.cell, env.routes.hint(self.home).cloned().unwrap_or_default());
+        let news = env.routes.coordinator(cell).map(|it| (it.id, !hint.voters.is_empty()));
+        if news.is_some() && news == self.announced {
+            return;
+        }
+        if env.request(cell, CellRequest::Expect { from: self.home, hint, vitals: env.net.links.own_vitals() }) {
+            self.announced = news;
+            env.routes.vouched(env.net.now, cell).inspect(|hint| env.feeds.look_ahead(&mut env.net, cell, hint));
+        }
     }
 
     /// What the home needs to make the avatar, and to send it on.

@@ -256,16 +256,20 @@ impl Routes {
 
     /// Asks some of those whom a doubtful hint names, once a round. The coordinator is needed in any case.
     pub(super) fn seek_second(&mut self, net: &mut Net, cell: CellId, teller: PeerId, hint: &Hint) {
+        // Those of a route that is only hearsay are strangers, and take as long to answer as they do in a lookup.
+        let patience = if self.vouched(net.now, cell).is_some() { ROUND } else { ROUND.max(net.overlay.patience()) };
         let search = self.route(net, cell).search.as_mut();
         let Some(search) = search.filter(|search| search.seconded < search.round && !hint.voters.is_empty()) else {
             return;
         };
         // The next round would call three more before these could have answered.
-        (search.seconded, search.next) = (search.round, search.next.max(net.now + ROUND));
+        (search.seconded, search.next) = (search.round, search.next.max(net.now + patience));
         let start = net.rng.usize(..hint.voters.len());
         let voters = hint.voters.iter().cycle().skip(start).take(hint.voters.len());
-        let others =
-            voters.filter(|&&voter| Some(voter) != hint.coordinator && witnesses::is_near(net, cell, voter.id));
+        let mut others = Vec::from_iter(
+            voters.filter(|&&voter| Some(voter) != hint.coordinator && witnesses::is_near(net, cell, voter.id)),
+        );
+        others.sort_by_key(|voter| net.round_trips_to(voter));
         let asked = hint.coordinator.iter().chain(others).filter(|it| it.id != teller && it.id != net.me.id);
         for asked in asked.take(SECONDS_ASKED).collect::<Vec<_>>() {
             if !self.claims.are_about(cell) || self.tellers.may_ask(net, teller, asked.id) {
