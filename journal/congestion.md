@@ -65,3 +65,17 @@ One simulated run each, smaller and shorter than the files:
 - **Repairs in `poor-lines`** took 32 s at the median. The run ended too soon to show their p99.
 - **200 real peers on four cores still do not get going.** They ran once before and once after, in the dev profile, on cores that other work shared. Packets that the machine dropped fell from about one for each that it
   carried to one for 4.5. But the peers alone used 3.5 cores, and under an eighth of the actions were saved within a second. The audit got no answer from 706 of 1,000 cells, where it had been 984. Where that processor time goes is not known.
+
+## Slow repairs
+
+In `poor-lines` the slowest repairs had recruits behind symmetric routers, which held their seats for minutes. They copy only from open holders, and those are few and may be thin.
+A recruit's copying time now counts against it. With 400 peers and one seed, `repair_s` p99 went from 259 to 100, together with [the changes at the door](the-door.md#the-slow-tail).
+Copying through forwarders after a wait was not tried.
+
+In `own/week` a returning friend was sent each cell's certificates three times, which filled a thin uplink for three seconds. A long message that still waits to leave is no longer queued again.
+`fragile_s.max` went from 4.48 to 2.57, which still misses 2.5.
+
+## Four cores again
+
+In the release profile, before the changes above and on a very busy machine, 200 real peers saved 93% of their actions, but only 13% within a second. Each sent 200 packets a second, and together they used 3.3 cores.
+All 1,000 cells answered the audit. One transfer outlasted the settling.

@@ -45,3 +45,6 @@ With one link, only the founder and a spare machine are outside its branch. So e
 beyond 90 online, and a candidate from the routing table must be near the key. Simulated, with 500 joining 20 in 30 s, the busiest peer went from 513 of 875 cells to 192, where the median has 12.
 Once neighbours were born ahead it had 305 of 1,982. Branches were weighed every ten seconds, in which 170 more had come. Weighing them as soon as the world is large left 218,
 where the median has 19, though other changes came between those two runs. The first peers keep five seats of each early cell, since a group moves only until four members are near its key.
+
+In `launch` at half its size one peer had 264 cells, and the next about 148. A parent's coordinator counted itself as a candidate for each child, however far from the key, which is the likely cause.
+It no longer does. `launch` has not been run since.

@@ -64,25 +64,22 @@ With quicker births as well, at reduced sizes:
 
 `launch` still misses its line for crossings, and `worldwide-launch` its line for stalls. Its slowest joins had waited for lookups to miss their homes' parents.
 
-## A second pass
+## The slow tail
 
-These were built together, and not measured apart:
+One seed each, on the model of QUIC. The changes in a row were not measured apart.
 
-- A lookup asks an open peer before a hidden one, unless it is four times as far from the key. A second witness is sought first among those who need the fewest handshakes.
-- Among many, the search for founders ends once fifteen of the twenty nearest have answered.
-- A newcomer asks its home's parent as soon as it is admitted, asks for its first view with its announcement, and passes the way to its first cell on to its home.
-- A long message that already waits for a peer is not queued a second time.
-- A parent's coordinator is no candidate for a child whose key is far from it.
-- A recruit counts for less the longer its copy would take, by the spare uplinks of the holders that it can reach directly.
+| world | change | before | after |
+| --- | --- | --- | --- |
+| `own/growth` at a quarter, five minutes, 255 joins: `join_ms` p99 | The list below | 2,104 | 1,596 |
+| `worldwide`'s network, 400 peers, 167 joins in a minute: `join_ms` p50 / p99 | The same | 1,524 / 2,768 | 1,464 / 2,680 |
+| The same | Also the next row's change, and [the choice of recruits](congestion.md#slow-repairs) | | 1,460 / 2,992 |
+| `worldwide-launch`'s network, 300 join 10 in 90 s: `stalled_players` | The list, and a birth's lookup ends once 15 of the closest 20 have answered | 0.036 | 0.013 |
 
-One simulated run each, on seed 1. The first three are shortened.
+- A newcomer that is admitted, and has not found its home, asks the parent. In `growth` the slowest had waited over a second for a lookup to miss it.
+- Lookups and witnesses prefer open peers. A hidden one takes three round trips to answer, and an open one two.
+- The view is asked for together with `Expect`, which is repeated to a new coordinator. The first cell tells the way to the home, and the player tells the home a way that it has found late.
 
-| | before | after |
-| --- | --- | --- |
-| `own/growth` to 250 peers, `join_ms.p99` | 2,104 | 1,596 |
-| 300 arrivals on `worldwide`'s network, `join_ms.p99` and `stalled_players` | 4,720 and 0.036 | 3,520 and 0.013 |
-| `worldwide` at 400 peers with 167 joins, `join_ms` p50 / p99 | 1,524 / 2,768 | 1,460 / **2,992** |
-| `poor-lines` at 400, `repair_s.p99` | 259 | 100 |
+**On three continents the p99 has not moved.** The chain is still the inviter (530 ms at the median), admission (900), the home (1,190) and the first cell (1,460).
+The slowest joins have one step to a coordinator that takes over a second, for a cause that was not found. Or their first cell changes its coordinator, who then needs witnesses for the home.
 
-**200 real peers on four cores** still do not play well. In one try, on a machine whose load was 200 to 700, half of all actions took over 3 s, and one transfer had not ended by the audit. Its avatar was still on its way, and not lost.
-They sent three times their usual packets, where they had sent thirty times.
+In a slow first sail, the parent's lookup for founders had taken about 900 ms.
