@@ -20,6 +20,9 @@ const LOSS_SAMPLES: f32 = 32.0;
 const LOSSY: f32 = 0.05;
 /// Beyond twice that, each further loss counts as a delay of one retry.
 const RETRY_MS: f32 = 400.0;
+/// So many packets between two reviews, to each of so many partners, say something of the line.
+const BUSY_PACKETS: u64 = 8;
+const BUSY_PARTNERS: usize = 5;
 /// While one partner is late and nothing else is known, others are asked this often.
 const SECOND_OPINIONS: Duration = Duration::from_millis(100);
 /// A coordinator syncs while its entry travels to the followers and back, so a sync this quick costs nothing.
@@ -108,6 +111,7 @@ impl Links {
         }
         if now - self.line.reviewed >= REVIEW {
             self.locate(now);
+            self.count_lost_packets(now);
         }
         if now - self.line.reviewed >= REVIEW || self.line.round_trip_ms.is_none() {
             self.line.reviewed = now;
@@ -133,6 +137,26 @@ impl Links {
         let mut syncs: Vec<_> = told.chain([self.line.vitals.sync_ms]).collect();
         let middle = syncs.len() / 2;
         self.line.typical_sync_ms = *syncs.select_nth_unstable(middle).1;
+    }
+
+    pub fn was_uplink_lately_shared(&self, now: Time) -> bool {
+        self.uplink.was_lately_shared(now)
+    }
+
+    /// A busy peer learns of loss from QUIC far sooner than from its pings. It is the line's own if most partners see it, and no
+    /// queue explains it.
+    fn count_lost_packets(&mut self, now: Time) {
+        let tallies =
+            self.liveness.partners.iter().filter_map(|&slot| self.transport.take_tally(self.table[slot].id()));
+        let busy = tallies.filter(|&(_, sent)| sent >= BUSY_PACKETS);
+        let mut shares = Vec::from_iter(busy.map(|(lost, sent)| lost.min(sent) as f32 / sent as f32));
+        shares.sort_by(f32::total_cmp);
+        let Some(&median) = shares.get(shares.len() / 2).filter(|_| shares.len() >= BUSY_PARTNERS) else { return };
+        // A ping can be lost either way.
+        let of_pings = median * (2.0 - median);
+        if of_pings > self.line.loss && self.uplink.clear_since(now).is_some_and(|since| now - since > 2 * REVIEW) {
+            self.line.loss += (of_pings - self.line.loss) * (shares.len() as f32 / LOSS_SAMPLES).min(0.25);
+        }
     }
 
     pub fn typical_round_trip(&self) -> Duration {

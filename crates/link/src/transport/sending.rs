@@ -81,6 +81,10 @@ impl Transport {
         sizes
     }
 
+    pub fn take_tally(&mut self, peer: PeerId) -> Option<(u64, u64)> {
+        self.direct_session(peer).map(|(id, _)| self.session(id).take_tally())
+    }
+
     pub(super) fn serve(&mut self, now: Time, id: SessionId, class: Class) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let load = &mut self.load;

@@ -81,6 +81,8 @@ pub struct Session {
     /// The class of the last long packet of new messages. QUIC does not say what it repeats, and a long repeat is most likely that.
     last_long: Class,
     backoff: Backoff,
+    /// All that QUIC had lost at the last tally, and its packets since.
+    tally: (u64, u64),
 }
 
 pub enum Stage {
@@ -196,6 +198,7 @@ impl Session {
             in_flight: (Class::Vote, now),
             last_long: Class::Lookup,
             backoff: Backoff::default(),
+            tally: (0, 0),
         })
     }
 
@@ -342,6 +345,12 @@ impl Session {
         *memory -= self.counted;
     }
 
+    /// How many packets QUIC has lost since this was last called, and how many it has sent.
+    pub fn take_tally(&mut self) -> (u64, u64) {
+        let (lost_before, sent) = std::mem::replace(&mut self.tally, (self.quic.lost_packets(), 0));
+        (self.tally.0.saturating_sub(lost_before), sent)
+    }
+
     pub fn memory(&self) -> usize {
         self.lanes.iter().map(|lane| lane.queued + lane.reader.partial.len()).sum()
     }
@@ -359,6 +368,7 @@ impl Session {
             self.quic.transmit(now, &mut load.quic);
         }
         if !load.quic.is_empty() {
+            self.tally.1 += 1;
             let is_handshake = load.quic[0] & 0x80 != 0;
             // Repeats of a copy must go as the copy does. At the game's pace, loss would make a peer send more.
             let is_repeat = load.quic.len() > written + LONG_PACKET;
