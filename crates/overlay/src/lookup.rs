@@ -186,8 +186,10 @@ impl Lookup {
         };
         let is_awaited = |progress| progress == Progress::Asked || (waits_for_slow && progress == Progress::Slow);
         let progress = self.candidates.iter().map(|candidate| candidate.progress);
+        // With those yet to be asked, or a lookup that is still far from its key would end there.
+        let hopeful = progress.clone().filter(|it| !matches!(it, Progress::Slow | Progress::Failed)).take(CLOSEST);
         let mut closest = progress.filter(|&it| it.has_answered() || is_awaited(it)).take(self.wanted());
-        let has_most = || closest.clone().filter(|it| it.has_answered()).count() >= MOST_OF_THE_CLOSEST;
+        let has_most = || hopeful.filter(|it| it.has_answered()).count() >= MOST_OF_THE_CLOSEST;
         self.goal == Goal::PeersAtHand && is_among_many && has_most() || !closest.any(is_awaited)
     }
 

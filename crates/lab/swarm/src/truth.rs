@@ -33,7 +33,7 @@ struct Shown {
     read: usize,
     is_marked: bool,
     held_since: Option<Time>,
-    is_in_a_long_queue: bool,
+    queued_since: Option<Time>,
 }
 
 impl Watch {
@@ -71,9 +71,8 @@ impl Watch {
         let is_held = is_staying && (shown.is_marked || !sim.is_in_play(player));
         shown.held_since = is_held.then(|| shown.held_since.unwrap_or(sim.now()));
         let is_queued = is_held && sim.admission(player).is_queued();
-        let is_long = shown.held_since.is_some_and(|since| sim.now() - since >= LONG_QUEUE);
-        shown.is_in_a_long_queue = is_queued && (is_long || shown.is_in_a_long_queue);
-        if shown.is_in_a_long_queue {
+        shown.queued_since = is_queued.then(|| shown.queued_since.unwrap_or(sim.now()));
+        if shown.queued_since.is_some_and(|since| sim.now() - since >= LONG_QUEUE) {
             shown.held_since = Some(sim.now());
         }
         shown.held_since.map(|since| sim.now() - since)

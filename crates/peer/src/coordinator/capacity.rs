@@ -182,8 +182,8 @@ impl Coordinator {
         // What is held back for the queue's sake is no sign of room.
         fill *= 1.0 + 1.25 * capacity.queue_s;
         // The arithmetic is that of a tree which may take seconds to unfold. Those who act faster than any hand need not wait for it.
-        if capacity.queue_s > 0.0 && capacity.interval_ms.is_none() && capacity.actions >= FRANTIC * self.audience.len()
-        {
+        let is_frantic = capacity.actions >= FRANTIC * self.audience.len() && !self.audience.is_calling_roll();
+        if capacity.queue_s > 0.0 && capacity.interval_ms.is_none() && is_frantic {
             (fill, capacity.overfilled) = (fill.max(1.0 + capacity.queue_s), FULL_AFTER);
         }
         // Each player whom a new coordinator calls brings all that has piled up.

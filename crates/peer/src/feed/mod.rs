@@ -168,6 +168,10 @@ impl Feeds {
         }
     }
 
+    pub fn believes_coordinator_of(&self, cell: CellId, hint: &Hint) -> bool {
+        self.feeds.get(&cell).zip(hint.coordinator).is_some_and(|(feed, it)| feed.has_latest_signer(hint.epoch, it.id))
+    }
+
     /// The player has just asked `coordinator` to let it in.
     pub fn subscribe_ahead(&self, net: &mut Net, cell: CellId, coordinator: Contact) {
         self.feeds.get(&cell).inspect(|feed| feed.subscribe_ahead(net, coordinator, self.kept_attachment(cell)));

@@ -157,7 +157,9 @@ impl Player {
         self.seen.on_session_request(cell, self.asked, shown.map(|visit| visit.version));
         let seen = self.seen.position(cell);
         let is_fresh = |it: &&Visit| it.fresh >= self.asked && it.stale.is_none() && !it.is_out_of_sight();
-        let fresh_at = shown.filter(is_fresh).filter(|_| env.routes.is_in_a_crowd()).map(|visit| visit.version);
+        // Only a call or an assignment tells the feed whose batches to believe.
+        let is_called = env.routes.hint(cell).is_some_and(|hint| env.feeds.believes_coordinator_of(cell, hint));
+        let fresh_at = shown.filter(is_fresh).filter(|_| env.routes.is_in_a_crowd() && is_called).map(|it| it.version);
         let entrance = Entrance { login: self.login, asked: self.asked, vitals, perch, config, start, seen, fresh_at };
         if env.request(cell, CellRequest::Enter(Box::new(entrance)))
             && let Some(coordinator) = env.routes.coordinator(cell)
