@@ -30,8 +30,8 @@ pub const KBIT: std::ops::RangeInclusive<u32> = 200..=100_000;
 /// So many partners must all be late. With exponential jitter, the least of four has a quarter of the noise.
 const WITNESSES: usize = 4;
 const SAMPLE_LIFE: Duration = Duration::from_secs(2);
-/// An upload that has met a loss fills the queue again, and is noticed, within this long.
-const BACKING_OFF: Duration = Duration::from_secs(4);
+/// A queue that outlasts this while we send next to nothing is not ours, whatever a probe beside it has read.
+const DRAINED: Duration = Duration::from_secs(4);
 /// The scheduler's own bursts make a queue of up to this. An excess is late beyond it and twice the noise.
 const TOLERATED: Duration = Duration::from_millis(20);
 const NOISE_MS_A_SECOND: u32 = 4;
@@ -59,7 +59,6 @@ pub struct Uplink {
     queue: Queue,
     /// When the last queue was seen, and when the last packet left that met none.
     queued_at: Time,
-    shared_at: Option<Time>,
     clear_at: Time,
     /// The latest from each of a few partners, oldest first.
     samples: VecDeque<Sample>,
@@ -136,7 +135,6 @@ impl Uplink {
             suspected_kbit: u32::MAX,
             queue: Queue::None,
             queued_at: Time(0),
-            shared_at: None,
             clear_at: Time(0),
             samples: VecDeque::new(),
             noise: Duration::ZERO,
@@ -189,11 +187,6 @@ impl Uplink {
     /// Whether somebody else in the home keeps the router's queue full.
     pub fn is_shared(&self) -> bool {
         self.queue == Queue::Foreign
-    }
-
-    /// The same, but it outlasts the moments in which the other upload backs off.
-    pub fn was_lately_shared(&self, now: Time) -> bool {
-        self.is_shared() || self.shared_at.is_some_and(|at| now - at < BACKING_OFF)
     }
 
     /// In the router.
@@ -328,6 +321,9 @@ impl Uplink {
     fn judge(&mut self, now: Time, least: Sample, meter: &Meter) -> bool {
         self.queued_at = now;
         let was_shared = self.is_shared();
+        let should_have_drained =
+            now - self.clear_at > DRAINED + least.excess && meter.kbit_over(now, LATELY) < self.suspected_kbit / 20;
+        let is_suspect = self.suspected_kbit < self.kbit / 2 && !should_have_drained;
         match self.queue {
             Queue::None => {
                 (self.queue, self.share) = (Queue::Seen { at: now }, (self.share / 2.0).max(*SHARE.start()));
@@ -339,10 +335,8 @@ impl Uplink {
                 return is_plausible;
             }
             Queue::Seen { at } if (now - at).max(least.excess) < ROUND => return false,
-            _ if self.suspected_kbit < self.kbit / 2 || meter.kbit_over(now, LATELY) > self.kbit / 2 => {
-                self.queue = Queue::Ours
-            }
-            _ => (self.queue, self.share, self.shared_at) = (Queue::Foreign, *SHARE.start(), Some(now)),
+            _ if is_suspect || meter.kbit_over(now, LATELY) > self.kbit / 2 => self.queue = Queue::Ours,
+            _ => (self.queue, self.share) = (Queue::Foreign, *SHARE.start()),
         }
         if self.is_shared() { &mut self.foreign_delay } else { &mut self.own_delay }.note(now, least.excess);
         // That verdict rests on a capacity which was measured before the queue came.

@@ -139,10 +139,6 @@ impl Links {
         self.line.typical_sync_ms = *syncs.select_nth_unstable(middle).1;
     }
 
-    pub fn was_uplink_lately_shared(&self, now: Time) -> bool {
-        self.uplink.was_lately_shared(now)
-    }
-
     /// A busy peer learns of loss from QUIC far sooner than from its pings. It is the line's own if most partners see it, and no
     /// queue explains it.
     fn count_lost_packets(&mut self, now: Time) {

@@ -227,7 +227,7 @@ impl Peer {
             chunk_bytes: self.env.chunks.stored_bytes(),
             uplink: Uplink {
                 kbit: Some(net.links.own_vitals().uplink_kbit).filter(|&kbit| kbit > 0),
-                is_shared: net.links.was_uplink_lately_shared(net.now),
+                is_shared: net.links.is_uplink_shared(),
                 sent,
             },
             successors: self.successors.status(net),
