@@ -14,7 +14,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use group::Group;
+use group::{Change, Entry, Group, Payload};
 use link::{HANDSHAKE_BYTES, Vitals};
 use protocol::Committed;
 use wire::{Contact, Epoch, PlayerId, Set, Time, Version};
@@ -60,6 +60,11 @@ pub(in crate::host) fn mind_silence(net: &Net, group: &mut Group) -> Time {
     tracing::debug!(coordinator = ?coordinator.id, "the standby stands");
     group.give_up_on_coordinator();
     Time::NEVER
+}
+
+fn is_recruiting(group: &Group) -> bool {
+    let admits = |it: &Entry| matches!(&it.payload, Payload::Change(change) if matches!(**change, Change::Admit(..)));
+    group.config().members.iter().any(|it| !it.voter) || group.entries_after(group.applied()).any(|(_, it)| admits(it))
 }
 
 fn majority_round_trip(net: &Net, group: &Group) -> Duration {
@@ -140,6 +145,10 @@ impl Standby {
         if now >= self.probe_at {
             self.probe_at = Time::NEVER;
             group.coordinator().inspect(|&coordinator| net.check(coordinator));
+        }
+        // A recruit's snapshot may hold the log up, and the next coordinator would have to begin it again.
+        if (*due..self.moved.0 + 2 * BURIED).contains(&now) && is_recruiting(group) {
+            return self.moved.0 + 2 * BURIED;
         }
         if now >= *due {
             *due = now + DISOWN_AGAIN;
