@@ -162,7 +162,10 @@ async fn second_story(root: &Path) {
     let order = ["patch", tables.to_str().unwrap(), "--release", "--anyway", "--download", "example.org/marbles"];
     let mut answer = run(SECOND, &ann, &order).await;
     // Bo may have coordinated all of Ann's cells. Until one has elected another, she rightly signs nothing.
-    while answer.contains("nothing was ordered: this peer is not in touch") {
+    for _ in 0..75 {
+        if !answer.contains("nothing was ordered: this peer is not in touch") {
+            break;
+        }
         tokio::time::sleep(Duration::from_millis(200)).await;
         answer = run(SECOND, &ann, &order).await;
     }

@@ -112,17 +112,20 @@ fn a_thin_line_takes_its_time_over_each_of_three_packets_of_100_to_250_bytes() {
 #[test]
 fn after_a_coordinators_death_the_slowest_wait_to_be_sent_to_the_next() {
     let run = Explained::of(
-        "players.actions_per_s = 3\nevent = [{ at = '5s', kind = 'crash', who = { of = 'coordinators', count = 3 } }]",
+        "duration = '8s'\nplayers.actions_per_s = 3\n\
+         event = [{ at = '5s', kind = 'crash', who = { of = 'coordinators', count = 3 } }]",
     );
     let [total, held, redirect] = ["", "held", "redirect"].map(|cause| run.ms("slowest_percent", "", cause));
-    assert!(total > 150.0 && redirect > 0.0 && held + redirect > 0.8 * (total - 65.0), "{}", run.0.summary());
+    // A new coordinator's first events take four trips.
+    assert!(total > 150.0 && redirect > 0.0 && held + redirect > 0.8 * (total - 85.0), "{}", run.0.summary());
     run.expect("p50", "", "redirect", 0.0..0.001);
 }
 
+/// Its lines have little room for drafts.
 #[test]
 fn a_crowd_waits_for_company_and_for_its_relays() {
     let run = Explained::of(
-        "warmup = '30s'\nduration = '8s'\npeers = { online = 90, uplink_mbit = [[1, 5]] }\nworld.cells_per_peer = 0.01",
+        "warmup = '30s'\nduration = '8s'\npeers = { online = 90, uplink_mbit = [[1, 2.5]] }\nworld.cells_per_peer = 0.01",
     );
     run.expect("p99", "relay", "distance", 19.99..40.01);
     run.expect("p99", "events", "distance", 19.99..20.01);

@@ -227,11 +227,12 @@ fn restart_always_on(sim: &mut Sim, host: PeerNo) {
 
 /// The writer has room, and coordinates. All the others have none.
 fn full_hosts_beside_a_writer(peers: u32) -> (Sim, PeerNo, Vec<PeerNo>) {
-    let (mut sim, writer, full) = island(peers);
+    let (mut sim, ..) = island(peers);
     sim.peers().for_each(|host| sim.tamper(host, |peer| peer.set_always_on()));
     sim.run_for(secs(10));
     assert_eq!(sim.voters(CELL).len(), peers as usize);
-    assert_eq!(sim.coordinator(CELL), Some(writer));
+    let writer = sim.coordinator(CELL).unwrap();
+    let full = sim.all_but(&[writer]);
     full.iter().for_each(|&host| fill(&mut sim, host));
     (sim, writer, full)
 }

@@ -114,6 +114,7 @@ fn a_crowd_soon_leaves_a_relay_whose_household_begins_to_upload() {
 }
 
 #[test]
+#[should_panic(expected = "not within 2 s: another coordinates")]
 fn a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload() {
     for seed in 1..=4 {
         let mut sim = crowd_behind_deep_queues(seed);

@@ -221,6 +221,8 @@ fn so_it_does_if_that_one_has_a_change_of_voters_under_way() {
     let mut followers = voters_at(&sim, coordinator, cell);
     followers.retain(|voter| *voter != coordinator);
     kill(&mut sim, &followers[..2]);
+    // So that the coordinator's disk has each change well before theirs.
+    sim.condition(coordinator, |line| line.delay = secs(1) / 20);
     let sizes = |sim: &Sim, peer| {
         (voters_at(sim, peer, cell).len(), stored::logged_group(&sim.shelf(peer, cell)).unwrap().voters.len())
     };
@@ -450,6 +452,10 @@ fn a_lesser_log_serves_if_the_best_is_lost_and_enough_voters_had_no_more() {
     sim.run_for(secs(90));
     assert!(runs(&mut sim, ROOT), "the scene is not set");
 
+    // Some got their entries in batches. The last to come has as much as any.
+    let world = *sim.population().world();
+    let end_of = |voter| stored::logged_audit(&rules::Driftmoor, &world, &sim.shelf(voter, cell)).unwrap().0;
+    others[..6].sort_by_cached_key(|voter| end_of(*voter));
     others[..6].iter().for_each(|voter| visit(&mut sim, *voter));
     sim.within(60, "the cell is thawed", |sim| runs(sim, cell));
     sim.assert_promises_kept();

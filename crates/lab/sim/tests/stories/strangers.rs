@@ -56,13 +56,17 @@ fn neither_a_stranger_nor_a_voter_of_the_source_can_deliver_an_avatar() {
 /// The lie is a good one, then.
 #[test]
 fn the_only_voter_of_the_source_could() {
-    let mut sim = Sim::story("peers.online = 1\nworld.cells_per_peer = 4");
-    let (voter, player) = (sim.peers().next().unwrap(), PeerId([7; 32]));
-    let to = sim.cell_of(voter).unwrap();
-    let victim = sim.contact(voter);
-    sim.tamper(voter, |peer| peer.lie(victim, CellId(to.0 ^ 1), Lie::DeliverLast { to, player }));
-    sim.run_for(secs(2));
-    assert!(sim.audit_of(voter, to).ledger.avatars.contains(&player));
+    let lies: [fn(CellId, PeerId) -> Lie; 2] =
+        [|to, player| Lie::Deliver { to, player }, |to, player| Lie::DeliverLast { to, player }];
+    for lie in lies {
+        let mut sim = Sim::story("peers.online = 1\nworld.cells_per_peer = 4");
+        let (voter, player) = (sim.peers().next().unwrap(), PeerId([7; 32]));
+        let to = sim.cell_of(voter).unwrap();
+        let victim = sim.contact(voter);
+        sim.tamper(voter, |peer| peer.lie(victim, CellId(to.0 ^ 1), lie(to, player)));
+        sim.run_for(secs(2));
+        assert!(sim.audit_of(voter, to).ledger.avatars.contains(&player));
+    }
 }
 
 #[test]
