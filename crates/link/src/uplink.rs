@@ -322,7 +322,7 @@ impl Uplink {
         self.queued_at = now;
         let was_shared = self.is_shared();
         let should_have_drained =
-            now - self.clear_at > DRAINED + least.excess && meter.kbit_over(now, LATELY) < self.suspected_kbit / 20;
+            now - self.clear_at > DRAINED + least.excess && meter.prompt_kbit(now) < self.suspected_kbit / 20;
         let is_suspect = self.suspected_kbit < self.kbit / 2 && !should_have_drained;
         match self.queue {
             Queue::None => {

@@ -73,7 +73,8 @@ impl Player {
             }
             Place::In(_) => return Time::NEVER,
             Place::Seeking { landed, .. } => {
-                if !std::mem::replace(landed, true) {
+                let had_landed = std::mem::replace(landed, true);
+                if !had_landed {
                     self.actions.send_afresh();
                     env.disk.put_casually(Record::Whereabouts, encode(&(lead, self.login.number, self.era)));
                 }
@@ -86,6 +87,10 @@ impl Player {
                     return impatient;
                 }
                 if let Some((_, reply, _)) = self.session_reply.take() {
+                    // The events that would have answered them may lie before this view.
+                    if had_landed && reply.asked > 0 {
+                        self.actions.send_afresh();
+                    }
                     // A session reply that came unasked is current for those who were already subscribed.
                     let fresh = if reply.asked == 0 { self.confirmed() } else { reply.asked };
                     (self.place, self.session_request) =
