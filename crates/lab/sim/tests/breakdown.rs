@@ -115,9 +115,16 @@ fn after_a_coordinators_death_the_slowest_wait_to_be_sent_to_the_next() {
         "duration = '8s'\nplayers.actions_per_s = 3\n\
          event = [{ at = '5s', kind = 'crash', who = { of = 'coordinators', count = 3 } }]",
     );
-    let [total, held, redirect] = ["", "held", "redirect"].map(|cause| run.ms("slowest_percent", "", cause));
-    // A new coordinator's first events take four trips.
-    assert!(total > 150.0 && redirect > 0.0 && held + redirect > 0.8 * (total - 85.0), "{}", run.0.summary());
+    let [total, held, redirect, retry] =
+        ["", "held", "redirect", "retry"].map(|cause| run.ms("slowest_percent", "", cause));
+    // A new coordinator's first events take four trips, and it sends its first entries more than once.
+    run.expect("slowest_percent", "", "distance", 59.99..80.01);
+    let ordinary = run.ms("slowest_percent", "", "distance") + 5.0;
+    assert!(
+        total > 150.0 && redirect > 0.0 && held + redirect + retry > 0.8 * (total - ordinary),
+        "{}",
+        run.0.summary()
+    );
     run.expect("p50", "", "redirect", 0.0..0.001);
 }
 

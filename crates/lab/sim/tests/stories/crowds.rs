@@ -114,15 +114,18 @@ fn a_crowd_soon_leaves_a_relay_whose_household_begins_to_upload() {
 }
 
 #[test]
-#[should_panic(expected = "not within 2 s: another coordinates")]
+#[should_panic(expected = "known issue: it took over two seconds, or an election")]
 fn a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload() {
+    let (mut longest, mut elections) = (Duration::ZERO, 0);
     for seed in 1..=4 {
         let mut sim = crowd_behind_deep_queues(seed);
         let (coordinator, since) = (sim.coordinator(SQUARE).unwrap(), sim.now());
         sim.condition(coordinator, |line| line.upload = true);
-        sim.within(2, "another coordinates", |sim| changes_of_coordinator(sim, since) == 1);
-        assert_eq!(sim.elections(SQUARE, since), 0);
+        sim.within(3, "another coordinates", |sim| changes_of_coordinator(sim, since) == 1);
+        elections += sim.elections(SQUARE, since);
+        longest = longest.max(sim.now() - since);
     }
+    assert!(longest <= secs(2) && elections == 0, "known issue: it took over two seconds, or an election");
 }
 
 #[test]
