@@ -52,3 +52,11 @@ With [the other savings](shorter-crossings.md#the-slowest-tenth), on one fresh s
 check, a source that had died meanwhile would freeze the destination for good. Its word would have to be gathered before the entry is proposed.
 
 By reading, a liar who gets former voters to take seats in a false group has their signatures too, for as long as a receiver still knows them as signers.
+
+## The outside check
+
+Somebody who wrote none of it recorded 160,128 actions and 12,964 crossings among 3 to 30 real peers, with 2,001 kills and 1,793 simulated power cuts, some of them during a release. Nothing was lost, doubled or forked.
+It found two late answers, and neither is mended:
+
+- Four hopeless crossings that one player sent at once were refused after 4.1, 4.7, 5.3 and 9.3 s. The manual had promised five for each.
+- A `peek` on a rebooted peer whose disk then filled had no answer after 15 s. Its wait of 12 s and the hold of 4 s may add up.
