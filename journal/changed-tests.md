@@ -811,7 +811,7 @@ Eleven tests failed when five lines of work met. A second reader checked each ch
 | `custodians::a_lesser_log_…` | The test. Its last visitor could have less of the log than the others. | They come in the order of their logs. |
 | `custodians::…under_way` | The test. The followers could write before the coordinator. | Its packets are delayed. |
 | `invitations::the_worlds_secret_…` | The test. A leaver stays in a table for up to 140 s. | The count may never rise, and is exact after 150 s. |
-| `breakdown::a_crowd_waits_…` | Outdated. Relays have drafts. | Thinner lines. |
+| `breakdown::a_crowd_waits_…` | Outdated. Relays have drafts. | Thinner lines, chosen by trial: at 2.5 Mbit/s half of the batches still had drafts. It has no faults, and may flip again. |
 | `breakdown::after_a_coordinators_death_…` | The test. Too few actions met the failover to fill its band. | A shorter run. It takes off the measured distance, and counts retries as waiting, which is looser. |
 | `crowds::…begins_to_upload` | The system. It had passed once, by 2 ms. | **Not mended.** It is an expected failure again, and demands another coordinator within 3 s. |
 | Swarm scenario 31934 | The system. A coordinator logged the demotion of a crashed voter and died. The next was elected with that voter's help, committed the demotion, and was left with three of six. | **Not mended.** It is an expected failure. |
