@@ -132,7 +132,7 @@ fn after_a_coordinators_death_the_slowest_wait_to_be_sent_to_the_next() {
 #[test]
 fn a_crowd_waits_for_company_and_for_its_relays() {
     let run = Explained::of(
-        "warmup = '30s'\nduration = '8s'\npeers = { online = 90, uplink_mbit = [[1, 2.4]] }\nworld.cells_per_peer = 0.01",
+        "warmup = '30s'\nduration = '8s'\npeers = { online = 90, uplink_mbit = [[1, 2.3]] }\nworld.cells_per_peer = 0.01",
     );
     run.expect("p99", "relay", "distance", 19.99..40.01);
     run.expect("p99", "events", "distance", 19.99..20.01);

@@ -144,3 +144,9 @@ fn a_player_who_can_reach_nobody_plays_once_an_open_peer_is_back() {
 fn a_group_that_inherits_a_demotion_as_a_third_voter_dies_goes_on() {
     recovers(&Scenario::parse(include_str!("failing/31934.toml"), Overrides::default()).unwrap());
 }
+
+#[test]
+#[should_panic(expected = "on the way to cell 6, which is not frozen; cell 6 holds it")]
+fn a_source_soon_forgets_a_traveller_who_has_arrived() {
+    recovers(&Scenario::parse(include_str!("failing/880022-39.toml"), Overrides::default()).unwrap());
+}
