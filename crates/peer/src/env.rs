@@ -1,8 +1,11 @@
 //! What all parts of a peer share: the network, the disk, and what is known of other cells.
 
+mod altered;
+
 use game::Game;
 use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Hash, PeerId, Planted, Secrets};
 
+pub(crate) use self::altered::{Alterations, Altered};
 use crate::chunks::Chunks;
 use crate::disk::{Disk, Record};
 use crate::feed::{Feeds, WithReceipt};
@@ -22,6 +25,7 @@ pub(crate) struct Env {
     pub empty_handover_at: wire::Time,
     pub secrets: Secrets,
     pub planted: Planted,
+    pub alterations: Alterations,
 }
 
 impl Env {

@@ -3,6 +3,8 @@
 //! A shell gives the [`Peer`](crate::Peer) any number of inputs, then calls `flush` and carries out the effects in
 //! order, then sleeps until the next input or `next_wake`.
 
+mod falsehood;
+
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -10,6 +12,8 @@ use std::time::Duration;
 use game::Game;
 use serde::{Deserialize, Serialize};
 use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Identity, Invite, Packet, Planted, World};
+
+pub use self::falsehood::{Falsehood, Falsehoods};
 
 /// Everything that a peer starts from.
 pub struct Boot {
@@ -212,6 +216,16 @@ pub enum Note {
     Rare {
         cell: CellId,
         path: Rare,
+    },
+    /// Only a simulated peer does.
+    Lied {
+        cell: CellId,
+        lie: Falsehood,
+    },
+    /// This peer has proof that `liar` signed two histories of the cell, and has expelled it.
+    Convicted {
+        cell: CellId,
+        liar: wire::PeerId,
     },
 }
 

@@ -43,6 +43,7 @@ pub mod genesis;
 mod host;
 mod inquiries;
 mod io;
+mod lies;
 mod lineages;
 mod message;
 mod net;
@@ -56,7 +57,8 @@ pub mod succession;
 
 pub use discovery::{Outlook, SearchSchedule};
 pub use io::{
-    Batch, Boot, ClientId, Counter, Edit, Effect, Guard, Input, Key, Limits, Mark, Note, Origin, Rare, Unreadable,
+    Batch, Boot, ClientId, Counter, Edit, Effect, Falsehood, Falsehoods, Guard, Input, Key, Limits, Mark, Note, Origin,
+    Rare, Unreadable,
 };
 pub use link::{MAX_DATAGRAM, Usage};
 pub use message::respell;

@@ -67,8 +67,8 @@ fn a_scenario_is_passed_over_only_while_the_lab_refuses_it() {
     let dir = tempfile::tempdir().unwrap();
     let (code, message) = gate(dir.path(), "a.unplayable = true", &[]);
     assert!(code == 2 && message.contains("take `unplayable` out"), "{message}");
-    fs::write(dir.path().join("scenarios/c.toml"), "[[event]]\nkind = 'lie'").unwrap();
+    fs::write(dir.path().join("scenarios/c.toml"), "[[event]]\nkind = 'flood'").unwrap();
     let (code, table) = gate(dir.path(), "c.unplayable = true", &[]);
-    assert!(code == 0 && table.contains("c: not run, since the lab cannot play the event `lie` yet"), "{table}");
+    assert!(code == 0 && table.contains("c: not run, since unknown kind `flood`"), "{table}");
     assert_eq!(gate(dir.path(), "[c]", &[]).0, 2);
 }

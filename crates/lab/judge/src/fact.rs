@@ -194,6 +194,7 @@ pub(crate) enum ClientFact {
     Marked { cell: CellId, stale: bool },
     Waiting,
     ToldTooOld,
+    Lying(bool),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -210,4 +211,7 @@ pub(crate) enum HostFact {
     Alarm(CellId, api::Trouble),
     Rare(Rare),
     Used(Box<Usage>),
+    Lying(bool),
+    Lied(peer::Falsehood),
+    Convicted(CellId, PeerId),
 }

@@ -13,7 +13,7 @@ use crate::at::{At, Who};
 use crate::breakdown::Sighted;
 use crate::cell;
 use crate::census::Claim;
-use crate::fact::{CutKind, Happening, Tape};
+use crate::fact::{CutKind, Happening, HostFact, Tape};
 use crate::hosts::{Hosts, Reach};
 use crate::player::{Excuse, Players};
 use crate::post::{CellNews, Post, ToCell, shard_of};
@@ -187,7 +187,7 @@ impl Judge {
 
     /// How many violations are proven so far. Some take ten seconds to prove, and some take the final audit.
     pub fn violations(&self) -> u64 {
-        self.tally.violations.count()
+        self.tally.violations.iter().filter(|it| !self.tally.excused_cells.cover(it)).count() as u64
     }
 
     fn end(mut self, now: Time, machine: Machine) -> Result<Part, Error> {
@@ -248,6 +248,12 @@ impl Judge {
             }
             self.sample.iter_mut().for_each(|sample| sample.record(at, peer, fact));
             self.hosts.record(at, peer, fact, reach, &mut self.tally);
+            if let HostFact::Convicted(_, liar) = *fact
+                && self.hosts.has_lied(liar.into())
+                && let Some(player) = self.players.get_mut(liar.into())
+            {
+                player.excuses.begin_once(at, Excuse::Convicted);
+            }
         }
         happenings.for_each(|(at, happening)| self.happen(at, happening, news));
         self.hosts.gauge(At(self.now.0.saturating_sub(1)), &mut self.tally);

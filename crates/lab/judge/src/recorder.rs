@@ -19,11 +19,18 @@ pub struct Recorder {
     /// Until they have been recorded, at the first start.
     band: Option<Range<u32>>,
     nat: Option<Nat>,
+    is_lying: bool,
 }
 
 impl Recorder {
     pub fn new(peer: PeerId) -> Self {
-        Self { tape: Tape { peer, client: Vec::new(), host: Vec::new() }, has_player: true, band: None, nat: None }
+        Self {
+            tape: Tape { peer, client: Vec::new(), host: Vec::new() },
+            has_player: true,
+            band: None,
+            nat: None,
+            is_lying: false,
+        }
     }
 
     /// For a peer at which nobody plays, so that no player is waited for when it starts.
@@ -100,6 +107,8 @@ impl Recorder {
             Note::Alarm { cell, trouble } => HostFact::Alarm(cell, trouble),
             Note::KeptVotes { .. } => return,
             Note::Rare { path, .. } => HostFact::Rare(path),
+            Note::Lied { lie, .. } => HostFact::Lied(lie),
+            Note::Convicted { cell, liar } => HostFact::Convicted(cell, liar),
         };
         self.host(now, fact);
     }
@@ -122,6 +131,16 @@ impl Recorder {
     /// From now on the peer's clock runs at this rate, across restarts too.
     pub fn clock_rate(&mut self, now: Time, rate: f64) {
         self.host(now, HostFact::ClockRate(rate));
+    }
+
+    /// From now on the peer does, or does not, run altered code, across restarts too.
+    pub fn lying(&mut self, now: Time, is_lying: bool) {
+        if std::mem::replace(&mut self.is_lying, is_lying) != is_lying {
+            self.host(now, HostFact::Lying(is_lying));
+            if self.has_player {
+                self.client(now, ClientFact::Lying(is_lying));
+            }
+        }
     }
 
     pub fn usage(&mut self, now: Time, usage: Usage) {

@@ -210,6 +210,8 @@ pub(crate) struct Tally {
     pub breakdown: Breakdown,
     pub exposure: Exposure,
     pub violations: Violations,
+    /// Only the judge's own tally has any, so they are never absorbed.
+    pub excused_cells: crate::hosts::ExcusedCells,
     /// The sum of a hash of every fact, which therefore depends on no order but that of their times.
     pub digest: u64,
 }
@@ -231,6 +233,7 @@ impl Tally {
             breakdown,
             exposure,
             violations,
+            excused_cells: Default::default(),
             digest: 0,
         }
     }

@@ -81,7 +81,7 @@ impl Violation {
     }
 
     /// When the proof was complete.
-    fn proven(&self) -> At {
+    pub(crate) fn proven(&self) -> At {
         self.proof.last().map_or(At::NEVER, |(at, _)| *at)
     }
 }
@@ -111,8 +111,8 @@ impl Violations {
         other.0.into_values().for_each(|found| self.add(found));
     }
 
-    pub fn count(&self) -> u64 {
-        self.0.len() as u64
+    pub fn iter(&self) -> impl Iterator<Item = &Violation> {
+        self.0.values()
     }
 
     pub fn earliest_first(self) -> Vec<Violation> {

@@ -55,6 +55,8 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     if options.hosts.len() > 1 {
         machines::check(scenario)?;
     }
+    let lies = scenario.events.iter().any(|event| matches!(event.kind, stage::scenario::Kind::Lie { .. }));
+    ensure!(!lies, "the real program cannot lie, so the event `lie` needs `sim`");
     let upgrades = scenario.events.iter().any(|event| matches!(event.kind, stage::scenario::Kind::Upgrade { .. }));
     for binary in [&options.binary].into_iter().chain(upgrades.then_some(&options.next_binary)) {
         ensure!(binary.is_file(), "there is no {}. Build it with `cargo build --release`", binary.display());

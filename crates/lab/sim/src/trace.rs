@@ -140,6 +140,8 @@ pub(crate) fn note(note: &Note) {
     | Note::Copied { cell, .. }
     | Note::Alarm { cell, .. }
     | Note::KeptVotes { cell, .. }
+    | Note::Lied { cell, .. }
+    | Note::Convicted { cell, .. }
     | Note::Rare { cell, .. }) = note;
     line(Some(*cell), format_args!("{note:?}"));
 }

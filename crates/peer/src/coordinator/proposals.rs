@@ -81,7 +81,8 @@ impl Coordinator {
         };
         let count = self.queue.iter().take_while(fits).count();
         let commands = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
-        let proposal = Proposal { tick: desk.clock.tick_at(now), commands };
+        let mut proposal = Proposal { tick: desk.clock.tick_at(now), commands };
+        desk.env.alter(|lie, env| lie.proposes(env, desk.group, desk.state, &mut proposal));
         let data = encode(&proposal);
 
         let copies = self.cascade.copies(desk.group);

@@ -115,6 +115,7 @@ impl Peer {
             empty_handover_at: now,
             secrets,
             planted,
+            alterations: Default::default(),
         };
         let former = record(Record::FormerCells).and_then(|former| decode(former).ok()).unwrap_or_default();
         let mut host = Host::load(&mut env, cells, former, doubt)?;

@@ -21,6 +21,7 @@ const ROUNDS_A_WEIGHING: u32 = 10;
 
 impl Peer {
     pub(super) fn do_chores(&mut self) {
+        self.env.alter(|lie, env| lie.tends(env));
         self.tend_bans();
         self.end_censuses();
         let Env { net, disk, chunks, feeds, routes, .. } = &mut self.env;

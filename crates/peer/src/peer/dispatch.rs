@@ -111,8 +111,10 @@ impl Peer {
         stirred
     }
 
-    pub(super) fn dispatch(&mut self, from: Contact, message: Message, body: Blob) {
-        if let Some(message) = self.screen(from, message) {
+    pub(super) fn dispatch(&mut self, from: Contact, mut message: Message, body: Blob) {
+        let mut is_heard = true;
+        self.env.alter(|lie, env| is_heard = is_heard && lie.hears(env, from, &mut message));
+        if is_heard && let Some(message) = self.screen(from, message) {
             self.obey(from, message, body);
         }
     }

@@ -53,7 +53,7 @@ const PAUSED: Duration = Duration::from_secs(1);
 const UNSYNCED: Duration = Duration::from_secs(5);
 
 pub struct Peer {
-    env: Env,
+    pub(crate) env: Env,
     host: Host,
     player: Player,
     inquiries: Inquiries,

@@ -6,6 +6,7 @@
 mod cuts;
 mod fragility;
 mod group;
+mod liars;
 mod majority;
 mod pace;
 mod peril;
@@ -18,6 +19,8 @@ use std::time::Duration;
 use cuts::Cuts;
 use fragility::Fragility;
 use group::{Group, Holder, Reign};
+use liars::Liars;
+pub(crate) use liars::{CellExcuse, ExcusedCells};
 pub(crate) use majority::{Ack, BLUR};
 use pace::Pace;
 use peril::Blows;
@@ -68,6 +71,7 @@ pub(crate) struct Hosts {
     hosts: Map<Who, Host>,
     groups: Map<CellId, Group>,
     cuts: Cuts,
+    liars: Liars,
     meters: Meters,
     blows: Blows,
     fragility: Fragility,
@@ -137,6 +141,12 @@ impl Hosts {
                 tally.violated(violation.given(at, format!("{} raised the alarm {trouble:?}", Who::from(peer))));
             }
             HostFact::Rare(path) => tally.reason("rare_paths", &path, 1),
+            HostFact::Lying(is_lying) => {
+                self.liars.set(peer.into(), is_lying);
+                self.host(peer).cells.clone().into_iter().for_each(|cell| self.reassess(at, cell, tally));
+            }
+            HostFact::Lied(lie) => tally.reason("lies", &lie, 1),
+            HostFact::Convicted(cell, liar) => self.liars.on_convicted(at, cell, liar.into(), peer.into(), tally),
             HostFact::Used(ref usage) => {
                 let replicas = self.host(peer).cells.len();
                 self.meters.read(at, peer.into(), usage, replicas, tally);
@@ -196,6 +206,10 @@ impl Hosts {
 
     pub fn key(&self, who: Who) -> Option<PeerId> {
         self.hosts.get(&who).map(|host| host.key)
+    }
+
+    pub fn has_lied(&self, who: Who) -> bool {
+        self.liars.has_lied(who)
     }
 
     pub fn is_running(&self, who: Who) -> bool {
@@ -310,6 +324,7 @@ impl Hosts {
     /// Draws the consequences of any change to a group or to those who hold its cell.
     fn reassess(&mut self, at: At, cell: CellId, tally: &mut Tally) {
         let Some(group) = self.groups.get_mut(&cell).filter(|_| !self.partial) else { return };
+        self.liars.review(at, cell, group, tally);
         if !group.repairs.is_empty() && group.is_whole(self.running) {
             self.repairing -= 1;
             end_repairs(at, cell, group, tally);
@@ -350,7 +365,7 @@ impl Hosts {
         let host = &self.hosts[&who];
         let calm = |since: At| since + AFTERMATH <= at;
         let undisturbed = host.state == State::Running && (host.since == host.started || calm(host.since));
-        if !undisturbed || !group.outages.last().is_none_or(|outage| calm(outage.end)) {
+        if !undisturbed || self.liars.has_lied(who) || !group.outages.last().is_none_or(|outage| calm(outage.end)) {
             return false;
         }
         let mut hears = |other: Who| {

@@ -26,6 +26,10 @@ pub(crate) enum Excuse {
     Untold,
     /// And it has been told.
     TooOld,
+    /// It runs altered code.
+    Lying,
+    /// And has been expelled for that.
+    Convicted,
 }
 
 /// Which figures an action or a sighting counts in.
@@ -66,6 +70,12 @@ impl Excuses {
     pub fn begin(&mut self, at: At, excuse: Excuse) {
         let is_brief = matches!(excuse, Excuse::Joining | Excuse::Untold);
         self.spans.push((excuse, at..if is_brief { at + JOINING } else { At::NEVER }));
+    }
+
+    pub fn begin_once(&mut self, at: At, excuse: Excuse) {
+        if self.spans.iter().all(|(cause, _)| *cause != excuse) {
+            self.begin(at, excuse);
+        }
     }
 
     pub fn end(&mut self, at: At, excuse: Excuse) {

@@ -86,6 +86,8 @@ impl Player {
             ClientFact::Marked { cell, stale } if Some(cell) == self.stream.cell() => self.mark(at, stale, desk),
             ClientFact::Marked { .. } => {}
             ClientFact::Waiting => self.mark(at, true, desk),
+            ClientFact::Lying(true) => self.excuses.begin(at, Excuse::Lying),
+            ClientFact::Lying(false) => self.excuses.end(at, Excuse::Lying),
             ClientFact::ToldTooOld => {
                 self.told_too_old(at, desk.tally);
                 self.mark(at, true, desk);

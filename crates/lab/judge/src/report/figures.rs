@@ -6,6 +6,7 @@ use super::Findings;
 use crate::at::At;
 use crate::exposure::{Exposure, Stays, Strength};
 use crate::histogram::Histogram;
+use crate::hosts::CellExcuse;
 use crate::setup::{Machine, Mode, Setup};
 use crate::tally::{Company, Count, Gauge, Laggard, Measure, Phase, STEP, Setting, Span, Tally};
 use crate::violation::{Kind, Violation, name_of};
@@ -116,7 +117,7 @@ impl<'a> Sheet<'a> {
     }
 }
 
-pub(super) fn all(findings: &Findings, violations: &[Violation]) -> Value {
+pub(super) fn all(findings: &Findings, violations: &[Violation], excused: usize) -> Value {
     let Findings { tally, marks, frozen_ever, frozen_at_end, .. } = findings;
     let whole = Sheet::of(tally, Span::Whole);
     let since_start = |at: At| number(Some(at.seconds() - tally.timed.start.seconds()));
@@ -144,10 +145,15 @@ pub(super) fn all(findings: &Findings, violations: &[Violation]) -> Value {
     all["lab"] = findings.machine.lab.iter().map(|(name, value)| (name.clone(), number(Some(*value)))).collect();
     let with_company = |(company, name): (Company, &str)| (name.to_owned(), whole.seen(|it| it.company == company));
     all["seen_ms_by_watchers"] = Company::NAMED.map(with_company).into_iter().collect();
-    for heading in ["refusals", "breaches", "rare_paths"] {
+    for heading in ["refusals", "breaches", "rare_paths", "lies"] {
         let reasons = tally.reasons.iter().filter(|((under, _), _)| under == heading);
         all[heading] = reasons.map(|((_, name), count)| (name.clone(), *count)).collect();
     }
+    let lies = tally.reasons.iter().filter(|((under, _), _)| under == "lies");
+    all["lies"]["total"] = lies.map(|(_, count)| count).sum::<u64>().into();
+    all["excused_cells"] =
+        CellExcuse::ALL.map(|why| (name_of(&why), tally.excused_cells.count(why))).into_iter().collect();
+    all["excused_cells"]["violations"] = excused.into();
     let laggard = |&Laggard { ms, began, cell, peer }: &Laggard| json!({ "ms": number(Some(ms)), "t": since_start(began), "cell": cell, "peer": peer.to_string() });
     all["slowest"] =
         tally.slowest.iter().map(|(list, all)| (name_of(list), Value::from_iter(all.iter().map(laggard)))).collect();
@@ -265,5 +271,5 @@ pub fn is_figure(path: &str) -> bool {
     let (machine, tally) = (Machine::default(), Tally::new(At(0)..At(0)));
     let nothing =
         Findings { setup, machine, tally, marks, frozen_ever, frozen_at_end, cells_audited, pages_read, sampling };
-    at(&all(&nothing, &[]), path).is_some_and(|value| value.is_number() || value.is_null())
+    at(&all(&nothing, &[], 0), path).is_some_and(|value| value.is_number() || value.is_null())
 }

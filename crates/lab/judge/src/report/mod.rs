@@ -82,7 +82,9 @@ pub struct Report {
 impl Report {
     pub(crate) fn new(mut findings: Findings) -> Self {
         let violations = std::mem::take(&mut findings.tally.violations).earliest_first();
-        let json = figures::all(&findings, &violations);
+        let (excused, violations): (Vec<_>, _) =
+            violations.into_iter().partition(|it| findings.tally.excused_cells.cover(it));
+        let json = figures::all(&findings, &violations, excused.len());
         let mut report = Self { setup: findings.setup, json, lines: Vec::new(), violations };
         let fair_play = Expect { figure: "against_rules_share".to_owned(), min: None, max: Some(MAX_AGAINST_RULES) };
         let foul = report.figure(&fair_play.figure).is_some_and(|share| share > MAX_AGAINST_RULES);

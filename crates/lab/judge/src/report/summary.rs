@@ -123,6 +123,13 @@ impl Report {
             "{}",
             list("", &["saved_per_s", "saved_within_1s", "stalled_players", "ticks_per_s.p01", "copied_per_lost_byte"])
         )?;
+        if self.json["events"].as_array().into_iter().flatten().any(|event| event["label"] == "lie") {
+            for heading in ["lies", "excused_cells"] {
+                let names =
+                    Vec::from_iter(self.json[heading].as_object().into_iter().flatten().map(|it| it.0.as_str()));
+                writeln!(out, "{heading}: {}", list(&format!("{heading}."), &names))?;
+            }
+        }
         if self.figure("lab.cells_sought").is_some() {
             writeln!(out, "{}", list("lab.", &["cells_sought", "cells_not_found"]))?;
         }

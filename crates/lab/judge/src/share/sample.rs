@@ -93,6 +93,7 @@ impl Sample {
 
     pub fn record(&mut self, at: At, peer: PeerId, fact: &HostFact) {
         let wanted = match fact {
+            HostFact::Lying(_) | HostFact::Lied(_) | HostFact::Convicted(..) => false,
             HostFact::Life(_) | HostFact::Behind(_) | HostFact::DiskReplaced | HostFact::ClockRate(_) => true,
             HostFact::Holds { group, .. } => self.sieve.keeps(group.cell),
             HostFact::Dropped(cell) | HostFact::Elected { cell, .. } | HostFact::SteppedDown { cell, .. } => {

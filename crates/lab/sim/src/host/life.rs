@@ -39,6 +39,7 @@ impl Host {
         let model = context.network.models_quic.then(|| Box::new(quic::Model(boot.identity.id())) as _);
         let mut peer = Peer::boot_on(model, clock.read(now), boot).expect("a peer can read what it wrote");
         peer.allow_stand_ins();
+        peer.set_lies(self.line.link.conditions().lies);
         if self.diary.is_some() {
             peer.start_tracing();
         }
@@ -112,7 +113,9 @@ impl Host {
     pub fn set_conditions(&mut self, context: &mut Context, conditions: Conditions) {
         self.line.link.set_conditions(context.now, conditions);
         self.recorder.clock_rate(context.now, conditions.clock_rate);
+        self.recorder.lying(context.now, conditions.lies != peer::Falsehoods::NONE);
         if let Some(process) = &mut self.process {
+            process.peer.set_lies(conditions.lies);
             process.clock.set_rate(context.now, conditions.clock_rate);
             process.wake = context.now;
         }

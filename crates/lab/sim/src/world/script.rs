@@ -175,6 +175,11 @@ impl Sim {
         self.obey(Order::Condition { peer, conditions });
     }
 
+    /// From now on the peer tells just these lies. Its other conditions become sound.
+    pub fn have_lie(&mut self, peer: PeerNo, lies: &[peer::Falsehood]) {
+        self.condition(peer, |it| it.lies = peer::Falsehoods::of(lies));
+    }
+
     /// Tells a running peer of its owner's limits. Nothing enforces them.
     pub fn limit(&mut self, peer: PeerNo, limits: peer::Limits) {
         self.engine.with(peer, |host, _| host.set_limits(limits));

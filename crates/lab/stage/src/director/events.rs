@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use peer::Falsehoods;
 use wire::Time;
 
 use super::roster::{Affliction, Process};
@@ -70,6 +71,10 @@ impl Director {
             Kind::Upload { .. } => self.afflict(&who, Affliction::Upload, occasion, end),
             Kind::Stall { .. } => self.afflict(&who, Affliction::Stall { until: end }, occasion, end),
             Kind::DiskFull { .. } => self.afflict(&who, Affliction::DiskFull, occasion, end),
+            Kind::Lie { ref only, .. } => {
+                let lies = only.as_deref().map_or(Falsehoods::ALL, Falsehoods::of);
+                self.afflict(&who, Affliction::Lying(lies), occasion, end);
+            }
             Kind::Clock { offset, rate, .. } => self.afflict(&who, Affliction::Clock(offset, rate), occasion, end),
         }
         if let Some(again) = event.every.map(|every| self.now + every.0)
@@ -159,6 +164,7 @@ impl Director {
                 Affliction::Upload => conditions.upload = true,
                 Affliction::Stall { until } => conditions.stalled_until = conditions.stalled_until.max(Some(until)),
                 Affliction::DiskFull => conditions.disk_full = true,
+                Affliction::Lying(lies) => conditions.lies = conditions.lies.union(lies),
                 Affliction::Clock(offset, rate) => {
                     conditions.clock_offset.micros = conditions.clock_offset.micros.saturating_add(offset.micros);
                     conditions.clock_rate = rate;

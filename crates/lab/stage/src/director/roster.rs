@@ -21,6 +21,7 @@ pub(super) enum Affliction {
     },
     DiskFull,
     Clock(Offset, f64),
+    Lying(peer::Falsehoods),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -36,6 +36,8 @@ pub struct Conditions {
     pub disk_full: bool,
     pub clock_offset: Offset,
     pub clock_rate: f64,
+    /// Only `sim` can have a peer lie.
+    pub lies: peer::Falsehoods,
 }
 
 impl Conditions {
@@ -53,6 +55,7 @@ impl Conditions {
             disk_full: false,
             clock_offset: Offset::default(),
             clock_rate: 1.0,
+            lies: peer::Falsehoods::NONE,
         }
     }
 

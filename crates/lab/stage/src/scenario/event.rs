@@ -32,6 +32,7 @@ pub enum Kind {
     Stall { who: Who },
     DiskFull { who: Who },
     Clock { who: Who, offset: Offset, rate: f64 },
+    Lie { who: Who, only: Option<Vec<peer::Falsehood>> },
     Upgrade { who: Who, over: Span },
     Order,
     Patch,
@@ -118,6 +119,7 @@ macro_rules! who_of {
             | Kind::Scatter { who, .. }
             | Kind::Crash { who, .. }
             | Kind::Upgrade { who, .. }
+            | Kind::Lie { who, .. }
             | Kind::Pause { who }
             | Kind::Partition { who, .. }
             | Kind::Flaky { who, .. }
@@ -147,6 +149,7 @@ impl Kind {
             Self::Stall { .. } => "stall",
             Self::DiskFull { .. } => "disk_full",
             Self::Clock { .. } => "clock",
+            Self::Lie { .. } => "lie",
             Self::Upgrade { .. } => "upgrade",
             Self::Order => "order",
             Self::Patch => "patch",

@@ -31,6 +31,7 @@ pub(super) struct EventTable {
     reorder: Option<f64>,
     offset: Option<Offset>,
     rate: Option<f64>,
+    only: Option<Vec<peer::Falsehood>>,
     who: Option<WhoTable>,
 }
 
@@ -96,11 +97,11 @@ impl EventTable {
             "upgrade" => Kind::Upgrade { who: who()?, over: over() },
             "order" => Kind::Order,
             "patch" => Kind::Patch,
-            "lie" => return Err("the lab cannot play the event `lie` yet: it needs peers that run altered code".into()),
+            "lie" => Kind::Lie { who: who()?, only: self.only.take() },
             other => {
                 return Err(format!(
                     "unknown kind `{other}`, expected logoff, login, crowd, scatter, crash, pause, partition, flaky, \
-                     degrade, upload, stall, disk_full, clock, upgrade, order or patch"
+                     degrade, upload, stall, disk_full, clock, lie, upgrade, order or patch"
                 ));
             }
         })
@@ -132,6 +133,7 @@ impl From<Event> for EventTable {
                 Self { players: Some(players), over: Some(over), actions_per_s, host_uplink_mbit, ..common }
             }
             Kind::Scatter { over, .. } | Kind::Upgrade { over, .. } => Self { over: Some(over), ..common },
+            Kind::Lie { only, .. } => Self { only, ..common },
             Kind::Crash { disk, .. } => Self { disk: Some(disk), ..common },
             Kind::Pause { .. }
             | Kind::Upload { .. }

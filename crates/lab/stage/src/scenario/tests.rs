@@ -31,7 +31,7 @@ fn a_bad_file_is_refused_by_the_name_of_its_key() {
         ("[[event]]\nkind = 'pause'\nwho = { of = 'region:mars' }", "mars"),
         ("[[event]]\nkind = 'pause'\nwho = { of = 'continent:atlantis' }", "atlantis"),
         ("[[event]]\nkind = 'order'\nwho = { count = 1 }", "no key `who`"),
-        ("[[event]]\nkind = 'lie'\nwho = { count = 1 }", "cannot play the event `lie`"),
+        ("[[event]]\nkind = 'lie'\nwho = { count = 1 }\nonly = ['fib']", "unknown variant `fib`"),
         ("[[event]]\nkind = 'pause'\nwho = { of = 'line:pigeon' }", "pigeon"),
         ("[[peers.lines]]\nname = 'mobile'\nshare = 1\nloss = 2", "\"mobile\": `loss`"),
         ("[players]\naffinity = 1.5", "players.affinity"),

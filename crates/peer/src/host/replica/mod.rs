@@ -319,6 +319,7 @@ impl Replica {
 
     /// Lets everybody react to what has happened, until nothing more comes of it.
     pub fn drive(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> Fate {
+        env.alter(|lie, env| lie.drives(env, self.cell, &mut self.group, self.awake.as_ref().map(|it| &it.state)));
         loop {
             // First the log, since nothing may look at the state while it is behind.
             if self.group.has_news() {

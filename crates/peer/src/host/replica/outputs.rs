@@ -22,6 +22,7 @@ impl Replica {
     /// Returns false if the member has been removed.
     pub(super) fn carry_out(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> bool {
         let (cell, mut committed, mut elected, mut removed) = (self.cell, Vec::new(), false, false);
+        env.alter(|lie, env| lie.carries_out(env, cell, &self.group, outputs));
         for output in outputs.iter() {
             if let Output::Send(to, _) = output {
                 env.net.links.anticipate(to.id);

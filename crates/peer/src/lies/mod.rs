@@ -1,0 +1,22 @@
+//! Altered code, for the simulator's `lie` event. Each file is a family of lies, and steps in by [`Altered`].
+//!
+//! To add a lie, name it in [`Falsehood`](crate::Falsehood), and tell it only if `Env::tells` says so.
+
+mod exports;
+
+use crate::env::{Alterations, Altered};
+use crate::{Falsehoods, Peer};
+
+fn families() -> Vec<Box<dyn Altered>> {
+    vec![Box::new(exports::Exports::default())]
+}
+
+impl Peer {
+    /// For the simulator: from now on this peer tells these lies, in every role that it holds.
+    pub fn set_lies(&mut self, allowed: Falsehoods) {
+        if allowed != self.env.alterations.allowed {
+            let families = if allowed == Falsehoods::NONE { Vec::new() } else { families() };
+            self.env.alterations = Alterations { allowed, families };
+        }
+    }
+}
