@@ -18,6 +18,10 @@
 //! only half of an even one. A coordinator that finds itself so logs the reverse, and is elected ahead by that. No entry
 //! need come between the two, since they bring no third configuration into use. It does the same at any later time for
 //! a voter that it has demoted, if that runs and would make up the majority.
+//!
+//! An *inherited* change may be of any age, so its roll call shows nothing. Unless the acknowledgments that commit it are a
+//! majority of the new voters too, the reverse is logged at once. To wait until the rest are missed would take seconds, in
+//! which a crash of the coordinator would leave the change for good.
 
 use std::time::Duration;
 
@@ -118,7 +122,7 @@ impl Group {
         lapses_at
     }
 
-    /// A coordinator's last deed, if the group has not been seen to work since it became even.
+    /// Logs the reverse, if the group has not been seen to work since it became even.
     pub(crate) fn undo_change(&mut self) {
         if let Some(undo) = self.spacing().and_then(|spacing| spacing.undo.take())
             && !self.is_borne_out()
@@ -246,6 +250,10 @@ impl Group {
             reign.spacing.undo = change.reverse().filter(|_| before.voters().count() % 2 == 1).map(Box::new);
             let undo = reign.spacing.undo.as_deref().filter(|_| config.voters().count() > 2);
             reign.spacing.demoted = if let Some(&Change::Promote(demoted)) = undo { Some(demoted) } else { None };
+            let is_inherited = !self.is_established() && self.committed().epoch == self.epoch();
+            if is_inherited {
+                self.undo_change();
+            }
         }
         match change {
             Change::Admit(member, _) if coordinating => self.send_snapshot(now, member),

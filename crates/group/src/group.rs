@@ -193,7 +193,7 @@ impl Group {
     }
 
     fn obey(&mut self, now: Time, sender: Contact, message: Message, peers: &impl Liveness) {
-        if self.is_halted() && !matches!(message.body, Body::Removed { .. }) {
+        if self.is_halted() && !matches!(message.body, Body::Removed { .. } | Body::Confirm { .. } | Body::Fetch) {
             return self.outbox.extend(message.bounce(false).map(|vacant| (sender, vacant)));
         }
         self.has_untold_successor &= message.config < self.config().index || !self.config().has_only(message.from);
@@ -216,6 +216,9 @@ impl Group {
             Body::Suspended => {}
             Body::Confirm { .. } => {
                 self.tell(from, self.vouch());
+                if self.is_halted() {
+                    self.tell(from, Body::Vacant);
+                }
                 self.ask_caller(&message);
             }
             Body::Fetch => self.tell(from, Body::Fetched(Box::new(self.snapshot()))),

@@ -2,6 +2,8 @@
 //!
 //! It votes, acknowledges and shows nothing, and tells the others that its seat is vacant, so that they replace it at
 //! once. But it keeps its log until they have removed it: if all have halted for one reason, that log is all there is.
+//!
+//! It is still a witness for a [restarted](crate::restart) member. That speaks only of its log and its epoch, which are sound.
 
 use std::time::Duration;
 

@@ -115,6 +115,14 @@ const THE_RESTARTED_IS_TAKEN_BACK: Restarts = undoing(&[THREE, Members::of(&[1, 
 const UNDONE_OR_REPLACED: Restarts =
     Restarts { last_epoch: 2, ..undoing(&[THREE, TWO, THREE, Members::of(&[0, 1, 3])]) };
 
+/// Member 2 inherits that change, commits it with member 0 alone, and at once logs the reverse.
+#[rustfmt::skip]
+const UNDONE_BY_AN_HEIR: &[Step] = &[
+    vote(1, 2, 1), append(0, 1), append(2, 1), commit(1), propose(1), append(2, 2), vote(2, 0, 2),
+    Step::Append { coordinator: 2, follower: 0, index: 3 }, Step::Commit { coordinator: 2, index: 3 },
+    Step::ProposeChange { coordinator: 2, configuration: 2 },
+];
+
 /// Figure 8 of the Raft paper: member 4 has a dead entry of epoch 2, and member 0 only a committed one of epoch 1.
 #[rustfmt::skip]
 const FIGURE_EIGHT: Restarts = Restarts {
@@ -159,6 +167,14 @@ fn a_group_that_sheds_twice_keeps_one_history() {
 #[test]
 fn a_group_that_undoes_a_change_keeps_one_history() {
     [UNDONE_OR_SETTLED, THE_RESTARTED_IS_TAKEN_BACK].into_iter().for_each(verify);
+}
+
+#[test]
+fn a_group_that_undoes_an_inherited_change_keeps_one_history() {
+    const SCENES: [&[Members]; 2] = [&[THREE, Members::of(&[1, 2]), THREE], &[THREE, FOUR, THREE]];
+    for configurations in SCENES {
+        verify(Restarts { opening: UNDONE_BY_AN_HEIR, ..undoing(configurations) });
+    }
 }
 
 #[test]

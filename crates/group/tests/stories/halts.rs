@@ -1,4 +1,4 @@
-//! A member that has halted counts for nothing, and keeps its log until it has been removed.
+//! A member that has halted counts only as a witness, and keeps its log until it has been removed.
 
 use std::time::Duration;
 
@@ -64,4 +64,28 @@ fn a_member_that_had_halted_counts_towards_a_majority_again_once_it_has_restarte
     crew.crash("B");
     crew.restart("B");
     crew.until("A counts on B", can_resume);
+}
+
+/// Swarm scenario 880022-39. The other three are a majority, but the rebooted one needs three witnesses.
+#[test]
+fn a_halted_member_is_a_witness_for_one_that_has_rebooted() {
+    let mut crew = Crew::of("ABCD");
+    crew.crash("C");
+    crew.save("ABD", "without C");
+    halt(&mut crew, 'D');
+    crew.reboot("C");
+    crew.assert_agreed("ABC");
+}
+
+#[test]
+fn so_it_is_if_no_other_has_the_end_of_its_log() {
+    let mut crew = Crew::of("ABCD");
+    crew.hold(|letter| letter.from == 'A');
+    crew.propose('A', "last words");
+    crew.run_for(Duration::from_millis(50));
+    crew.release();
+    crew.crash("C");
+    halt(&mut crew, 'A');
+    crew.reboot("C");
+    crew.assert_agreed("BCD");
 }

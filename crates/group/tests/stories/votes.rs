@@ -130,6 +130,42 @@ fn a_voter_that_inherits_its_own_demotion_undoes_it_if_it_is_needed() {
     crew.assert_agreed("BC");
 }
 
+/// Swarm seed 31934. A logs a change and dies. B commits it with a bare majority of the voters before, which is only half of
+/// those after. It crashes before it has missed the rest, and so never resigns.
+#[test]
+fn an_inherited_change_is_undone_though_its_heir_crashes_before_it_has_missed_anybody() {
+    for (change, after) in [(Change::Demote(seat('D')), "ABCEFG"), (Change::Promote(seat('H')), "ABCDEFGH")] {
+        let mut crew = Crew::of("ABCDEFG");
+        let admission = crew.invite('H', seat('H'));
+        crew.change('A', admission);
+        crew.rest();
+        crew.hold(|letter| letter.to != 'B');
+        crew.log('A', change);
+        crew.run_for(Duration::from_millis(100));
+        crew.hold(|letter| !"BCDE".contains(letter.to) || !"BCDE".contains(letter.from));
+        crew.crash("A");
+        crew.until("B has committed it", |crew| crew.voters('B') == after);
+        crew.run_for(Duration::from_millis(5));
+        crew.crash("BFGH");
+        crew.restart("B");
+        crew.assert_agreed("BCDE");
+        assert_eq!(crew.voters('B'), "ABCDEFG");
+    }
+}
+
+#[test]
+fn an_inherited_demotion_of_a_voter_who_is_gone_stands() {
+    let mut crew = Crew::of("ABCDE");
+    crew.crash("E");
+    crew.hold(|letter| letter.to != 'B');
+    crew.log('A', Change::Demote(seat('E')));
+    crew.run_for(Duration::from_millis(100));
+    crew.release();
+    crew.crash("A");
+    crew.assert_agreed("BCD");
+    assert_eq!(crew.voters('B'), "ABCD");
+}
+
 #[test]
 fn a_promotion_that_a_restored_majority_cannot_finish_is_undone() {
     let mut crew = Crew::of("ABC");

@@ -137,16 +137,3 @@ fn a_rebooted_voter_behind_a_router_is_confirmed_before_anybody_audits_its_cell(
 fn a_player_who_can_reach_nobody_plays_once_an_open_peer_is_back() {
     recovers(&draw(THAWS + 910_436));
 }
-
-/// Its coordinator proposes to demote a crashed voter, and dies. The next must commit that, though the voter is back and a third has died.
-#[test]
-#[should_panic(expected = "cell 0 has only 3 voters")]
-fn a_group_that_inherits_a_demotion_as_a_third_voter_dies_goes_on() {
-    recovers(&Scenario::parse(include_str!("failing/31934.toml"), Overrides::default()).unwrap());
-}
-
-#[test]
-#[should_panic(expected = "on the way to cell 6, which is not frozen; cell 6 holds it")]
-fn a_source_soon_forgets_a_traveller_who_has_arrived() {
-    recovers(&Scenario::parse(include_str!("failing/880022-39.toml"), Overrides::default()).unwrap());
-}
