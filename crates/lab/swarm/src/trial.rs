@@ -161,11 +161,13 @@ pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), Strin
         outsiders.extend(marooned(sim, &running));
         let needs_dht = |peer: &PeerNo| {
             blows.shut_out.includes(sim, *peer)
-                || blows.hermits.includes(sim, *peer)
                 || !outsiders.contains(peer) && has_outlived_a_good_invite(sim, blows, *peer)
         };
+        let hermits = Vec::from_iter(running.iter().copied().filter(|peer| blows.hermits.includes(sim, *peer)));
         if running.iter().any(needs_dht) {
             sim.open_rendezvous();
+        } else if !hermits.is_empty() {
+            sim.open_rendezvous_for(hermits);
         }
         outsiders.into_iter().for_each(|peer| sim.rejoin(peer, inviter));
     }
@@ -191,7 +193,20 @@ pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), Strin
 }
 
 fn has_recovered(sim: &mut Sim, lost: &[CellId], players: &[PeerNo]) -> Result<(), String> {
-    is_mended(sim, lost, players).and_then(|()| can_act(sim, players)).and_then(|()| are_kept_out(sim))
+    is_mended(sim, lost, players)?;
+    can_act(sim, players)?;
+    are_led(sim, lost)?;
+    are_kept_out(sim)
+}
+
+/// Voters may all run and yet elect nobody. In a cell without players nothing else would show that.
+fn are_led(sim: &mut Sim, lost: &[CellId]) -> Result<(), String> {
+    let mut unled = Vec::from_iter(cells(sim).filter(|cell| !lost.contains(cell)));
+    _ = sim.run_until(ANSWER, |sim| {
+        unled.retain(|cell| sim.coordinator(*cell).is_none());
+        unled.is_empty()
+    });
+    unled.first().map_or(Ok(()), |&cell| Err(format!("cell {cell} has no coordinator among {:?}", sim.voters(cell))))
 }
 
 /// The running peers, but for those that were turned away or are too old.
@@ -263,7 +278,17 @@ pub(crate) fn is_inside(sim: &Sim, peer: PeerNo) -> bool {
 
 fn is_mended(sim: &Sim, lost: &[CellId], running: &[PeerNo]) -> Result<(), String> {
     cells(sim).filter(|cell| !lost.contains(cell)).try_for_each(|cell| is_whole(sim, cell))?;
-    running.iter().find(|peer| !sim.is_in_play(**peer)).map_or(Ok(()), |peer| Err(format!("{peer} is not in play")))
+    match running.iter().find(|peer| !sim.is_in_play(**peer)) {
+        Some(&peer) if is_inside(sim, peer) => Err(format!("{peer} is not in play")),
+        Some(&peer) => Err(format!("{peer} is not in play, and its invite names {}", named_in_invite(sim, peer))),
+        None => Ok(()),
+    }
+}
+
+fn named_in_invite(sim: &Sim, newcomer: PeerNo) -> String {
+    let named = sim.invite_of(newcomer).into_iter().flat_map(|it| &it.contacts).map(|it| sim.number(it.id));
+    let state = |peer| if sim.is_running(peer) { "running" } else { "gone" };
+    Vec::from_iter(named.map(|it| format!("{it} ({:?}, {})", sim.population().traits(it).nat, state(it)))).join(", ")
 }
 
 fn is_whole(sim: &Sim, cell: CellId) -> Result<(), String> {

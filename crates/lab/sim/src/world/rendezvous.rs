@@ -22,6 +22,8 @@ pub(super) struct Rendezvous {
     record: Vec<Contact>,
     searchers: BTreeMap<PeerNo, Searcher>,
     rng: Rng,
+    /// If set, all others only write the record, and dial nobody whom it names.
+    pub only_for: Option<Vec<PeerNo>>,
 }
 
 struct Searcher {
@@ -47,7 +49,8 @@ impl Rendezvous {
     }
 
     pub fn empty(population: &Population) -> Self {
-        Self { record: Vec::new(), searchers: BTreeMap::new(), rng: population.rng("rendezvous", PeerNo(0)) }
+        let rng = population.rng("rendezvous", PeerNo(0));
+        Self { record: Vec::new(), searchers: BTreeMap::new(), rng, only_for: None }
     }
 
     pub fn on_start(&mut self, now: Time, peer: PeerNo) {
@@ -70,7 +73,9 @@ impl Rendezvous {
         }
         for (&peer, searcher) in &mut self.searchers {
             let Some(outlook) = engine.host(peer).outlook() else { continue };
-            if searcher.advance(engine.now(), outlook, &mut self.record, &mut self.rng) {
+            if searcher.advance(engine.now(), outlook, &mut self.record, &mut self.rng)
+                && self.only_for.as_ref().is_none_or(|few| few.contains(&peer))
+            {
                 engine.with(peer, |host, context| host.discover(context, searcher.named.clone()));
             }
         }

@@ -214,6 +214,14 @@ impl Sim {
         }
     }
 
+    /// The same, but only these peers find anybody by it.
+    pub fn open_rendezvous_for(&mut self, peers: Vec<PeerNo>) {
+        if self.rendezvous.is_none() {
+            self.open_rendezvous();
+            self.rendezvous.as_mut().expect("it has just been opened").only_for = Some(peers);
+        }
+    }
+
     /// Shows every packet to `see` from now on, in place of any earlier one.
     pub fn intercept(&mut self, see: impl Fn(Time, PeerNo, PeerNo, &Packet) -> Verdict + Send + Sync + 'static) {
         self.engine.network.intercept = Some(std::sync::Arc::new(see));
