@@ -14,7 +14,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use group::{Change, Entry, Group, Payload};
+use group::{Change, Entry, Group, Member, Payload, Standing};
 use link::{HANDSHAKE_BYTES, Vitals};
 use protocol::Committed;
 use wire::{Contact, Epoch, PlayerId, Set, Time, Version};
@@ -62,9 +62,10 @@ pub(in crate::host) fn mind_silence(net: &Net, group: &mut Group) -> Time {
     Time::NEVER
 }
 
-fn is_recruiting(group: &Group) -> bool {
+fn is_recruiting(net: &Net, group: &Group) -> bool {
     let admits = |it: &Entry| matches!(&it.payload, Payload::Change(change) if matches!(**change, Change::Admit(..)));
-    group.config().members.iter().any(|it| !it.voter) || group.entries_after(group.applied()).any(|(_, it)| admits(it))
+    let is_coming = |it: &Member| !it.voter && net.standing(it.contact.id) != Standing::Down;
+    group.config().members.iter().any(is_coming) || group.entries_after(group.applied()).any(|(_, it)| admits(it))
 }
 
 fn majority_round_trip(net: &Net, group: &Group) -> Duration {
@@ -147,7 +148,7 @@ impl Standby {
             group.coordinator().inspect(|&coordinator| net.check(coordinator));
         }
         // A recruit's snapshot may hold the log up, and the next coordinator would have to begin it again.
-        if (*due..self.moved.0 + 2 * BURIED).contains(&now) && is_recruiting(group) {
+        if (*due..self.moved.0 + 2 * BURIED).contains(&now) && is_recruiting(net, group) {
             return self.moved.0 + 2 * BURIED;
         }
         if now >= *due {

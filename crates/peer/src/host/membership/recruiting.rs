@@ -533,11 +533,13 @@ fn gains_by(net: &Net, group: &Group, spread: &Spread, candidate: &Candidate<Con
         return false;
     }
     peers.push(candidate.peer.id);
-    match (before, net.withheld(&peers, |peer| peer).len()) {
-        // It would only be dropped again.
-        (0, 1) => false,
-        (_, after) => after < before || is_better_spread,
+    let after = net.withheld(&peers, |peer| peer).len();
+    if after != before + 1 {
+        return after < before || is_better_spread;
     }
+    // It would bring no vote, so one who has none would be dropped for it. That must not be the candidate itself.
+    let (excess, with_it) = (spread.excess_with(&candidate.domains), spread.clone().with([candidate.domains.clone()]));
+    electorate(net, group).bystanders().iter().any(|it| with_it.excess_of(&net.domains(it.contact)) > excess)
 }
 
 /// How many members are staying. Just after a start the absent are not yet lost, but only a voter's seat is held for it.
