@@ -128,14 +128,16 @@ fn after_a_coordinators_death_the_slowest_wait_to_be_sent_to_the_next() {
     run.expect("p50", "", "redirect", 0.0..0.001);
 }
 
-/// Its lines have little room for drafts.
+/// From 1.6 to 2 Mbit/s most watchers are one or two relays down, and there is no room for drafts. Its lines are in the middle of that.
 #[test]
 fn a_crowd_waits_for_company_and_for_its_relays() {
     let run = Explained::of(
-        "warmup = '30s'\nduration = '8s'\npeers = { online = 90, uplink_mbit = [[1, 2.3]] }\nworld.cells_per_peer = 0.01",
+        "warmup = '30s'\nduration = '8s'\npeers = { online = 90, uplink_mbit = [[1, 1.8]] }\nworld.cells_per_peer = 0.01",
     );
-    run.expect("p99", "relay", "distance", 19.99..40.01);
-    run.expect("p99", "events", "distance", 19.99..20.01);
+    for band in ["p50", "p99"] {
+        run.expect(band, "relay", "distance", 19.99..40.01);
+        run.expect(band, "events", "distance", 19.99..20.01);
+    }
     run.expect("p50", "replication", "held", 3.0..30.0);
 }
 

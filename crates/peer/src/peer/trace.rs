@@ -49,8 +49,11 @@ impl Gist {
     pub fn of(message: &[u8]) -> Option<(CellId, Self)> {
         match decode(message).ok()? {
             Message::Request(cell, CellRequest::Act { key, .. }) => Some((cell, Self::Action(ActionKey(key)))),
-            Message::Append(cell, AppendTalk::Share { own: Some(own), .. }) => {
-                Some((cell, Self::within_a_group(&own)?))
+            Message::Append(cell, AppendTalk::Share { own: Some(append), .. } | AppendTalk::Shared { append, .. }) => {
+                Some((cell, Self::within_a_group(&append)?))
+            }
+            Message::Append(cell, AppendTalk::Share { own: None, onward }) => {
+                Some((cell, Self::within_a_group(&onward.first()?.1)?))
             }
             Message::Group(cell, message) => Some((cell, Self::within_a_group(&message)?)),
             Message::Feed(cell, FeedTalk::Batch(sealed)) => {
