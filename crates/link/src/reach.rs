@@ -19,7 +19,7 @@ use crate::bucket::Bucket;
 use crate::frame::{Acquaintances, Frame, Trial};
 use crate::link::Link;
 use crate::table::Slot;
-use crate::transport::Path;
+use crate::transport::{HOLE, Path};
 use crate::{Class, Links, Output};
 
 /// For each step of a trial: time for a handshake that loses its first packet.
@@ -60,6 +60,8 @@ pub struct Outside {
     doubted_at: Option<Time>,
     /// When to take up a doubt that came too soon after the last.
     doubt_due: Time,
+    /// Until then the router may let in anybody whom our last process has called.
+    old_holes_until: Time,
     helping: Bucket,
 }
 
@@ -86,6 +88,7 @@ impl Outside {
             gap: FIRST_GAP,
             doubted_at: None,
             doubt_due: Time::NEVER,
+            old_holes_until: Time(0),
             helping: Bucket::default(),
         }
     }
@@ -118,6 +121,12 @@ impl Links {
         self.transport.own_addr = Some(addr);
         self.doubt_reach(now);
         self.move_to(now, Some(addr), self.outside.via);
+    }
+
+    /// Says at the start that this peer was hidden when it last ran. A caller that has restarted too has forgotten it as well,
+    /// and would come in through an old hole as a stranger.
+    pub fn distrust_old_holes(&mut self, now: Time) {
+        self.outside.old_holes_until = now + HOLE;
     }
 
     /// What to give others, once [`listen_at`](Self::listen_at) has been called.
@@ -276,6 +285,7 @@ impl Links {
             }
             Trial::Called { by_stranger } if self.outside.step == Step::Awaiting(from.id) => {
                 let is_stranger = self.table[slot].called_at.is_some_and(|called| now - called < STEP)
+                    && now >= self.outside.old_holes_until
                     && !self.transport.has_hole_for(now, from.id);
                 self.end_trial(now, i8::from(by_stranger && is_stranger));
             }

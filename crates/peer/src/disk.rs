@@ -42,6 +42,8 @@ pub(crate) enum Record {
     Successors,
     Announcements,
     Order,
+    /// Whether the peer last found itself behind a router that lets no stranger in.
+    Hidden,
 }
 
 impl Record {

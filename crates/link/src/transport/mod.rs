@@ -75,7 +75,7 @@ pub const MAX_DATAGRAM: usize = 1440;
 /// Home routers forget a mapping after 30 s.
 pub const IDLE: Duration = Duration::from_secs(22);
 /// A dial, or an answer that was forwarded or came to nothing, has left a hole in our router for up to this long after it began.
-const HOLE: Duration = Duration::from_secs(35);
+pub(crate) const HOLE: Duration = Duration::from_secs(35);
 const SWEEP: Duration = Duration::from_secs(5);
 /// Four times what the coordinator of the largest planned crowd has.
 const MAX_SESSIONS: usize = 4096;

@@ -98,6 +98,10 @@ impl Peer {
         net.links.set_stay(habit.stay());
         quic.into_iter().for_each(|model| net.links.set_endpoint(model));
         net.links.listen_at(now, addr);
+        let was_hidden = record(Record::Hidden).and_then(|it| decode(it).ok()).unwrap_or(false);
+        if was_hidden {
+            net.links.distrust_old_holes(now);
+        }
         let stamp = match stamp {
             Some(proven) if doubt.is_none() => proven,
             Some(unproven) => unproven.branch(&mut rng),
@@ -170,6 +174,7 @@ impl Peer {
             rounds: rng.u32(..ROUNDS_A_SAVE),
             saved_contacts: 0,
             saved_addresses: 0,
+            was_hidden,
             course: Course::Running,
             unsynced: Vec::new(),
         };

@@ -1,7 +1,7 @@
 //! The peer's periodic work, and the records that it saves now and then.
 
 use link::Condition;
-use wire::encode;
+use wire::{Reach, encode};
 
 use super::{CHORES, Course, Peer};
 use crate::cell::Clocks;
@@ -77,6 +77,7 @@ impl Peer {
             disk.hurry();
             self.host.has_new_clock.then(|| self.save_clocks());
         }
+        self.save_reach();
         self.remember((self.rounds + 1).is_multiple_of(5));
         let name = self.player.name(&self.env);
         self.friends.tend(&mut self.env, name);
@@ -88,6 +89,14 @@ impl Peer {
     pub(super) fn remember(&mut self, thorough: bool) {
         if self.env.net.overlay.len() < SMALL_WORLD {
             self.player.remember(&mut self.env, thorough);
+        }
+    }
+
+    fn save_reach(&mut self) {
+        let reach = self.env.net.links.own_vitals().reach;
+        if reach != Reach::Unknown && std::mem::replace(&mut self.was_hidden, reach.is_hidden()) != reach.is_hidden() {
+            self.env.disk.put_casually(Record::Hidden, encode(&self.was_hidden));
+            self.env.disk.hurry();
         }
     }
 

@@ -78,6 +78,8 @@ pub struct Peer {
     rounds: u32,
     saved_contacts: usize,
     saved_addresses: usize,
+    /// As the disk has it.
+    was_hidden: bool,
     course: Course,
     unsynced: Vec<(Time, Batch)>,
 }

@@ -42,6 +42,21 @@ fn every_peer_finds_out_what_it_is_behind_and_the_hidden_name_an_open_go_between
     sim.assert_promises_kept();
 }
 
+/// Swarm seed 921475. Everybody has forgotten whom they had called, and the routers have not.
+#[test]
+fn no_hidden_peer_takes_itself_for_open_when_all_restart_at_once() {
+    let mut sim = Sim::story(&format!("{HOMES}\npeers.online = 60\nworld.cells_per_peer = 0.1"));
+    sim.run_for(secs(15));
+    let hidden = Vec::from_iter(sim.peers().filter(|peer| sim.status(*peer).reach.is_hidden()));
+    assert!(hidden.len() >= 30);
+    sim.run_for(secs(2));
+    sim.peers().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.peers().for_each(|peer| sim.restart(peer));
+    sim.run_for(secs(45));
+    assert_eq!(Vec::from_iter(hidden.into_iter().filter(|peer| sim.status(*peer).reach == Reach::Open)), []);
+    sim.assert_promises_kept();
+}
+
 #[test]
 fn a_stranger_can_call_a_hidden_peer_soon_after_its_go_between_has_died() {
     let mut sim = town();
