@@ -3,8 +3,8 @@
 use protocol::Progress;
 pub use protocol::{
     API_VERSION, Admission, Alarm, Amendment, AvatarFate, BanList, Cause, Dialect, Expellee, FREE_IDS, Forecast, Guest,
-    Hosted, Invitation, InviteOptions, Limit, Moderation, Position, Refusal, Rejection, ReleaseCount, Restored, Role,
-    Staleness, Status, Successor, SuccessorLoss, Tag, Thaw, Trouble, Uplink, Wait, Waiting, WorldInfo,
+    Hosted, Invitation, InviteOptions, Limit, Moderation, Overview, Position, Refusal, Rejection, ReleaseCount,
+    Restored, Role, Staleness, Status, Successor, SuccessorLoss, Tag, Thaw, Trouble, Uplink, Wait, Waiting, WorldInfo,
 };
 use rules::{Action, Avatar, Breach, Event, Item, Ledger, PenFriend, Private, Satchel, View};
 use serde::{Deserialize, Serialize};

@@ -270,10 +270,11 @@ impl<D: Dialect> Client<D> {
         Ok(String::from_utf8_lossy(&data_of(self.question(|tag| Request::Tables { tag }).await?)?).into())
     }
 
-    pub async fn releases(&self) -> Result<Vec<protocol::ReleaseCount>, Error> {
-        let reply = self.question(|tag| Request::Releases { tag }).await?;
-        let Reply::Releases { counts, .. } = reply else { return Err(amiss()) };
-        Ok(counts)
+    /// The whole world's figures.
+    pub async fn overview(&self) -> Result<protocol::Overview, Error> {
+        let reply = self.question(|tag| Request::Overview { tag, within_ms: None }).await?;
+        let Reply::Overview { overview, .. } = reply else { return Err(amiss()) };
+        Ok(*overview)
     }
 
     /// Gives the owner's word that the peer's folder is no old copy, and returns the cells that were in doubt of it. A

@@ -64,7 +64,7 @@ impl Ticket {
             | Reply::Forecast { tag, .. }
             | Reply::Bans { tag, .. }
             | Reply::Ordered { tag, .. }
-            | Reply::Releases { tag, .. }
+            | Reply::Overview { tag, .. }
             | Reply::Vouched { tag, .. }
             | Reply::Error { tag: Some(tag), .. } => Some(Self::Question(tag)),
             _ => None,

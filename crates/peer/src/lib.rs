@@ -12,12 +12,14 @@
 //! | --------------------------------------------- | ---------------------------------------------------------------- |
 //! | `cell`                                        | the replicated state: the game, sessions, transfers and births   |
 //! | `backup`                                      | copies of cells, and a new world made of them                    |
+//! | `figures`                                     | what peers say of themselves, in a form that adds up             |
 //! | `message`                                     | what peers say to each other, in a file for each protocol        |
 //! | `net`, `disk`, `routes`, `chunks` and `feed`  | what all parts share, which they are given as one `env`          |
 //! | `coordinator`                                 | requests into commands, and those into answers and events        |
 //! | `player`                                      | finding the avatar, retries, and what a client may be shown      |
 //! | `host`                                        | replicas: membership, leadership, storage, recovery and thaws    |
 //! | `admission`                                   | who belongs to the world, and who no longer does                 |
+//! | `overview`                                    | gathering the whole world's figures                              |
 //! | `succession`                                  | going on in a successor, and the news of one                     |
 //! | `peer`                                        | starting, and passing each input to the part that it concerns    |
 //!
@@ -36,6 +38,7 @@ mod discovery;
 mod disk;
 mod env;
 mod feed;
+mod figures;
 #[cfg(test)]
 mod formats;
 mod friends;
@@ -47,6 +50,7 @@ mod lies;
 mod lineages;
 mod message;
 mod net;
+mod overview;
 mod peer;
 pub mod placement;
 mod player;

@@ -119,7 +119,7 @@ impl<A: Serialize> Request<A> {
             Self::Order { tag, amendment, dry_run } => Request::Order { tag, amendment, dry_run },
             Self::Publish { tag, order } => Request::Publish { tag, order },
             Self::Tables { tag } => Request::Tables { tag },
-            Self::Releases { tag } => Request::Releases { tag },
+            Self::Overview { tag, within_ms } => Request::Overview { tag, within_ms },
             Self::Forecast { tag, targets } => Request::Forecast { tag, targets },
             Self::Moderate { tag, change } => Request::Moderate { tag, change },
         }
@@ -163,7 +163,7 @@ impl Reply {
             Self::Vouched { tag, cells } => Reply::Vouched { tag, cells },
             Self::Error { tag, message } => Reply::Error { tag, message },
             Self::Ordered { tag, order, changes } => Reply::Ordered { tag, order, changes },
-            Self::Releases { tag, counts } => Reply::Releases { tag, counts },
+            Self::Overview { tag, overview } => Reply::Overview { tag, overview },
             Self::Forecast { tag, forecast } => Reply::Forecast { tag, forecast },
             Self::Bans { tag, list } => Reply::Bans { tag, list },
         })

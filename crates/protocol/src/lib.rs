@@ -11,6 +11,7 @@ mod invitations;
 mod moderation;
 mod orders;
 mod outcome;
+mod overview;
 mod status;
 mod successor;
 
@@ -20,8 +21,9 @@ pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
 pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOptions, Queued, Rejection};
 pub use moderation::{Ban, BanList, Moderation};
-pub use orders::{Amendment, InForce, ReleaseCount};
+pub use orders::{Amendment, InForce};
 pub use outcome::{Outcome, Refusal};
+pub use overview::{CellList, Overview, PlayerCount, RefusalCount, ReleaseCount, Timings};
 use serde::{Deserialize, Serialize};
 pub use status::{
     Alarm, Cause, Dominated, Friend, Hosted, Limit, NO_ROLLBACK, Restored, Role, Status, Thaw, Trouble, Uplink, Waiting,
@@ -195,9 +197,13 @@ pub enum Request<A = Bytes> {
     Tables {
         tag: Tag,
     },
-    /// Which releases a sample of the world's peers run. It takes a few seconds.
-    Releases {
+    /// The whole world's figures. In a large world they take a few seconds, and then serve for most of a minute.
+    Overview {
         tag: Tag,
+        /// After this long, or ten seconds, the answer is whatever the peer has.
+        #[serde(default)]
+        #[ts(optional)]
+        within_ms: Option<u32>,
     },
 }
 
@@ -316,9 +322,9 @@ pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
         /// For a person to read. If there are none, no order was needed.
         changes: Vec<String>,
     },
-    Releases {
+    Overview {
         tag: Tag,
-        counts: Vec<ReleaseCount>,
+        overview: Box<Overview>,
     },
 }
 

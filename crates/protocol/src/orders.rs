@@ -30,11 +30,3 @@ pub struct InForce {
     /// Who may change the tables, beside the founder.
     pub deputies: Vec<PeerId>,
 }
-
-/// How many of the peers that were asked run a program with these latest rules.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
-pub struct ReleaseCount {
-    /// Null for those that did not answer.
-    pub rules: Option<u16>,
-    pub peers: u32,
-}

@@ -301,14 +301,14 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
         }
     });
     story.disks = before.clone();
-    // It names a deputy, and asks who runs what.
+    // It names a deputy, and asks for the world's figures.
     story.scene(&[0, 1, 2, 3], |company| {
         company.run_for(2000);
         let amendment = api::Amendment { deputies: Some(vec![contact(1).id]), ..Default::default() };
         ask(company, 0, &Request::Order { tag: 1, amendment, dry_run: false });
         ask(company, 0, &Request::Publish { tag: 2, order: Data::default() });
         ask(company, 0, &Request::Tables { tag: 3 });
-        ask(company, 0, &Request::Releases { tag: 4 });
+        ask(company, 0, &Request::Overview { tag: 4, within_ms: None });
         ask(company, 0, &Request::Collect { tag: 5, what: Data::default() });
         company.run_for(2000);
     });

@@ -6,6 +6,7 @@ pub mod key;
 mod moderation;
 mod names;
 mod orders;
+pub(crate) mod overview;
 mod plain;
 pub mod reader;
 pub mod silence;
@@ -158,6 +159,12 @@ enum Command<P: Play> {
         #[arg(long = "not-a-copy", alias = "accept-loss", hide = true)]
         wants_rollback: bool,
     },
+    /// Show the whole world: who is online and where, frozen cells, waits, refusals, joins and releases
+    Overview {
+        /// Print it as the client API gives it
+        #[arg(long)]
+        json: bool,
+    },
     /// Save the world in one file: all of it while this peer runs, and otherwise what this folder has, which in a small
     /// world is all too. `new --from` makes a new world of it
     Backup { file: PathBuf },
@@ -237,6 +244,10 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
             let status = Client::in_folder(&dir).await?.status().await?;
             let words = || status::describe(&status, silence::Silence::of(&status, &dir, app.game), &Reader::of(&dir));
             print(&if json { serde_json::to_string(&status)? } else { words() });
+        }
+        Command::Overview { json } => {
+            let overview = Client::in_folder(&dir).await?.overview().await?;
+            print(&if json { serde_json::to_string(&overview)? } else { overview::describe(&overview) });
         }
         Command::Play(command) => return command.run(&dir).await,
         Command::Doctor => return Ok(doctor::doctor(&dir, app.game).await),

@@ -4,14 +4,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
-use protocol::{Amendment, InForce, ReleaseCount};
+use protocol::{Amendment, InForce, Overview};
 use wire::PeerId;
 
 use super::Client;
+use super::overview::{gap, percent, releases};
 use super::text::plain;
 
 /// Those who are too old lose their seats at once. A fifth is well within what a world takes when peers log off together.
-const READY_PERCENT: u32 = 80;
+const READY_PERCENT: u64 = 80;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -62,7 +63,7 @@ impl Command {
         match self {
             Self::Patch(patch) => patch.run(client, in_force).await,
             Self::Tables => Ok(client.tables().await?),
-            Self::Releases => Ok(describe(&in_force, &client.releases().await?)),
+            Self::Releases => Ok(describe(&in_force, &client.overview().await?)),
         }
     }
 }
@@ -85,14 +86,14 @@ impl Patch {
         }
         let mut words = String::from_iter(changes.iter().map(|change| plain(change) + "\n"));
         if release && in_force.own_rules > in_force.rules {
-            let counts = client.releases().await?;
-            let ready = percent(&counts, |rules| rules >= in_force.own_rules);
+            let overview = client.overview().await?;
+            let ready = percent(&overview.releases, |rules| rules >= in_force.own_rules);
             ensure!(
                 dry_run || anyway || ready >= READY_PERCENT,
                 "nothing was ordered: only {ready}% of the peers that are online have this release, and the rest could \
                  neither play nor host. Wait for {READY_PERCENT}%, or add --anyway"
             );
-            words += &describe(&in_force, &counts);
+            words += &describe(&in_force, &overview);
         }
         if dry_run {
             return Ok(words + "This was a dry run, and nothing was ordered.");
@@ -102,22 +103,9 @@ impl Patch {
     }
 }
 
-/// Of those that answered.
-fn percent(counts: &[ReleaseCount], is_meant: impl Fn(u16) -> bool) -> u32 {
-    let answered = || counts.iter().filter_map(|count| Some((count.rules?, count.peers)));
-    let meant: u32 = answered().filter(|(rules, _)| is_meant(*rules)).map(|(_, peers)| peers).sum();
-    100 * meant / answered().map(|(_, peers)| peers).sum::<u32>().max(1)
-}
-
-fn describe(InForce { order, rules, own_rules, deputies, .. }: &InForce, counts: &[ReleaseCount]) -> String {
-    let line = |&ReleaseCount { rules, peers }: &ReleaseCount| match rules {
-        Some(rules) => {
-            format!("  rules {rules}: {peers} of the peers asked ({}%)\n", percent(counts, |it| it == rules))
-        }
-        None => format!("  no answer: {peers}\n"),
-    };
+fn describe(InForce { order, rules, own_rules, deputies, .. }: &InForce, overview: &Overview) -> String {
     let deputies = String::from_iter(deputies.iter().map(|key| format!("Deputy: {key}\n")));
-    let lines = String::from_iter(counts.iter().map(line));
+    let lines = String::from_iter(releases(&overview.releases).chain(gap(overview)).map(|line| format!("  {line}\n")));
     format!(
         "Orders so far: {order}. The world is under rules {rules}, and this peer has rules {own_rules}.\n{lines}{deputies}"
     )

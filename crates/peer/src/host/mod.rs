@@ -3,6 +3,7 @@
 mod cascade;
 mod chores;
 mod dispatch;
+mod figures;
 mod leadership;
 mod membership;
 mod recovery;
@@ -199,7 +200,7 @@ impl Host {
                 });
             }
             Quest::Census(_) => env.net.on_census(&closest),
-            Quest::Route(_) | Quest::Kin(_) => {}
+            Quest::Route(_) | Quest::Kin(_) | Quest::Range(_) => {}
         }
     }
 

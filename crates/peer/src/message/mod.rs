@@ -12,6 +12,7 @@ mod feed;
 mod load;
 mod names;
 mod order;
+mod overview;
 mod poll;
 mod request;
 mod route;
@@ -36,6 +37,7 @@ pub(crate) use self::feed::{Draft, Drafted, FeedTalk, KeyShare, LockedSignature,
 pub(crate) use self::load::{Load, RateLimit};
 pub(crate) use self::names::kinds;
 pub(crate) use self::order::OrderTalk;
+pub(crate) use self::overview::{OverviewTalk, Walk};
 pub(crate) use self::poll::{Known, PollTalk};
 pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
 pub(crate) use self::route::{Footing, Hint, RouteTalk, Stall};
@@ -80,6 +82,7 @@ pub(crate) enum Message {
     Order(OrderTalk),
     Append(CellId, AppendTalk),
     Signing(CellId, SigningTalk),
+    Overview(OverviewTalk),
 }
 
 /// What a sender must have shown for its message to count.
@@ -114,6 +117,7 @@ impl Message {
             Self::Group(..) | Self::Append(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
             Self::Signing(..) => Needs::Seat,
+            Self::Overview(_) => Needs::Admission,
             Self::Request(_, request) => request.needs(),
             Self::Route(_, talk) => match talk {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou { .. } => {
@@ -212,6 +216,7 @@ impl Message {
             | Self::HostName(_)
             | Self::Providers(_)
             | Self::Admission(_)
+            | Self::Overview(_)
             | Self::Bans(_) => None,
             Self::Copies(_) | Self::Successor(_) | Self::Order(_) | Self::Append(..) | Self::Signing(..) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,

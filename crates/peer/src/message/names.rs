@@ -29,6 +29,7 @@ pub(crate) fn kinds(message: &Message) -> Vec<String> {
         Message::Append(_, it) => vec![of(it)],
         Message::Signing(_, it) => vec![of(it)],
         Message::Order(it) => vec![of(it)],
+        Message::Overview(it) => vec![of(it)],
         Message::Bans(it) => vec![of(it)],
         Message::Copies(it) => vec![of(it)],
         Message::Successor(it) => vec![of(it)],

@@ -74,6 +74,8 @@ pub(crate) enum Quest {
     Kin(CellId),
     Recruits(CellId),
     Census(Key),
+    /// Somebody to count a range of keys, for the world's figures.
+    Range(Key),
     Founders {
         parent: CellId,
         child: CellId,
@@ -254,7 +256,7 @@ impl Net {
             // A crossing waits for it, and a friend who is back is soon recruited.
             Quest::Founders { child, .. } => self.overlay.find_peers_at_hand(self.now, self.key(child)),
             Quest::Recruits(cell) => self.overlay.find_peers(self.now, self.key(cell)),
-            Quest::Census(key) => self.overlay.find_peers(self.now, key),
+            Quest::Census(key) | Quest::Range(key) => self.overlay.find_peers(self.now, key),
         };
         self.quests.insert(lookup, quest);
         lookup
@@ -375,7 +377,7 @@ fn class_of(message: &Message) -> Class {
         Message::Request(_, CellRequest::Act { .. } | CellRequest::Enter(_) | CellRequest::Stay) => Class::Vote,
         Message::Group(..) | Message::Append(..) | Message::Request(_, CellRequest::FromCell { .. }) => Class::Commit,
         Message::Signing(..) => Class::Commit,
-        Message::Copies(_) | Message::Successor(_) | Message::Order(_) => Class::Lookup,
+        Message::Copies(_) | Message::Successor(_) | Message::Order(_) | Message::Overview(_) => Class::Lookup,
         Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,

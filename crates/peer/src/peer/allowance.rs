@@ -9,8 +9,8 @@ use std::time::Duration;
 use wire::{Map, PeerId, Time};
 
 use crate::message::{
-    AdmissionTalk, BanTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, PollTalk, RouteTalk,
-    SeatTalk, ThawTalk,
+    AdmissionTalk, BanTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, OverviewTalk, PollTalk,
+    RouteTalk, SeatTalk, ThawTalk,
 };
 
 /// Enough for a peer that begins every lookup that it may at once.
@@ -49,6 +49,7 @@ impl Allowances {
             Message::Admission(AdmissionTalk::Have { .. }) => 2 * MAX_REQUEST,
             Message::Request(..) | Message::Admission(_) | Message::Signing(..) => MAX_REQUEST,
             Message::Bans(_) => 2 * MAX_REQUEST,
+            Message::Overview(_) => 4 * MAX_REQUEST,
             Message::Successor(_) => crate::message::Notice::MAX_LEN,
             _ => link::MAX_MESSAGE,
         };
@@ -143,6 +144,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { cell: Some(_), .. }) => 20,
         // A look at every replica.
         Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Collect { .. }) => 250,
+        // The same, or a few dozen questions to pass on.
+        Message::Overview(OverviewTalk::Count { .. }) => 250,
         // A lineage to check, and an inventory to hash.
         Message::Successor(_) => 250,
         // Some kilobytes to send, or two signatures to check.

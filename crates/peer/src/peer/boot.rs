@@ -164,7 +164,7 @@ impl Peer {
             gossip: Gossip::default(),
             ban_sync: Default::default(),
             requests: Requests::load(record(Record::Spared)),
-            censuses: Vec::new(),
+            overviews: Default::default(),
             listening: addr,
             mapped: None,
             dht: DhtUse::default(),

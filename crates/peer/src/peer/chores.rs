@@ -23,7 +23,7 @@ impl Peer {
     pub(super) fn do_chores(&mut self) {
         self.env.alter(|lie, env| lie.tends(env));
         self.tend_bans();
-        self.end_censuses();
+        self.overviews.forget_old_sums(self.env.net.now);
         let Env { net, disk, chunks, feeds, routes, .. } = &mut self.env;
         self.allowances.forget_the_paid(net.now);
         if !self.player.is_arriving(net.now) {

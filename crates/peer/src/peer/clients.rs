@@ -122,7 +122,7 @@ impl Peer {
             Request::Order { tag, amendment, dry_run } => self.give_order(client, tag, amendment, dry_run),
             Request::Publish { tag, order } => self.publish_order(client, tag, &order.0),
             Request::Tables { tag } => self.tell_tables(client, tag),
-            Request::Releases { tag } => self.begin_census(client, tag),
+            Request::Overview { tag, within_ms } => self.overviews.on_request(&mut env.net, client, tag, within_ms),
             Request::Vouch { tag, accept_loss: true } => {
                 env.net.reply(client, Reply::Error { tag: Some(tag), message: protocol::NO_ROLLBACK.into() })
             }

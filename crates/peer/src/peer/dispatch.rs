@@ -162,6 +162,7 @@ impl Peer {
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
             Message::Order(OrderTalk::Rank(rank)) => env.net.on_rank(&from, rank),
             Message::Order(OrderTalk::Latest(order)) => _ = env.take_order(*order),
+            Message::Overview(talk) => self.on_overview_talk(from, talk),
             Message::Providers(None) => env.net.serve_providers(from),
             Message::Providers(Some(table)) => env.take_providers(table),
             Message::Group(cell, message) => host.on_group(env, from, cell, message),

@@ -196,6 +196,10 @@ pub fn is_of_a_group(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Group(..)))
 }
 
+pub fn is_of_an_overview(head: &[u8]) -> bool {
+    matches!(message_in(head), Some(Message::Overview(_)))
+}
+
 pub fn is_a_shared_append(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Append(_, crate::message::AppendTalk::Shared { .. })))
 }

@@ -27,6 +27,7 @@ impl Peer {
                         env.routes.weigh_lone_witnesses(&mut env.net, cell, !closest.is_empty());
                         self.host.on_kin_found(env, cell);
                     }
+                    Some(Quest::Range(_)) => self.overviews.on_found(&mut env.net, lookup, &closest),
                     Some(quest) => self.host.on_peers_found(env, lookup, quest, closest),
                     None => {}
                 },

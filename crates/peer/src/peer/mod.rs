@@ -15,6 +15,7 @@ mod lookups;
 mod moderation;
 mod orders;
 mod outlook;
+mod overview;
 mod standing;
 #[cfg(test)]
 mod tests;
@@ -41,6 +42,7 @@ use crate::friends::Friends;
 use crate::host::Host;
 use crate::inquiries::Inquiries;
 use crate::net::{Goodbye, RendezvousPeers};
+use crate::overview::Overviews;
 use crate::player::Player;
 use crate::succession::{Announcer, Heard};
 use crate::{Batch, Effect, Input};
@@ -68,7 +70,7 @@ pub struct Peer {
     gossip: Gossip,
     ban_sync: BanSync,
     requests: Requests,
-    censuses: Vec<orders::ReleaseCensus>,
+    overviews: Overviews,
     listening: SocketAddr,
     mapped: Option<SocketAddr>,
     dht: DhtUse,
@@ -232,6 +234,7 @@ impl Peer {
         parts
             .into_iter()
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
+            .chain([self.overviews.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .fold(self.chores_at, Time::min)
@@ -272,6 +275,9 @@ impl Peer {
         }
         if now >= feeds.wake() {
             feeds.tend(net, routes);
+        }
+        if now >= self.overviews.wake() {
+            self.overviews.tend(net);
         }
         self.tend_application();
         if now >= self.chores_at {

@@ -1,27 +1,13 @@
-//! A client's requests about orders: giving one, and seeing first who could obey it.
+//! A client's requests about orders: giving one, and reading what is in force.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
-use protocol::{Amendment, InForce, ReleaseCount, Reply, Tag};
-use wire::{Charter, Data, Order, OrderTerms, PeerId, Time, decode, encoded_len, printable};
+use protocol::{Amendment, InForce, Reply, Tag};
+use wire::{Charter, Data, Order, OrderTerms, decode, encoded_len, printable};
 
 use crate::disk::Waiter;
 use crate::env::Env;
 use crate::{ClientId, Peer};
 
-/// Keys are random, so a routing table is a fair sample. So many give a share to within five points or so.
-const CENSUS_SAMPLE: usize = 160;
-/// For that many handshakes, on a slow line.
-const CENSUS_TAKES: Duration = Duration::from_secs(3);
-const MAX_CENSUSES: usize = 4;
 const MAX_DOWNLOAD: usize = 200;
-
-pub(super) struct ReleaseCensus {
-    asker: (ClientId, Tag),
-    began: Time,
-    asked: Vec<PeerId>,
-}
 
 /// Nobody has an earlier program in a world that is only being founded.
 pub(super) fn begin_with_latest_rules(env: &mut Env) {
@@ -131,35 +117,6 @@ impl Peer {
         match encoded_len(&order) {
             ..=Order::MAX_LEN => Ok((order, changes)),
             len => Err(format!("with all earlier patches it takes {len} bytes, and {} is the most", Order::MAX_LEN)),
-        }
-    }
-
-    pub(super) fn begin_census(&mut self, client: ClientId, tag: Tag) {
-        let net = &mut self.env.net;
-        if self.censuses.len() >= MAX_CENSUSES {
-            return net
-                .reply(client, Reply::Error { tag: Some(tag), message: "peers are being counted already".into() });
-        }
-        let mut sample = net.overlay.contacts();
-        let mut met = wire::Set::default();
-        sample.retain(|contact| met.len() < CENSUS_SAMPLE && met.insert(contact.id));
-        sample.iter().for_each(|contact| net.check(*contact));
-        let asked = sample.iter().map(|contact| contact.id).collect();
-        self.censuses.push(ReleaseCensus { asker: (client, tag), began: net.now, asked });
-    }
-
-    pub(super) fn end_censuses(&mut self) {
-        let (now, net) = (self.env.net.now, &mut self.env.net);
-        for ReleaseCensus { asker: (client, tag), began, asked } in
-            self.censuses.extract_if(.., |census| now >= census.began + CENSUS_TAKES)
-        {
-            let mut counts = BTreeMap::from([(Some(self.env.game.id().version), 1)]);
-            for peer in asked {
-                let vitals = net.links.vitals(peer).filter(|_| net.links.heard_at(peer) >= Some(began));
-                *counts.entry(vitals.map(|it| it.rules)).or_default() += 1;
-            }
-            let counts = counts.into_iter().rev().map(|(rules, peers)| ReleaseCount { rules, peers }).collect();
-            net.reply(client, Reply::Releases { tag, counts });
         }
     }
 }

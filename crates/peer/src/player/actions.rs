@@ -14,6 +14,7 @@ use wire::{ActionId, Bytes, CellId, Signature, Time, World};
 use super::crossing::Surroundings;
 use super::ids::Ids;
 use super::pace::Pace;
+use super::recent::Recent;
 use super::standby::Standby;
 use crate::ClientId;
 use crate::cell::{RECORDED_ACTIONS, RequestKey, SIGNED_ACTION, signed_form};
@@ -49,6 +50,7 @@ pub(crate) struct Asked {
 pub(super) struct Actions {
     open: BTreeMap<RequestKey, Open>,
     pub ids: Ids,
+    pub recent: Recent,
     pub surroundings: Surroundings,
     pub standby: Option<Standby>,
     /// Since when there has been a way to send them.
@@ -130,6 +132,7 @@ impl Actions {
         Self {
             open: BTreeMap::new(),
             ids: Ids::new(seed),
+            recent: Recent::default(),
             surroundings: Surroundings::default(),
             standby: None,
             way_since: None,
@@ -242,12 +245,14 @@ impl Actions {
                 return self.ids.note(key, client, true);
             }
         };
+        self.recent.note(net.now, outcome, Duration::ZERO, false);
         net.reply(client, Reply::Outcome { id, outcome });
     }
 
     fn conclude(&mut self, net: &mut Net, key: RequestKey, outcome: Outcome) {
         let Some(open) = self.open.remove(&key) else { return };
         self.note_outcome(net.now, &open, outcome);
+        self.recent.note(net.now, outcome, net.now - open.taken, open.way.is_some());
         if let (Some(standby), Some(sent), None) = (&mut self.standby, open.sent, open.way) {
             standby.time_answer(net.now - sent);
         }

@@ -460,7 +460,7 @@ fn tag_of(reply: &Reply) -> Option<Tag> {
         | Reply::Forecast { tag, .. }
         | Reply::Bans { tag, .. }
         | Reply::Ordered { tag, .. }
-        | Reply::Releases { tag, .. }
+        | Reply::Overview { tag, .. }
         | Reply::Vouched { tag, .. }
         | Reply::Invite { tag, .. } => Some(*tag),
         Reply::Error { tag, .. } => *tag,

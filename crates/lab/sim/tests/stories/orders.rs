@@ -116,8 +116,8 @@ fn those_who_are_too_old_are_told_so_and_replaced_and_have_lost_nothing_once_the
     sim.saves(laggards[0], Action::Gather { node: None });
     let before = sim.look(laggards[0]);
     assert_eq!((before.view.rules, sim.look(FOUNDER).view.rules), (OLD, OLD));
-    let Reply::Releases { counts, .. } = sim.ask(FOUNDER, |tag| Request::Releases { tag }) else { panic!() };
-    assert_eq!(counts, [(NEW, 12), (OLD, 4)].map(|(rules, peers)| ReleaseCount { rules: Some(rules), peers }));
+    let counts = crate::overview::overview(&mut sim, FOUNDER).releases;
+    assert_eq!(counts, [(NEW, 12), (OLD, 4)].map(|(rules, peers)| ReleaseCount { rules, peers }));
 
     // Even a peer that cannot obey it passes it on.
     sim.crash(laggards[1], DiskFate::Kept);

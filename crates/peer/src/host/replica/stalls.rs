@@ -46,6 +46,10 @@ impl Replica {
         self.ask_why(net);
     }
 
+    pub fn has_stalled_for(&self, net: &Net, span: Duration) -> bool {
+        self.pulse.stopped.is_some_and(|since| net.now - since >= span) && self.stall(net).is_some()
+    }
+
     /// A member that has missed a change of voters counts a sound majority where the others know what is lacking.
     fn ask_why(&mut self, net: &mut Net) {
         if self.pulse.stopped.is_none_or(|since| net.now - since < OVERDUE) {
