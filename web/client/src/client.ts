@@ -185,6 +185,11 @@ export class Client {
     return (await this.question({ type: "status", tag: ++this.lastTag })).status;
   }
 
+  /** The whole world's figures. */
+  async overview(): Promise<Api.Overview> {
+    return (await this.question({ type: "overview", tag: ++this.lastTag })).overview;
+  }
+
   /** A new invite. */
   async invite(options: Api.InviteOptions = {}): Promise<string> {
     return (await this.question({ type: "invite", tag: ++this.lastTag, options })).invite;

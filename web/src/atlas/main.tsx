@@ -7,6 +7,7 @@ import "../style/atlas.css";
 import { alarmTitle, alarmWords, gravest } from "../ui/alarms";
 import { Splash } from "../ui/notices";
 import { Orders, WholeWorld } from "./local";
+import { Everybody } from "./overview";
 import { Group, Hosting, Latency, Repairs, Uplink } from "./peer";
 import { Watch } from "./watch";
 
@@ -33,6 +34,7 @@ function Atlas({ watch }: { watch: Watch }) {
         <a href={linkTo("/")}>Play</a>
       </header>
       {survey && <Orders watch={watch} survey={survey} />}
+      <Everybody overview={watch.overview} world={client.hello?.world} />
       <div class="row upper">
         <Group watch={watch} status={status} />
         {survey ? <WholeWorld survey={survey} /> : <Hosting status={status} />}

@@ -1,10 +1,12 @@
 /** What the atlas knows. It asks the peer as any client may, and listens to the launcher if there is one. */
 
-import type { Client, Scene, Status } from "@driftmoor/client";
+import type { Client, Overview, Scene, Status } from "@driftmoor/client";
 import { nameOf, shortKey } from "../game/people";
 import type { Order, Survey } from "./generated/launcher";
 
 const ASK_EVERY_MS = 500;
+/** In a small world each of these is a question to every peer. */
+const OVERVIEW_EVERY_MS = 10_000;
 /** A minute of them. */
 export const SAMPLES = 120;
 /** The uplink's rates are means over this many statuses. */
@@ -16,6 +18,7 @@ export class Watch {
   /** The player's cell, as the last look found it. Events do not tell of changes to a group. */
   scene: Scene | null = null;
   survey: Survey | null = null;
+  overview: Overview | null = null;
   /** How long each look took in milliseconds, or null if it gave nothing current. */
   readonly reads: (number | null)[] = [];
   /** What has happened to this cell's group since the page was opened, the latest first. */
@@ -33,6 +36,7 @@ export class Watch {
   ) {
     this.keepAsking(() => this.askStatus());
     this.keepAsking(() => this.look());
+    this.keepAsking(() => this.askOverview(), OVERVIEW_EVERY_MS);
     this.listen();
   }
 
@@ -57,12 +61,16 @@ export class Watch {
     return name ? nameOf({ player: peer, name }) : shortKey(peer);
   }
 
-  private async keepAsking(ask: () => Promise<void>): Promise<void> {
+  private async keepAsking(ask: () => Promise<void>, everyMs = ASK_EVERY_MS): Promise<void> {
     for (;;) {
       // A question that fails leaves the last answer, and the page says that the peer is not answering.
       if (this.client.connected) await ask().catch(() => {});
-      await new Promise((resolve) => setTimeout(resolve, ASK_EVERY_MS));
+      await new Promise((resolve) => setTimeout(resolve, everyMs));
     }
+  }
+
+  private async askOverview(): Promise<void> {
+    this.overview = await this.client.overview();
   }
 
   private async askStatus(): Promise<void> {

@@ -25,7 +25,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let (peers, seed) = (Some(peers.parse()?), Some(seed.parse()?));
     let overrides = Overrides { peers, seed, duration: None, cell_kb: Some(10.0) };
-    let scenario = Scenario::parse(&std::fs::read_to_string(file)?, overrides)?;
+    let half = Duration::from_secs(seconds.parse()?) / 2;
+    let mut scenario = Scenario::parse(&std::fs::read_to_string(file)?, overrides)?;
+    (scenario.warmup.0, scenario.duration.0) = (half, half);
     let setup = judging::setup(&scenario, "overview", judge::Mode::Sim, String::new());
     let mut sim = Sim::new(&scenario, setup, Options { model_quic: Some(true), ..Options::default() })?;
     sim.intercept(|_, _, _, packet| {
@@ -36,7 +38,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         Verdict::Pass
     });
 
-    let half = Duration::from_secs(seconds.parse()?) / 2;
     sim.run_for(MINUTE / 2);
     watch(&mut sim, Time(0) + half);
     for (cell, lost) in [(100, 5), (200, 6), (300, 8)] {
@@ -44,6 +45,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     println!("{:.0?}: the voters crash", sim.now() - Time(0));
     watch(&mut sim, Time(0) + 2 * half);
+    let report = sim.finish()?;
+    for figure in ["seen_ms", "cross_ms", "join_ms", "packets_per_s"] {
+        println!("The lab's {figure}, in the second half: {}", report.json()[figure]);
+    }
     Ok(())
 }
 

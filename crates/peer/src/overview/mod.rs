@@ -33,8 +33,6 @@ const SUM_LASTS: Duration = Duration::from_secs(45);
 const MIN_GAP: Duration = Duration::from_secs(2);
 /// Within a client's own patience.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
-/// An honest walk asks a peer for a range or two.
-const MAX_COUNTS: usize = 16;
 const MAX_ASKERS: usize = 256;
 /// A part may have half as much again as the next largest, and this many peers more. Chance all but never goes beyond that.
 const SPARE_PEERS: u32 = 20;
@@ -129,7 +127,7 @@ impl Overviews {
         if let Some(sum) = self.kept(net.now, depth) {
             return net.send(&from, sum.message(net.now, depth));
         }
-        if self.counts.iter().all(|count| count.depth != depth) && self.counts.len() + self.kept.len() < MAX_COUNTS {
+        if self.counts.iter().all(|count| count.depth != depth) {
             let parent = self.counted_by.as_ref().filter(|it| it.walk.depth == depth && it.contact.id != from.id);
             self.counts.push(match parent {
                 Some(parent) => Count::passed_up(net, depth, parent.contact),

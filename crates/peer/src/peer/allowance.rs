@@ -145,7 +145,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         // A look at every replica.
         Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Collect { .. }) => 250,
         // The same, or a few dozen questions to pass on.
-        Message::Overview(OverviewTalk::Count { .. }) => 250,
+        Message::Overview(OverviewTalk::Count { .. }) => 100,
         // A lineage to check, and an inventory to hash.
         Message::Successor(_) => 250,
         // Some kilobytes to send, or two signatures to check.

@@ -119,6 +119,12 @@ export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "d
  */
 export type CellId = number;
 
+export type CellList = { count: number,
+/**
+ * All of them, unless they are many thousands.
+ */
+cells: Array<CellId>, };
+
 /**
  * Names an immutable run of bytes that is stored and copied as one file.
  */
@@ -569,6 +575,67 @@ export type Outbound = { player: PeerId, to: CellId, items: Array<Item>, };
  */
 export type Outcome = { "saved": { cell: CellId, version: Version, } } | { "against_rules": { why: Breach, } } | { "refused": { why: Refusal, } } | "unknown";
 
+/**
+ * The sum of what the peers that are online say of themselves. Whatever counts events is of the minute before.
+ */
+export type Overview = {
+/**
+ * How long ago the oldest part was counted.
+ */
+age_ms: number,
+/**
+ * The share of the world that has answered, from 0 to 1. Nothing is added for the rest.
+ */
+coverage: number, peers: number,
+/**
+ * Peers whose player can act.
+ */
+playing: number,
+/**
+ * Peers whose player has been unable to for eight seconds or more.
+ */
+stalled: number,
+/**
+ * The map is cut into squares of so many cells a side.
+ */
+area_side: number,
+/**
+ * The players in each square that has any, by its north-west cell.
+ */
+areas: Array<PlayerCount>,
+/**
+ * The cells with most players, the fullest first.
+ */
+busiest: Array<PlayerCount>,
+/**
+ * Cells that have a working coordinator.
+ */
+working: number,
+/**
+ * Cells that save nothing, by the word of a voter. One whose voters are all away is not known of.
+ */
+frozen: CellList,
+/**
+ * Cells that one more loss would freeze, and in a large world all that are down to seven voters.
+ */
+endangered: CellList,
+/**
+ * From a player's action until its peer knew that it was saved. Crossings are timed apart.
+ */
+actions: Timings, crossings: Timings,
+/**
+ * From a peer's start until its player could act.
+ */
+joins: Timings, refusals: Array<RefusalCount>,
+/**
+ * Actions whose outcome was unknown.
+ */
+unknown: number,
+/**
+ * The latest first.
+ */
+releases: Array<ReleaseCount>, };
+
 export type Patch = { id: PatchId,
 /**
  * Null until it is first settled.
@@ -603,6 +670,8 @@ received: Array<Letter>, sent: Array<Letter>, };
  */
 export type Place = { "avatar": Who } | "ground" | { "chest": BuildingId } | { "abroad": CellId };
 
+export type PlayerCount = { cell: CellId, players: number, };
+
 /**
  * A place in one cell's history.
  */
@@ -631,19 +700,17 @@ needs: Design | null, };
 
 export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new";
 
+export type RefusalCount = { why: Refusal, actions: number, };
+
 /**
  * Why an invite admits no new key.
  */
 export type Rejection = "unknown" | "expired" | "used_up" | "withdrawn" | "expelled" | "full" | "outdated";
 
 /**
- * How many of the peers that were asked run a program with these latest rules.
+ * How many peers run a program with these latest rules.
  */
-export type ReleaseCount = {
-/**
- * Null for those that did not answer.
- */
-rules: number | null, peers: number, };
+export type ReleaseCount = { rules: number, peers: number, };
 
 /**
  * What an abandoned homestead leaves on common land. Anybody may harvest what was ripe by then, and no more ripens.
@@ -662,7 +729,7 @@ is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>
 /**
  * For a person to read. If there are none, no order was needed.
  */
-changes: Array<string>, } | { "type": "releases", tag: number, counts: Array<ReleaseCount>, };
+changes: Array<string>, } | { "type": "overview", tag: number, overview: Overview, };
 
 export type Request = { "type": "subscribe",
 /**
@@ -696,7 +763,11 @@ nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type
 /**
  * A request with this is refused, and gives no word: a world is never rolled back.
  */
-accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "moderate", tag: number, change: Moderation | null, } | { "type": "order", tag: number, amendment: Amendment, dry_run: boolean, } | { "type": "tables", tag: number, } | { "type": "releases", tag: number, };
+accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "moderate", tag: number, change: Moderation | null, } | { "type": "order", tag: number, amendment: Amendment, dry_run: boolean, } | { "type": "tables", tag: number, } | { "type": "overview", tag: number,
+/**
+ * After this long, or ten seconds, the answer is whatever the peer has.
+ */
+within_ms?: number, };
 
 export type Restored = "copied" | "outdated" | "contested";
 
@@ -913,6 +984,11 @@ export type Tick = number;
  * A square of ground, counted row by row from the north-west, 64 to a row.
  */
 export type Tile = number;
+
+/**
+ * How often something happened, and how long it took, to within 5%. The times are zero if it never did.
+ */
+export type Timings = { count: number, p50_ms: number, p90_ms: number, p99_ms: number, };
 
 export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost";
 
