@@ -21,6 +21,7 @@ test("it calls a homestead by its title, and can still break the world after a r
   for (const action of [{ sail: { cell } }, { claim: { title: "Haven" } }])
     await expect.poll(async () => isSaved(await client.act(action))).toBe(true);
   await page.getByRole("heading", { name: `Haven cell ${cell}` }).waitFor();
+  await page.getByRole("region", { name: "Everybody" }).getByText(`cell ${cell}`, { exact: true }).waitFor();
 
   world = await world.restart(() => button(page, "Heal").waitFor({ state: "detached" }));
   await button(page, "Heal").click();

@@ -15,6 +15,7 @@ mod invitations;
 mod last_release;
 mod limits;
 mod namesakes;
+mod overview;
 mod pasting;
 mod patches;
 mod players;
