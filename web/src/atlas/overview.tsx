@@ -25,7 +25,7 @@ export function Everybody({ overview, world }: { overview: Overview | null; worl
   return (
     <section class="everybody" aria-label="Everybody">
       <h2>
-        Everybody <small>as counted {Math.round(overview.age_ms / 1000)} s before the last look</small>
+        Everybody <small>in the whole world, counted {Math.round(overview.age_ms / 1000)} s ago</small>
         {frozen.count > 0 && <b class="pill bad">{number(frozen.count)} frozen</b>}
         {answered < 100 && <b class="pill warn">Only {answered}% of the world has answered</b>}
       </h2>

@@ -65,7 +65,7 @@ export class Watch {
     for (;;) {
       // A question that fails leaves the last answer, and the page says that the peer is not answering.
       if (this.client.connected) await ask().catch(() => {});
-      await new Promise((resolve) => setTimeout(resolve, everyMs));
+      await new Promise((resolve) => setTimeout(resolve, this.client.connected ? everyMs : ASK_EVERY_MS));
     }
   }
 

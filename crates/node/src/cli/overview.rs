@@ -46,7 +46,8 @@ pub fn describe(overview: &Overview) -> String {
 /// Says so if a part of the world is missing.
 pub fn gap(overview: &Overview) -> Option<String> {
     let percent = (100.0 * overview.coverage).floor();
-    (percent < 100.0).then(|| format!("Only {percent}% of the world has answered so far. Ask again in a minute."))
+    (percent < 100.0)
+        .then(|| format!("Only {percent}% of the world has answered. If that lasts for a minute, see `status`."))
 }
 
 pub fn releases(counts: &[ReleaseCount]) -> impl Iterator<Item = String> {

@@ -231,6 +231,10 @@ impl Count {
             total.figures.add(&figures, &net.world);
             total.expires = total.expires.min(*expires);
         }
+        // Silence shows nothing to a peer that is shut out, or cut off from many.
+        if !net.lineages.is_admitted(net.me.id) || net.overlay.is_empty() && !net.is_tiny_world() {
+            total.figures.missed = u64::MAX;
+        }
         total
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use api::{Outcome, Overview, Refusal, Reply, Request};
 use driftmoor_sim::{Sim, Verdict};
 use stage::PeerNo;
-use stage::scenario::DiskFate;
+use stage::scenario::{Direction, DiskFate};
 use wire::CellId;
 
 use crate::telling::{Telling, secs};
@@ -150,6 +150,14 @@ fn a_walk_goes_round_peers_that_have_just_died() {
     sim.peers().filter(|peer| peer.0 % 5 == 1).for_each(|peer| sim.crash(peer, DiskFate::Kept));
     let seen = overview(&mut sim, WATCHER);
     assert_eq!((seen.peers, seen.coverage), (120, 1.0));
+}
+
+#[test]
+fn a_peer_that_is_cut_off_from_many_does_not_take_itself_for_the_world() {
+    let mut sim = world_of(45);
+    sim.partition(&[WATCHER], Direction::Both);
+    sim.run_for(secs(60));
+    assert_eq!(overview(&mut sim, WATCHER).coverage, 0.0);
 }
 
 #[test]
