@@ -151,6 +151,7 @@ impl Group {
             Phase::Member(candidacy) if leading => {
                 let handover = candidacy.handover.is_some_and(|handover| handover.epoch.next() == epoch);
                 self.draw_opening();
+                self.on_winning(now);
                 self.outputs.push(Output::Elected { epoch, handover });
                 self.phase = Phase::Coordinating(Box::new(Reign::new(now, epoch)));
             }

@@ -5,10 +5,13 @@ use std::collections::VecDeque;
 use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Time};
 
 use crate::certificate::{CertificateLog, Evidence, Exchange, Round};
+use crate::credit::Credit;
 use crate::election::Candidacy;
+use crate::handover::SignedOrder;
 use crate::history::{LogAnchor, Relation};
 use crate::lack::Excuses;
 use crate::log::Tip;
+use crate::mandate::Allegiance;
 use crate::message::Body;
 use crate::node::Node;
 use crate::ready::Held;
@@ -49,6 +52,9 @@ pub struct Group {
     pub(crate) signer: Signer,
     pub(crate) chain: CertificateLog,
     pub(crate) exchange: Exchange,
+    pub(crate) allegiance: Allegiance,
+    pub(crate) credit: Credit,
+    pub(crate) signed_order: Option<Box<SignedOrder>>,
     /// The checkpoint that is being agreed on.
     pub(crate) round: Option<Box<Round>>,
     /// The first to say that this member has been removed.
@@ -100,6 +106,9 @@ impl Group {
             signer,
             chain,
             exchange: Exchange::default(),
+            allegiance: Allegiance::default(),
+            credit: Credit::default(),
+            signed_order: None,
             round: None,
             dismissed_by: None,
             left_behind_at: Index(0),
@@ -146,8 +155,10 @@ impl Group {
         rng: Rng,
         planted: Planted,
     ) -> Option<Self> {
-        Self::can_fill(me, &snapshot)
-            .then(|| Self::restore(now, Stored::fresh(me, snapshot), proven, signer, rng, planted))
+        let mut group = Self::can_fill(me, &snapshot)
+            .then(|| Self::restore(now, Stored::fresh(me, snapshot), proven, signer, rng, planted))?;
+        group.allegiance.is_new = true;
+        Some(group)
     }
 
     /// The same as [`resume`](Self::resume), for a replica whose slots have yet to be written.
@@ -177,7 +188,11 @@ impl Group {
         if !self.screen(sender, &mut message) {
             return;
         }
-        let mut certificate = message.evidence.take().and_then(|evidence| evidence.checkpoint);
+        let message = self.weigh(now, sender, message, peers);
+        self.allegiance.is_new = false;
+        let Some(mut message) = message else { return };
+        self.keep_signed_order(&message);
+        let mut certificate = message.evidence.as_mut().and_then(|evidence| evidence.checkpoint.take());
         if let Some(countersigned) = certificate.take_if(|_| message.snapshot().is_none()) {
             self.keep_countersignature(sender, message.from, &countersigned);
         }
@@ -213,7 +228,9 @@ impl Group {
         let from = message.from;
         match message.body {
             Body::Removed { seconded } => self.on_removed(from, seconded),
-            Body::Suspended => {}
+            Body::Suspended | Body::MoreVotes => {}
+            Body::WhoLeads { claimant } => self.on_who_leads(now, &message, claimant),
+            Body::Backs { backing, end } => self.on_backs(now, &message, backing, end, peers),
             Body::Confirm { .. } => {
                 self.tell(from, self.vouch());
                 if self.is_halted() {
@@ -258,6 +275,7 @@ impl Group {
     /// anything else that happened to the group or its peers.
     pub fn review(&mut self, now: Time, peers: &impl Liveness) {
         self.track_role(now);
+        self.mind_claims(now, peers);
         match self.phase {
             _ if self.is_halted() => self.await_removal(now),
             Phase::Unconfirmed(_) => self.seek_confirmation(now, peers),
@@ -273,8 +291,8 @@ impl Group {
         match &self.phase {
             _ if let Some(due) = self.halted => due,
             Phase::Unconfirmed(confirmation) => confirmation.wake,
-            Phase::Member(candidacy) => candidacy.wake(),
-            Phase::Coordinating(reign) => reign.wake.min(self.next_call()),
+            Phase::Member(candidacy) => candidacy.wake().min(self.next_claim_due()),
+            Phase::Coordinating(reign) => reign.wake.min(self.next_call()).min(self.next_claim_due()),
         }
     }
 
@@ -454,6 +472,7 @@ impl Group {
         self.node = Node::new(self.me, stored.snapshot, epoch, vote);
         self.held.iter_mut().for_each(|held| (held.ready, held.seals) = (None, None));
         self.unsealed = None;
+        self.vouch_for_whole_log();
         self.chain.on_applied(self.config().index);
     }
 
@@ -500,6 +519,8 @@ impl Group {
 
     pub(crate) fn step_raft(&mut self, now: Time, message: Message) {
         let (from, last) = (message.from, self.tip().index);
+        let is_vote_request = matches!(message.body, Body::RequestVote { pre_vote: false, .. });
+        let ballot = (self.epoch(), self.vote());
         match &message.body {
             // Raft would panic on these, which no member in good order sends.
             Body::Heartbeat { committed } if *committed > last => return,
@@ -513,14 +534,18 @@ impl Group {
                 return;
             }
             // One with a shorter log cannot have our vote.
-            Body::RequestVote { tip, .. } if *tip >= self.tip() => self.give_way(now),
+            Body::RequestVote { tip, .. } if *tip >= self.tip() => {
+                self.credit.promised = Some((from, message.epoch));
+                if is_vote_request && message.epoch > self.epoch() || self.may_be_put_off(now, from) {
+                    self.give_way(now);
+                }
+            }
             _ => {}
         }
-        let is_vote_request = matches!(message.body, Body::RequestVote { pre_vote: false, .. });
         // The other of two has polled, or has not been away.
         self.awaits_poll &= !self.config().get(from).is_some_and(|member| member.voter);
         self.node.step(message);
-        if is_vote_request && self.vote() == Some(from) {
+        if is_vote_request && self.vote() == Some(from) && ballot != (self.epoch(), self.vote()) {
             // If it wins, its first entry has to pass its uplink's queue as the vote request did.
             self.await_winner(now);
         }

@@ -11,12 +11,13 @@
 
 use std::time::Duration;
 
-use wire::{Epoch, Index, MemberId, Time};
+use wire::{Epoch, Index, MemberId, Signature, Time};
 
+use crate::certificate::Statement;
 use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;
-use crate::{Group, Liveness};
+use crate::{Group, Liveness, Message};
 
 /// Time for the successor to stand. After it the coordinator resigns, and may stand again like any other voter.
 const PATIENCE: Duration = Duration::from_millis(600);
@@ -39,6 +40,13 @@ pub(crate) struct Handover {
     last: Option<Index>,
 }
 
+/// The last order that this member has given or been given. Others see by it that the coordinator is going.
+pub(crate) struct SignedOrder {
+    epoch: Epoch,
+    successor: MemberId,
+    signature: Signature,
+}
+
 impl Handover {
     pub fn of(epoch: Epoch) -> Self {
         Self { epoch, last: None }
@@ -55,6 +63,9 @@ impl Group {
         }
         (reign.resigns_at, reign.order) = (Some(now + PATIENCE), Some(Order { successor, repeat_at: None }));
         self.node.set_successor(Some(successor));
+        let epoch = self.epoch();
+        let signature = self.signer.sign(self.me, Statement::HandOver { epoch, successor });
+        self.signed_order = Some(Box::new(SignedOrder { epoch, successor, signature }));
         self.stop_batching();
         self.tell_of_handover(now, Duration::ZERO);
     }
@@ -116,7 +127,34 @@ impl Group {
         epoch == self.epoch() && self.node.leader().or(self.vote()) == Some(member)
     }
 
-    /// Any voter's word for the order will do, for it could as well depose the coordinator by standing itself.
+    /// Whether `message` shows that our coordinator has handed this epoch over to `successor`.
+    pub(crate) fn is_ordered(&self, successor: MemberId, epoch: Epoch, message: &Message) -> bool {
+        let signature = message.evidence.as_ref().and_then(|it| it.handover).filter(|_| epoch == self.epoch());
+        let coordinator = self.backed().or(self.vote()).and_then(|it| Some((it, self.contact(it)?)));
+        coordinator.zip(signature).is_some_and(|((seat, contact), signature)| {
+            self.signer.verifies(contact.id, seat, Statement::HandOver { epoch, successor }, &signature)
+        })
+    }
+
+    pub(crate) fn keep_signed_order(&mut self, message: &Message) {
+        if let Body::HandOver { successor, .. } = message.body
+            && let Some(signature) = message.evidence.as_ref().and_then(|it| it.handover)
+            && message.epoch == self.epoch()
+        {
+            self.signed_order = Some(Box::new(SignedOrder { epoch: message.epoch, successor, signature }));
+        }
+    }
+
+    pub(crate) fn signature_of_handover(&self, message: &Message) -> Option<Signature> {
+        let about = match message.body {
+            Body::HandOver { successor, .. } => (message.epoch.next(), successor),
+            Body::RequestVote { pre_vote: false, .. } => (message.epoch, self.me),
+            _ => return None,
+        };
+        self.signed_order.as_ref().filter(|it| (it.epoch.next(), it.successor) == about).map(|it| it.signature)
+    }
+
+    /// Any voter may pass the order on. Among five voters or more, its signature has been checked.
     pub(crate) fn on_handover(
         &mut self,
         from: MemberId,

@@ -13,11 +13,13 @@
 //! * **Two histories are never merged.** The log is chained by hash, and every message is checked against it ([`history`]).
 //! * **No member's word changes another's configuration or state, or erases its log.** That takes the signatures of a
 //!   majority ([`certificate`]).
+//! * **Among five voters or more, nobody leads on its own word.** Votes are signed ([`mandate`]), and one member can disturb
+//!   the others only so often ([`credit`]).
 //! * **A group that cannot meet may be given a successor,** from the logs of members that have promised to stop ([`succession`]).
 //! * **A snapshot is a [`LogSnapshot`]:** the last checkpoint and the entries since. The checkpoint only names its bulk
 //!   chunks. The owner must have them on disk before it passes a snapshot to [`Group::step`].
 //!
-//! Left out: joint consensus, leases and read indexes (a fresh read is an entry), and signatures on ordinary entries and votes.
+//! Left out: joint consensus, leases and read indexes (a fresh read is an entry), and signatures on ordinary entries.
 //!
 //! # Driving a group
 //!
@@ -29,6 +31,7 @@ mod certificate;
 mod change;
 mod checkpoint;
 mod configuration;
+mod credit;
 mod dismissal;
 mod election;
 mod era;
@@ -39,6 +42,7 @@ mod handover;
 mod history;
 mod lack;
 mod log;
+mod mandate;
 mod message;
 mod node;
 mod ready;

@@ -6,6 +6,7 @@ use wire::{Contact, Epoch, Hash, Index, MemberId, PeerId, Signature};
 use crate::certificate::Evidence;
 use crate::history::LogAnchor;
 use crate::log::{NUMBER_LIMIT, Tip, epochs_rise};
+use crate::mandate::{Backing, Mandate};
 use crate::restart::{DiskClaim, Incarnations};
 use crate::{Change, Entry, LogSnapshot, Payload, Standpoint, Verdict};
 
@@ -123,6 +124,18 @@ pub(crate) enum Body {
 
     /// You are my standby, or no longer are.
     Standby(bool),
+
+    // Mandates.
+    /// They are in the evidence.
+    MoreVotes,
+    /// This member says that it coordinates. Answered by `Backs`, or by that member with its votes.
+    WhoLeads {
+        claimant: MemberId,
+    },
+    Backs {
+        backing: Backing,
+        end: Tip,
+    },
 }
 
 impl Body {
@@ -134,7 +147,19 @@ impl Body {
         }
     }
 
-    /// The same, in a message that the `raft` crate does not see.
+    pub fn set_committed(&mut self, to: Tip) {
+        if let Self::RequestVote { committed, .. }
+        | Self::Ballot { committed, .. }
+        | Self::ProbeCoordinator { committed }
+        | Self::Vouch { committed, .. }
+        | Self::HandOver { committed, .. }
+        | Self::Checkpoint { at: committed, .. } = self
+        {
+            *committed = to;
+        }
+    }
+
+    /// As [`committed`](Self::committed), in a message that the `raft` crate does not see.
     pub fn committed_beside_raft(&self) -> Option<Tip> {
         match *self {
             Self::ProbeCoordinator { committed }
@@ -167,6 +192,10 @@ impl Message {
             Body::Install(snapshot) | Body::Fetched(snapshot) => Some(snapshot),
             _ => None,
         }
+    }
+
+    pub(crate) fn mandate(&self) -> Option<&Mandate> {
+        self.evidence.as_ref()?.mandate.as_ref()
     }
 
     /// The entries that it would append.
@@ -266,7 +295,7 @@ impl Message {
                 Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_) | Body::ProbeCoordinator { .. },
                 false,
             ) => Body::Vacant,
-            (Body::RequestVote { .. } | Body::Confirm { .. }, false) => Body::Vacant,
+            (Body::RequestVote { .. } | Body::Confirm { .. } | Body::WhoLeads { .. }, false) => Body::Vacant,
             _ => return None,
         };
         Some(self.answer(body))

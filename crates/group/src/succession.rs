@@ -39,6 +39,7 @@ impl Body {
     /// a majority that never promised can be confirmed, and go on, without the custodian.
     pub(crate) fn is_for_the_suspended(&self) -> bool {
         matches!(self, Self::Removed { .. } | Self::Vacant | Self::Confirm { .. } | Self::Fetch | Self::Unbound { .. })
+            || matches!(self, Self::WhoLeads { .. })
     }
 }
 

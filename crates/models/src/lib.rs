@@ -10,6 +10,7 @@
 //! - [`restart::thaw`]: a custodian gives that group a successor, and nothing is lost or forked.
 //! - [`ring`]: custodians that are in each other's care never wait for each other.
 //! - [`certificates`]: signatures show only committed changes of a group, and every commit yields them.
+//! - [`mandates`]: one lying voter cannot have a saved entry dropped in an election.
 //!
 //! Each model names its *guards*, and can run with any one of them removed. The tests show that it holds with all of
 //! them and fails without each. The models share no code with the peer: they check the rules, and the lab checks the
@@ -17,6 +18,7 @@
 
 pub mod certificates;
 pub mod exports;
+pub mod mandates;
 pub mod restart;
 pub mod ring;
 pub mod switch;
@@ -35,6 +37,7 @@ pub trait Checkable:
 
 impl Checkable for certificates::Certificates {}
 impl Checkable for exports::Exports {}
+impl Checkable for mandates::Mandates {}
 impl Checkable for restart::Restarts {}
 impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::marked::CatchingUp {}

@@ -76,6 +76,10 @@ impl CertificateLog {
         self.unsigned.iter().flatten().any(|it| it.index == index)
     }
 
+    pub fn predates_certificates(&self) -> bool {
+        self.unsigned.is_some()
+    }
+
     /// Whether the log was stored before there were certificates, and has seen none since.
     pub fn is_yet_to_begin(&self) -> bool {
         self.unsigned.is_some() && self.links.is_empty() && self.checkpoint.is_none()

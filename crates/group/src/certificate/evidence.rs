@@ -7,6 +7,7 @@ use super::proof::Step;
 use super::{CheckpointCertificate, Link, Proof, Signatures, Standpoint, Statement};
 use crate::change::can_go_ahead;
 use crate::log::Tip;
+use crate::mandate::Mandate;
 use crate::message::Body;
 use crate::{Change, Configuration, Doubt, Entry, Group, Liveness, Member, Message, Payload, Standing};
 
@@ -23,6 +24,9 @@ pub(crate) struct Evidence {
     pub signatures: Vec<(Index, Signature)>,
     /// With a snapshot. As a pair settles, it has only the sender's signature.
     pub checkpoint: Option<CheckpointCertificate>,
+    pub mandate: Option<Mandate>,
+    /// The coordinator's signature on a handover, with the order and with its successor's request for votes.
+    pub handover: Option<Signature>,
 }
 
 /// What a member remembers of this. None of it is on disk.
@@ -52,8 +56,12 @@ impl Evidence {
         Some(Box::new(Self { proof, ..Self::default() }))
     }
 
+    pub fn of_votes(mandate: Mandate) -> Box<Self> {
+        Box::new(Self { mandate: Some(mandate), ..Self::default() })
+    }
+
     pub fn is_sound(&self) -> bool {
-        self.proof.is_sound() && self.checkpoint.as_ref().is_none_or(CheckpointCertificate::is_sound)
+        self.proof.is_sound() && self.mandate.as_ref().is_none_or(|it| it.votes.len() <= Configuration::MAX) && self.checkpoint.as_ref().is_none_or(CheckpointCertificate::is_sound)
     }
 }
 
@@ -204,6 +212,8 @@ impl Group {
         let may_sign = |it: &&Logged| !it.before.depends_on(self.me) || self.believes(&it.before);
         evidence.signatures = self.signed_by(message).iter().filter(may_sign).map(sign).collect();
         evidence.checkpoint = evidence.checkpoint.or_else(|| self.countersign_checkpoint(message));
+        evidence.mandate = evidence.mandate.or_else(|| self.votes_for(message));
+        evidence.handover = self.signature_of_handover(message);
         message.evidence = (evidence != Evidence::default()).then(|| Box::new(evidence));
     }
 

@@ -12,7 +12,7 @@
 //!
 //! A third kind is for other cells, who must not learn the seats: see [`exports`].
 //!
-//! Left out: ordinary entries and votes are not signed, so a member that lies can still take the lead and add or drop entries.
+//! Left out: ordinary entries are not signed. Votes are, as a coordinator's [`mandate`](crate::mandate).
 
 mod chain;
 mod checkpoints;
@@ -35,6 +35,7 @@ pub use self::exports::{Attestation, ExportCertificate, Subject};
 pub(crate) use self::proof::Link;
 pub use self::proof::{Proof, Standpoint};
 use crate::Configuration;
+use crate::mandate::End;
 
 const PURPOSE: &str = "driftmoor certificate";
 
@@ -51,6 +52,12 @@ pub(crate) enum Statement {
     Change { before: Hash, after: Hash, epoch: Epoch },
     /// At this entry, my committed log comes to the checkpoint with this hash.
     Checkpoint(Index, Hash),
+    /// I vote for this candidate, and my log ends here.
+    Vote { epoch: Epoch, candidate: MemberId, end: End },
+    /// I coordinate this epoch, and this voter is to stand for the next.
+    HandOver { epoch: Epoch, successor: MemberId },
+    /// I have begun this incarnation. The signature is never sent, only a few bytes of it.
+    Incarnation(u32, [u8; 3]),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -10,10 +10,9 @@ use super::Proof;
 use super::Standpoint;
 use crate::history::{LogAnchor, Relation};
 use crate::log::Tip;
+use crate::mandate::SAFE_FROM_A_LIAR;
 use crate::message::Body;
 use crate::{Entry, Group, LogSnapshot, Message, Notable, Output, Payload};
-
-const SAFE_FROM_A_LIAR: usize = 5;
 
 impl Group {
     /// Takes the certificates that come with a message, and returns whether the rest of it may be acted on.

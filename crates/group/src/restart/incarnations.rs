@@ -6,20 +6,27 @@ use serde::{Deserialize, Serialize};
 use wire::{MemberId, Rng, Time};
 
 use super::Doubt;
+use crate::certificate::Statement;
 use crate::group::Phase;
 use crate::message::Body;
-use crate::{Configuration, Group, Message};
+use crate::{Configuration, Group, Message, Signer};
 
 /// A member that a twin has superseded waits this long before it takes the seat back.
 const TWIN_TRUCE: Duration = Duration::from_secs(5);
 
-/// Counts a member's unproven restarts. Its random part makes it a nonce too.
+/// Counts a member's unproven restarts. Three random bytes make it a nonce too, and by three more its member knows it for its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Incarnation(u32, [u8; 6]);
 
 impl Incarnation {
     fn next(self, rng: &mut Rng) -> Self {
         Self(self.0.saturating_add(1), std::array::from_fn(|_| rng.u8(..)))
+    }
+
+    fn tagged_by(self, signer: &Signer, seat: MemberId) -> Self {
+        let Self(count, [a, b, c, ..]) = self;
+        let [x, y, z, ..] = wire::Hash::of(&wire::encode(&signer.sign(seat, Statement::Incarnation(count, [a, b, c])))).0;
+        Self(count, [a, b, c, x, y, z])
     }
 }
 
@@ -84,7 +91,13 @@ impl Incarnations {
 
 impl Group {
     pub(super) fn begin_incarnation(&mut self) {
-        self.incarnations.set(self.me, self.incarnations.of(self.me).next(&mut self.rng), Stage::Begun);
+        let next = self.incarnations.of(self.me).next(&mut self.rng).tagged_by(&self.signer, self.me);
+        self.incarnations.set(self.me, next, Stage::Begun);
+    }
+
+    /// Whether no disk of ours can have begun it. Believing a liar who told every voter of one would leave none to confirm the others.
+    fn is_made_up(&self, incarnation: Incarnation) -> bool {
+        self.is_wary() && !self.chain.predates_certificates() && incarnation != incarnation.tagged_by(&self.signer, self.me)
     }
 
     /// The incarnations that a message is to carry.
@@ -113,7 +126,11 @@ impl Group {
             }
             if relevant && incarnation > self.incarnations.of(member) {
                 self.incarnations.set(member, incarnation, stage);
-                if member == self.me { self.on_superseded(now, stage) } else { self.disown(member) }
+                if member != self.me {
+                    self.disown(member);
+                } else if !self.is_made_up(incarnation) {
+                    self.on_superseded(now, stage);
+                }
             } else if member != self.me {
                 self.incarnations.advance(member, incarnation, stage);
             }

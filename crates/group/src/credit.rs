@@ -1,0 +1,216 @@
+//! How far one member's word moves another, in a group that is [wary](Group::is_wary) of a liar.
+//!
+//! Raft lets any member end an epoch, put off a campaign, or say what is committed. Here:
+//!
+//! * A follower whose coordinator is well leaves its epoch only for a [mandate](crate::mandate), or for that coordinator's signed handover.
+//! * A coordinator does give way to one member in a later epoch, who could not follow it otherwise. But it does so ever more seldom.
+//! * A member without a coordinator lets each fellow raise its epoch, or put off its campaign, about as often as an honest one needs to.
+//! * No one word raises an epoch by much, since epochs could be used up.
+//! * Only the coordinator and certificates show what is committed.
+
+use std::time::Duration;
+
+use wire::{Contact, Epoch, MemberId, Time};
+
+use crate::log::Tip;
+use crate::message::Body;
+use crate::{Era, Group, Liveness, Message, Standing};
+
+/// More elections than a member misses before it is replaced. One that has missed more needs a few words to catch up.
+const MAX_LEAP: u64 = 32;
+/// A fellow may disturb an election twice in a row, and then once in this long. That leaves time for a whole campaign.
+const DISTURBANCE: Duration = Duration::from_secs(4);
+/// After a member has unseated this coordinator, it cannot for this long. That grows fourfold each time, up to 17 minutes.
+const UNSEATING: Duration = Duration::from_secs(1);
+const MAX_UNSEATINGS: u32 = 5;
+
+/// Empty while the group is calm.
+#[derive(Default)]
+pub(crate) struct Credit {
+    accounts: Vec<Account>,
+    /// The last pre-vote that this member has granted. The vote itself must follow, whatever the coordinator has done since.
+    pub promised: Option<(MemberId, Epoch)>,
+}
+
+/// The times are those at which each debt is paid.
+struct Account {
+    member: MemberId,
+    raised: Time,
+    put_off: Time,
+    unseated: Time,
+    unseatings: u32,
+    barred: Time,
+}
+
+fn spend(debt: &mut Time, now: Time) -> bool {
+    let has_credit = *debt - now <= DISTURBANCE;
+    if has_credit {
+        *debt = now.max(*debt) + DISTURBANCE;
+    }
+    has_credit
+}
+
+impl Account {
+    fn pause(&self) -> Duration {
+        UNSEATING * 4u32.pow(self.unseatings)
+    }
+
+    fn may_unseat(&mut self, now: Time) -> bool {
+        let may = now >= self.unseated;
+        if may {
+            (self.unseated, self.unseatings) = (now + self.pause(), MAX_UNSEATINGS.min(self.unseatings + 1));
+        }
+        may
+    }
+
+    fn is_settled(&self, now: Time) -> bool {
+        let is_forgiven = self.unseatings == 0 || now >= self.unseated + UNSEATING * 4u32.pow(MAX_UNSEATINGS);
+        is_forgiven && now >= self.raised.max(self.put_off).max(self.barred)
+    }
+}
+
+impl Credit {
+    fn of(&mut self, member: MemberId) -> &mut Account {
+        let place = self.accounts.iter().position(|it| it.member == member).unwrap_or_else(|| {
+            let (raised, put_off, unseated, unseatings, barred) = Default::default();
+            self.accounts.reserve_exact(1);
+            self.accounts.push(Account { member, raised, put_off, unseated, unseatings, barred });
+            self.accounts.len() - 1
+        });
+        &mut self.accounts[place]
+    }
+
+    /// A campaign that has won was no disturbance.
+    pub fn on_following(&mut self, now: Time, coordinator: MemberId) {
+        let winner = self.accounts.iter_mut().filter(|it| it.member == coordinator);
+        winner.for_each(|it| (it.raised, it.put_off) = (now, now));
+        self.accounts.retain(|it| !it.is_settled(now));
+        self.accounts.shrink_to_fit();
+    }
+
+    /// It gets no vote until then, unless the group cannot do without it.
+    pub fn bar(&mut self, member: MemberId, until: Time) {
+        let barred = &mut self.of(member).barred;
+        *barred = until.max(*barred);
+    }
+
+    pub fn is_barred(&self, now: Time, member: MemberId) -> bool {
+        self.accounts.iter().any(|it| it.member == member && now < it.barred)
+    }
+}
+
+impl Group {
+    /// Gives back as much of a message as may be acted on now.
+    pub(crate) fn weigh(
+        &mut self,
+        now: Time,
+        sender: Contact,
+        mut message: Message,
+        peers: &impl Liveness,
+    ) -> Option<Message> {
+        if self.is_from_a_later_era(&message) {
+            self.discount_commit(&mut message);
+            // Only a snapshot leads there, and its checkpoint is certified.
+            let is_certified = |it: &crate::LogSnapshot| Era::of(it.checkpoint.epoch) == Era::of(message.epoch);
+            return (!self.is_wary() || message.snapshot().is_none_or(is_certified)).then_some(message);
+        }
+        let is_current = message.epoch >= self.epoch();
+        let counts = match &message.body {
+            Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_) | Body::MoreVotes if is_current => {
+                return if self.takes_part() { self.check_mandate(now, sender, message, peers) } else { Some(message) };
+            }
+            Body::Ballot { pre_vote: false, granted: true, .. } if !self.collect_vote(&message) => false,
+            // The usual case, which needs no look at the configuration.
+            Body::Appended { .. } if message.epoch <= self.epoch() => return Some(message),
+            _ if !self.is_wary() => true,
+            // Anybody could have sent it, so it is only for one who needs its checkpoint.
+            Body::Install(snapshot) => snapshot.checkpoint.index > self.last_index(),
+            &Body::HandOver { successor, .. } => {
+                self.follows(message.from, message.epoch) || self.is_ordered(successor, message.epoch, &message)
+            }
+            &Body::RequestVote { pre_vote, .. } => self.hears_candidate(now, &mut message, pre_vote, peers),
+            Body::Ballot { pre_vote: true, granted: true, .. } => true,
+            // It counts only once, when the member is confirmed.
+            Body::Vouch { .. } if message.epoch.0 <= self.epoch().0 + MAX_LEAP => true,
+            Body::Vouch { .. } | Body::Fetched(_) if self.doubt().is_none() => true,
+            Body::Vouch { .. } | Body::Fetched(_) => self.may_raise_epoch(now, &message, peers),
+            Body::Appended { .. } | Body::Mismatch { .. } | Body::HeartbeatReply { .. } | Body::Ballot { .. } => {
+                !self.takes_part() || self.may_raise_epoch(now, &message, peers)
+            }
+            _ => true,
+        };
+        self.discount_commit(&mut message);
+        counts.then_some(message)
+    }
+
+    /// Whether it votes and acknowledges.
+    pub(crate) fn takes_part(&self) -> bool {
+        self.doubt().is_none() && !self.is_suspended && !self.is_halted()
+    }
+
+    fn has_coordinator_up(&self, peers: &impl Liveness) -> bool {
+        let is_up = |it: Contact| self.node.is_leader() || peers.standing(it.id) == Standing::Up;
+        !self.has_abdicated() && self.coordinator().is_some_and(is_up)
+    }
+
+    pub(crate) fn can_do_without(&self, member: MemberId, peers: &impl Liveness) -> bool {
+        let others = self.config().voters().filter(|it| it.id != member && !self.has_vacated(it.id));
+        others.filter(|it| peers.standing(it.contact.id) != Standing::Down).count() >= self.config().majority()
+    }
+
+    fn hears_candidate(&mut self, now: Time, message: &mut Message, pre_vote: bool, peers: &impl Liveness) -> bool {
+        let (candidate, epoch) = (message.from, message.epoch);
+        if self.credit.is_barred(now, candidate) && self.can_do_without(candidate, peers) {
+            return false;
+        }
+        if pre_vote || epoch <= self.epoch() || !self.takes_part() {
+            return true;
+        }
+        if self.has_coordinator_up(peers) && !self.node.is_leader() {
+            let is_promised = self.credit.promised == Some((candidate, epoch));
+            if !is_promised && !self.is_ordered(candidate, Epoch(epoch.0 - 1), message) {
+                self.probe_coordinator();
+                if epoch.0 <= self.epoch().0 + MAX_LEAP && self.reconcile_incarnations(now, message) {
+                    self.discount_commit(message);
+                    self.put_off_pre_vote(now, message.clone());
+                }
+                return false;
+            }
+            self.disown_coordinator();
+        }
+        self.may_raise_epoch(now, message, peers)
+    }
+
+    fn may_raise_epoch(&mut self, now: Time, message: &Message, peers: &impl Liveness) -> bool {
+        if message.epoch <= self.epoch() {
+            return true;
+        }
+        let is_barred = self.credit.is_barred(now, message.from) && self.can_do_without(message.from, peers);
+        let may = match self.has_coordinator_up(peers) {
+            _ if is_barred => false,
+            true => self.node.is_leader() && self.credit.of(message.from).may_unseat(now),
+            false => spend(&mut self.credit.of(message.from).raised, now),
+        };
+        let limit = Epoch(self.epoch().0 + MAX_LEAP);
+        if may && message.epoch > limit {
+            self.enter_epoch(now, limit);
+        }
+        may && message.epoch <= limit
+    }
+
+    /// Whether a request for a vote is to put off this member's own campaign.
+    pub(crate) fn may_be_put_off(&mut self, now: Time, by: MemberId) -> bool {
+        !self.is_wary() || spend(&mut self.credit.of(by).put_off, now)
+    }
+
+    /// Of what a fellow says is committed, leaves only the changes of configuration. Screening has found those certified.
+    fn discount_commit(&self, message: &mut Message) {
+        let Some(told) = message.body.committed().filter(|it| it.index > self.node.commit_index()) else { return };
+        if !self.is_wary() || self.follows(message.from, message.epoch) && message.epoch == self.epoch() {
+            return;
+        }
+        let change = self.node.has_entry(told).then(|| self.logged(told.index, &[]).pop()).flatten();
+        let certified = change.and_then(|it| Some(Tip { epoch: self.link(it.after.index)?.0, index: it.after.index }));
+        message.body.set_committed(certified.unwrap_or(self.committed()));
+    }
+}
