@@ -20,9 +20,14 @@ use crate::{Era, Group, Liveness, Message, Standing};
 const MAX_LEAP: u64 = 32;
 /// A fellow may disturb an election twice in a row, and then once in this long. That leaves time for a whole campaign.
 const DISTURBANCE: Duration = Duration::from_secs(4);
-/// After a member has unseated this coordinator, it cannot for this long. That grows fourfold each time, up to 17 minutes.
-const UNSEATING: Duration = Duration::from_secs(1);
-const MAX_UNSEATINGS: u32 = 5;
+/// After a member has unseated this coordinator, it cannot for this long. That grows eightfold each time, up to 21 minutes.
+const UNSEATING: Duration = Duration::from_secs(20);
+const MAX_UNSEATINGS: u32 = 2;
+/// Each coordinator keeps its own accounts. This keeps a liar from unseating them all in a row.
+const LEAST_REIGN: Duration = Duration::from_secs(5);
+/// Nobody waits for the campaign of one who has lost so many elections in a row.
+const HOPELESS: u8 = 2;
+const REMEMBERED: Duration = Duration::from_secs(30 * 60);
 
 /// Empty while the group is calm.
 #[derive(Default)]
@@ -40,6 +45,9 @@ struct Account {
     unseated: Time,
     unseatings: u32,
     barred: Time,
+    /// The elections in a row in which it has raised our epoch and not won, and whether it has in this one.
+    lost: u8,
+    has_stood: bool,
 }
 
 fn spend(debt: &mut Time, now: Time) -> bool {
@@ -52,7 +60,7 @@ fn spend(debt: &mut Time, now: Time) -> bool {
 
 impl Account {
     fn pause(&self) -> Duration {
-        UNSEATING * 4u32.pow(self.unseatings)
+        UNSEATING * 8u32.pow(self.unseatings)
     }
 
     fn may_unseat(&mut self, now: Time) -> bool {
@@ -64,7 +72,7 @@ impl Account {
     }
 
     fn is_settled(&self, now: Time) -> bool {
-        let is_forgiven = self.unseatings == 0 || now >= self.unseated + UNSEATING * 4u32.pow(MAX_UNSEATINGS);
+        let is_forgiven = self.unseatings == 0 && self.lost == 0 || now >= self.unseated.max(self.raised) + REMEMBERED;
         is_forgiven && now >= self.raised.max(self.put_off).max(self.barred)
     }
 }
@@ -72,9 +80,9 @@ impl Account {
 impl Credit {
     fn of(&mut self, member: MemberId) -> &mut Account {
         let place = self.accounts.iter().position(|it| it.member == member).unwrap_or_else(|| {
-            let (raised, put_off, unseated, unseatings, barred) = Default::default();
+            let (raised, put_off, unseated, unseatings, barred, lost, has_stood) = Default::default();
             self.accounts.reserve_exact(1);
-            self.accounts.push(Account { member, raised, put_off, unseated, unseatings, barred });
+            self.accounts.push(Account { member, raised, put_off, unseated, unseatings, barred, lost, has_stood });
             self.accounts.len() - 1
         });
         &mut self.accounts[place]
@@ -82,8 +90,12 @@ impl Credit {
 
     /// A campaign that has won was no disturbance.
     pub fn on_following(&mut self, now: Time, coordinator: MemberId) {
-        let winner = self.accounts.iter_mut().filter(|it| it.member == coordinator);
-        winner.for_each(|it| (it.raised, it.put_off) = (now, now));
+        for account in &mut self.accounts {
+            account.lost = account.lost.saturating_add(std::mem::take(&mut account.has_stood).into());
+            if account.member == coordinator {
+                (account.raised, account.put_off, account.lost) = (now, now, 0);
+            }
+        }
         self.accounts.retain(|it| !it.is_settled(now));
         self.accounts.shrink_to_fit();
     }
@@ -92,6 +104,10 @@ impl Credit {
     pub fn bar(&mut self, member: MemberId, until: Time) {
         let barred = &mut self.of(member).barred;
         *barred = until.max(*barred);
+    }
+
+    pub fn is_hopeless(&self, member: MemberId) -> bool {
+        self.accounts.iter().any(|it| it.member == member && it.lost >= HOPELESS)
     }
 
     pub fn is_barred(&self, now: Time, member: MemberId) -> bool {
@@ -188,8 +204,16 @@ impl Group {
         let is_barred = self.credit.is_barred(now, message.from) && self.can_do_without(message.from, peers);
         let may = match self.has_coordinator_up(peers) {
             _ if is_barred => false,
-            true => self.node.is_leader() && self.credit.of(message.from).may_unseat(now),
-            false => spend(&mut self.credit.of(message.from).raised, now),
+            true if self.node.is_leader() && !self.can_do_without(message.from, peers) => true,
+            true => {
+                self.reigning_since().is_some_and(|since| now - since >= LEAST_REIGN)
+                    && self.credit.of(message.from).may_unseat(now)
+            }
+            false => {
+                let account = self.credit.of(message.from);
+                account.has_stood |= matches!(message.body, Body::RequestVote { .. });
+                spend(&mut account.raised, now)
+            }
         };
         let limit = Epoch(self.epoch().0 + MAX_LEAP);
         if may && message.epoch > limit {

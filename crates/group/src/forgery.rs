@@ -4,10 +4,41 @@ use wire::{Bytes, Epoch, Index, MemberId};
 
 use crate::certificate::{CheckpointCertificate, Evidence, Link, Signatures, Statement};
 use crate::history::LogAnchor;
-use crate::log::Tip;
+use crate::log::{Log, Tip};
+use crate::mandate::{Backing, End, Mandate};
 use crate::message::Body;
 use crate::restart::Incarnations;
 use crate::{Change, ChunkList, Configuration, Entry, Group, LogSnapshot, Message, Payload, Proof, Signer, Verdict};
+
+/// What a voter might tell a fellow. A place in a log is an epoch and an index.
+#[derive(Clone)]
+pub enum Lie {
+    /// These entries follow that one, and are committed if it says so.
+    Append {
+        after: (Epoch, Index),
+        entries: Vec<Entry>,
+        is_committed: bool,
+    },
+    Install(LogSnapshot),
+    /// Its log, as if that had been asked for.
+    Fetched(LogSnapshot),
+    /// It stands, with a log that ends there.
+    Stand {
+        end: (Epoch, Index),
+        pre_vote: bool,
+    },
+    /// It votes for the addressee, and does not sign.
+    Ballot,
+    /// It answers a coordinator from a later epoch.
+    Reply,
+    Committed((Epoch, Index)),
+    /// The coordinator has handed over to it.
+    HandOver,
+    /// It follows this member, with a floor that is in no log.
+    Seconds(MemberId),
+    /// Another disk of the addressee has run since.
+    Superseded,
+}
 
 /// Each signs as the member that it is, if it is one.
 fn signed(signers: &[Signer], config: &Configuration, statement: Statement) -> Signatures {
@@ -27,6 +58,36 @@ impl Proof {
 }
 
 impl Group {
+    /// This member's lie, as of any epoch.
+    pub fn forge(&self, to: MemberId, epoch: Epoch, lie: Lie) -> Message {
+        let (tip, nothing) = (|(epoch, index)| Tip { epoch, index }, Tip { epoch: Epoch(0), index: Index(0) });
+        let mut incarnations = self.incarnations_now();
+        let body = match lie {
+            Lie::Append { after, entries, is_committed } => {
+                let committed = Index(if is_committed { after.1.0 + entries.len() as u64 } else { 0 });
+                Body::Append { after: tip(after), entries, committed }
+            }
+            Lie::Install(snapshot) => Body::Install(Box::new(snapshot)),
+            Lie::Fetched(snapshot) => Body::Fetched(Box::new(snapshot)),
+            Lie::Stand { end, pre_vote } => Body::RequestVote { pre_vote, tip: tip(end), committed: nothing },
+            Lie::Ballot => Body::Ballot { pre_vote: false, granted: true, committed: nothing },
+            Lie::Reply => Body::HeartbeatReply { committed: Index(0) },
+            Lie::Committed(place) => Body::ProbeCoordinator { committed: tip(place) },
+            Lie::HandOver => {
+                Body::HandOver { successor: self.me, last: self.last_index(), committed: nothing, is_repeat: false }
+            }
+            Lie::Seconds(coordinator) => {
+                let floor = End { tip: tip((Epoch(1), Index(1 << 40))), chain: Default::default() };
+                Body::Backs { backing: Backing::Followed { coordinator, floor: Some(floor) }, end: nothing }
+            }
+            Lie::Superseded => {
+                incarnations.forge(to);
+                Body::NotCoordinating
+            }
+        };
+        Message { anchor: LogAnchor::None, incarnations, ..self.envelope(to, epoch, body) }
+    }
+
     /// Leave to save this state at the last applied entry, with the signatures of whoever's keys are at hand.
     pub fn forged_verdict(&self, state: &Bytes, chunks: &ChunkList, signers: &[Signer]) -> Verdict {
         let index = self.applied();
@@ -116,6 +177,21 @@ impl Message {
             let signatures = signed(signers, config, Statement::Checkpoint(index, hash));
             self.evidence.get_or_insert_default().checkpoint = Some(CheckpointCertificate { index, hash, signatures });
         }
+        self
+    }
+
+    /// The same message with the votes in these ballots. The floor is the end that the first of them names.
+    pub fn forged_on(mut self, ballots: &[Message]) -> Self {
+        let votes = Vec::from_iter(ballots.iter().filter_map(|it| it.mandate()?.votes.first().copied()));
+        self.evidence.get_or_insert_default().mandate = Some(Mandate { floor: votes.first().map(|it| it.end), votes });
+        self
+    }
+
+    /// The same message, with a floor at the end of this log.
+    pub fn forged_floor(mut self, log: &LogSnapshot) -> Self {
+        let (tip, log) = (log.tip(), Log::new(log.clone(), Epoch(0), None));
+        let mandate = self.evidence.get_or_insert_default().mandate.get_or_insert_default();
+        mandate.floor = log.link(tip.index).map(|(_, chain)| End { tip, chain });
         self
     }
 

@@ -61,6 +61,7 @@ pub use certificate::{Attestation, ExportCertificate, Proof, Signer, Standpoint,
 pub use checkpoint::{Checkpoint, ChunkList};
 pub use configuration::{Change, Configuration, Member};
 pub use era::Era;
+pub use forgery::Lie;
 pub use group::{Group, Role};
 pub use history::{EpochHistory, LogHash, Position};
 pub use lack::{Lack, Presence};

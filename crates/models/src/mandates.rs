@@ -114,14 +114,16 @@ impl Mandates {
     fn append(&self, voter: &mut Voter, opening: u8, from: Candidate, floor: Log, log: Log) -> Option<()> {
         let is_short = log.tip().0 <= floor.tip().0 && log.tip().1 < floor.tip().1;
         (!voter.log.has(log) && voter.follows.is_none()).then_some(())?;
+        // These two are needed only just before the last epoch. Doing without them sooner makes many more states.
+        let lacks = |guard| self.lacks(guard) && opening == 1 << (self.epochs - 2);
         if is_short {
-            (log.has(voter.log) || self.lacks(Guard::ShortOverwritesNothing)).then_some(())?;
+            (log.has(voter.log) || lacks(Guard::ShortOverwritesNothing)).then_some(())?;
         } else {
             (log.has(floor) || self.lacks(Guard::KeepsTheFloor)).then_some(())?;
         }
         voter.log = log;
         voter.follows = (log.0 & opening != 0).then_some(from);
-        if !is_short || self.lacks(Guard::ShortIsNotVouchedFor) {
+        if !is_short || lacks(Guard::ShortIsNotVouchedFor) {
             voter.vouched = log;
         }
         Some(())
@@ -146,7 +148,11 @@ impl Model for Mandates {
         let opening = 1 << state.epoch;
         steps.extend((state.epoch + 1 < self.epochs).then_some(Step::NextEpoch));
         for voter in (0..HONEST).filter(|&it| state.voters[it].vote.is_none()) {
-            steps.extend([Step::Stand(voter), Step::Vote(voter, Candidate::Honest), Step::Vote(voter, Candidate::Liar)]);
+            steps.extend([
+                Step::Stand(voter),
+                Step::Vote(voter, Candidate::Honest),
+                Step::Vote(voter, Candidate::Liar),
+            ]);
         }
         for from in [Candidate::Honest, Candidate::Liar] {
             let may_send = |log: &Log| {

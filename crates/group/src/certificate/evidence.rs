@@ -61,7 +61,9 @@ impl Evidence {
     }
 
     pub fn is_sound(&self) -> bool {
-        self.proof.is_sound() && self.mandate.as_ref().is_none_or(|it| it.votes.len() <= Configuration::MAX) && self.checkpoint.as_ref().is_none_or(CheckpointCertificate::is_sound)
+        self.proof.is_sound()
+            && self.mandate.as_ref().is_none_or(|it| it.votes.len() <= Configuration::MAX)
+            && self.checkpoint.as_ref().is_none_or(CheckpointCertificate::is_sound)
     }
 }
 

@@ -169,7 +169,9 @@ impl Group {
                 Some((_, end, Some(_))) if Some(end) <= floor => Stance::Cleared,
                 Some((_, end, _)) if Some(end) <= floor || end.epoch >= claim.epoch => Stance::Aside,
                 Some(_) => Stance::Objects,
-                None if peers.standing(voter.contact.id) == Standing::Down || self.has_vacated(voter.id) => Stance::Aside,
+                None if peers.standing(voter.contact.id) == Standing::Down || self.has_vacated(voter.id) => {
+                    Stance::Aside
+                }
                 None => Stance::Unheard,
             }
         };
@@ -265,7 +267,13 @@ impl Group {
         }
     }
 
-    fn resume_with(&mut self, now: Time, coordinator: MemberId, held: Option<(Contact, Message)>, peers: &impl Liveness) {
+    fn resume_with(
+        &mut self,
+        now: Time,
+        coordinator: MemberId,
+        held: Option<(Contact, Message)>,
+        peers: &impl Liveness,
+    ) {
         held.into_iter().for_each(|(sender, held)| self.step(now, sender, held, peers));
         if self.node.leader().is_none() {
             self.tell(coordinator, Body::ProbeCoordinator { committed: self.committed() });
@@ -289,7 +297,8 @@ impl Group {
         for mut claim in std::mem::take(&mut self.allegiance.claims) {
             let is_elected = self.backing_in(claim.epoch) == Backing::Elected(claim.claimant);
             let is_over = now >= claim.due && claim.stage != Stage::Waiting;
-            if is_elected && (self.is_beyond_objection(&claim, peers) || is_over && !self.refuses(now, &mut claim, peers))
+            if is_elected
+                && (self.is_beyond_objection(&claim, peers) || is_over && !self.refuses(now, &mut claim, peers))
             {
                 self.follow(now, claim.epoch, claim.claimant, self.floor_of(&claim));
                 return self.resume_with(now, claim.claimant, claim.held, peers);

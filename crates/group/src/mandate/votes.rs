@@ -43,7 +43,8 @@ impl Group {
         let (enough, checked) = (self.config().safe_majority(), self.vouched_end().tip);
         self.allegiance.tally.take_if(|it| it.epoch != epoch);
         let new = || Box::new(Tally { epoch, mandate: Mandate::default(), checked, shown: Vec::new() });
-        let Tally { mandate: Mandate { floor, votes }, checked, shown, .. } = &mut **self.allegiance.tally.get_or_insert_with(new);
+        let Tally { mandate: Mandate { floor, votes }, checked, shown, .. } =
+            &mut **self.allegiance.tally.get_or_insert_with(new);
         let cleared = votes.iter().filter(|it| Some(it.end.tip) <= floor.map(|it| it.tip)).count();
         if 1 + cleared >= enough || votes.iter().any(|it| it.voter == vote.voter) {
             return true;
@@ -85,7 +86,8 @@ impl Group {
             _ => return None,
         };
         let is_established = self.is_established();
-        let Tally { mandate, shown, .. } = self.allegiance.tally.as_deref_mut().filter(|it| it.epoch == message.epoch)?;
+        let Tally { mandate, shown, .. } =
+            self.allegiance.tally.as_deref_mut().filter(|it| it.epoch == message.epoch)?;
         if is_established {
             *shown = Vec::new();
             return None;

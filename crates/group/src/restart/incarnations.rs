@@ -25,7 +25,8 @@ impl Incarnation {
 
     fn tagged_by(self, signer: &Signer, seat: MemberId) -> Self {
         let Self(count, [a, b, c, ..]) = self;
-        let [x, y, z, ..] = wire::Hash::of(&wire::encode(&signer.sign(seat, Statement::Incarnation(count, [a, b, c])))).0;
+        let [x, y, z, ..] =
+            wire::Hash::of(&wire::encode(&signer.sign(seat, Statement::Incarnation(count, [a, b, c])))).0;
         Self(count, [a, b, c, x, y, z])
     }
 }
@@ -54,6 +55,11 @@ impl Incarnations {
         let renounced = self.renounced_by(member);
         self.forget(|id| id == member);
         self.0.push((member, incarnation, stage, renounced));
+    }
+
+    /// The last that there can be, which `member` never began.
+    pub fn forge(&mut self, member: MemberId) {
+        self.set(member, Incarnation(u32::MAX, [u8::MAX; 6]), Stage::Confirmed);
     }
 
     pub fn renounced(&self) -> impl Iterator<Item = (MemberId, u32)> {
@@ -97,7 +103,9 @@ impl Group {
 
     /// Whether no disk of ours can have begun it. Believing a liar who told every voter of one would leave none to confirm the others.
     fn is_made_up(&self, incarnation: Incarnation) -> bool {
-        self.is_wary() && !self.chain.predates_certificates() && incarnation != incarnation.tagged_by(&self.signer, self.me)
+        self.is_wary()
+            && !self.chain.predates_certificates()
+            && incarnation != incarnation.tagged_by(&self.signer, self.me)
     }
 
     /// The incarnations that a message is to carry.

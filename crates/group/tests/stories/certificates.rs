@@ -8,10 +8,11 @@ use wire::{Epoch, Index, MemberId};
 use crate::crew::{Crew, Disk, Letter, contact, seat, signer};
 
 const A_WHILE: Duration = Duration::from_secs(20);
-const LATER: Epoch = Epoch(50);
 
+/// In the present epoch, which A coordinates. Of a later one, nothing would be taken without votes.
 fn tell(crew: &mut Crew, liar: char, victim: char, lie: Message) {
-    crew.deliver(Letter { from: liar, to: victim, message: lie.forged_as(seat(liar), LATER) });
+    let epoch = crew.group(liar).epoch();
+    crew.deliver(Letter { from: liar, to: victim, message: lie.forged_as(seat(liar), epoch) });
     crew.run_for(Duration::from_secs(1));
 }
 
@@ -154,7 +155,12 @@ fn an_acknowledgment_of_a_change_counts_only_if_it_is_signed() {
 fn a_former_member_cannot_pass_for_one_who_has_joined_since() {
     let mut crew = e_alone();
     let epoch = crew.group('E').epoch();
-    tell(&mut crew, 'Z', 'E', Message::forged(seat('E'), false));
+    crew.deliver(Letter {
+        from: 'Z',
+        to: 'E',
+        message: Message::forged(seat('E'), false).forged_as(seat('Z'), Epoch(50)),
+    });
+    crew.run_for(Duration::from_secs(1));
     assert_eq!((crew.group('E').epoch(), crew.group('E').coordinator()), (epoch, None));
 }
 
@@ -281,7 +287,7 @@ fn nobody_signs_for_a_pair_that_a_liar_has_made_up() {
     crew.deceived = true;
     crew.hold(|letter| letter.from == 'E');
     let changes = [Change::Demote(seat('B')), Change::Demote(seat('C')), Change::Demote(seat('D')), Change::Settle];
-    let lie = Message::forged_changes(seat('E'), crew.group('E').end(), LATER, &changes);
+    let lie = Message::forged_changes(seat('E'), crew.group('E').end(), crew.group('E').epoch(), &changes);
     crew.heal();
     tell(&mut crew, 'A', 'E', lie);
     let acknowledgment = crew.release().into_iter().find(|letter| letter.is("Appended")).expect("it answers");

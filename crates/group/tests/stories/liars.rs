@@ -1,0 +1,330 @@
+//! One voter of five lies. It is always E, which seems well to the others and says only what the story has it say.
+
+use std::time::Duration;
+
+use driftmoor_group::{Entry, Lie, LogSnapshot, Message, Payload, Role};
+use wire::{Epoch, Index};
+
+use crate::crew::{Crew, Letter, seat};
+
+const HONEST: &str = "ABCD";
+const A_MOMENT: Duration = Duration::from_millis(50);
+const A_WHILE: Duration = Duration::from_secs(20);
+
+fn muted(letter: &Letter) -> bool {
+    letter.from == 'E' || letter.to == 'E'
+}
+
+fn with_a_liar() -> Crew {
+    let mut crew = Crew::of("ABCDE");
+    crew.assert_agreed("ABCDE");
+    crew.run_for(A_WHILE);
+    crew.hold(muted);
+    crew
+}
+
+/// A, B and E have saved an entry that C and D lack. Returns where the logs of those two end.
+fn saved_by_a_bare_majority() -> (Crew, (Epoch, Index)) {
+    let mut crew = with_a_liar();
+    let is_for_the_rest = |it: &Letter| it.from == 'A' && "CD".contains(it.to) && it.message.epoch() == Epoch(2);
+    crew.hold(move |it| is_for_the_rest(it) && it.is("Append"));
+    crew.save("A", "saved");
+    crew.hold(move |it| muted(it) || is_for_the_rest(it) && it.is("Append"));
+    let end = crew.group('C').end();
+    (crew, end)
+}
+
+fn forge(crew: &Crew, to: char, epoch: u64, lie: &Lie) -> Message {
+    crew.group('E').forge(seat(to), Epoch(epoch), lie.clone())
+}
+
+fn tell_with(crew: &mut Crew, victims: &str, epoch: u64, lie: Lie, dress: impl Fn(Message) -> Message) {
+    for to in victims.chars() {
+        crew.deliver(Letter { from: 'E', to, message: dress(forge(crew, to, epoch, &lie)) });
+    }
+    crew.run_for(A_MOMENT);
+}
+
+fn tell(crew: &mut Crew, victims: &str, epoch: u64, lie: Lie) {
+    tell_with(crew, victims, epoch, lie, |it| it);
+}
+
+fn entry(epoch: u64) -> Entry {
+    Entry { epoch: Epoch(epoch), payload: Payload::Data("forged".into()) }
+}
+
+fn append(after: (Epoch, Index), epochs: &[u64]) -> Lie {
+    Lie::Append { after, entries: epochs.iter().copied().map(entry).collect(), is_committed: false }
+}
+
+/// C's log, and entries of these epochs after it.
+fn log_with(crew: &Crew, epochs: &[u64]) -> LogSnapshot {
+    let mut log = crew.group('C').snapshot();
+    log.entries.extend(epochs.iter().copied().map(entry));
+    log
+}
+
+/// The liar claims a long log at a moment when A has missed a probe. Returns these voters' ballots, in this order.
+fn win_votes(crew: &mut Crew, voters: &str, epoch: u64) -> Vec<Message> {
+    voters.chars().for_each(|it| crew.home(it).peers.doubtful = vec!['A']);
+    tell(crew, voters, epoch, Lie::Stand { end: (Epoch(epoch - 1), Index(1000)), pre_vote: false });
+    voters.chars().for_each(|it| crew.home(it).peers.doubtful.clear());
+    let ballot = |from| crew.held.iter().rfind(|it| it.from == from && it.is("Ballot")).expect("it has voted");
+    voters.chars().map(|it| ballot(it).message.clone()).collect()
+}
+
+fn deceived(crew: &Crew) -> String {
+    HONEST.chars().filter(|&it| crew.group(it).entries().any(|it| it.payload == entry(0).payload)).collect()
+}
+
+#[track_caller]
+fn assert_nothing_is_lost(crew: &mut Crew) {
+    assert!(!crew.comes_to(|crew| !deceived(crew).is_empty()), "{} took the liar's entries", deceived(crew));
+    crew.assert_agreed(HONEST);
+}
+
+#[test]
+fn one_who_has_not_won_is_not_followed() {
+    for epoch in [1, 2, 3, 999_999, 1 << 40] {
+        let (mut crew, end) = saved_by_a_bare_majority();
+        let log = LogSnapshot { committed: Index(end.1.0 + 2), ..log_with(&crew, &[epoch.max(2); 2]) };
+        for lie in [append(end, &[epoch]), Lie::Install(log.clone()), Lie::Fetched(log)] {
+            tell(&mut crew, "CD", epoch, lie);
+        }
+        assert_nothing_is_lost(&mut crew);
+    }
+}
+
+#[test]
+fn nor_is_a_snapshot_of_an_earlier_epoch_taken_for_its_entries() {
+    let mut crew = with_a_liar();
+    let log = LogSnapshot { committed: crew.group('C').last_index().next(), ..log_with(&crew, &[2]) };
+    win_votes(&mut crew, "C", 3);
+    tell(&mut crew, "C", 2, Lie::Install(log));
+    assert_nothing_is_lost(&mut crew);
+}
+
+#[test]
+fn votes_count_only_for_their_own_candidate_and_epoch() {
+    let mut crew = with_a_liar();
+    let for_a = Vec::from_iter(crew.sent.iter().filter(|it| it.is("Ballot")).map(|it| it.message.clone()));
+    let (for_e, end) = (win_votes(&mut crew, "BCD", 3), crew.group('C').end());
+    for ballots in [for_a, for_e] {
+        tell_with(&mut crew, HONEST, 20, append(end, &[20]), |it| it.forged_on(&ballots));
+    }
+    assert_nothing_is_lost(&mut crew);
+}
+
+#[test]
+fn a_bare_majority_is_not_followed_while_two_others_hold_more() {
+    let (mut crew, end) = saved_by_a_bare_majority();
+    let (ballots, began) = (win_votes(&mut crew, "CD", 3), crew.now);
+    tell_with(&mut crew, "CD", 3, append(end, &[3]), |it| it.forged_on(&ballots));
+    crew.until("another election", |crew| crew.elected.len() == 2 || !deceived(crew).is_empty());
+    assert!(crew.now - began < Duration::from_secs(4), "it took {:?}", crew.now - began);
+    assert_nothing_is_lost(&mut crew);
+}
+
+/// This is the fork that the promises allow. The holders keep their logs.
+#[test]
+fn it_is_followed_if_those_two_are_cut_off() {
+    let (mut crew, end) = saved_by_a_bare_majority();
+    crew.deceived = true;
+    crew.run_for(Duration::from_secs(2));
+    let (ballots, true_log) = (win_votes(&mut crew, "CD", 3), crew.group('B').snapshot());
+    crew.split("AB");
+    let lie = Lie::Append { after: end, entries: vec![entry(3)], is_committed: true };
+    tell_with(&mut crew, "CD", 3, lie, |it| it.forged_on(&ballots));
+    crew.heal();
+    crew.run_for(A_WHILE);
+    assert_eq!((deceived(&crew), crew.group('B').snapshot()), ("CD".into(), true_log));
+}
+
+#[test]
+fn a_winner_that_claimed_a_longer_log_must_bring_its_voters_entries() {
+    // The floor is B's end, C's end, or the end of what the liar has made up.
+    for (voters, has_own_floor) in [("BCD", false), ("CDB", false), ("BCD", true)] {
+        for (epochs, is_snapshot) in [(&[3][..], false), (&[2, 2, 3], false), (&[3], true), (&[2, 2, 3], true)] {
+            let (mut crew, end) = saved_by_a_bare_majority();
+            let (ballots, made_up) = (win_votes(&mut crew, voters, 3), log_with(&crew, &[2, 2]));
+            let lie = if is_snapshot { Lie::Install(log_with(&crew, epochs)) } else { append(end, epochs) };
+            tell_with(&mut crew, "CD", 3, lie, |it| match it.forged_on(&ballots) {
+                it if has_own_floor => it.forged_floor(&made_up),
+                it => it,
+            });
+            assert_eq!(deceived(&crew), "", "{voters}, {epochs:?}");
+            crew.crash("E");
+            assert_nothing_is_lost(&mut crew);
+        }
+    }
+}
+
+/// E has won with everybody's votes, and has sent the true log and an entry of its own.
+fn under_the_liar() -> (Crew, (Epoch, Index)) {
+    let (mut crew, end) = saved_by_a_bare_majority();
+    let ballots = win_votes(&mut crew, "BCD", 3);
+    let opening = Entry { epoch: Epoch(3), payload: Payload::Opening([0; 8]) };
+    let entries = vec![crew.group('B').entries().last().unwrap().clone(), opening];
+    tell_with(&mut crew, HONEST, 3, Lie::Append { after: end, entries, is_committed: false }, |it| {
+        it.forged_on(&ballots)
+    });
+    assert!("BCD".chars().all(|it| crew.group(it).end().0 == Epoch(3)));
+    (crew, end)
+}
+
+#[test]
+fn a_coordinator_cannot_take_back_what_it_has_sent() {
+    let (mut crew, end) = under_the_liar();
+    let mut log = crew.group('C').snapshot();
+    log.entries.splice(log.entries.len() - 2.., [entry(3), entry(3), entry(3)]);
+    crew.deceived = true;
+    tell(&mut crew, "CD", 3, append(end, &[3]));
+    tell(&mut crew, "CD", 3, Lie::Install(log));
+    assert_eq!(deceived(&crew), "");
+}
+
+#[test]
+fn a_commit_that_no_majority_holds_costs_the_deceived_its_seat_and_nobody_a_log() {
+    let (mut crew, _) = under_the_liar();
+    crew.deceived = true;
+    let after = crew.group('D').end();
+    tell(&mut crew, "D", 3, Lie::Append { after, entries: vec![entry(3)], is_committed: true });
+    let log = crew.group('D').snapshot();
+    crew.crash("E");
+    crew.split("D");
+    crew.save("ABC", "afterwards");
+    crew.heal();
+    crew.run_for(A_WHILE);
+    let has_it = |it: char| crew.group(it).history().any(|it| it.payload == Payload::Data("saved".into()));
+    assert!(HONEST.chars().all(has_it) && crew.group('D').snapshot() == log);
+}
+
+/// A has two more entries, which nobody else has, so the floor is three entries beyond C's end.
+fn with_a_far_floor() -> (Crew, (Epoch, Index), Vec<Message>) {
+    let (mut crew, end) = saved_by_a_bare_majority();
+    crew.hold(|it| muted(it) || it.from == 'A' && it.is("Append") && it.message.epoch() == Epoch(2));
+    ["one", "two"].into_iter().for_each(|it| _ = crew.propose('A', it));
+    let ballots = win_votes(&mut crew, HONEST, 3);
+    crew.deceived = true;
+    (crew, end, ballots)
+}
+
+#[test]
+fn entries_that_stop_short_of_the_floor_do_not_make_the_next_floor() {
+    let (mut crew, end, ballots) = with_a_far_floor();
+    tell_with(&mut crew, "C", 3, append(end, &[2, 2]), |it| it.forged_on(&ballots));
+    crew.with_group('C', |it| it.disown_coordinator());
+    let ballots = win_votes(&mut crew, "CBD", 4);
+    tell_with(&mut crew, "D", 4, append(end, &[2, 2, 4]), |it| it.forged_on(&ballots));
+    assert_eq!(deceived(&crew), "C");
+}
+
+#[test]
+fn nor_do_they_overwrite_anything() {
+    let (mut crew, end) = saved_by_a_bare_majority();
+    let (ballots, saved) = (win_votes(&mut crew, HONEST, 3), crew.group('A').end());
+    tell_with(&mut crew, "A", 3, append(saved, &[3, 3]), |it| it.forged_on(&ballots));
+    crew.with_group('A', |it| it.disown_coordinator());
+    let ballots = win_votes(&mut crew, HONEST, 4);
+    tell_with(&mut crew, "B", 4, append(end, &[3]), |it| it.forged_on(&ballots));
+    assert_eq!(crew.group('B').end(), saved);
+}
+
+#[test]
+fn a_fellows_word_commits_nothing() {
+    let mut crew = with_a_liar();
+    crew.hold(|it| muted(it) || it.from == 'A' && it.to != 'B');
+    crew.propose('A', "held by two");
+    crew.run_for(A_MOMENT);
+    let end = crew.group('B').end();
+    tell(&mut crew, "B", 2, Lie::Committed(end));
+    assert!(!crew.is_saved("held by two"));
+}
+
+#[test]
+fn a_ballot_without_a_signature_elects_nobody() {
+    let mut crew = with_a_liar();
+    crew.hold(|it| muted(it) || it.from == 'D' && format!("{:?}", it.message).contains("pre_vote: false"));
+    crew.crash("A");
+    crew.until("B stands", |crew| crew.group('C').epoch() == Epoch(3));
+    tell(&mut crew, "B", 3, Lie::Ballot);
+    assert_eq!(crew.role('B'), Role::Follower);
+}
+
+#[test]
+fn a_false_floor_from_a_seconder_keeps_nobody_from_following() {
+    let mut crew = with_a_liar();
+    crew.crash("D");
+    crew.hold(|_| false);
+    crew.hand_over('A', 'B');
+    crew.save("B", "without D");
+    crew.hold(muted);
+    crew.restart("D");
+    // The liar is always the first to answer.
+    let end = crew.now + A_WHILE;
+    while crew.group('D').end() != crew.group('B').end() && crew.step(end) {
+        crew.deliver(Letter { from: 'E', to: 'D', message: forge(&crew, 'D', 3, &Lie::Seconds(seat('B'))) });
+    }
+    assert_eq!(crew.group('D').end(), crew.group('B').end());
+}
+
+/// The liar does all that it can to end each epoch and to spoil each election, twenty times a second. Returns how long the
+/// honest had no coordinator, in all and at most at a stretch.
+fn harass(crew: &mut Crew, voters: &str, span: Duration) -> (Duration, Duration) {
+    let (end, mut in_all, mut longest, mut led_at) = (crew.now + span, Duration::ZERO, Duration::ZERO, crew.now);
+    while crew.now < end {
+        for to in voters.chars() {
+            let epoch = crew.group(to).epoch().0;
+            let stand = |pre_vote| Lie::Stand { end: (Epoch(epoch), Index(1000)), pre_vote };
+            let lies = [(0, Lie::HandOver), (1, stand(true)), (1, stand(false)), (0, stand(false)), (1, Lie::Reply)];
+            for (leap, lie) in lies {
+                crew.deliver(Letter { from: 'E', to, message: forge(crew, to, epoch + leap, &lie) });
+            }
+        }
+        crew.run_for(A_MOMENT);
+        match voters.chars().any(|it| crew.group(it).is_established()) {
+            true => led_at = crew.now,
+            false => (in_all, longest) = (in_all + A_MOMENT, longest.max(crew.now - led_at)),
+        }
+        crew.held.clear();
+    }
+    (in_all, longest)
+}
+
+#[test]
+fn a_liar_cannot_keep_deposing_coordinators() {
+    let mut crew = with_a_liar();
+    let (in_all, longest) = harass(&mut crew, HONEST, Duration::from_secs(600));
+    println!("{in_all:?} without a coordinator, {longest:?} at a stretch, {} elections", crew.elected.len());
+    assert!(longest < Duration::from_secs(5) && in_all < Duration::from_secs(15));
+    crew.assert_agreed(HONEST);
+}
+
+#[test]
+fn a_liar_cannot_keep_the_others_from_electing() {
+    let mut crew = with_a_liar();
+    crew.crash("A");
+    let (_, longest) = harass(&mut crew, "BCD", A_WHILE);
+    println!("{longest:?} at a stretch");
+    assert!(longest < Duration::from_secs(5));
+}
+
+#[test]
+fn no_word_uses_up_the_epochs() {
+    let mut crew = with_a_liar();
+    crew.crash("A");
+    tell(&mut crew, "BCD", 999_999, Lie::Stand { end: (Epoch(2), Index(1000)), pre_vote: false });
+    crew.assert_agreed("BCD");
+    assert!(crew.group('B').epoch() < Epoch(100));
+}
+
+#[test]
+fn tales_of_later_disks_leave_the_voters_confirmed() {
+    let mut crew = with_a_liar();
+    tell(&mut crew, HONEST, 2, Lie::Superseded);
+    crew.assert_agreed(HONEST);
+    crew.hold(|_| false);
+    crew.crash("B");
+    crew.reboot("B");
+    crew.assert_agreed(HONEST);
+}
