@@ -23,7 +23,7 @@ const DISTURBANCE: Duration = Duration::from_secs(4);
 /// After a member has unseated this coordinator, it cannot for this long. That grows eightfold each time, up to 21 minutes.
 const UNSEATING: Duration = Duration::from_secs(20);
 const MAX_UNSEATINGS: u32 = 2;
-/// Each coordinator keeps its own accounts. This keeps a liar from unseating them all in a row.
+/// No one word unseats a coordinator that has only just won.
 const LEAST_REIGN: Duration = Duration::from_secs(5);
 /// Nobody waits for the campaign of one who has lost so many elections in a row.
 const HOPELESS: u8 = 2;
@@ -215,11 +215,22 @@ impl Group {
                 spend(&mut account.raised, now)
             }
         };
+        if may && self.is_staying() {
+            self.others().into_iter().for_each(|member| self.tell(member, Body::UnseatedBy(message.from)));
+        }
         let limit = Epoch(self.epoch().0 + MAX_LEAP);
         if may && message.epoch > limit {
             self.enter_epoch(now, limit);
         }
         may && message.epoch <= limit
+    }
+
+    /// Or a liar could unseat each voter in turn.
+    pub(crate) fn on_unseated(&mut self, now: Time, coordinator: MemberId, by: MemberId) {
+        if self.follows(coordinator, self.epoch()) && self.config().get(by).is_some() {
+            self.credit.of(by).may_unseat(now);
+            self.on_disclaimer(coordinator, self.epoch());
+        }
     }
 
     /// Whether a request for a vote is to put off this member's own campaign.

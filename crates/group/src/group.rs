@@ -229,6 +229,7 @@ impl Group {
         match message.body {
             Body::Removed { seconded } => self.on_removed(from, seconded),
             Body::Suspended | Body::MoreVotes => {}
+            Body::UnseatedBy(member) => self.on_unseated(now, from, member),
             Body::WhoLeads { claimant } => self.on_who_leads(now, &message, claimant),
             Body::Backs { backing, end } => self.on_backs(now, &message, backing, end, peers),
             Body::Confirm { .. } => {

@@ -136,6 +136,8 @@ pub(crate) enum Body {
         backing: Backing,
         end: Tip,
     },
+    /// This member's word has ended my epoch.
+    UnseatedBy(MemberId),
 }
 
 impl Body {
