@@ -9,6 +9,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The baseline: `f0119a7`](baseline.md)
 - [Bugs](bugs.md)
 - [Certificates, in place of hearsay](certificates.md)
+- [One lying voter, and the lead](mandates.md)
 - [Certified deliveries](certified-deliveries.md)
 - [Three trips: voters answer the watchers](three-trips.md)
 - [Two trips: measured, and not kept](two-trips.md)

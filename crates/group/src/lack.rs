@@ -80,7 +80,7 @@ impl Group {
             // The halted and the suspended probe the coordinator too.
             Body::ProbeCoordinator { .. } if matches!(known, Some(Fitness::Vacant | Fitness::Suspended)) => return,
             Body::NotCoordinating | Body::Vouch { .. } | Body::Fetch | Body::Fetched(_) => return,
-            Body::Removed { .. } | Body::Reclaim | Body::Unfilled => return,
+            Body::Removed { .. } | Body::Reclaim | Body::Unfilled | Body::Backs { .. } => return,
             _ if known.is_none() => return,
             _ => Fitness::Fit,
         };

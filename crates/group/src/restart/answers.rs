@@ -56,7 +56,9 @@ impl Group {
         let asks_learners = configs.iter().any(|it| it.depends_on(me) && may_lack(it));
         let members = configs.iter().flat_map(|config| &config.members);
         let mut unanswered: Vec<_> = members.filter(|it| it.voter || asks_learners).copied().collect();
-        let still_counts = |answer: &Answer| answer.is_witness && now - answer.at < ANSWER_LASTS;
+        // The first answers are asked for again. A batch that was on its way made their givers think that we are confirmed by now.
+        let lasts = |at: Time| if at - confirmation.since < ASK_AGAIN { ASK_AGAIN * 3 / 4 } else { ANSWER_LASTS };
+        let still_counts = |answer: &Answer| answer.is_witness && now - answer.at < lasts(answer.at);
         unanswered.sort_by_key(|voter| voter.id);
         unanswered.dedup_by_key(|voter| voter.id);
         unanswered.retain(|voter| {
