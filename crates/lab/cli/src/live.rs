@@ -44,6 +44,9 @@ struct Spread {
     /// When the warm-up begins, in seconds since 1970. Leave time to write the world, and keep the clocks in step
     #[arg(long, value_name = "T", required = false)]
     start_at: u64,
+    /// Outlast a power cut: if the lab is killed, its folders stay, and the same command takes the run up again
+    #[arg(long)]
+    rejoin: bool,
 }
 
 fn resolve(host: &str) -> Result<Ipv4Addr, String> {
@@ -69,6 +72,7 @@ impl Live {
             hosts: self.spread.as_ref().map_or(vec![Ipv4Addr::LOCALHOST], |spread| spread.hosts.clone()),
             machine: self.spread.as_ref().map_or(0, |spread| spread.machine),
             port: self.port,
+            rejoin: self.spread.as_ref().is_some_and(|spread| spread.rejoin),
             start_at: self
                 .spread
                 .and_then(|spread| SystemTime::UNIX_EPOCH.checked_add(Duration::from_secs(spread.start_at))),

@@ -8,7 +8,7 @@ use api::{Audit, Committed, Outcome, Position, Scene};
 use peer::Rare;
 use rules::{Action, Ledger};
 use serde::{Deserialize, Serialize};
-use wire::{ActionId, CellId, Epoch, Hash, Index, MemberId, PeerId, Tick};
+use wire::{ActionId, CellId, ChunkRef, Epoch, Hash, Index, MemberId, PeerId, Tick};
 
 use crate::at::At;
 use crate::breakdown::Breakdown;
@@ -142,6 +142,20 @@ pub enum Happening {
         hash: Hash,
         intact: bool,
     },
+    /// This befalls the judge's whole machine, in place of whatever did before.
+    Outage(Option<Outage>),
+    /// The true names of the pages that a cell began with, if it was seeded with stand-ins.
+    PagesNamed(CellId, Vec<ChunkRef>),
+}
+
+/// What can befall one machine of several. No scenario orders it: its lab notices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outage {
+    /// It hears no other machine.
+    CutOff,
+    Paused,
+    /// Its lab and all its peers were killed.
+    Down,
 }
 
 /// The part of a [`peer::stored::Group`] that decides majorities.

@@ -13,7 +13,7 @@ use crate::at::{At, Who};
 use crate::breakdown::Sighted;
 use crate::cell;
 use crate::census::Claim;
-use crate::fact::{CutKind, Happening, HostFact, Tape};
+use crate::fact::{CutKind, Happening, HostFact, Outage, Tape};
 use crate::hosts::{Hosts, Reach};
 use crate::player::{Excuse, Players};
 use crate::post::{CellNews, Post, ToCell, shard_of};
@@ -22,6 +22,7 @@ use crate::report::{Findings, Mark, Report};
 use crate::setup::{Machine, Setup};
 use crate::share::{Part, Sample};
 use crate::tally::Tally;
+use crate::transcript::{Entry, Past, Transcript};
 use crate::violation::{Kind, Violation};
 
 const RECORDING: &str = "facts.zst";
@@ -62,6 +63,7 @@ pub struct Judge {
     /// What the other machines' judges need to hear, if there are any.
     sample: Option<Sample>,
     recording: Option<Writer>,
+    transcript: Option<Transcript>,
     /// A failure to record, kept for the next call that can report it.
     failure: Option<Error>,
 }
@@ -87,9 +89,34 @@ impl Judge {
             promised: Vec::new(),
             pages_read: 0,
             recording,
+            transcript: None,
             failure: None,
             setup,
         })
+    }
+
+    /// Judges what earlier labs wrote at `path`, and goes on writing there. The caller must note each tape in the transcript.
+    /// What has been observed so far, which is the starting world, is not written: each lab tells that again.
+    pub fn transcribe(&mut self, path: &Path) -> Result<(Transcript, Past), Error> {
+        self.feed(Time(0), Vec::new(), &|_, _| true)?;
+        let (mut past, mut tapes) = (Past::default(), Vec::new());
+        let transcript = Transcript::open(path, |entry| match entry {
+            Entry::Tape(tape) => past.read(tapes.push_mut(tape)),
+            Entry::Death(death) => past.deaths.push(death),
+            Entry::Round(now, happenings) => {
+                self.judge(Round { now, happenings, tapes: std::mem::take(&mut tapes) }, &mut |_, _| true);
+            }
+        })?;
+        (past.judged_until, past.last_fact) = (Time(self.now.0), past.last_fact.max(self.now));
+        self.transcript = Some(transcript.clone());
+        if !past.peers.is_empty() {
+            tapes.extend(past.stops().into_iter().inspect(|tape| transcript.note(tape)));
+            // A cut may have healed since the last round.
+            self.observe(past.judged_until, Happening::Outage(None));
+            self.observe(Time(past.last_fact.0), Happening::Outage(Some(Outage::Down)));
+            self.feed(Time(past.last_fact.0), tapes, &|_, _| true)?;
+        }
+        Ok((transcript, past))
     }
 
     /// Notes something about the whole world. It is judged with the next [`feed`](Self::feed).
@@ -103,6 +130,7 @@ impl Judge {
     /// Judges the recorders' tapes, which must hold every fact up to `now`. `reach` says whether packets get from one
     /// peer to another at present; it is asked only about elections during a cut.
     pub fn feed(&mut self, now: Time, tapes: Vec<Tape>, reach: &dyn Fn(PeerId, PeerId) -> bool) -> Result<(), Error> {
+        self.transcript.as_ref().map_or(Ok(()), |transcript| transcript.note_round(now.into(), &self.happenings))?;
         let frame = Frame::Round(Round { now: now.into(), happenings: std::mem::take(&mut self.happenings), tapes });
         self.write(&frame);
         let mut answers = Vec::new();
@@ -270,7 +298,7 @@ impl Judge {
     }
 
     fn happen(&mut self, at: At, happening: Happening, news: &mut Post<ToCell>) {
-        self.sample.iter_mut().for_each(|sample| sample.happen(at, &happening));
+        self.sample.iter_mut().for_each(|sample| sample.happen(at, &happening, &self.hosts));
         self.hosts.happen(at, &happening, &mut self.tally);
         match happening {
             Happening::Seeded { group, ledger, .. } => {
@@ -298,6 +326,13 @@ impl Judge {
             Happening::Healed { id } => {
                 self.players.iter_mut().for_each(|player| player.excuses.end(at, Excuse::Cut(id)))
             }
+            Happening::Outage(outage) => {
+                for player in self.players.iter_mut().filter(|player| player.has_run()) {
+                    player.excuses.end(at, Excuse::Outage);
+                    outage.inspect(|_| player.excuses.begin(at, Excuse::Outage));
+                }
+            }
+            Happening::PagesNamed(cell, pages) => news.tell(cell, Who::default(), at, CellNews::Seeded(pages)),
             Happening::Line { peer, troubled } => self.players.entry(peer).excuses.set_line_trouble(at, troubled),
             Happening::Installed(peer) => self.players.entry(peer).install(at),
             Happening::Ordered { rules } => {

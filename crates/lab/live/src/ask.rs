@@ -7,7 +7,8 @@ use std::time::Duration;
 use api::{Reply, Request};
 use client::Address;
 use judge::{Happening, Judge};
-use stage::{Scenario, StartingWorld, dice};
+use rayon::prelude::*;
+use stage::{Page, Scenario, StartingWorld, dice};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use wire::{CellId, Hash, Invite, Time};
@@ -25,6 +26,8 @@ const ATTEMPTS: usize = 3;
 const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(1);
 /// Each machine reads this many cells in full.
 const CELLS_READ: usize = 16;
+/// A machine that has been silent for this long when the audit begins cannot be counted on to do its share.
+const LOST_AFTER: Duration = Duration::from_secs(5);
 /// Cells that each peer audits at once.
 const AUDITS_A_PEER: usize = 2;
 /// An audit wakes a cell and costs a lookup's handshakes, and a busy machine drowns if all come at once. They are begun
@@ -62,6 +65,20 @@ pub fn of_seeded(world: &StartingWorld, seed: u64, plan: &Plan) -> Vec<Inquiry> 
     let cells = (0..world.cells().len() as u32).map(CellId).filter(|cell| plan.audits(*cell));
     let hashes = |cell: CellId| world.cells()[cell.0 as usize].chunks.iter().map(|(chunk, _)| chunk.hash).collect();
     inquiries(cells.collect(), seed, hashes)
+}
+
+/// This machine's share of the seeded cells that lost machines were to audit.
+pub fn of_lost_machines(venue: &Venue, judge: &mut Judge) -> Vec<Inquiry> {
+    let (population, now) = (&venue.population, venue.clock.now());
+    let lost = venue.network.silent_since(Time(now.0.saturating_sub(LOST_AFTER.as_micros() as u64)));
+    let cells = (0..population.scenario().cells()).into_par_iter().map(CellId);
+    let inherited = cells.filter(|cell| venue.network.plan().inherits(*cell, &lost));
+    let named: Vec<_> = inherited.map(|cell| (cell, Page::logbook(population, cell))).collect();
+    let inquire = |(cell, pages)| {
+        judge.observe(now, Happening::PagesNamed(cell, pages));
+        Inquiry { cell, seeded: None }
+    };
+    named.into_iter().map(inquire).collect()
 }
 
 /// The cells that have ever been on this machine's disks. No machine knows of all that were born, so several may audit one.

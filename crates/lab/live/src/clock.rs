@@ -1,4 +1,4 @@
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use wire::Time;
 
@@ -9,6 +9,12 @@ pub struct Clock(Instant);
 impl Clock {
     pub fn starting_at(origin: Instant) -> Self {
         Self(origin)
+    }
+
+    /// The date may be past.
+    pub fn starting_on(date: SystemTime) -> Self {
+        let now = Instant::now();
+        Self(date.elapsed().map_or_else(|early| now + early.duration(), |late| now - late))
     }
 
     pub fn now(self) -> Time {

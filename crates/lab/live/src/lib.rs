@@ -61,9 +61,17 @@ pub struct Options {
     pub port: u16,
     /// When the warm-up begins, if not as soon as all is ready.
     pub start_at: Option<SystemTime>,
+    /// If the lab is killed, it leaves what another needs to take the run up. That one is given the same options.
+    pub rejoin: bool,
 }
 
 impl Options {
+    /// What this machine's files in this run are called, if they are to outlast the lab.
+    fn lasting_name(&self) -> Option<String> {
+        let start = self.start_at.filter(|_| self.rejoin)?.duration_since(SystemTime::UNIX_EPOCH).ok()?;
+        Some(format!("{}-{}", start.as_secs(), self.machine))
+    }
+
     /// What this machine's peers printed, and what was done to them.
     pub fn peer_log(&self) -> PathBuf {
         self.out.join(format!("peers-{}.log", self.machine))

@@ -1,17 +1,18 @@
 //! Sets a run up, and takes it down again.
 
+use std::io::PipeReader;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use judge::{Judge, Life, Machine};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stage::scenario::Start;
-use stage::{Conditions, Population, judging};
-use tokio::runtime::Runtime;
+use stage::{Conditions, PeerNo, Population, judging};
 use wire::Time;
 
+use crate::ask::Inquiry;
 use crate::conductor::Conductor;
 use crate::machine::{Computer, Places, Scratch, load};
 use crate::net::{Network, Plan, Ports};
@@ -64,7 +65,6 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     let most_files = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
 
-    let scratch = Scratch::new(&options.data_dir)?;
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let plan = Plan {
         port: options.port,
@@ -75,18 +75,15 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     };
     let threads = Threads::of(population, &plan, cores);
     let ports = Ports::claim(Plan { shards: threads.shards, ..plan })?;
-    let inquiries = match scenario.world.start {
-        Start::Seeded => {
-            let world = seed::plan_world(population, &ports.plan, &scratch.disk)?;
-            seed::write_world(&world, population, &ports.plan, &scratch)?;
-            judging::seeded(&world).for_each(|seeded| judge.observe(Time(0), seeded));
-            Some(ask::of_seeded(&world, scenario.seed, &ports.plan))
-        }
-        Start::Founded => {
-            seed::check_room(population, &ports.plan, &scratch.disk, 0)?;
-            None
-        }
-    };
+    // Only now, since a lab that is started twice must not touch the other's folders.
+    let name = options.lasting_name();
+    let scratch = name
+        .as_ref()
+        .map_or_else(|| Scratch::new(&options.data_dir), |name| Scratch::lasting(&options.data_dir, name))?;
+    let transcript = name.map(|name| options.out.join(format!("transcript-{name}.bin")));
+    let is_back = transcript.as_ref().is_some_and(|path| path.exists());
+    let inquiries = sow(population, &ports.plan, (!is_back).then_some(&scratch), &mut judge)?;
+    let (transcript, past) = transcript.map(|path| judge.transcribe(&path)).transpose()?.unzip();
 
     load::make_headroom();
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -95,27 +92,82 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
         .on_thread_start(load::wake_promptly)
         .enable_all()
         .build()?;
-    let venue = open_venue(population, ports, &scratch, &runtime, options)?;
+    let (gate, latch) = std::io::pipe()?;
+    let held = if is_back { Vec::new() } else { hold_first_peers(population, &ports.plan, &scratch, options, &gate)? };
+    let ready_s = began.elapsed().as_secs_f64();
+    let clock = options.start_at.map_or(Clock::starting_at(Instant::now()), Clock::starting_on);
+    ensure!(
+        is_back || options.start_at.is_none() || clock.now() == Time(0),
+        "this machine took {ready_s:.0} s, and was not ready by --start-at; give all of them a later one"
+    );
+    clock.sleep_until(Time(0));
+
+    let venue = Arc::new(Venue {
+        population: population.clone(),
+        clock,
+        network: Network::start(ports, population, clock),
+        runtime: runtime.handle().clone(),
+        binary: options.binary.clone(),
+        next_binary: options.next_binary.clone(),
+        upgraded: Default::default(),
+        log: PeerLog::open(&options.peer_log(), is_back)?,
+        transcript,
+        seats: Default::default(),
+    });
+    for (peer, computer, output) in held {
+        let seat = Seat::new(&venue, peer, computer);
+        seat.welcome(&venue, output)?;
+        venue.seats.write().insert(peer, seat);
+    }
+    drop(latch);
+
     let mut conductor = Conductor::new(&venue, &scratch, judge);
-    let machine = show::perform(&venue, &mut conductor, inquiries, progress);
+    let machine = match past.filter(|_| is_back) {
+        // The others have audited its cells. What its players were told is all that it can add.
+        Some(past) if clock.now() >= scenario.ends_at() => {
+            conductor.deaths = past.deaths;
+            Ok(Machine::default())
+        }
+        past => past
+            .map_or(Ok(()), |past| conductor.rejoin(past))
+            .and_then(|()| show::perform(&venue, &mut conductor, inquiries, progress)),
+    };
     // Tasks hold the venue too, so the seats must be emptied by hand.
     let seats = std::mem::take(&mut *venue.seats.write());
     seats.values().for_each(|seat| seat.strike(Life::Stopped));
-    let machine = Machine { wall_s: began.elapsed().as_secs_f64(), ..machine? };
+    seats.values().for_each(|seat| seat.await_end());
+    let mut machine = Machine { wall_s: began.elapsed().as_secs_f64(), ..machine? };
+    machine.lab.extend([("peers_died".into(), conductor.deaths.len() as f64), ("ready_s".into(), ready_s)]);
     Ok(Ending { judge: conductor.judge, at: venue.clock.now(), machine, deaths: conductor.deaths })
 }
 
-/// Starts a seeded world's peers, holds them until all are ready, and lets them go as the clock starts.
-fn open_venue(
+/// Tells the judge of the starting world, and writes it unless an earlier lab has. Gives what there is to audit, if that is known.
+fn sow(
     population: &Population,
-    ports: Ports,
+    plan: &Plan,
+    into: Option<&Scratch>,
+    judge: &mut Judge,
+) -> Result<Option<Vec<Inquiry>>> {
+    let under = into.map(|scratch| &*scratch.disk);
+    if population.scenario().world.start == Start::Founded {
+        return under.map_or(Ok(()), |under| seed::check_room(population, plan, under, 0)).map(|()| None);
+    }
+    let world = seed::plan_world(population, plan, under)?;
+    into.map_or(Ok(()), |scratch| seed::write_world(&world, population, plan, scratch))?;
+    judging::seeded(&world).for_each(|seeded| judge.observe(Time(0), seeded));
+    Ok(Some(ask::of_seeded(&world, population.scenario().seed, plan)))
+}
+
+/// Starts a seeded world's peers, which wait for the end of `gate`, and returns when all are ready.
+fn hold_first_peers(
+    population: &Population,
+    plan: &Plan,
     scratch: &Scratch,
-    runtime: &Runtime,
     options: &Options,
-) -> Result<Arc<Venue>> {
-    let (gate, latch) = std::io::pipe()?;
+    gate: &PipeReader,
+) -> Result<Vec<(PeerNo, Computer, PipeReader)>> {
     let mut held = Vec::new();
-    for peer in population.seeded().filter(|peer| ports.plan.is_here(*peer)) {
+    for peer in population.seeded().filter(|peer| plan.is_here(*peer)) {
         let places = Places::of(scratch, peer);
         if population.scenario().needs_old_disks() {
             places.back_up().with_context(|| format!("cannot keep a copy of {peer}'s folder"))?;
@@ -133,29 +185,7 @@ fn open_venue(
         );
         thread::sleep(Duration::from_millis(10));
     }
-    let early = options.start_at.map_or(Ok(Duration::ZERO), |start_at| start_at.duration_since(SystemTime::now()));
-    let early = early.context("this machine was not ready by --start-at; give all of them a later one")?;
-    let clock = Clock::starting_at(Instant::now() + early);
-    clock.sleep_until(Time(0));
-
-    let venue = Arc::new(Venue {
-        population: population.clone(),
-        clock,
-        network: Network::start(ports, population, clock),
-        runtime: runtime.handle().clone(),
-        binary: options.binary.clone(),
-        next_binary: options.next_binary.clone(),
-        upgraded: Default::default(),
-        log: PeerLog::create(&options.peer_log())?,
-        seats: Default::default(),
-    });
-    for (peer, computer, output) in held {
-        let seat = Seat::new(&venue, peer, computer);
-        seat.welcome(&venue, output)?;
-        venue.seats.write().insert(peer, seat);
-    }
-    drop(latch);
-    Ok(venue)
+    Ok(held)
 }
 
 #[cfg(test)]

@@ -21,16 +21,17 @@ const DISK_SLACK: f64 = 1.15;
 /// What a peer may use by the `evening` scenario, and what the lab keeps about it.
 const MEMORY_PER_PEER: u64 = 35_000_000;
 
-/// The starting world, if this machine has room for its share of the run. Only the cells that it hosts or audits
-/// have their pages' true hashes, since it takes making a page to learn that.
-pub fn plan_world(population: &Population, plan: &Plan, under: &Path) -> Result<StartingWorld> {
+/// The starting world, if this machine has room to write its share `under` that folder. Only the cells that it hosts or
+/// audits have their pages' true hashes, since it takes making a page to learn that.
+pub fn plan_world(population: &Population, plan: &Plan, under: Option<&Path>) -> Result<StartingWorld> {
     let address = |peer| plan.advertised(peer).into();
     let sketch = StartingWorld::new(population, address, |page| page.stand_in());
     let replicas: Vec<u64> = (sketch.cells().iter())
         .map(|cell| cell.voters.iter().filter(|(_, peer)| plan.is_here(*peer)).count() as u64)
         .collect();
     let bytes = sketch.cells().iter().zip(&replicas).map(|(cell, replicas)| cell.bytes() * replicas).sum();
-    check_room(population, plan, under, bytes)?;
+    drop(sketch);
+    under.map_or(Ok(()), |under| check_room(population, plan, under, bytes))?;
     let matters = |cell: CellId| replicas[cell.0 as usize] > 0 || plan.audits(cell);
     let name = |page: Page| if matters(page.cell) { Blob::Bytes(page.bytes()).name() } else { page.stand_in() };
     Ok(StartingWorld::new(population, address, name))

@@ -14,7 +14,7 @@ use wire::Time;
 use crate::ask::{self, AUDIT_TIME, Inquiry};
 use crate::conductor::Conductor;
 use crate::machine::Syncs;
-use crate::machine::load::Processors;
+use crate::machine::load::{self, Processors};
 use crate::seat::Venue;
 
 const FEED_EVERY: Duration = Duration::from_secs(1);
@@ -64,19 +64,27 @@ impl Show<'_, '_> {
     fn perform(&mut self, inquiries: Option<Vec<Inquiry>>) -> Result<Machine> {
         let scenario = self.venue.population.scenario();
         self.play_until(scenario.timed_from())?;
-        let before = Processors::read();
+        let own_time = || load::cpu_time(std::process::id()).unwrap_or_default();
+        let (before, own_before, began) = (Processors::read(), own_time(), self.venue.clock.now());
         self.take_measures();
         self.play_until(scenario.settles_at())?;
         let (busy, mut lab) = (Some(Processors::read().busy_since(before)), self.take_measures());
+        // A lab that has come back only now has timed nothing.
+        let timed = (self.venue.clock.now() - began).max(FEED_EVERY);
+        lab.push(("own_cores".into(), (own_time() - own_before).div_duration_f64(timed)));
+        lab.extend(load::memory_bytes(std::process::id()).map(|bytes| ("own_memory_mb".into(), bytes as f64 / 1e6)));
         self.play_until(scenario.ends_at())?;
-        self.audit(inquiries.unwrap_or_else(|| ask::of_founded(&self.conductor.judge, scenario)))?;
+        let inquiries = match inquiries {
+            Some(own) => own.into_iter().chain(ask::of_lost_machines(self.venue, &mut self.conductor.judge)).collect(),
+            None => ask::of_founded(&self.conductor.judge, scenario),
+        };
+        self.audit(inquiries)?;
 
         let machines = self.venue.network.plan().machines();
         if machines > 1 {
             // The others may still be auditing cells that are hosted here, and nothing tells us when they have done.
             self.play_until(scenario.ends_at() + AUDIT_TIME)?;
         }
-        lab.push(("peers_died".into(), self.conductor.deaths.len() as f64));
         lab.push(("invites_written_by_lab".into(), self.conductor.written_invites as f64));
         Ok(Machine { wall_s: 0.0, machines, busy, lab })
     }

@@ -37,6 +37,12 @@ impl Page {
         if self.patch().is_some() { Blob::Bytes(self.bytes()).name() } else { self.stand_in() }
     }
 
+    /// The true names of the pages that a cell's logbook begins with.
+    pub fn logbook(population: &Population, cell: CellId) -> Vec<ChunkRef> {
+        let written = pages(population, cell).into_iter().filter(|page| page.index != MURAL && page.patch().is_none());
+        written.map(|page| Blob::Bytes(page.bytes()).name()).collect()
+    }
+
     /// Random bytes that no peer can compress or derive.
     pub fn bytes(&self) -> Bytes {
         let mut bytes = vec![0; self.len as usize];

@@ -29,13 +29,16 @@ use usage::Meters;
 use wire::{CellId, Map, MemberId, PeerId};
 
 use crate::at::{At, Who};
-use crate::fact::{Happening, HostFact, Life, Voters};
+use crate::fact::{CutKind, Happening, HostFact, Life, Outage, Voters};
 use crate::setup::Mode;
 use crate::tally::{Count, Gauge, Laggard, Measure, Slow, Span, Tally};
 use crate::violation::{Kind, Violation};
 
 /// For this long after a pause, a cut or an outage, a coordinator may still be deposed because of it.
 const AFTERMATH: Duration = Duration::from_secs(10);
+
+/// The id of a cut between this machine and all others. A scenario's ids are hashes.
+const MACHINE_CUT: u64 = u64::MAX;
 
 /// Whether packets get from the first peer to the second.
 pub(crate) type Reach<'a> = &'a mut dyn FnMut(PeerId, PeerId) -> bool;
@@ -96,6 +99,14 @@ impl Hosts {
             Happening::Seeded { group, bytes, .. } => self.seed(at, group, *bytes, tally),
             Happening::Cut { id, who, kind } if !self.partial => self.cuts.begin(at, *id, who, *kind),
             Happening::Healed { id } => self.cuts.heal(at, *id),
+            Happening::Outage(outage) => {
+                self.cuts.heal(at, MACHINE_CUT);
+                // One machine can judge this cut alone, since a majority on its side would be on its own disks.
+                if *outage == Some(Outage::CutOff) {
+                    let here = self.hosts.values().filter(|host| host.state != State::Down || host.has_stopped);
+                    self.cuts.begin(at, MACHINE_CUT, &Vec::from_iter(here.map(|host| host.key)), CutKind::Both);
+                }
+            }
             _ => {}
         }
     }
@@ -214,6 +225,10 @@ impl Hosts {
 
     pub fn is_running(&self, who: Who) -> bool {
         self.hosts.get(&who).is_some_and(|host| host.state == State::Running)
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = PeerId> {
+        self.hosts.values().filter(|host| host.state == State::Running).map(|host| host.key)
     }
 
     pub fn voters(&self, cell: CellId) -> impl Iterator<Item = Who> {

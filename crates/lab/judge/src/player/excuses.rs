@@ -30,6 +30,8 @@ pub(crate) enum Excuse {
     Lying,
     /// And has been expelled for that.
     Convicted,
+    /// Something has befallen its whole machine.
+    Outage,
 }
 
 /// Which figures an action or a sighting counts in.

@@ -46,11 +46,15 @@ pub(crate) struct Findings {
 }
 
 /// How much a report on many machines rests on.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Sampling {
     pub one_in: u64,
     /// Machines that handed in no part.
     pub parts_missing: u32,
+    /// How often a machine was cut off, paused or down.
+    pub outages: u32,
+    /// Cells with saved actions that no machine asked for at the end.
+    pub cells_unaudited: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -88,7 +92,11 @@ impl Report {
         let mut report = Self { setup: findings.setup, json, lines: Vec::new(), violations };
         let fair_play = Expect { figure: "against_rules_share".to_owned(), min: None, max: Some(MAX_AGAINST_RULES) };
         let foul = report.figure(&fair_play.figure).is_some_and(|share| share > MAX_AGAINST_RULES);
-        report.lines = report.setup.expect.iter().chain(foul.then_some(&fair_play)).map(|e| report.weigh(e)).collect();
+        // A loss in a cell that nobody audited would go unseen.
+        let audited = Expect { figure: "sampling.cells_unaudited".to_owned(), min: None, max: Some(0.0) };
+        let blind = report.figure(&audited.figure).is_some_and(|cells| cells > 0.0);
+        let unwritten = foul.then_some(&fair_play).into_iter().chain(blind.then_some(&audited));
+        report.lines = report.setup.expect.iter().chain(unwritten).map(|e| report.weigh(e)).collect();
         report.json["expect"] = report.lines.iter().map(Line::json).collect();
         report.json["proofs"] = report.violations.iter().take(MAX_PROOFS).map(proof).collect();
         report.json["passed"] = report.passed().into();

@@ -148,6 +148,9 @@ impl Report {
             )?;
             writeln!(out, "on one cell in {one_in}. Machines that handed in no part: {missing}.\n")?;
         }
+        if let Some(outages) = self.figure("sampling.outages").filter(|outages| *outages > 0.0) {
+            writeln!(out, "Times that a machine was cut off, paused or down: {outages}. See the report's `events`.\n")?;
+        }
         if let Some(cells) = self.figure("frozen.for_want_of_an_open_peer").filter(|cells| *cells > 0.0) {
             writeln!(out, "No open peer is left, so routers keep the running majorities of {cells} cells apart.\n")?;
         }

@@ -66,8 +66,11 @@ impl Part {
         }
         if let Some((share, first)) = findings.setup.share.zip(samples.first()) {
             findings.machine.machines = share.of;
-            findings.sampling =
-                Some(Sampling { one_in: first.sieve.one_in, parts_missing: share.of.saturating_sub(parts) });
+            findings.sampling = Some(Sampling {
+                one_in: first.sieve.one_in,
+                parts_missing: share.of.saturating_sub(parts),
+                ..Sampling::default()
+            });
             sample::judge(samples, &audits, &mut findings);
         }
         let census = Census::new(audits.iter(), &findings.frozen_at_end, findings.setup.cells);

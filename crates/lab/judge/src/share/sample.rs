@@ -6,19 +6,20 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::hash::Hash;
+use std::ops::Range;
 
 use api::Position;
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Map, PeerId, Version};
+use wire::{CellId, Map, PeerId, Set, Version};
 
 use crate::at::{At, Who};
 use crate::cell::{Sightings, print_of};
 use crate::census::{Holdings, QUIET};
-use crate::fact::{CutKind, Happening, HostFact, Voters};
+use crate::fact::{CutKind, Happening, HostFact, Life, Outage, Voters};
 use crate::hosts::{Ack, Hosts};
 use crate::player::{Excuses, Players, Scope};
 use crate::post::{CellNews, ToCell};
-use crate::report::Findings;
+use crate::report::{Findings, Mark};
 use crate::setup::Share;
 use crate::tally::{Count, Gauge, STEP, Tally, fingerprint};
 use crate::violation::{Kind, Violation};
@@ -68,16 +69,20 @@ pub(crate) struct Sample {
     /// When cuts began and ended, without who was in them.
     cuts: Vec<(At, Happening)>,
     excuses: Vec<(PeerId, Excuses)>,
+    outages: Vec<(Outage, Range<At>)>,
+    /// The peers that are paused with the whole machine.
+    #[serde(skip)]
+    paused: Vec<PeerId>,
 }
 
 impl Sample {
     pub fn new(share: Share, peers: u32) -> Self {
-        let (cells, highest, seeds, acks, hosts, cuts, excuses) = Default::default();
+        let (cells, highest, seeds, acks, hosts, cuts, excuses, outages, paused) = Default::default();
         let sieve = Sieve { one_in: peers.div_ceil(PEERS_WORTH).max(1).into() };
-        Self { sieve, share, cells, highest, seeds, acks, hosts, cuts, excuses }
+        Self { sieve, share, cells, highest, seeds, acks, hosts, cuts, excuses, outages, paused }
     }
 
-    pub fn happen(&mut self, at: At, happening: &Happening) {
+    pub fn happen(&mut self, at: At, happening: &Happening, hosts: &Hosts) {
         let is_ours = |cell: CellId| cell.0.checked_rem(self.share.of) == Some(self.share.index);
         match *happening {
             Happening::Seeded { ref group, bytes, .. } if self.sieve.keeps(group.cell) && is_ours(group.cell) => {
@@ -87,8 +92,30 @@ impl Sample {
                 self.cuts.push((at, Happening::Cut { id, who: Vec::new(), kind: CutKind::Partial }))
             }
             Happening::Healed { id } => self.cuts.push((at, Happening::Healed { id })),
+            Happening::Outage(outage) => self.suffer(at, outage, hosts),
             _ => {}
         }
+    }
+
+    fn suffer(&mut self, at: At, outage: Option<Outage>, hosts: &Hosts) {
+        self.outages.last_mut().into_iter().for_each(|(_, lasts)| lasts.end = lasts.end.min(at));
+        self.outages.extend(outage.map(|outage| (outage, at..At::NEVER)));
+        self.hosts.extend(self.paused.drain(..).map(|peer| (at, peer, HostFact::Life(Life::Resumed))));
+        if outage == Some(Outage::Paused) {
+            self.paused = hosts.running().collect();
+            self.hosts.extend(self.paused.iter().map(|peer| (at, *peer, HostFact::Life(Life::Paused))));
+        }
+    }
+
+    fn marks(&self) -> impl Iterator<Item = Mark> {
+        self.outages.iter().map(|(outage, lasts)| {
+            let what = match outage {
+                Outage::CutOff => "cut off",
+                Outage::Paused => "paused",
+                Outage::Down => "down",
+            };
+            Mark { label: format!("machine {} {what}", self.share.index), lasts: lasts.clone() }
+        })
     }
 
     pub fn record(&mut self, at: At, peer: PeerId, fact: &HostFact) {
@@ -160,6 +187,14 @@ impl Sample {
 pub(super) fn judge(mut samples: Vec<Sample>, audits: &[Holdings], findings: &mut Findings) {
     let mut tally = Tally { crowds: findings.tally.crowds.clone(), ..Tally::new(findings.tally.timed.clone()) };
     check_acks(&samples, audits, &mut tally);
+    findings.marks.extend(samples.iter().flat_map(Sample::marks));
+    if let Some(sampling) = &mut findings.sampling {
+        let mut unasked: Set<_> = samples.iter().flat_map(|sample| sample.highest.keys()).collect();
+        let asked = audits.iter().map(|audit| &audit.position.cell).chain(&findings.frozen_at_end);
+        asked.for_each(|cell| _ = unasked.remove(cell));
+        sampling.cells_unaudited = unasked.len() as u32;
+        sampling.outages = samples.iter().map(|sample| sample.outages.len() as u32).sum();
+    }
     let mut cells = merge_cells(&mut samples, &mut tally);
     // The peers of a machine that handed in nothing would pass for dead from the start.
     if findings.sampling.is_some_and(|sampling| sampling.parts_missing == 0) {
@@ -236,6 +271,11 @@ fn replay_hosts(samples: &mut [Sample], tally: &mut Tally) -> Hosts {
         hosts.seed(At(0), group, *bytes, tally);
     }
     samples[0].cuts.iter().for_each(|(at, cut)| hosts.happen(*at, cut, tally));
+    let outages = samples.iter().flat_map(|sample| &sample.outages);
+    for (id, (_, lasts)) in (0..).zip(outages.filter(|(outage, _)| *outage == Outage::CutOff)) {
+        hosts.happen(lasts.start, &Happening::Cut { id, who: Vec::new(), kind: CutKind::Partial }, tally);
+        hosts.happen(lasts.end, &Happening::Healed { id }, tally);
+    }
     let mut facts: Vec<_> = samples.iter_mut().flat_map(|sample| sample.hosts.drain(..)).collect();
     facts.sort_by_key(|(at, peer, _)| (*at, Who::from(*peer)));
     let mut facts = facts.into_iter().peekable();

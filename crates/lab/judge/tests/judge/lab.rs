@@ -5,7 +5,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use api::{Audit, Committed, Outcome, Reply, Request, Scene};
-use driftmoor_judge::{Happening, Judge, Kind, Life, Machine, Mode, Recorder, Replica, Report, Setup, Share, check};
+use driftmoor_judge::{
+    Happening, Judge, Kind, Life, Machine, Mode, Recorder, Replica, Report, Setup, Share, Transcript, check,
+};
 use peer::stored::Group;
 use rules::{Action, Avatar, Effects, Spot};
 use wire::{ActionId, CellId, ChunkRef, Epoch, Hash, Index, MemberId, PeerId, Tick, Time, Version, World};
@@ -75,6 +77,8 @@ pub struct Lab {
     recorders: BTreeMap<u8, Recorder>,
     last_id: ActionId,
     audited: Vec<CellId>,
+    /// By machine, if they are kept.
+    pub transcripts: Vec<Transcript>,
 }
 
 impl Lab {
@@ -100,7 +104,15 @@ impl Lab {
     }
 
     pub fn with(setup: Setup, record: Option<&Path>) -> Self {
-        let (cells, watching, recorders, now, last_id, audited) = Default::default();
+        let mut lab = Self::seeded(setup, record);
+        lab.life(HOSTS, Life::Started);
+        lab.wait(1000);
+        lab
+    }
+
+    /// Before any peer has started.
+    pub fn seeded(setup: Setup, record: Option<&Path>) -> Self {
+        let (cells, watching, recorders, now, last_id, audited, transcripts) = Default::default();
         let judges = match setup.share {
             None => vec![Judge::new(setup, record).unwrap()],
             Some(Share { of, .. }) => {
@@ -109,7 +121,8 @@ impl Lab {
                 (0..of).map(judge).collect()
             }
         };
-        let mut lab = Self { judges, now, cells, watching, reachable: |_, _| true, recorders, last_id, audited };
+        let mut lab =
+            Self { judges, now, cells, watching, reachable: |_, _| true, recorders, last_id, audited, transcripts };
         for cell in (0..CELLS).map(CellId) {
             let mut game = rules::Cell::new(&World { sandbox: true, ..World::new([0; 32], 1, CELLS) }, cell);
             game.furnish(vec![ChunkRef { hash: Hash::of(b"a page"), len: 1000 }], None);
@@ -120,8 +133,6 @@ impl Lab {
             });
             lab.cells.insert(cell, Cell { game, version: Version(0), outbound: Vec::new() });
         }
-        lab.life(HOSTS, Life::Started);
-        lab.wait(1000);
         lab
     }
 
@@ -151,7 +162,11 @@ impl Lab {
         let machines = self.judges.len();
         for (machine, judge) in self.judges.iter_mut().enumerate() {
             let ours = self.recorders.iter_mut().filter(|(peer, _)| usize::from(**peer) % machines == machine);
-            judge.feed(self.now, ours.filter_map(|(_, recorder)| recorder.take()).collect(), &self.reachable).unwrap();
+            let tapes: Vec<_> = ours.filter_map(|(_, recorder)| recorder.take()).collect();
+            if let Some(transcript) = self.transcripts.get(machine) {
+                tapes.iter().for_each(|tape| transcript.note(tape));
+            }
+            judge.feed(self.now, tapes, &self.reachable).unwrap();
         }
     }
 

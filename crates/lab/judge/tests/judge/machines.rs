@@ -1,8 +1,11 @@
 //! Runs on many machines. Ada, Bob and the audit of their cell are on three different ones.
 
+use std::io::Write;
+use std::path::Path;
+
 use api::{Reply, Staleness};
 use driftmoor_judge::Kind::*;
-use driftmoor_judge::{Happening, Life, Setup, Share};
+use driftmoor_judge::{Happening, Life, Outage, Past, Setup, Share};
 use rules::{Avatar, Effects};
 
 use crate::lab::*;
@@ -92,4 +95,103 @@ fn a_majority_is_counted_over_all_machines() {
         lab.wait(500);
         lab.act(ADA, &WALK);
     });
+}
+
+const ADAS_MACHINE: usize = 2;
+
+fn befall(lab: &mut Lab, machine: usize, outage: Option<Outage>) {
+    lab.judges[machine].observe(lab.now, Happening::Outage(outage));
+}
+
+fn transcribed(dir: &Path) -> Lab {
+    let mut lab = Lab::seeded(spread(40_000), None);
+    let judges = lab.judges.iter_mut().enumerate();
+    lab.transcripts =
+        judges.map(|(machine, judge)| judge.transcribe(&dir.join(machine.to_string())).unwrap().0).collect();
+    lab.life(HOSTS, Life::Started);
+    lab.join(ADA, HERE);
+    lab.wait(1000);
+    lab
+}
+
+/// Kills the lab of Ada's machine between two rounds, in the middle of a write, and starts another.
+fn cut_power(lab: &mut Lab, dir: &Path) -> Past {
+    let (unjudged, path) = (lab.recorder(ADA).take().unwrap(), dir.join(ADAS_MACHINE.to_string()));
+    lab.transcripts[ADAS_MACHINE].note(&unjudged);
+    std::fs::File::options().append(true).open(&path).unwrap().write_all(&[9, 0, 0, 0, 1]).unwrap();
+    lab.judges[ADAS_MACHINE] = Lab::seeded(spread(40_000), None).judges.remove(ADAS_MACHINE);
+    let (transcript, past) = lab.judges[ADAS_MACHINE].transcribe(&path).unwrap();
+    lab.transcripts[ADAS_MACHINE] = transcript;
+    lab.watching.remove(&ADA);
+    lab.wait(5000);
+    befall(lab, ADAS_MACHINE, None);
+    past
+}
+
+#[test]
+fn what_was_acknowledged_just_before_each_of_two_power_cuts_is_held_to_the_audit() {
+    for wrong in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut lab = transcribed(dir.path());
+        lab.act(ADA, &GATHER);
+        cut_power(&mut lab, dir.path());
+        lab.join(ADA, HERE);
+        let before = lab.cell(HERE).clone();
+        lab.act(ADA, &WALK);
+        let unanswered = lab.send(ADA, &WALK);
+        let past = cut_power(&mut lab, dir.path());
+        let ada = &past.peers[&key(ADA)];
+        assert_eq!(
+            (Vec::from_iter(ada.unanswered.keys()), ada.seen[0].version),
+            (vec![&unanswered], lab.cell(HERE).version)
+        );
+        if wrong {
+            *lab.cell(HERE) = before;
+        }
+        let report = lab.finish();
+        assert_eq!(
+            Vec::from_iter(report.violations().iter().map(|it| it.kind)),
+            Vec::from_iter(wrong.then_some(LostAck))
+        );
+        assert_eq!(report.figure("sampling.outages"), Some(2.0));
+    }
+}
+
+#[test]
+fn a_machine_that_hears_no_other_can_save_nothing() {
+    twins_in(spread(40_000), &[MinorityWrite], |lab, wrong| {
+        befall(lab, ADAS_MACHINE, Some(Outage::CutOff));
+        lab.wait(1000);
+        if !wrong {
+            befall(lab, ADAS_MACHINE, None);
+        }
+        lab.act(ADA, &WALK);
+        lab.wait(1000);
+        befall(lab, ADAS_MACHINE, None);
+    });
+}
+
+#[test]
+fn the_voters_on_paused_machines_do_not_count() {
+    twins_in(spread(FEW), &[MinorityWrite], |lab, wrong| {
+        [0, 1].into_iter().chain(wrong.then_some(4)).for_each(|machine| befall(lab, machine, Some(Outage::Paused)));
+        lab.wait(500);
+        lab.act(ADA, &WALK);
+    });
+}
+
+#[test]
+fn a_run_with_a_part_missing_passes_only_if_every_cell_with_saved_actions_was_audited() {
+    for (lost, passes) in [(0, false), (1, true)] {
+        let mut lab = Lab::with(spread(FEW), None);
+        lab.join(ADA, HERE);
+        lab.act(ADA, &WALK);
+        lab.audit();
+        let dir = tempfile::tempdir().unwrap();
+        lab.judges.remove(lost);
+        lab.judges
+            .drain(..)
+            .for_each(|judge| drop(judge.finish_part(lab.now, Default::default(), dir.path()).unwrap()));
+        assert_eq!(driftmoor_judge::check(dir.path()).unwrap().passed(), passes);
+    }
 }

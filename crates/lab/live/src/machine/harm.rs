@@ -76,7 +76,7 @@ pub fn remove(folder: &Path) -> io::Result<()> {
 }
 
 /// Every file under `folder`, in order.
-fn files(folder: &Path) -> io::Result<Vec<PathBuf>> {
+pub fn files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let mut found = Vec::new();
     for entry in fs::read_dir(folder)? {
         let entry = entry?;

@@ -48,9 +48,15 @@ impl Places {
         harm::copy(&self.folder, &self.backup)
     }
 
+    /// Makes a new folder outlast a real power cut, as the peer would if it had written it.
+    pub fn sync(&self) -> io::Result<()> {
+        let folders = self.folder.ancestors().take(2).map(PathBuf::from);
+        harm::files(&self.folder)?.into_iter().chain(folders).try_for_each(|path| fs::File::open(path)?.sync_all())
+    }
+
     pub fn remove(&self) -> io::Result<()> {
         [&self.folder, &self.backup, &self.marks].into_iter().try_for_each(|path| harm::remove(path))?;
-        fs::remove_file(&self.dials)
+        if self.dials.exists() { fs::remove_file(&self.dials) } else { Ok(()) }
     }
 }
 

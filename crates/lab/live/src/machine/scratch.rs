@@ -17,20 +17,29 @@ const MEMORY: &str = "/dev/shm";
 const JANITOR: &str =
     r#"trap '' HUP INT TERM; read -r _; for _ in 1 2 3 4 5; do rm -rf -- "$@" && exit; sleep 1; done"#;
 
-/// Two directories that are removed when this is dropped or the process dies.
+/// Two directories that are removed when this is dropped or, unless they are lasting, when the process dies.
 pub struct Scratch {
     /// For data folders.
     pub disk: PathBuf,
     /// For what a reboot would lose.
     pub memory: PathBuf,
-    janitor: Child,
+    janitor: Option<Child>,
 }
 
 impl Scratch {
     pub fn new(under: &Path) -> Result<Self> {
+        Self::named(under, &format!("{:016x}", crate::entropy()), true)
+    }
+
+    /// The next lab that gives this name finds the disk as it was left, and the memory empty, as after a reboot.
+    pub fn lasting(under: &Path, name: &str) -> Result<Self> {
+        Self::named(under, name, false)
+    }
+
+    fn named(under: &Path, name: &str, has_janitor: bool) -> Result<Self> {
         let advice = || format!("cannot write under {}; choose another place with --data-dir", under.display());
         fs::create_dir_all(under).with_context(advice)?;
-        let name = format!("driftmoor-live-{:016x}", crate::entropy());
+        let name = format!("driftmoor-live-{name}");
         // The shim recognises the data folder by its real path.
         let disk = under.canonicalize().with_context(advice)?.join(&name);
         ensure!(
@@ -41,11 +50,13 @@ impl Scratch {
         let memory = Path::new(MEMORY).join(name + "-memory");
         let mut janitor = Command::new("sh");
         janitor.args(["-c", JANITOR, "janitor"]).args([&disk, &memory]).process_group(0);
-        let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+        janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null());
+        let janitor = has_janitor.then(|| janitor.spawn()).transpose();
         let scratch = Self { disk, memory, janitor: janitor.context("cannot start `sh`, which tidies up afterwards")? };
-        fs::create_dir(&scratch.disk).with_context(advice)?;
+        fs::create_dir_all(&scratch.disk).with_context(advice)?;
         fs::write(scratch.shim(), SHIM).with_context(advice)?;
-        fs::create_dir(&scratch.memory).with_context(|| format!("cannot write under {MEMORY}; mount a tmpfs there"))?;
+        let emptied = super::harm::remove(&scratch.memory).and_then(|()| fs::create_dir(&scratch.memory));
+        emptied.with_context(|| format!("cannot write under {MEMORY}; mount a tmpfs there"))?;
         Ok(scratch)
     }
 
@@ -56,7 +67,10 @@ impl Scratch {
 
 impl Drop for Scratch {
     fn drop(&mut self) {
-        // Waiting closes its input first.
-        let _ = self.janitor.wait();
+        match &mut self.janitor {
+            // Waiting closes its input first.
+            Some(janitor) => _ = janitor.wait(),
+            None => [&self.disk, &self.memory].into_iter().for_each(|path| _ = fs::remove_dir_all(path)),
+        }
     }
 }

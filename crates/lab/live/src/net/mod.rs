@@ -19,6 +19,7 @@ mod shard;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod watch;
 
 use std::io;
 use std::mem::take;
@@ -31,12 +32,13 @@ use anyhow::{Context, Result, bail};
 use hdrhistogram::Histogram;
 use home::Home;
 pub use home::Sent;
-use judge::Household;
+use judge::{Household, Outage};
 use parking_lot::Mutex;
 pub use plan::Plan;
 use shard::{Exchange, Shard};
 use socket::{Inbox, Socket};
 use stage::{Conditions, Cuts, PeerNo, Population};
+use wire::Time;
 
 use crate::Clock;
 use crate::machine::load;
@@ -139,6 +141,20 @@ impl Network {
     pub fn take_household(&self, peer: PeerNo) -> Household {
         let homes = &mut self.shard(peer).lock().homes;
         homes.get_mut(&peer).map(|home| home.link.take_household(self.exchange.clock.now())).unwrap_or_default()
+    }
+
+    /// What has befallen this machine, up to now and since this was last asked.
+    pub fn take_outages(&self) -> Vec<(Time, Option<Outage>)> {
+        let Some(watch) = &mut self.shards[0].lock().watch else { return Vec::new() };
+        watch.run(self.exchange.clock.now());
+        take(&mut watch.news)
+    }
+
+    /// The other machines from which nothing has come since then.
+    pub fn silent_since(&self, since: Time) -> Vec<u32> {
+        let Some(watch) = &self.shards[0].lock().watch else { return Vec::new() };
+        let others = (0..self.plan().machines()).filter(|machine| *machine != self.plan().machine);
+        others.filter(|machine| watch.heard[*machine as usize] < since).collect()
     }
 
     /// Since it was last asked.

@@ -11,7 +11,7 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use stage::{Addresses, Endpoint, PeerNo};
+use stage::{Addresses, Endpoint, PeerNo, dice};
 use wire::CellId;
 
 const PEER_BITS: u32 = 18;
@@ -56,6 +56,15 @@ impl Plan {
     /// Whether the final audit of this cell falls to this machine.
     pub fn audits(&self, cell: CellId) -> bool {
         cell.0 % self.machines() == self.machine
+    }
+
+    /// Whether it does so because the machine that it fell to is `lost`. All machines have one order of heirs for each cell. So
+    /// if they disagree on who else is lost, a cell may be audited twice, but is never left out.
+    pub fn inherits(&self, cell: CellId, lost: &[u32]) -> bool {
+        let heirs = (0..self.machines()).filter(|machine| !lost.contains(machine));
+        lost.contains(&(cell.0 % self.machines()))
+            && heirs.min_by_key(|machine| dice::hash(0, "heir", &[cell.0.into(), (*machine).into()]))
+                == Some(self.machine)
     }
 
     pub fn shard(&self, peer: PeerNo) -> usize {

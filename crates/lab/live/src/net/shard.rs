@@ -15,6 +15,7 @@ use super::Plan;
 use super::datagram::{Datagram, Leg};
 use super::home::Home;
 use super::socket::{Inbox, Parcel, Socket};
+use super::watch::Watch;
 use crate::Clock;
 
 /// A round reads at most this many batches from a socket, so that a flood cannot hold up what is due.
@@ -38,6 +39,8 @@ pub struct Shard {
     /// Datagrams that the kernel would not send.
     pub refused: u64,
     pub socket: Socket,
+    /// Kept by the shard that hears the other machines, if there are any.
+    pub watch: Option<Watch>,
     index: usize,
     exchange: Arc<Exchange>,
     /// By due time, and then in order of coming.
@@ -48,7 +51,9 @@ pub struct Shard {
 
 impl Shard {
     pub fn new(index: usize, socket: Socket, exchange: Arc<Exchange>) -> Self {
+        let machines = exchange.plan.machines();
         Self {
+            watch: (index == 0 && machines > 1).then(|| Watch::new(exchange.clock.now(), machines)),
             homes: Map::default(),
             cuts: Cuts::default(),
             lateness_us: crate::histogram(),
@@ -81,7 +86,7 @@ impl Shard {
     }
 
     /// Each datagram comes with the time at which the kernel had it, so reading it late does not delay it.
-    fn read(&self, inbox: &mut Inbox, exchange: &Exchange) -> (Vec<(Time, Datagram)>, bool) {
+    fn read(&mut self, inbox: &mut Inbox, exchange: &Exchange) -> (Vec<(Time, Datagram)>, bool) {
         let (plan, mut came) = (&exchange.plan, Vec::new());
         let mut behind = (0..BATCHES_A_ROUND).all(|_| {
             inbox.receive(&self.socket, exchange.clock, |arrival| {
@@ -91,11 +96,15 @@ impl Shard {
                 }
             })
         });
-        if self.index == 0 && plan.machines() > 1 {
+        if let Some(watch) = &mut self.watch {
+            watch.run(exchange.clock.now());
             behind |= (0..BATCHES_A_ROUND).all(|_| {
                 inbox.receive(&exchange.trunk, exchange.clock, |arrival| {
                     let datagram =
                         Datagram::unwrap(arrival.bytes, plan).filter(|datagram| plan.is_here(datagram.keeper()));
+                    if let Some(datagram) = datagram.as_ref().filter(|datagram| !plan.is_here(datagram.from.peer)) {
+                        watch.hear(arrival.at, plan.machine_of(datagram.from.peer));
+                    }
                     came.extend(datagram.map(|datagram| (arrival.at, datagram)));
                 })
             });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use api::{Reply, Request};
 use client::Address;
-use judge::{Life, Recorder};
+use judge::{Life, Recorder, Tape, Transcript};
 use parking_lot::Mutex;
 use stage::{Move, PeerNo, Player};
 use tokio::sync::{Notify, mpsc};
@@ -35,6 +35,9 @@ struct State {
     id: PeerId,
     player: Player,
     recorder: Recorder,
+    transcript: Option<Transcript>,
+    /// What the transcript has, and the judge has yet to get.
+    transcribed: Vec<Tape>,
     /// Kept only if the run has other machines.
     hearsay: Option<Hearsay>,
     /// Changes when the process ends, so that nothing more is heard from it.
@@ -53,13 +56,31 @@ impl Desk {
         let id = population.identity(peer).id();
         let hearsay = (venue.network.plan().machines() > 1).then(Hearsay::default);
         let (player, recorder) = (Player::new(population, peer, id), stage::judging::recorder(population, peer, id));
-        let state = State { id, player, recorder, hearsay, run: Run(0), line: None, alarm: Time::NEVER };
+        let (transcript, transcribed) = (venue.transcript.clone(), Vec::new());
+        let state = State {
+            id,
+            player,
+            recorder,
+            transcript,
+            transcribed,
+            hearsay,
+            run: Run(0),
+            line: None,
+            alarm: Time::NEVER,
+        };
         Self { clock, state: Mutex::new(state), bell: Notify::new() }
     }
 
-    pub fn record<T>(&self, write: impl FnOnce(&mut Recorder, Time) -> T) -> T {
+    pub fn record(&self, write: impl FnOnce(&mut Recorder, Time)) {
         let mut state = self.state.lock();
-        write(&mut state.recorder, self.clock.now())
+        write(&mut state.recorder, self.clock.now());
+        state.transcribe();
+    }
+
+    /// The facts since the last call.
+    pub fn take_tapes(&self) -> Vec<Tape> {
+        let State { recorder, transcribed, .. } = &mut *self.state.lock();
+        transcribed.drain(..).chain(recorder.take()).collect()
     }
 
     /// Lets the player do something, and carries out their moves.
@@ -85,12 +106,14 @@ impl Desk {
     pub fn process_started(&self) -> Run {
         let mut state = self.state.lock();
         state.recorder.life(self.clock.now(), Life::Started);
+        state.transcribe();
         state.run
     }
 
     pub fn process_stopped(&self) {
         let mut state = self.state.lock();
         state.recorder.life(self.clock.now(), Life::Stopped);
+        state.transcribe();
         state.run.0 += 1;
         state.hang_up();
     }
@@ -154,7 +177,10 @@ impl Desk {
     fn turn(&self, state: &mut State, act: impl FnOnce(&mut State, Time, &mut Vec<Move>)) {
         let (now, mut moves) = (self.clock.now(), Vec::new());
         act(state, now, &mut moves);
-        moves.into_iter().for_each(|next| state.make(now, next));
+        let requests: Vec<_> = moves.into_iter().filter_map(|next| next.record(now, &mut state.recorder)).collect();
+        // First, or a power cut could leave an event whose action was never sent.
+        state.transcribe();
+        requests.into_iter().for_each(|request| state.send(request));
         if state.player.next_wake() < state.alarm {
             self.bell.notify_one();
         }
@@ -172,9 +198,9 @@ impl State {
         }
     }
 
-    fn make(&mut self, now: Time, next: Move) {
-        if let Some(request) = next.record(now, &mut self.recorder) {
-            self.send(request);
+    fn transcribe(&mut self) {
+        if let Some(transcript) = &self.transcript {
+            self.transcribed.extend(self.recorder.take().inspect(|tape| transcript.note(tape)));
         }
     }
 

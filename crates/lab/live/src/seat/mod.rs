@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use desk::Desk;
-use judge::{Life, Usage};
+use judge::{Life, Transcript, Usage};
 pub use output::PeerLog;
 use parking_lot::{Mutex, RwLock};
 use shelves::{Change, Shelves};
@@ -40,6 +40,7 @@ pub struct Venue {
     /// The peers that run that one from their next start on.
     pub upgraded: RwLock<BTreeSet<PeerNo>>,
     pub log: PeerLog,
+    pub transcript: Option<Transcript>,
     /// The peers of this machine that are here or may come back.
     pub seats: RwLock<BTreeMap<PeerNo, Arc<Seat>>>,
 }
@@ -169,6 +170,11 @@ impl Seat {
         }
     }
 
+    /// Returns when the process is gone, and can write no more.
+    pub fn await_end(&self) {
+        self.process.lock().computer.kill();
+    }
+
     /// Notices a process that has ended by itself, and says how unless it was asked to and did so in good order.
     pub fn reap(&self) -> Option<ExitStatus> {
         let mut process = self.process.lock();
@@ -289,6 +295,7 @@ pub fn launch(
     command.args(["--log-format", "json", "--dir"]).arg(folder).arg("--marks").arg(marks);
     // In a scenario nothing outside the folder outlives a reboot, so the counter goes with the mark.
     command.arg("--state").arg(marks);
+    command.args(["--dht", "off", "--lan", "off", "--map-port", "never"]);
     command.args(always_on.then_some("--always-on"));
     command.stdin(gate).stdout(Stdio::null()).stderr(input);
     computer.start(command).with_context(|| format!("cannot start {}", binary.display()))?;

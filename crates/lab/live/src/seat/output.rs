@@ -22,8 +22,9 @@ const MAX_LOG_BYTES: usize = 32 << 20;
 pub struct PeerLog(Mutex<(File, usize)>);
 
 impl PeerLog {
-    pub fn create(path: &Path) -> Result<Self> {
-        let file = File::create(path).with_context(|| format!("cannot write {}", path.display()))?;
+    pub fn open(path: &Path, goes_on: bool) -> Result<Self> {
+        let file = if goes_on { File::options().append(true).create(true).open(path) } else { File::create(path) };
+        let file = file.with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self(Mutex::new((file, 0))))
     }
 

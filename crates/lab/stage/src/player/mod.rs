@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use api::{Outcome, Position, Reply, Request, Scene, Tag};
 use bot::Deed;
-use judge::Recorder;
+use judge::{Recollection, Recorder};
 use reshaping::Reshaping;
 use roaming::Roaming;
 use rules::{Action, Spot};
@@ -140,6 +140,14 @@ impl Player {
             probing: None,
             settled: false,
         }
+    }
+
+    /// Carries on from a player that died with its lab.
+    pub fn recall(&mut self, Recollection { mut seen, last_id, unanswered, .. }: Recollection) {
+        (self.seen, self.last_id) = (seen.split_off(seen.len().saturating_sub(MAX_SEEN)), last_id);
+        let pending = |(id, (due, action))| (id, Pending { action, due, retries: 0, state: Awaiting::Retry(Time(0)) });
+        self.pending = unanswered.into_iter().rev().take(MAX_PENDING).map(pending).collect();
+        self.next_retry = Time(0);
     }
 
     /// The player sits down: actions fall due from now on, whether or not there is a connection.

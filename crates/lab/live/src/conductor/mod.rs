@@ -2,12 +2,14 @@
 //!
 //! Every machine hears every order. It passes over those for peers that are elsewhere.
 
+mod rejoin;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use judge::{Judge, Life};
+use judge::{Happening, Judge, Life};
 use stage::judging::{self, JudgedGroups};
 use stage::scenario::DiskFate;
 use stage::scenario::Start;
@@ -97,11 +99,17 @@ impl<'a> Conductor<'a> {
         for seat in &seats {
             if let Some(status) = seat.reap() {
                 let seconds = (self.venue.clock.now() - Time(0)).as_secs_f64();
-                self.deaths.push(format!("{} ended by itself at {seconds:.1} s ({status})", seat.no));
+                let death = format!("{} ended by itself at {seconds:.1} s ({status})", seat.no);
+                self.venue.transcript.iter().for_each(|transcript| transcript.note_death(&death));
+                self.deaths.push(death);
             }
         }
         self.fed_at = self.venue.clock.now();
-        let tapes = seats.iter().filter_map(|seat| seat.desk.record(|recorder, _| recorder.take())).collect();
+        let tapes = seats.iter().flat_map(|seat| seat.desk.take_tapes()).collect();
+        // After the tapes, so that nothing in them comes of a healing that the judge does not know of.
+        for (at, outage) in self.venue.network.take_outages() {
+            self.judge.observe(at, Happening::Outage(outage));
+        }
         let Self { judge, numbers, cuts, .. } = self;
         let severed = |from, to| numbers.get(&from).zip(numbers.get(&to)).is_some_and(|(a, b)| cuts.sever(*a, *b));
         judge.feed(self.fed_at, tapes, &|from, to| !severed(from, to))?;
@@ -115,14 +123,23 @@ impl<'a> Conductor<'a> {
     }
 
     fn obey(&mut self, order: Order) -> Result<()> {
+        self.announce(&order);
+        self.carry_out(order)
+    }
+
+    fn announce(&mut self, order: &Order) {
         let (venue, population) = (self.venue, &self.venue.population);
         if let Some(peer) = order.peer().filter(|peer| venue.network.plan().is_here(*peer)) {
             venue.log.write(venue.clock.now(), peer, &format!("{order:?}"));
         }
         let id = |peer| population.identity(peer).id();
-        for happening in judging::happenings(&order, venue.clock.now(), population.scenario(), id) {
+        for happening in judging::happenings(order, venue.clock.now(), population.scenario(), id) {
             self.judge.observe(venue.clock.now(), happening);
         }
+    }
+
+    fn carry_out(&mut self, order: Order) -> Result<()> {
+        let (venue, population) = (self.venue, &self.venue.population);
         match order {
             Order::Start { peer, arrival, inviter } => self.start(peer, arrival, inviter)?,
             Order::Terminate(peer) => self.at(peer, |seat| {
@@ -174,6 +191,9 @@ impl<'a> Conductor<'a> {
         if !self.venue.network.plan().is_here(peer) {
             return Ok(());
         }
+        // Its whole first visit may have passed while this machine was down.
+        let is_new = arrival != Arrival::Founder && self.venue.seat(peer).is_none();
+        let arrival = if is_new { Arrival::New } else { arrival };
         let invite = match arrival {
             Arrival::New => Some(population.first_invite(peer, self.invite(peer, inviter))),
             _ => self.forgetful.remove(&peer).then(|| self.invite(peer, inviter)),
@@ -201,7 +221,15 @@ impl<'a> Conductor<'a> {
             (seed.records, seed.mark) = (records, Some((&marks, mark)));
         }
         seed.write(&places.folder)?;
-        let seat = Seat::new(self.venue, peer, Computer::new(places, &Conditions::sound(&population.traits(peer)))?);
+        if self.venue.transcript.is_some() {
+            places.sync()?;
+        }
+        self.seat(peer)
+    }
+
+    fn seat(&self, peer: PeerNo) -> Result<Arc<Seat>> {
+        let conditions = Conditions::sound(&self.venue.population.traits(peer));
+        let seat = Seat::new(self.venue, peer, Computer::new(Places::of(self.scratch, peer), &conditions)?);
         self.venue.seats.write().insert(peer, seat.clone());
         Ok(seat)
     }
