@@ -25,8 +25,8 @@ use std::io;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::thread::{self, JoinHandle, Thread};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use hdrhistogram::Histogram;
@@ -43,10 +43,9 @@ use wire::Time;
 use crate::Clock;
 use crate::machine::load;
 
-/// A shard sleeps at least this long unless it is behind, so that a busy one works in batches...
-const SHORTEST_SLEEP: Duration = Duration::from_micros(80);
-/// ...and at most this long, since nothing wakes it: a wake-up for each datagram would cost the peers more than this.
-const LONGEST_SLEEP: Duration = Duration::from_micros(250);
+/// The shards are served this often, so a datagram is late by half of it. Each wake-up costs as much as a datagram does, and to be
+/// woken by each datagram would cost the peers more.
+const ROUND_EVERY: Duration = Duration::from_micros(400);
 /// Runs that share a machine take the first free block of this many ports.
 const PORT_BLOCK: u16 = 4;
 const PORT_BLOCKS: u16 = 200;
@@ -83,7 +82,7 @@ impl Ports {
 /// The running emulator. It stops when it is dropped.
 pub struct Network {
     exchange: Arc<Exchange>,
-    shards: Vec<Arc<Mutex<Shard>>>,
+    shards: Arc<[Mutex<Shard>]>,
     stop: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -100,16 +99,14 @@ impl Network {
         let Ports { plan, trunk, public } = ports;
         let handed = public.iter().map(|_| Mutex::default()).collect();
         let exchange = Arc::new(Exchange { plan, population: population.clone(), clock, trunk, handed });
-        let shards: Vec<_> = (public.into_iter().enumerate())
-            .map(|(index, socket)| Arc::new(Mutex::new(Shard::new(index, socket, exchange.clone()))))
+        let shards: Arc<[_]> = (public.into_iter().enumerate())
+            .map(|(index, socket)| Mutex::new(Shard::new(index, socket, exchange.clone())))
             .collect();
-        let stop = Arc::new(AtomicBool::new(false));
-        let threads = (shards.iter().cloned())
-            .map(|shard| {
-                let stop = stop.clone();
-                thread::spawn(move || carry(&shard, &stop))
-            })
-            .collect();
+        let (stop, mut threads) = (Arc::new(AtomicBool::new(false)), Vec::<JoinHandle<()>>::new());
+        for rank in (0..shards.len()).rev() {
+            let (shards, stop, helper) = (shards.clone(), stop.clone(), threads.last().map(|it| it.thread().clone()));
+            threads.push(thread::spawn(move || carry(&shards, rank > 0, helper, &stop)));
+        }
         Self { exchange, shards, stop, threads }
     }
 
@@ -160,7 +157,7 @@ impl Network {
     /// Since it was last asked.
     pub fn take_fidelity(&self) -> Fidelity {
         let mut all = Fidelity { lateness_us: crate::histogram(), dropped: self.exchange.trunk.take_overflowed() };
-        for shard in &self.shards {
+        for shard in self.shards.iter() {
             let mut shard = shard.lock();
             all.lateness_us += &shard.lateness_us;
             all.dropped += take(&mut shard.refused) + shard.socket.take_overflowed();
@@ -177,17 +174,28 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         self.stop.store(true, Ordering::Relaxed);
+        self.threads.iter().for_each(|thread| thread.thread().unpark());
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }
 }
 
-fn carry(shard: &Mutex<Shard>, stop: &AtomicBool) {
+/// Serves every shard that no other thread is at. The first thread always runs. Each calls its `helper` when it falls behind, and
+/// a helper rests again as soon as it keeps up.
+fn carry(shards: &[Mutex<Shard>], is_helper: bool, helper: Option<Thread>, stop: &AtomicBool) {
     load::wake_promptly();
     let mut inbox = Inbox::new();
     while !stop.load(Ordering::Relaxed) {
-        let idle = shard.lock().round(&mut inbox);
-        if !idle.is_zero() {
-            thread::sleep(idle.clamp(SHORTEST_SLEEP, LONGEST_SLEEP));
+        let next = Instant::now() + ROUND_EVERY;
+        for mut shard in shards.iter().filter_map(Mutex::try_lock) {
+            if let Some(helper) = helper.as_ref().filter(|_| Instant::now() > next) {
+                helper.unpark();
+            }
+            shard.round(&mut inbox);
+        }
+        match next.checked_duration_since(Instant::now()) {
+            Some(_) if is_helper => thread::park(),
+            Some(idle) => thread::sleep(idle),
+            None => helper.iter().for_each(Thread::unpark),
         }
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
@@ -67,10 +66,10 @@ impl Shard {
         }
     }
 
-    /// Takes in what has come and passes on what is due. Returns how long it is until more is known to be.
-    pub fn round(&mut self, inbox: &mut Inbox) -> Duration {
+    /// Takes in what has come and passes on what is due.
+    pub fn round(&mut self, inbox: &mut Inbox) {
         let exchange = self.exchange.clone();
-        let (came, behind) = self.read(inbox, &exchange);
+        let came = self.read(inbox, &exchange);
         let handed = take(&mut *exchange.handed[self.index].lock());
         for (due, datagram) in came.into_iter().chain(handed) {
             self.route(due, datagram);
@@ -81,14 +80,12 @@ impl Shard {
                 handed.lock().append(handing);
             }
         }
-        let next = self.waiting.first_key_value().map_or(Time::NEVER, |((due, _), _)| *due);
-        if behind { Duration::ZERO } else { next - exchange.clock.now() }
     }
 
     /// Each datagram comes with the time at which the kernel had it, so reading it late does not delay it.
-    fn read(&mut self, inbox: &mut Inbox, exchange: &Exchange) -> (Vec<(Time, Datagram)>, bool) {
+    fn read(&mut self, inbox: &mut Inbox, exchange: &Exchange) -> Vec<(Time, Datagram)> {
         let (plan, mut came) = (&exchange.plan, Vec::new());
-        let mut behind = (0..BATCHES_A_ROUND).all(|_| {
+        (0..BATCHES_A_ROUND).all(|_| {
             inbox.receive(&self.socket, exchange.clock, |arrival| {
                 if let (Some(from), Some(to)) = (plan.listener(arrival.from), plan.endpoint(arrival.to)) {
                     let from = Endpoint::main(from);
@@ -98,7 +95,7 @@ impl Shard {
         });
         if let Some(watch) = &mut self.watch {
             watch.run(exchange.clock.now());
-            behind |= (0..BATCHES_A_ROUND).all(|_| {
+            (0..BATCHES_A_ROUND).all(|_| {
                 inbox.receive(&exchange.trunk, exchange.clock, |arrival| {
                     let datagram =
                         Datagram::unwrap(arrival.bytes, plan).filter(|datagram| plan.is_here(datagram.keeper()));
@@ -109,7 +106,7 @@ impl Shard {
                 })
             });
         }
-        (came, behind)
+        came
     }
 
     /// A datagram for another machine waits out its path here, so the machines' clocks need not agree.

@@ -140,17 +140,20 @@ impl Socket {
 }
 
 /// Room to receive in.
-pub struct Inbox(Box<[[u8; MAX_DATAGRAM]; BATCH]>);
+pub struct Inbox {
+    rooms: Box<[[u8; MAX_DATAGRAM]; BATCH]>,
+    envelopes: Box<Envelopes>,
+}
 
 impl Inbox {
     pub fn new() -> Self {
-        Self(Box::new([[0; MAX_DATAGRAM]; BATCH]))
+        Self { rooms: Box::new([[0; MAX_DATAGRAM]; BATCH]), envelopes: Box::new(Envelopes::new()) }
     }
 
     /// Passes on one batch of what has arrived, without waiting. Returns whether there may be more.
     pub fn receive(&mut self, socket: &Socket, clock: Clock, mut take: impl FnMut(Arrival<'_>)) -> bool {
-        let mut envelopes = Envelopes::new();
-        for (i, room) in self.0.iter_mut().enumerate() {
+        let Self { rooms, envelopes } = self;
+        for (i, room) in rooms.iter_mut().enumerate() {
             envelopes.point(i, room.as_mut_ptr(), room.len());
         }
         let (fd, headers) = (socket.inner.as_raw_fd(), envelopes.headers.as_mut_ptr());
@@ -159,7 +162,7 @@ impl Inbox {
         let count = count.max(0) as usize;
         // The kernel stamps by the wall clock. Read in this order, a thread that is held up errs on the late side.
         let (wall, now) = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), clock.now());
-        for ((header, from), room) in envelopes.headers[..count].iter().zip(&envelopes.addresses).zip(self.0.iter()) {
+        for ((header, from), room) in envelopes.headers[..count].iter().zip(&envelopes.addresses).zip(rooms.iter()) {
             if header.msg_hdr.msg_flags & libc::MSG_TRUNC == 0 {
                 let (to, arrived) = destination_and_time(&header.msg_hdr);
                 let age = arrived.map_or(Duration::ZERO, |arrived| wall.saturating_sub(arrived));
