@@ -60,10 +60,6 @@ impl Node {
         Tip { epoch: Epoch(log.last_term()), index: Index(log.last_index()) }
     }
 
-    pub fn last_index(&self) -> Index {
-        Index(self.raw().raft.raft_log.last_index())
-    }
-
     pub fn committed(&self) -> Tip {
         let (index, epoch) = self.raw().raft.raft_log.commit_info();
         Tip { epoch: Epoch(epoch), index: Index(index) }

@@ -9,7 +9,7 @@ use std::cell::OnceCell;
 use std::sync::LazyLock;
 
 use raft::{Config, RawNode, StateRole};
-use wire::{Epoch, MemberId};
+use wire::{Epoch, Index, MemberId};
 
 use super::translation::{member, raft_id};
 use crate::LogSnapshot;
@@ -79,6 +79,10 @@ impl Node {
 
     pub fn epoch(&self) -> Epoch {
         self.ask(|node| Epoch(node.raft.term), |parked| parked.log.epoch)
+    }
+
+    pub fn last_index(&self) -> Index {
+        self.ask(|node| Index(node.raft.raft_log.last_index()), |parked| parked.log.last())
     }
 
     pub fn vote(&self) -> Option<MemberId> {
