@@ -53,7 +53,7 @@ pub(crate) struct Sampling {
     pub parts_missing: u32,
     /// How often a machine was cut off, paused or down.
     pub outages: u32,
-    /// Cells with saved actions that no machine asked for at the end.
+    /// Cells with saved actions and no audit to hold them to.
     pub cells_unaudited: u32,
 }
 

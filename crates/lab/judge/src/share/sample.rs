@@ -189,11 +189,14 @@ pub(super) fn judge(mut samples: Vec<Sample>, audits: &[Holdings], findings: &mu
     check_acks(&samples, audits, &mut tally);
     findings.marks.extend(samples.iter().flat_map(Sample::marks));
     if let Some(sampling) = &mut findings.sampling {
-        let mut unasked: Set<_> = samples.iter().flat_map(|sample| sample.highest.keys()).collect();
-        let asked = audits.iter().map(|audit| &audit.position.cell).chain(&findings.frozen_at_end);
-        asked.for_each(|cell| _ = unasked.remove(cell));
-        sampling.cells_unaudited = unasked.len() as u32;
         sampling.outages = samples.iter().map(|sample| sample.outages.len() as u32).sum();
+        let mut unaudited: Set<_> = samples.iter().flat_map(|sample| sample.highest.keys()).collect();
+        audits.iter().for_each(|audit| _ = unaudited.remove(&audit.position.cell));
+        // A scenario's own lines say whether its faults may leave cells frozen. None speaks for the faults of machines.
+        if sampling.outages + sampling.parts_missing == 0 {
+            unaudited.retain(|cell| !findings.frozen_at_end.contains(cell));
+        }
+        sampling.cells_unaudited = unaudited.len() as u32;
     }
     let mut cells = merge_cells(&mut samples, &mut tally);
     // The peers of a machine that handed in nothing would pass for dead from the start.
@@ -207,6 +210,11 @@ pub(super) fn judge(mut samples: Vec<Sample>, audits: &[Holdings], findings: &mu
             cells.entry(cell).or_default().sightings.orphan(at, who);
         }
         let (ever, at_end) = hosts.finish(&mut tally);
+        // So far these are the cells whose audits failed.
+        for &cell in findings.frozen_at_end.difference(&at_end).filter(|cell| hosts.must_answer(**cell)) {
+            let violation = Violation::new(Kind::Vanished, cell, "a cell with a running majority does not answer");
+            tally.violated(violation.given(tally.timed.end, "its final audit failed"));
+        }
         findings.frozen_ever.extend(ever);
         findings.frozen_at_end.extend(at_end);
     }

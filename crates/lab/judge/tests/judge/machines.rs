@@ -5,7 +5,7 @@ use std::path::Path;
 
 use api::{Reply, Staleness};
 use driftmoor_judge::Kind::*;
-use driftmoor_judge::{Happening, Life, Outage, Past, Setup, Share};
+use driftmoor_judge::{Happening, Life, Outage, Past, Report, Setup, Share, check};
 use rules::{Avatar, Effects};
 
 use crate::lab::*;
@@ -181,17 +181,36 @@ fn the_voters_on_paused_machines_do_not_count() {
 }
 
 #[test]
+fn a_cell_that_does_not_answer_after_an_outage_fails_the_run() {
+    for (peers, broken) in [(FEW, &[Vanished][..]), (40_000, &[])] {
+        let mut lab = Lab::with(spread(peers), None);
+        lab.join(ADA, HERE);
+        lab.act(ADA, &WALK);
+        [Some(Outage::CutOff), None].into_iter().for_each(|outage| befall(&mut lab, 1, outage));
+        lab.judges[0].observe(lab.now, Happening::AuditFailed(HERE));
+        lab.wait(1000);
+        let report = merge(lab);
+        assert_eq!(Vec::from_iter(report.violations().iter().map(|it| it.kind)), broken);
+        assert_eq!((report.passed(), report.figure("sampling.cells_unaudited")), (false, Some(1.0)));
+    }
+}
+
+fn merge(lab: Lab) -> Report {
+    let dir = tempfile::tempdir().unwrap();
+    for judge in lab.judges {
+        judge.finish_part(lab.now, Default::default(), dir.path()).unwrap();
+    }
+    check(dir.path()).unwrap()
+}
+
+#[test]
 fn a_run_with_a_part_missing_passes_only_if_every_cell_with_saved_actions_was_audited() {
     for (lost, passes) in [(0, false), (1, true)] {
         let mut lab = Lab::with(spread(FEW), None);
         lab.join(ADA, HERE);
         lab.act(ADA, &WALK);
         lab.audit();
-        let dir = tempfile::tempdir().unwrap();
         lab.judges.remove(lost);
-        lab.judges
-            .drain(..)
-            .for_each(|judge| drop(judge.finish_part(lab.now, Default::default(), dir.path()).unwrap()));
-        assert_eq!(driftmoor_judge::check(dir.path()).unwrap().passed(), passes);
+        assert_eq!(merge(lab).passed(), passes);
     }
 }
