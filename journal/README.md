@@ -29,6 +29,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Beside etcd](etcd.md)
 - [Failover and handover: a named standby](failover.md)
 - [Finding a world whose addresses have all changed](finding-a-world.md)
+- [The first rung: 2,000 peers on machines that fail](first-rung.md)
 - [Forwarders that lie on the way](forwarders.md)
 - [Quick checks](quick-checks.md)
 - [Fuzzing](fuzzing.md)

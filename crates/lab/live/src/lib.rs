@@ -85,6 +85,8 @@ pub struct Ending {
     pub machine: Machine,
     /// One line for each peer that ended when nobody had asked it to.
     pub deaths: Vec<String>,
+    /// Removing a machine's share of the full world takes 90 s, for which the verdict need not wait.
+    _scratch: machine::Scratch,
 }
 
 impl Ending {

@@ -138,7 +138,8 @@ pub fn run(population: &Population, mut judge: Judge, options: &Options, progres
     seats.values().for_each(|seat| seat.await_end());
     let mut machine = Machine { wall_s: began.elapsed().as_secs_f64(), ..machine? };
     machine.lab.extend([("peers_died".into(), conductor.deaths.len() as f64), ("ready_s".into(), ready_s)]);
-    Ok(Ending { judge: conductor.judge, at: venue.clock.now(), machine, deaths: conductor.deaths })
+    let Conductor { judge, deaths, .. } = conductor;
+    Ok(Ending { judge, at: venue.clock.now(), machine, deaths, _scratch: scratch })
 }
 
 /// Tells the judge of the starting world, and writes it unless an earlier lab has. Gives what there is to audit, if that is known.

@@ -69,6 +69,7 @@ impl Show<'_, '_> {
         self.take_measures();
         self.play_until(scenario.settles_at())?;
         let (busy, mut lab) = (Some(Processors::read().busy_since(before)), self.take_measures());
+        lab.push(("machine_stolen".into(), Processors::read().stolen_since(before)));
         // A lab that has come back only now has timed nothing.
         let timed = (self.venue.clock.now() - began).max(FEED_EVERY);
         lab.push(("own_cores".into(), (own_time() - own_before).div_duration_f64(timed)));

@@ -78,6 +78,7 @@ fn kilobytes(text: &str, label: &str) -> Option<u64> {
 #[derive(Clone, Copy, Default)]
 pub struct Processors {
     busy: u64,
+    stolen: u64,
     total: u64,
 }
 
@@ -87,7 +88,12 @@ impl Processors {
         // user, nice, system, idle, iowait, irq, softirq, steal
         let ticks: Vec<u64> = text.split_whitespace().skip(1).take(8).filter_map(|n| n.parse().ok()).collect();
         let total = ticks.iter().sum();
-        Self { busy: total - ticks.iter().skip(3).take(2).sum::<u64>(), total }
+        Self { busy: total - ticks.iter().skip(3).take(2).sum::<u64>(), stolen: ticks.iter().skip(7).sum(), total }
+    }
+
+    /// The share of their time that a virtual machine wanted, and its host did not give. It counts as busy too.
+    pub fn stolen_since(self, earlier: Self) -> f64 {
+        self.stolen.saturating_sub(earlier.stolen) as f64 / self.total.saturating_sub(earlier.total).max(1) as f64
     }
 
     /// The share of their time that they were busy.
