@@ -77,3 +77,17 @@ The design for those, **not built**: an entry moves the avatars that have been a
 chunk, sealed by every replica as a page is. The state keeps its name and eight bytes of each key in it. A login that matches makes the coordinator read the chunk and propose
 it whole. Applying that checks the hash, takes the avatar out and seals the rest anew, so that a stale or repeated proposal changes nothing. The hard part is elsewhere: the audit and
 the ledger must read buckets, a replica must keep every bucket that its log still names, and a login comes to depend on a chunk that a disk may have lost.
+
+## Later: 86 GiB, and parking undone
+
+`peak` at 40,000 had come to need 86 GiB. The same kind of profile, at 1,000 peers after 50 s, found 1,540 KB a peer alive and 2,350 resident.
+
+| | KB |
+| --- | --- |
+| Links (744 bytes), sessions (944) and their model of QUIC (640), some 200 of each | 450 |
+| `raft` nodes, with their copies of the log | 220 |
+| Checkpoints and certificates | 100 |
+
+Nearly all of those nodes were of **parked** replicas. Taking a replica's pulse, just after parking it, asked for its last index, and that made a node again. A parked replica now answers that itself.
+For 45 s of 1,000 peers the peak went from 2,211 to 2,049 MB, with the same digest. That is 7%, so we expect 80 GiB at 40,000, and have not run it.
+The rest is not mended: the links and sessions, and the third of all memory that is holes and rounding.
