@@ -13,7 +13,7 @@ use client::{Address, URL_FILE};
 use peer::{Boot, Input, Origin, Peer};
 use store::{CounterFile, Disk, Folder, Marks, Outside, Profile};
 use tokio::sync::{mpsc, oneshot, watch};
-use wire::{Admission, Contact, Hash, Identity, Invite, Map, PeerId, Planted, ProviderTable, RulesId, World};
+use wire::{Admission, Contact, Hash, Identity, Invite, PeerId, Planted, ProviderTable, RulesId, World};
 
 use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
@@ -206,7 +206,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         let _ = has_world.wait_for(|has_world| *has_world).await;
         http::serve(app, listener, tabs, mail).await
     });
-    let event_loop = EventLoop { peer, clock, udp, disk, clients: Map::default(), log, new_invite };
+    let event_loop = EventLoop::new(peer, clock, udp, disk, log, new_invite);
     tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
         ended = out_of_time => ended.map_err(Into::into),
@@ -371,6 +371,7 @@ async fn tell_of_admission(mail: mpsc::Sender<Mail>) -> Option<()> {
     let mut told = protocol::Admission::Admitted;
     loop {
         tokio::time::sleep(ADMISSION_GLANCE).await;
+        mail::until(&mail, move |peer| peer.admission() != told).await;
         let (asker, admission) = oneshot::channel();
         mail.send(Mail::Admission(asker)).await.ok()?;
         let admission = admission.await.ok()?;
@@ -399,6 +400,9 @@ async fn follow_the_network(
         }
         if std::mem::replace(&mut alt, sockets::also_reachable_at(listen, addr)) != alt {
             mail.send(Mail::Input(Input::AlsoListening(alt))).await.ok()?;
+        }
+        if !listen.ip().is_unspecified() {
+            return Some(());
         }
         tokio::time::sleep(NETWORK_GLANCE).await;
     }

@@ -17,7 +17,10 @@ use crate::host::{Start, host};
 use crate::mail::Mail;
 use crate::options::Options;
 
-const GLANCE: Duration = Duration::from_millis(500);
+/// Between looks for a request. Each wakes the process twice, and a folder is lent perhaps once in its life.
+const GLANCE: Duration = Duration::from_secs(2);
+/// Between looks for the loan's end.
+const GLANCE_WHILE_LENT: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct Hosting {
@@ -110,7 +113,7 @@ impl Hosting {
     /// It takes the same ports, even if it was told to take any.
     async fn come_back(&mut self) -> Result<()> {
         while (Loan::is_requested(&self.dir) || Folder::is_in_use(&self.dir)) && self.state() == State::Lending {
-            sleep(GLANCE / 10).await;
+            sleep(GLANCE_WHILE_LENT).await;
         }
         if let Some(profile) = store::read_profile(&self.dir, self.app.game)? {
             (self.options.listen, self.options.http) = (Some(profile.listen), Some(profile.http));

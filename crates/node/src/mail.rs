@@ -1,11 +1,14 @@
 //! How other threads speak to the event loop, and it to the clients. They wait for it, and it waits for nobody.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
+use std::task::{Context, Poll, Waker, ready};
 
-use peer::{ClientId, Input};
+use axum::extract::ws::Message;
+use futures_util::{Sink, SinkExt};
+use peer::{ClientId, Input, Peer};
 use protocol::Reply;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use wire::Reach;
 
 use crate::Json;
@@ -14,6 +17,8 @@ use crate::Json;
 pub const MAX_TURN: usize = 512;
 /// Bytes of replies that a client has yet to take: several whole cells, or minutes of a festival.
 const MAX_BACKLOG: usize = 16 << 20;
+/// More than a turn usually has. Their room is free again when all have been written.
+const REPLIES_A_WRITE: usize = 16;
 
 /// What other tasks and threads tell the event loop.
 pub enum Mail {
@@ -23,6 +28,16 @@ pub enum Mail {
     Outlook(oneshot::Sender<peer::Outlook>),
     Admission(oneshot::Sender<protocol::Admission>),
     Reach(oneshot::Sender<(Reach, SocketAddr)>),
+    Until(Condition, oneshot::Sender<()>),
+}
+
+pub type Condition = Box<dyn Fn(&Peer) -> bool + Send>;
+
+/// Ends within a second or two of when `condition` holds, or when the peer has left. Until then it costs no wake.
+pub async fn until(mail: &mpsc::Sender<Mail>, condition: impl Fn(&Peer) -> bool + Send + 'static) {
+    let (waiter, over) = oneshot::channel();
+    let _ = mail.send(Mail::Until(Box::new(condition), waiter)).await;
+    let _ = over.await;
 }
 
 pub fn mailbox() -> (mpsc::Sender<Mail>, mpsc::Receiver<Mail>) {
@@ -35,7 +50,55 @@ pub struct Outbox {
     json: Json,
     queue: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
-    overflow: Arc<tokio::sync::Notify>,
+    overflow: Arc<Notify>,
+    writer: Arc<OnceLock<Weak<Mutex<dyn Write + Send>>>>,
+    /// Wakes the client's task.
+    unsent: Arc<Notify>,
+}
+
+/// The way from an outbox to its client. Any thread may use it, and the client's task carries on where one had to stop.
+struct Writer<S> {
+    sink: S,
+    replies: mpsc::UnboundedReceiver<Queued>,
+    /// Of the replies that the sink may still hold.
+    room: Vec<OwnedSemaphorePermit>,
+    task: Waker,
+    has_failed: bool,
+}
+
+trait Write {
+    /// Writes all that can be written without waiting.
+    fn write(&mut self);
+}
+
+impl<S: Sink<Message> + Unpin> Write for Writer<S> {
+    fn write(&mut self) {
+        if !self.has_failed && matches!(self.poll(), Poll::Ready(Err(_))) {
+            self.has_failed = true;
+            self.task.wake_by_ref();
+        }
+    }
+}
+
+impl<S: Sink<Message> + Unpin> Writer<S> {
+    fn poll(&mut self) -> Poll<Result<(), S::Error>> {
+        let context = &mut Context::from_waker(&self.task);
+        loop {
+            if !self.room.is_empty() {
+                ready!(self.sink.poll_flush_unpin(context))?;
+                self.room.clear();
+            }
+            while self.room.len() < REPLIES_A_WRITE {
+                ready!(self.sink.poll_ready_unpin(context))?;
+                let Ok((json, room)) = self.replies.try_recv() else { break };
+                self.sink.start_send_unpin(json.into())?;
+                self.room.push(room);
+            }
+            if self.room.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+        }
+    }
 }
 
 /// A reply, which takes up room in its outbox until this is dropped.
@@ -44,10 +107,11 @@ pub type Queued = (String, OwnedSemaphorePermit);
 impl Outbox {
     pub fn new(json: Json) -> (Self, mpsc::UnboundedReceiver<Queued>) {
         let (queue, replies) = mpsc::unbounded_channel();
-        (Self { json, queue, room: Arc::new(Semaphore::new(MAX_BACKLOG)), overflow: Arc::default() }, replies)
+        let (overflow, writer, unsent) = Default::default();
+        (Self { json, queue, room: Arc::new(Semaphore::new(MAX_BACKLOG)), overflow, writer, unsent }, replies)
     }
 
-    /// Once one reply has not fitted, none is taken, so that the client never sees a gap.
+    /// It waits here until it is sent. Once one reply has not fitted, none is taken, so that the client never sees a gap.
     pub fn push(&self, reply: Reply) {
         let json = (self.json.write)(reply);
         match self.room.clone().try_acquire_many_owned(json.len().try_into().unwrap_or(u32::MAX)) {
@@ -56,6 +120,37 @@ impl Outbox {
                 self.room.close();
                 self.overflow.notify_one();
             }
+        }
+    }
+
+    /// Sends on this thread, as far as that takes no waiting. It spares the client's runtime a wake.
+    pub fn send_now(&self) {
+        match self.writer.get().and_then(Weak::upgrade).as_deref().map(Mutex::try_lock) {
+            Some(Ok(mut writer)) => writer.write(),
+            _ => self.send_soon(),
+        }
+    }
+
+    pub fn send_soon(&self) {
+        self.unsent.notify_one();
+    }
+
+    /// For the client's task: has the replies go to `sink`, until that fails.
+    pub async fn serve(
+        &self,
+        sink: impl Sink<Message> + Unpin + Send + 'static,
+        replies: mpsc::UnboundedReceiver<Queued>,
+    ) {
+        let task = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+        let writer = Arc::new(Mutex::new(Writer { sink, replies, room: Vec::new(), task, has_failed: false }));
+        let _ = self.writer.set(Arc::downgrade(&writer) as _);
+        let mut failure = std::future::poll_fn(|_| {
+            let mut writer = writer.lock().unwrap_or_else(PoisonError::into_inner);
+            writer.write();
+            if writer.has_failed { Poll::Ready(()) } else { Poll::Pending }
+        });
+        loop {
+            tokio::select! { () = &mut failure => return, () = self.unsent.notified() => {} }
         }
     }
 

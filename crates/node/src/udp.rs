@@ -65,7 +65,9 @@ impl Udp {
                 let datagrams = run[..meta.len].chunks(meta.stride.max(1));
                 count += datagrams.len().max(1);
                 for datagram in datagrams {
-                    if let (Some(session), Some(own)) = (SessionId::of(datagram), meta.dst_ip) {
+                    if self.addr.ip().is_unspecified()
+                        && let (Some(session), Some(own)) = (SessionId::of(datagram), meta.dst_ip)
+                    {
                         self.sources.note((from, session), own);
                     }
                     take(from, datagram);
@@ -109,7 +111,9 @@ impl Udp {
     }
 
     fn send_from(&self, src_ip: Option<IpAddr>, destination: SocketAddr, contents: &[u8]) -> io::Result<()> {
-        let Some(state) = &self.state else { return self.socket.send_to(contents, destination).map(drop) };
+        let (Some(state), Some(_)) = (&self.state, src_ip) else {
+            return self.socket.send_to(contents, destination).map(drop);
+        };
         let transmit = Transmit { destination, ecn: None, contents, segment_size: None, src_ip };
         state.try_send((&self.socket).into(), &transmit)
     }

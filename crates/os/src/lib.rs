@@ -7,10 +7,12 @@
 //! | private files | mode 600 | the same | an access list of the user and the system |
 //! | [`sync_dir`] | `fsync` | `F_FULLFSYNC`, or `fsync` on a share | `FlushFileBuffers` |
 //! | [`time_suspended`] | boot time less monotonic time | continuous time less uptime | tick count less `Instant` |
+//! | [`SharedPoll`] | `epoll` and a `timerfd` | none | none |
 //! | [`StopRequests`] | SIGTERM, SIGINT, SIGHUP | the same | Ctrl-C, a closed console, log-off, shutdown |
 //!
 //! Each function here states what its caller may rely on, and the system's own module says how that is met.
 
+mod shared_poll;
 #[cfg(unix)]
 mod unix;
 #[cfg(windows)]
@@ -23,6 +25,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+pub use shared_poll::SharedPoll;
 #[cfg(unix)]
 use unix as system;
 #[cfg(windows)]

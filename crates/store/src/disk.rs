@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -40,7 +41,9 @@ pub struct Contents {
 
 /// Carries out a peer's effects on its folder. The threads end when this is dropped.
 pub struct Disk {
-    batches: Sender<Vec<Batch>>,
+    log: Committer,
+    /// Tells the log's thread that batches wait.
+    nudges: Sender<()>,
     chunk_jobs: Sender<(Hash, Job)>,
     copies: Copies,
     /// It is dropped after the senders, which ends the threads.
@@ -54,6 +57,41 @@ impl Drop for LastScrub {
     fn drop(&mut self) {
         let _ = self.0.recv_timeout(Duration::from_secs(1));
     }
+}
+
+/// The log, for whichever thread has the time to wait for the disk. Batches are committed in the order in which they were queued.
+#[derive(Clone)]
+pub struct Committer(Arc<Commits>);
+
+struct Commits {
+    /// Only the holder of `files` takes from it.
+    queue: Mutex<Vec<Batch>>,
+    /// `None` once the log's thread has ended, since the folder may then be somebody else's.
+    files: Mutex<Option<(Log, RollbackGuard)>>,
+}
+
+impl Committer {
+    /// Says whether any batch waits for a [`commit`](Self::commit). It never waits for the disk.
+    pub fn queue(&self, batches: Vec<Batch>) -> bool {
+        let mut queue = lock(&self.0.queue);
+        queue.extend(batches);
+        !queue.is_empty()
+    }
+
+    /// Makes all that is queued durable with one fsync, however long that takes. `None` if another thread has taken it.
+    pub fn commit(&self) -> Option<Input> {
+        let mut files = lock(&self.0.files);
+        let ((log, witnesses), batches) = (files.as_mut()?, std::mem::take(&mut *lock(&self.0.queue)));
+        let &Batch { seq, mark, counter, .. } = batches.last()?;
+        let edits: Vec<_> = batches.into_iter().flat_map(|batch| batch.edits).chain(witnesses.edit()).collect();
+        insist("the log", || log.commit(&edits));
+        insist("the mark", || witnesses.keep(mark, counter));
+        Some(Input::Written { seq })
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no commit panics")
 }
 
 enum Job {
@@ -99,19 +137,21 @@ impl Disk {
             quota = log.limit(limit, of_chunks + of_copies + of_the_rest);
             contents.room = Some(limit.saturating_sub(of_the_rest + log::OVERHEAD));
         }
-        let ((batches, waiting), (chunk_jobs, jobs)) = (channel(), channel());
+        let ((nudges, nudged), (chunk_jobs, jobs)) = (channel(), channel());
         let place = Place::of(folder).at(folder)?;
         let (written, copies) = (done.clone(), Copies::under(folder, quota.clone(), place.clone()));
         let named = |name: &str| thread::Builder::new().name(name.into());
         let (running, ended) = channel();
+        let log = Committer(Arc::new(Commits { queue: Mutex::default(), files: Mutex::new(Some((log, witnesses))) }));
+        let kept = log.clone();
         let keep = move || {
-            keep_log(log, witnesses, &waiting, written);
+            keep_log(&kept, &nudged, written);
             drop(running);
         };
         named("log").spawn(keep).at(folder)?;
         let spare = copies.clone();
         named("chunks").spawn(move || keep_chunks(&place, &chunks, &spare, &quota, &jobs, done)).at(folder)?;
-        Ok((Self { batches, chunk_jobs, copies, _last_scrub: LastScrub(ended) }, contents))
+        Ok((Self { log, nudges, chunk_jobs, copies, _last_scrub: LastScrub(ended) }, contents))
     }
 
     /// They count towards the limit, and give way to the replicas.
@@ -121,7 +161,13 @@ impl Disk {
 
     /// Batches that are handed over together are sure to share an fsync.
     pub fn write(&self, batches: Vec<Batch>) {
-        let _ = self.batches.send(batches);
+        self.log.queue(batches);
+        let _ = self.nudges.send(());
+    }
+
+    /// What it commits is not reported to `done`.
+    pub fn committer(&self) -> Committer {
+        self.log.clone()
     }
 
     pub fn store_chunk(&self, hash: Hash, bytes: Bytes) {
@@ -137,26 +183,23 @@ impl Disk {
     }
 }
 
-fn keep_log(mut log: Log, mut witnesses: RollbackGuard, waiting: &Receiver<Vec<Batch>>, done: impl Fn(Input)) {
+fn keep_log(committer: &Committer, nudged: &Receiver<()>, done: impl Fn(Input)) {
     let mut scrubbed = Instant::now();
     let scrub = |log: &mut Log| log.scrub().unwrap_or_else(|error| tracing::error!(%error, "cannot mend the log"));
     loop {
         if scrubbed.elapsed() >= SCRUB {
-            scrub(&mut log);
+            lock(&committer.0.files).iter_mut().for_each(|(log, _)| scrub(log));
             scrubbed = Instant::now();
         }
-        let mut batches = match waiting.recv_timeout(SCRUB.saturating_sub(scrubbed.elapsed())) {
-            Ok(batches) => batches,
-            Err(RecvTimeoutError::Timeout) => continue,
-            Err(RecvTimeoutError::Disconnected) => break,
-        };
-        batches.extend(waiting.try_iter().flatten());
-        let Some(&Batch { seq, mark, counter, .. }) = batches.last() else { continue };
-        let edits: Vec<_> = batches.into_iter().flat_map(|batch| batch.edits).chain(witnesses.edit()).collect();
-        insist("the log", || log.commit(&edits));
-        insist("the mark", || witnesses.keep(mark, counter));
-        done(Input::Written { seq });
+        let nudge = nudged.recv_timeout(SCRUB.saturating_sub(scrubbed.elapsed()));
+        if nudge != Err(RecvTimeoutError::Timeout) {
+            committer.commit().into_iter().for_each(&done);
+        }
+        if nudge == Err(RecvTimeoutError::Disconnected) {
+            break;
+        }
     }
+    let Some((mut log, mut witnesses)) = lock(&committer.0.files).take() else { return };
     scrub(&mut log);
     if witnesses.last_edit().is_some_and(|edit| log.commit(&[edit]).is_ok()) {
         witnesses.renew_anchor();

@@ -17,7 +17,7 @@
 //!
 //! The rest of the rollback guard lives [`Outside`] the folder.
 //!
-//! A peer uses the folder through [`Disk`], which does all writing on two threads of its own. Tools use it from
+//! A peer uses the folder through [`Disk`], which writes on two threads of its own. Tools use it from
 //! outside: [`Seed`] writes a stopped peer's folder, and [`Tail`] reads a running one's. A [`Source`] is a folder or a
 //! backup file from which a new world is made, and a [`Draft`] writes such a file.
 
@@ -42,7 +42,7 @@ pub use ancestors::has_left;
 pub use backup::{Damage, Draft, Source};
 pub use chunks::Chunks;
 pub use copies::Copies;
-pub use disk::{Contents, Disk};
+pub use disk::{Committer, Contents, Disk};
 pub use error::Error;
 pub use folder::{Dht, Discovery, Folder, Profile, finish_founding, left_of_a_world, read_identity, read_profile};
 pub use guard::{CounterFile, MarkFile, Marks, Outside};

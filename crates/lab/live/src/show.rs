@@ -123,7 +123,17 @@ impl Show<'_, '_> {
     fn take_measures(&mut self) -> Vec<(String, f64)> {
         let links = self.venue.network.take_fidelity();
         let mut syncs: Syncs = std::mem::take(&mut self.conductor.syncs);
-        self.venue.all_seats().iter().for_each(|seat| seat.count_syncs(&mut syncs));
+        let (mut wakeups, mut synced, mut seconds) = (0, 0, 0.0);
+        for seat in self.venue.all_seats() {
+            let before = syncs.real_us.len();
+            seat.count_syncs(&mut syncs);
+            if let Some((count, span)) = seat.take_wakeups(self.venue.clock.now()).filter(|_| seat.is_running()) {
+                (wakeups, synced) = (wakeups + count, synced + syncs.real_us.len() - before);
+                seconds += span.as_secs_f64();
+            }
+        }
+        let rates = [("mean_peer_wakeups_per_s", wakeups), ("mean_peer_syncs_per_s", synced)];
+        let rates = rates.map(|(name, count)| (name.to_owned(), count as f64 / seconds.max(1.0)));
         let counts = [
             ("link_packets", links.lateness_us.len()),
             ("link_packets_dropped_by_machine", links.dropped),
@@ -132,7 +142,7 @@ impl Show<'_, '_> {
             ("unsynced_writes_untracked", syncs.untracked_writes),
         ];
         let counts = counts.map(|(name, count)| (name.to_owned(), count as f64));
-        [&counts[..], &spread("link_late_ms", &links.lateness_us), &spread("real_fsync_ms", &syncs.real_us)].concat()
+        [&counts[..], &rates, &spread("link_late_ms", &links.lateness_us), &spread("real_fsync_ms", &syncs.real_us)].concat()
     }
 }
 

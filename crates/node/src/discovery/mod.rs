@@ -24,7 +24,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 use wire::{Admission, Contact, HostName, Time, World};
 
-use crate::mail::Mail;
+use crate::mail::{self, Mail};
 use record::Keys;
 
 /// What the DHT may send, out of the owner's limit on the upload. Its packets do not pass the peer's scheduler, so the
@@ -109,15 +109,18 @@ impl Schedule {
     }
 
     /// Waits until a search is both due and `wanted`.
-    async fn next(&mut self, peer: &PeerHandle, wanted: impl Fn(&Outlook) -> bool) -> Option<Outlook> {
+    async fn next(&mut self, peer: &PeerHandle, wanted: fn(&Outlook) -> bool) -> Option<Outlook> {
         loop {
             let outlook = peer.outlook().await?;
             let now = Time(0) + self.began.elapsed();
-            if self.schedule.is_due(now, &outlook) && wanted(&outlook) {
+            if !self.schedule.is_due(now, &outlook) {
+                sleep(SearchSchedule::GLANCE).await;
+            } else if !wanted(&outlook) {
+                mail::until(&peer.0, move |peer| wanted(&peer.outlook())).await;
+            } else {
                 self.schedule.put_off(now, crate::random::<1>()[0]);
                 return Some(outlook);
             }
-            sleep(SearchSchedule::GLANCE).await;
         }
     }
 }

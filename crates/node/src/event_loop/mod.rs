@@ -1,84 +1,122 @@
-//! The one thread that owns the peer.
+//! What owns the peer, and gives it one turn at a time.
 //!
 //! A turn takes in everything that is ready, flushes the peer once, and sends. It never waits in order to batch: when
 //! the peer is idle a turn handles one input at once, and under load the batches grow by themselves.
 
 #[cfg(test)]
 mod tests;
+mod threads;
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use os::{Stop, StopRequests};
-use peer::{ClientId, Effect, Input, Peer};
+use peer::{Batch, ClientId, Effect, Input, Peer};
 use store::Disk;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep_until;
-use wire::{Blob, Map};
+use wire::{Blob, Map, Time};
 
 use crate::clock::Clock;
 use crate::logging::LogFormat;
-use crate::mail::{MAX_TURN, Mail, Outbox};
+use crate::mail::{Condition, MAX_TURN, Mail, Outbox};
 use crate::new_invite::NewInvite;
 use crate::udp::Udp;
-use crate::waiting::Waiting;
 
 /// The peer says goodbye sooner than this. Should it not, the process still ends within the twenty seconds that the longest may take.
 const LEAVE_WITHIN: Duration = Duration::from_millis(19_500);
 /// The longest sleep, where nothing has asked to be woken.
 const NAP: Duration = Duration::from_secs(60);
+/// A turn that comes later than this after its deadline may follow a pause.
+const PUNCTUAL: Duration = Duration::from_millis(3);
+/// Between looks at the conditions that tasks wait for. They wake nobody, since the peer's chores bring a turn every second.
+const GLANCE: Duration = Duration::from_millis(900);
+/// The event loop writes to so many clients itself. More are worth waking their runtime for.
+const FEW_CLIENTS: usize = 4;
 
 pub struct EventLoop {
-    pub peer: Peer,
-    pub clock: Clock,
-    pub udp: Udp,
-    pub disk: Disk,
-    pub clients: Map<ClientId, Outbox>,
-    pub log: LogFormat,
-    pub new_invite: Option<NewInvite>,
+    peer: Peer,
+    clock: Clock,
+    udp: Udp,
+    disk: Disk,
+    log: LogFormat,
+    new_invite: Option<NewInvite>,
+    clients: Map<ClientId, Outbox>,
+    awaited: Vec<(Condition, oneshot::Sender<()>)>,
+    glance_at: Time,
+    turned_at: Time,
+    /// When the next turn is due. `None` after the last.
+    wake: Option<Time>,
+    /// The last turn left datagrams in the socket.
+    is_flooded: bool,
+    /// Scratch space.
+    effects: Vec<Effect>,
+    /// For whoever took the turn, to take to the disk.
+    batches: Vec<Batch>,
+    has_written: bool,
 }
 
 impl EventLoop {
-    /// Runs on a thread of its own. The future ends when the peer has said goodbye, and fails if that thread does.
-    pub fn start(mut self, mailbox: mpsc::Receiver<Mail>) -> Result<oneshot::Receiver<()>> {
-        let (waiting, (end, ended)) = (Waiting::on(&mut self.udp, mailbox)?, oneshot::channel());
-        std::thread::Builder::new().name("peer".into()).spawn(move || {
-            self.run(waiting);
-            let _ = end.send(());
-        })?;
-        Ok(ended)
-    }
-
-    fn run(mut self, mut waiting: Waiting) {
-        let (mut effects, mut mail) = (Vec::new(), Vec::new());
-        while let Some(span) = self.turn(&mut mail, &mut effects) {
-            waiting.wait(span, &mut mail, MAX_TURN);
+    pub fn new(peer: Peer, clock: Clock, udp: Udp, disk: Disk, log: LogFormat, new_invite: Option<NewInvite>) -> Self {
+        Self {
+            peer,
+            clock,
+            udp,
+            disk,
+            log,
+            new_invite,
+            clients: Map::default(),
+            awaited: Vec::new(),
+            glance_at: Time(0),
+            turned_at: Time(0),
+            wake: Some(Time(0)),
+            is_flooded: false,
+            effects: Vec::new(),
+            batches: Vec::new(),
+            has_written: false,
         }
     }
 
-    /// Says how long the next turn can wait, unless this was the last. `effects` is scratch space.
-    fn turn(&mut self, mail: &mut Vec<Mail>, effects: &mut Vec<Effect>) -> Option<Duration> {
+    /// Says when the next turn is due, unless the peer has left.
+    fn turn(&mut self, has_datagrams: bool, mail: &mut Vec<Mail>) -> Option<Time> {
+        let (due, now) = (self.wake?, self.now());
+        self.peer.set_wall_clock(now, UNIX_EPOCH.elapsed().unwrap_or_default());
         // Input comes before timers, or a peer that wakes from a pause would give up on those who have answered.
-        let now = self.clock.now();
-        self.peer.set_wall_clock(self.clock.at(now), UNIX_EPOCH.elapsed().unwrap_or_default());
-        let take = |from, datagram: &[u8]| self.peer.receive(self.clock.at(now), from, datagram);
-        let flooded = self.udp.receive(MAX_TURN, take) >= MAX_TURN;
+        if has_datagrams || self.is_flooded || now - due > PUNCTUAL {
+            let take = |from, datagram: &[u8]| self.peer.receive(now, from, datagram);
+            self.is_flooded = self.udp.receive(MAX_TURN, take) >= MAX_TURN;
+        }
         mail.drain(..).for_each(|mail| self.open(now, mail));
-        self.peer.flush(self.clock.at(now), effects);
-        let exit = effects.iter().any(|effect| matches!(effect, Effect::Exit));
+        self.peer.flush(now, &mut self.effects);
         self.new_invite.take_if(|invite| invite.settle(&self.peer));
-        self.carry_out(effects);
-        let now = self.clock.now();
-        (!exit).then(|| if flooded { Duration::ZERO } else { NAP.min(self.peer.next_wake() - self.clock.at(now)) })
+        self.turned_at = now;
+        self.wake = Some(if self.is_flooded { now } else { self.peer.next_wake().min(now + NAP) });
+        self.carry_out();
+        if now >= self.glance_at {
+            self.glance_at = now + GLANCE;
+            let over = self.awaited.extract_if(.., |(holds, waiter)| waiter.is_closed() || holds(&self.peer));
+            over.for_each(|(_, waiter)| _ = waiter.send(()));
+        }
+        self.wake
     }
 
-    fn open(&mut self, now: Instant, mail: Mail) {
+    fn now(&mut self) -> Time {
+        let now = self.clock.now();
+        self.clock.at(now)
+    }
+
+    fn time_until(&mut self, wake: Time) -> Duration {
+        wake - self.now()
+    }
+
+    fn open(&mut self, now: Time, mail: Mail) {
         let input = match mail {
             Mail::Input(input) => input,
             Mail::ClientCame(client, outbox) => {
                 self.clients.insert(client, outbox);
                 Input::ClientCame(client)
             }
+            Mail::Until(condition, waiter) => return self.awaited.push((condition, waiter)),
             Mail::Outlook(asker) => return asker.send(self.peer.outlook()).unwrap_or(()),
             Mail::Admission(asker) => return asker.send(self.peer.admission()).unwrap_or(()),
             Mail::Reach(asker) => return asker.send(self.peer.reach()).unwrap_or(()),
@@ -87,26 +125,32 @@ impl EventLoop {
         if let Input::ClientLeft(client) = input {
             self.clients.remove(&client);
         }
-        self.peer.handle(self.clock.at(now), input);
+        self.has_written |= matches!(input, Input::Written { .. });
+        self.peer.handle(now, input);
     }
 
-    fn carry_out(&mut self, effects: &mut Vec<Effect>) {
-        let mut batches = Vec::new();
-        for effect in effects.drain(..) {
+    fn carry_out(&mut self) {
+        let mut has_replies = false;
+        for effect in self.effects.drain(..) {
             match effect {
                 Effect::Transmit { to, datagram } => self.udp.send(to, &datagram),
-                Effect::Write(batch) => batches.push(batch),
+                Effect::Write(batch) => self.batches.push(batch),
                 Effect::StoreChunk(chunk, Blob::Bytes(bytes)) => self.disk.store_chunk(chunk.hash, bytes),
                 Effect::StoreChunk(_, Blob::StandIn(_)) => unreachable!("only the simulator makes stand-ins"),
                 Effect::ReadChunk(hash) => self.disk.read_chunk(hash),
                 Effect::EraseChunk(hash) => self.disk.erase_chunk(hash),
-                Effect::Reply(client, reply) => self.clients.get(&client).map_or((), |outbox| outbox.push(reply)),
+                Effect::Reply(client, reply) => {
+                    self.clients.get(&client).inspect(|outbox| outbox.push(reply));
+                    has_replies = true;
+                }
                 Effect::Note(note) => self.log.note(note),
-                Effect::Diverted { .. } | Effect::Exit => {}
+                Effect::Exit => self.wake = None,
+                Effect::Diverted { .. } => {}
             }
         }
-        if !batches.is_empty() {
-            self.disk.write(batches);
+        if has_replies {
+            let send = if self.clients.len() <= FEW_CLIENTS { Outbox::send_now } else { Outbox::send_soon };
+            self.clients.values().for_each(send);
         }
     }
 }

@@ -58,15 +58,14 @@ impl Machine {
             planted,
         };
         let peer = Peer::boot(clock.at(now), boot).unwrap();
-        let (clients, log) = (Map::default(), LogFormat::default());
-        let event_loop = EventLoop { peer, clock, udp, disk, clients, log, new_invite: None };
+        let event_loop = EventLoop::new(peer, clock, udp, disk, LogFormat::default(), None);
         Self { event_loop, mailbox, replies, is_current: false, _folder: (folder, dir) }
     }
 
     /// Says for how long the event loop would then sleep.
     fn turn(&mut self) -> Duration {
         let mut mail = std::iter::from_fn(|| self.mailbox.try_recv().ok()).collect();
-        let span = self.event_loop.turn(&mut mail, &mut Vec::new()).unwrap();
+        let span = self.event_loop.turn_alone(&mut mail).unwrap();
         while let Ok((json, _)) = self.replies.try_recv() {
             let reply: Value = serde_json::from_str(&json).unwrap();
             match reply["type"].as_str().unwrap() {

@@ -8,8 +8,8 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, RequestPartsExt};
-use futures_util::stream::{SplitSink, SplitStream};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::stream::SplitStream;
+use futures_util::StreamExt;
 use protocol::Reply;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -88,7 +88,7 @@ pub async fn tab(Extension(tabs): Extension<Arc<Tabs>>, call: Call) -> Response 
 async fn talk(socket: WebSocket, (visit, replies): (Visit, UnboundedReceiver<Queued>), json: Json) {
     let (sink, stream) = socket.split();
     tokio::select! {
-        _ = write(sink, replies) => {}
+        () = visit.outbox.serve(sink, replies) => {}
         () = read(stream, &visit, json) => {}
         () = visit.outbox.overflowed() => tracing::warn!("disconnected a client that did not read its replies"),
     }
@@ -103,20 +103,10 @@ async fn read(mut stream: SplitStream<WebSocket>, visit: &Visit, json: Json) {
         };
         match request {
             Ok(request) => visit.request(request).await,
-            Err(why) => visit.outbox.push(Reply::Error { tag: None, message: format!("not a request: {why}") }),
+            Err(why) => {
+                visit.outbox.push(Reply::Error { tag: None, message: format!("not a request: {why}") });
+                visit.outbox.send_soon();
+            }
         }
     }
-}
-
-async fn write(
-    mut sink: SplitSink<WebSocket, Message>,
-    mut replies: UnboundedReceiver<Queued>,
-) -> Result<(), axum::Error> {
-    while let Some((json, _room)) = replies.recv().await {
-        sink.feed(json.into()).await?;
-        if replies.is_empty() {
-            sink.flush().await?;
-        }
-    }
-    Ok(())
 }

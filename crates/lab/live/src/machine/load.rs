@@ -20,6 +20,15 @@ pub fn cpu_time(pid: u32) -> Option<Duration> {
     read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
 }
 
+/// How often a process's threads have gone to sleep, and so woken. Those that have ended are left out.
+pub fn wakeups(pid: u32) -> Option<u64> {
+    let of_thread = |thread: fs::DirEntry| {
+        let status = fs::read_to_string(thread.path().join("status")).ok()?;
+        status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?.trim().parse::<u64>().ok()
+    };
+    Some(fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten().filter_map(of_thread).sum())
+}
+
 /// The shim sets each peer this far below the lab's threads.
 const HEADROOM: i32 = 10;
 

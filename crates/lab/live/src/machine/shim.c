@@ -26,6 +26,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
@@ -160,6 +161,15 @@ int nanosleep(const struct timespec *timeout, struct timespec *left) {
     return REAL(nanosleep)(true_timeout(CLOCK_MONOTONIC, 0, timeout, &room), left);
 }
 
+int timerfd_settime(int fd, int flags, const struct itimerspec *setting, struct itimerspec *old) {
+    struct timespec room;
+    struct itimerspec true_setting = *setting;
+    // Zero switches the timer off.
+    if (to_ns(&setting->it_value))
+        true_setting.it_value = *true_timeout(CLOCK_MONOTONIC, flags & TFD_TIMER_ABSTIME, &setting->it_value, &room);
+    return REAL(timerfd_settime)(fd, flags, &true_setting, old);
+}
+
 // Rust's locks and channels wait through this.
 long syscall(long number, ...) {
     long arg[6];
@@ -180,18 +190,18 @@ long syscall(long number, ...) {
 
 // Whether `fd` is the data folder or something in it.
 static int on_disk(int fd, struct stat *file) {
-    // A thread mostly writes and syncs one file again and again.
-    static __thread struct { dev_t device; ino_t inode; } last_inside;
+    // A thread mostly writes the same few files again and again: the log, the mark and the counter.
+    static __thread struct { dev_t device; ino_t inode; int inside; } known[64];
     if (!folder || fstat(fd, file) || !(S_ISREG(file->st_mode) || S_ISDIR(file->st_mode))) return 0;
-    if (file->st_dev == last_inside.device && file->st_ino == last_inside.inode) return 1;
+    __auto_type last = &known[fd % 64];
+    if (file->st_dev == last->device && file->st_ino == last->inode) return last->inside;
     char link[32], path[PATH_MAX] = {0};
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     size_t len = strlen(folder);
-    if (readlink(link, path, sizeof path - 1) < 0 || strncmp(path, folder, len)) return 0;
-    if (path[len] && path[len] != '/') return 0;
-    last_inside.device = file->st_dev;
-    last_inside.inode = file->st_ino;
-    return 1;
+    if (readlink(link, path, sizeof path - 1) < 0) return 0;
+    last->device = file->st_dev;
+    last->inode = file->st_ino;
+    return last->inside = !strncmp(path, folder, len) && (!path[len] || path[len] == '/');
 }
 
 static struct unsynced *find_unsynced(int64_t inode) {

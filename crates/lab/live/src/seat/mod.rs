@@ -87,6 +87,8 @@ pub struct Seat {
     timekeeper: AbortHandle,
     process: Mutex<Process>,
     shelves: Mutex<Option<Shelves>>,
+    /// When its wake-ups were last counted, and how many its process had then had.
+    woken: Mutex<(Time, u64)>,
 }
 
 struct Process {
@@ -113,6 +115,7 @@ impl Seat {
             process: Mutex::new(Process { computer, life: Life::Stopped, uplink_mbit, started: Time(0), metered }),
             shelves: Mutex::new(Some(Shelves::of(&places.folder))),
             places,
+            woken: Mutex::default(),
         })
     }
 
@@ -137,6 +140,7 @@ impl Seat {
         let mut process = self.process.lock();
         let now = venue.clock.now();
         (process.life, process.started, process.metered) = (Life::Started, now, (now, Duration::ZERO));
+        *self.woken.lock() = (now, 0);
         venue.network.take_sent(self.no);
         venue.network.take_household(self.no);
         let run = self.desk.process_started();
@@ -263,6 +267,13 @@ impl Seat {
         // A folder that is being removed is not news.
         self.shelves.lock().take();
         self.places.remove()
+    }
+
+    /// How often the running process has woken since this was last asked, and in how long.
+    pub fn take_wakeups(&self, now: Time) -> Option<(u64, Duration)> {
+        let count = load::wakeups(self.process.lock().computer.pid()?)?;
+        let (since, before) = std::mem::replace(&mut *self.woken.lock(), (now, count));
+        Some((count.saturating_sub(before), now - since))
     }
 
     pub fn count_syncs(&self, total: &mut Syncs) {
