@@ -6,7 +6,7 @@
 //!   clients <-- WebSocket --> http <-----+     (Peer)     +--> chunk thread  }
 //! ```
 //!
-//! The transport and the peer share one thread, so a packet reaches the peer without a handover. The shell decides
+//! The transport and the peer share each turn, so a packet reaches the peer without a handover. The shell decides
 //! nothing about the world: all that it does, the simulator's shell does too, in its own way.
 //!
 //! It serves any game: a program is an [`App`] given to [`cli::main`]. Driftmoor's is in `src/bin`.

@@ -175,4 +175,25 @@ mod tests {
         outbox.overflowed().await;
         assert_eq!(replies.len(), 1);
     }
+
+    #[tokio::test]
+    async fn a_reply_is_sent_without_the_clients_task_which_carries_on_where_the_socket_was_full() {
+        let ((outbox, replies), (socket, mut client)) = (Outbox::new(Json::of::<protocol::Opaque>()), mpsc::channel(1));
+        let write = async |socket: mpsc::Sender<Message>, message| socket.send(message).await.map(|()| socket);
+        let (sink, served) = (Box::pin(futures_util::sink::unfold(socket, write)), outbox.clone());
+        let task = tokio::spawn(async move { served.serve(sink, replies).await });
+        tokio::task::yield_now().await;
+        let send = |tags: std::ops::Range<u32>| {
+            tags.for_each(|tag| outbox.push(Reply::Error { tag: None, message: format!("<{tag}>") }));
+            outbox.send_now();
+        };
+        send(0..40);
+        assert!(client.try_recv().is_ok());
+        for tag in 1..40 {
+            assert!(client.recv().await.unwrap().to_text().unwrap().contains(&format!("<{tag}>")));
+        }
+        drop(client);
+        send(0..1);
+        task.await.unwrap();
+    }
 }

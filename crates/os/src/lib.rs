@@ -207,6 +207,15 @@ pub fn default_gateway() -> Option<Ipv4Addr> {
     system::default_gateway()
 }
 
+/// Has all threads allocate from one heap, so that what a start has freed is used again. The GNU C library would give each its
+/// own, which costs a peer 1.5 MB. Call it before any thread is started.
+pub fn share_one_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[expect(unsafe_code)]
+    // SAFETY: it takes two numbers, and changes only where later allocations are made.
+    let _ = unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+}
+
 /// Readies this process to be a peer: a write past a limit on file sizes fails as on a full disk, timers are good to a
 /// millisecond, and the terminal takes colours. Call it within a Tokio runtime.
 pub fn prepare_to_host() -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! A poll on which several threads sleep at once, and one of them wakes for each event. Only Linux has it.
+//! A poll that one thread can leave to its deputy, and take back, without waking it. Only Linux has it.
 
 use std::time::Duration;
 
@@ -17,6 +17,15 @@ impl SharedPoll {
         self.0.wait(each)
     }
 
+    /// The same, but no event wakes it unless the poll is [left](Self::leave_to_deputy) to it.
+    pub fn wait_as_deputy(&self, each: impl FnMut(Token)) {
+        self.0.wait_as_deputy(each)
+    }
+
+    pub fn leave_to_deputy(&self, is_left: bool) {
+        self.0.leave_to_deputy(is_left)
+    }
+
     /// Replaces the last alarm. It wakes nobody until it goes off, which is why the sleepers have no timeouts of their own.
     pub fn set_alarm(&self, after: Duration) {
         self.0.set_alarm(after)
@@ -29,12 +38,14 @@ mod system {
     use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
     use rustix::event::epoll::{self, EventData, EventFlags};
-    use rustix::time::{TimerfdClockId, TimerfdFlags, timerfd_create};
+    use rustix::time::{TimerfdClockId, TimerfdFlags, Timespec, timerfd_create};
 
     use super::*;
 
     pub struct SharedPoll {
         epoll: OwnedFd,
+        /// The deputy's, which watches only the other.
+        outer: OwnedFd,
         timer: OwnedFd,
     }
 
@@ -43,11 +54,27 @@ mod system {
             let epoll = poll.registry().as_fd().try_clone_to_owned().ok()?;
             let timer = timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC).ok()?;
             epoll::add(&epoll, &timer, EventData::new_u64(alarm.0 as u64), EventFlags::IN | EventFlags::ET).ok()?;
-            Some(Self { epoll, timer })
+            let outer = epoll::create(epoll::CreateFlags::CLOEXEC).ok()?;
+            epoll::add(&outer, &epoll, EventData::new_u64(0), EventFlags::empty()).ok()?;
+            Some(Self { epoll, outer, timer })
         }
 
         pub fn wait(&self, each: impl FnMut(Token)) {
-            if let Ok((events, _)) = epoll::wait(&self.epoll, &mut [MaybeUninit::uninit(); 4], None) {
+            self.take_events(None, each)
+        }
+
+        pub fn wait_as_deputy(&self, each: impl FnMut(Token)) {
+            let _ = epoll::wait(&self.outer, &mut [MaybeUninit::uninit()], None);
+            self.take_events(Some(&Timespec::default()), each)
+        }
+
+        pub fn leave_to_deputy(&self, is_left: bool) {
+            let interest = if is_left { EventFlags::IN } else { EventFlags::empty() };
+            epoll::modify(&self.outer, &self.epoll, EventData::new_u64(0), interest).expect("it has been added");
+        }
+
+        fn take_events(&self, timeout: Option<&Timespec>, each: impl FnMut(Token)) {
+            if let Ok((events, _)) = epoll::wait(&self.epoll, &mut [MaybeUninit::uninit(); 4], timeout) {
                 events.iter().map(|event| Token({ event.data }.u64() as usize)).for_each(each);
             }
         }
@@ -77,6 +104,10 @@ mod system {
         }
 
         pub fn wait(&self, _: impl FnMut(Token)) {}
+
+        pub fn wait_as_deputy(&self, _: impl FnMut(Token)) {}
+
+        pub fn leave_to_deputy(&self, _: bool) {}
 
         pub fn set_alarm(&self, _: Duration) {}
     }

@@ -64,6 +64,25 @@ fn the_mark_follows_the_log_and_does_not_move_with_the_folder() {
 }
 
 #[test]
+fn any_thread_may_commit_what_is_queued_and_the_end_leaves_nothing_queued_and_allows_nothing_more() {
+    let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
+    seed(dir.path(), marks.path());
+    let (disk, _, done) = open(dir.path(), marks.path());
+    let log = disk.committer();
+    let queue = |seq: u8| {
+        let edits = vec![Edit::Put(KEY, vec![seq].into())];
+        log.queue(vec![Batch { seq: seq.into(), edits, mark: Mark([seq; 16]), counter: None }])
+    };
+    assert!(queue(1) && queue(2) && matches!(log.commit(), Some(Input::Written { seq: 2 })));
+    assert!(!log.queue(Vec::new()) && queue(3));
+    drop(disk);
+    assert!(matches!(Vec::from_iter(done)[..], [Input::Written { seq: 3 }]));
+    assert!(queue(4) && log.commit().is_none());
+    let (_, contents, _) = open(dir.path(), marks.path());
+    assert_eq!((contents.records, contents.guard.mark), (vec![(KEY, vec![3].into())], Some(Mark([3; 16]))));
+}
+
+#[test]
 fn a_chunk_in_the_copy_of_the_world_need_not_be_fetched_again_after_a_start() {
     let (dir, marks) = (tempdir().unwrap(), tempdir().unwrap());
     seed(dir.path(), marks.path());

@@ -142,7 +142,8 @@ impl Show<'_, '_> {
             ("unsynced_writes_untracked", syncs.untracked_writes),
         ];
         let counts = counts.map(|(name, count)| (name.to_owned(), count as f64));
-        [&counts[..], &rates, &spread("link_late_ms", &links.lateness_us), &spread("real_fsync_ms", &syncs.real_us)].concat()
+        [&counts[..], &rates, &spread("link_late_ms", &links.lateness_us), &spread("real_fsync_ms", &syncs.real_us)]
+            .concat()
     }
 }
 

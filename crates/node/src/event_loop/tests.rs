@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_secs(90);
 /// A peer with one client, who has subscribed.
 struct Machine {
     event_loop: EventLoop,
+    #[cfg_attr(not(unix), expect(dead_code))]
+    mail: mpsc::Sender<Mail>,
     mailbox: mpsc::Receiver<Mail>,
     replies: mpsc::UnboundedReceiver<Queued>,
     /// Whether the client has a view that it has not been told is stale.
@@ -37,7 +39,8 @@ impl Machine {
         assert!(
             [Mail::ClientCame(CLIENT, outbox), Mail::Input(subscribe)].into_iter().all(|it| mail.try_send(it).is_ok())
         );
-        let done = move |input| mail.blocking_send(Mail::Input(input)).unwrap_or(());
+        let from_disk = mail.clone();
+        let done = move |input| from_disk.blocking_send(Mail::Input(input)).unwrap_or(());
         let (disk, _) = Disk::open(&folder, Default::default(), None, done).unwrap();
 
         let now = clock.now();
@@ -59,7 +62,7 @@ impl Machine {
         };
         let peer = Peer::boot(clock.at(now), boot).unwrap();
         let event_loop = EventLoop::new(peer, clock, udp, disk, LogFormat::default(), None);
-        Self { event_loop, mailbox, replies, is_current: false, _folder: (folder, dir) }
+        Self { event_loop, mail, mailbox, replies, is_current: false, _folder: (folder, dir) }
     }
 
     /// Says for how long the event loop would then sleep.
@@ -121,4 +124,26 @@ fn a_peer_that_started_before_its_clock_was_set_turns_away_an_expired_invite() {
         std::thread::sleep(Duration::from_millis(1));
         _ = (founder.turn(), guest.turn());
     }
+}
+
+/// A commit waits for as long as the folder is away, on the thread that has made it.
+#[cfg(unix)]
+#[tokio::test]
+async fn a_peer_whose_commit_is_stuck_still_takes_mail_keeps_its_timers_and_leaves() {
+    let mut founder = Machine::boot(1, Origin::Found, Clock::start());
+    run_until_current(&mut [&mut founder]);
+    let Machine { event_loop, mail, mailbox, mut replies, _folder: (_lock, dir), .. } = founder;
+    let aside = TempDir::new().unwrap();
+    std::fs::rename(dir.path(), aside.path().join("folder")).unwrap();
+    let ended = event_loop.start(mailbox).unwrap();
+    let story = async {
+        let ban = protocol::Moderation::Ban { players: vec![Identity::from_secret([2; 32]).id()], seconds: None };
+        let request = Input::Request(CLIENT, Request::Moderate { tag: 7, change: Some(ban) });
+        assert!(mail.send(Mail::Input(request)).await.is_ok());
+        // Only a timer tells a client that.
+        while !replies.recv().await.unwrap().0.contains("disk is full or stalled") {}
+        assert!(mail.send(Mail::Input(Input::Leave)).await.is_ok());
+        ended.await.unwrap();
+    };
+    tokio::time::timeout(PATIENCE, story).await.unwrap();
 }

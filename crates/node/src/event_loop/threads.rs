@@ -1,9 +1,9 @@
 //! Who takes the event loop's turns.
 //!
 //! Waking a thread costs about as much as a turn. A sync that is handed to the log's thread wakes three times: that thread
-//! to begin it, that thread when it ends, and the event loop to hear of it. So where two threads can share a poll, the
-//! one that made a batch syncs it, and then takes the turn that follows. Meanwhile the other takes every turn. It was
-//! asleep on the poll already, so the sync wakes once. `journal/peer-cost.md` has the measurements.
+//! to begin it, that thread when it ends, and the event loop to hear of it. So where two threads can share a poll, the main
+//! one syncs its batches itself, and then takes the turn that follows. Meanwhile a deputy takes any other. It sleeps on if there is
+//! none, so the sync wakes once. `journal/peer-cost.md` has the measurements.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -39,8 +39,8 @@ impl EventLoop {
         let (log, bell) = (self.disk.committer(), mailbox.bell());
         let turns = Turns { event_loop: self, mailbox, mail: Vec::new(), alarm: None, is_committing: false, end };
         let pair = Arc::new(Pair { poll, log, bell, news: Mutex::default(), turns: Mutex::new(Some(Box::new(turns))) });
-        for shared in [pair.clone(), pair.clone()] {
-            let work = move || shared.end(catch_unwind(AssertUnwindSafe(|| shared.run())).is_ok());
+        for (shared, role) in [(pair.clone(), Role::Deputy), (pair.clone(), Role::Main)] {
+            let work = move || shared.end(catch_unwind(AssertUnwindSafe(|| shared.run(role))).is_ok());
             thread().spawn(work).inspect_err(|_| pair.end(false))?;
         }
         Ok(ended)
@@ -74,13 +74,19 @@ struct Pair {
     turns: Mutex<Option<Box<Turns>>>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    Main,
+    Deputy,
+}
+
 struct Turns {
     event_loop: EventLoop,
     mailbox: Mailbox,
     mail: Vec<Mail>,
     /// What the poll's alarm is set to, until it goes off.
     alarm: Option<Time>,
-    /// One thread is at the disk, so the other must not go.
+    /// The main thread is at the disk.
     is_committing: bool,
     end: oneshot::Sender<()>,
 }
@@ -103,23 +109,28 @@ enum Next {
 }
 
 impl Pair {
-    fn run(&self) {
+    fn run(&self, role: Role) {
         let mut next = Next::Sleep;
+        let note = |token| {
+            let mut news = self.news();
+            news.has_datagrams |= token == DATAGRAMS;
+            news.has_alarm |= token == ALARM;
+        };
         loop {
             match next {
-                Next::Sleep => self.poll.wait(|token| {
-                    let mut news = self.news();
-                    news.has_datagrams |= token == DATAGRAMS;
-                    news.has_alarm |= token == ALARM;
-                }),
+                Next::Sleep if role == Role::Main => self.poll.wait(note),
+                Next::Sleep => self.poll.wait_as_deputy(note),
                 Next::Commit => {
-                    let (written, mut news) = (self.log.commit(), self.news());
+                    self.poll.leave_to_deputy(true);
+                    let written = self.log.commit();
+                    self.poll.leave_to_deputy(false);
+                    let mut news = self.news();
                     (news.has_committed, news.written) = (true, written);
                 }
-                Next::Turn => self.news().has_datagrams = true,
+                Next::Turn => note(DATAGRAMS),
                 Next::End => return,
             }
-            next = self.turn();
+            next = self.turn(role);
         }
     }
 
@@ -127,7 +138,7 @@ impl Pair {
         self.news.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    fn turn(&self) -> Next {
+    fn turn(&self, role: Role) -> Next {
         let Ok(mut turns) = self.turns.lock() else { return Next::End };
         let Some(Turns { event_loop, mailbox, mail, alarm, is_committing, .. }) = turns.as_deref_mut() else {
             return Next::End;
@@ -149,11 +160,15 @@ impl Pair {
             }
         };
         let Some(wake) = wake else { return Next::End };
-        let commits = has_work && !std::mem::replace(is_committing, true);
-        if wake <= event_loop.turned_at && !commits {
+        let (commits, is_due) = (has_work && role == Role::Main, wake <= event_loop.turned_at);
+        *is_committing |= commits;
+        if role == Role::Deputy && !*is_committing {
+            // The main thread is back, and may have gone to sleep already.
+            (has_work || is_due).then(|| self.bell.wake_by_ref());
+        } else if is_due && !commits {
             return Next::Turn;
         }
-        let wake = if wake <= event_loop.turned_at { wake } else { Time(wake.0.next_multiple_of(ALARM_STEP_US)) };
+        let wake = if is_due { wake } else { Time(wake.0.next_multiple_of(ALARM_STEP_US)) };
         if alarm.replace(wake) != Some(wake) {
             self.poll.set_alarm(event_loop.time_until(wake));
         }
@@ -162,8 +177,11 @@ impl Pair {
 
     /// Waits for no thread that a stalled disk may hold.
     fn end(&self, is_sound: bool) {
-        let Some(turns) = self.turns.lock().unwrap_or_else(PoisonError::into_inner).take() else { return };
+        let turns = self.turns.lock().unwrap_or_else(PoisonError::into_inner).take();
+        // For the other thread.
+        self.poll.leave_to_deputy(true);
         self.bell.wake_by_ref();
+        let Some(turns) = turns else { return };
         let Turns { event_loop, mailbox, end, .. } = *turns;
         drop((mailbox, event_loop));
         if is_sound && !self.turns.is_poisoned() {
