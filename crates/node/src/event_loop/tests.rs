@@ -138,8 +138,11 @@ async fn a_peer_whose_commit_is_stuck_still_takes_mail_keeps_its_timers_and_leav
     let ended = event_loop.start(mailbox).unwrap();
     let story = async {
         let ban = protocol::Moderation::Ban { players: vec![Identity::from_secret([2; 32]).id()], seconds: None };
-        let request = Input::Request(CLIENT, Request::Moderate { tag: 7, change: Some(ban) });
-        assert!(mail.send(Mail::Input(request)).await.is_ok());
+        // The second is refused, and that refusal waits for the disk behind the first.
+        for change in [ban, protocol::Moderation::Unban { key: String::new() }] {
+            let request = Input::Request(CLIENT, Request::Moderate { tag: 7, change: Some(change) });
+            assert!(mail.send(Mail::Input(request)).await.is_ok());
+        }
         // Only a timer tells a client that.
         while !replies.recv().await.unwrap().0.contains("disk is full or stalled") {}
         assert!(mail.send(Mail::Input(Input::Leave)).await.is_ok());
