@@ -195,9 +195,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         tokio::spawn(warn_if_alone(invited_by.clone(), mail.clone()));
         open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), Reader::of(dir), mail.clone());
     }
-    let (world, copies, to_peer) = (profile.world, disk.copies(), mail.clone());
-    Keeping { game: app.game, world, folder: folder.clone(), address: address.clone(), copies }
-        .start(async move { to_peer.closed().await })?;
+    let (world, copies) = (profile.world, disk.copies());
+    Keeping { game: app.game, world, folder: folder.clone(), address: address.clone(), copies, mail: mail.clone() }
+        .start()?;
     tokio::spawn(follow_the_network(udp.addr, addr, advertised.is_some(), invited_by, mail.clone()));
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, peer.sought_ancestor(), max_upload_kbit, &mail);

@@ -12,11 +12,13 @@ use client::Address;
 use game::Game;
 use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey, Tip};
 use store::{Copies, Folder, Source};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use wire::{CellId, World};
 
 use super::{Gathering, Purpose, newest};
 use crate::cli::Client;
+use crate::mail::{self, Mail};
 
 /// Between rounds, and so about the most by which a copy is behind.
 const ROUND: Duration = Duration::from_secs(10);
@@ -43,35 +45,48 @@ pub struct Keeping {
     pub folder: Arc<Folder>,
     pub address: Address,
     pub copies: Copies,
+    pub mail: mpsc::Sender<Mail>,
 }
 
 impl Keeping {
-    /// On a thread of its own, since it reads the disk and replays logs.
-    pub fn start(self, until: impl Future<Output = ()> + Send + 'static) -> std::io::Result<()> {
+    /// On a thread of its own, since it reads the disk and replays logs. It ends with the peer.
+    pub fn start(self) -> std::io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let work = async move {
-            tokio::select! { () = self.run() => {}, () = until => {} }
+            tokio::select! { () = self.run() => {}, () = self.mail.closed() => {} }
         };
         std::thread::Builder::new().name("copies".into()).spawn(move || runtime.block_on(work)).map(drop)
     }
 
-    async fn run(self) {
+    async fn run(&self) {
         sleep(ROUND / 2).await;
         loop {
             let began = Instant::now();
             match self.round().await {
                 Ok(Size::Large) => return,
-                Ok(Size::Small | Size::Crowded) => {}
+                Ok(Size::Crowded) => self.wait_for_fewer().await,
+                Ok(Size::Small) => {}
                 Err(error) => tracing::debug!(%error, "the copies of the world are behind"),
             }
             sleep(ROUND.saturating_sub(began.elapsed()).max(ROUND / 2)).await;
         }
     }
 
+    /// Asking as a client in each round would be a hundredth of all that a peer costs.
+    async fn wait_for_fewer(&self) {
+        let mut fewer = std::pin::pin!(mail::until(&self.mail, |peer| peer.contacts() < peer::SMALL_WORLD));
+        while tokio::time::timeout(ROUND, &mut fewer).await.is_err() {
+            let _ = self.tend();
+        }
+    }
+
+    fn tend(&self) -> std::io::Result<()> {
+        self.copies.tidy().map(|()| _ = self.copies.scrub(usize::from_le_bytes(crate::random())))
+    }
+
     async fn round(&self) -> Result<Size> {
         let Self { game, world, ref copies, .. } = *self;
-        copies.tidy()?;
-        let _ = copies.scrub(usize::from_le_bytes(crate::random()));
+        self.tend()?;
         let client = &Client::at(self.address.clone()).await?;
         let status = client.status().await?;
         if status.contacts as usize >= peer::SMALL_WORLD {

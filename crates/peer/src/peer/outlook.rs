@@ -21,6 +21,11 @@ impl Peer {
         self.announcer.as_ref()?.sought(&self.env.net)
     }
 
+    /// How many are in its routing table.
+    pub fn contacts(&self) -> usize {
+        self.env.net.overlay.len()
+    }
+
     pub fn outlook(&self) -> Outlook {
         let net @ Net { overlay, world, links, lineages, me, .. } = &self.env.net;
         let is_alone = overlay.is_empty() || !overlay.is_joined();
