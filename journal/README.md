@@ -60,6 +60,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The overlay: Kademlia when every question costs a handshake](overlay.md)
 - [Pacing: copying cells without stalling the game](pacing.md)
 - [What a peer costs, and why starving it made it cost more](peer-cost.md)
+- [What a wake costs, and waking less often](wake-ups.md)
 - [Placement: who hosts a cell](placement.md)
 - [A platform that does not know the game](platform-and-game.md)
 - [Power loss on real machines](power-loss.md)

@@ -3,7 +3,7 @@
 //! Waking a thread costs about as much as a turn. A sync that is handed to the log's thread wakes three times: that thread
 //! to begin it, that thread when it ends, and the event loop to hear of it. So where two threads can share a poll, the main
 //! one syncs its batches itself, and then takes the turn that follows. Meanwhile a deputy takes any other. It sleeps on if there is
-//! none, so the sync wakes once. `journal/peer-cost.md` has the measurements.
+//! none, so the sync wakes once. `journal/wake-ups.md` has the measurements.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
