@@ -15,7 +15,7 @@ use crate::{Address, Connection, Error, Sight};
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
 /// A little longer than the peer takes to answer anything.
 pub const PATIENCE: Duration = Duration::from_secs(13);
-/// A watched cell is heard from every second. Only the peer marks it stale, so one that is paused must be noticed here,
+/// A watched cell is heard from every second or two. Only the peer marks it stale, so one that is paused must be noticed here,
 /// within the five seconds that are promised.
 const SILENT_SUBSCRIPTION: Duration = Duration::from_secs(4);
 const RECONNECT_EVERY: Duration = Duration::from_millis(100);

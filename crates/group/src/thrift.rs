@@ -13,15 +13,17 @@ use wire::{Index, MemberId, Time};
 
 use crate::group::Phase;
 use crate::message::Body;
+use crate::replication::USUAL_GAP;
 use crate::{Group, Liveness, Payload, Standing};
 
 /// A group with fewer voters has too few to spare.
 const LEAST_VOTERS: usize = 7;
-/// A batch goes with the entry that makes it this long, this large or this old. It goes by itself if no entry has come for as
-/// long: a cell with players has one every second.
+/// A batch goes with the entry that makes it this long, this large or this old. It goes by itself when entries stop coming.
 const BATCH_ENTRIES: usize = 8;
 const BATCH_BYTES: usize = 800;
 const BATCH_AGE: Duration = Duration::from_millis(1500);
+/// Where entries are rarer than usual, it would then hold only one or two.
+const SPARSE_BATCH_AGE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) enum Thrift {
@@ -127,9 +129,9 @@ impl Group {
         let is_up = |&id: &MemberId| self.contact(id).is_some_and(|it| peers.standing(it.id) == Standing::Up);
         let is_full = waiting.len() >= BATCH_ENTRIES
             || waiting.iter().map(|entry| entry.size()).sum::<usize>() >= BATCH_BYTES
-            || batching.last_entry - batching.since >= BATCH_AGE;
+            || batching.last_entry - batching.since >= if reign.gap > USUAL_GAP { SPARSE_BATCH_AGE } else { BATCH_AGE };
         let overdue = reign.waiting_since().map_or(Time::NEVER, |since| since + batching.patience);
-        let due = overdue.min(batching.last_entry + BATCH_AGE);
+        let due = overdue.min(batching.last_entry + reign.lull());
         if !is_full && now < due && batching.prompt.iter().all(is_up) {
             return due;
         }

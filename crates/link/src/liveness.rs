@@ -21,9 +21,12 @@ use crate::transport::Path;
 use crate::vitals::millis;
 use crate::{Class, Condition, Links, Output};
 
-/// The mean time from one ping between two partners to the next. With 28 partners out of phase, somebody pings a peer every
-/// tenth of a second, for ten packets a second.
+/// The mean time from one ping between two partners to the next.
 const QUIET: Duration = Duration::from_secs(3);
+/// A peer with many partners gives each longer, so that it hears from one of them this often.
+const BETWEEN_PINGS: Duration = Duration::from_millis(200);
+/// Two of these still keep a session, and a router's mapping, open.
+const LONGEST_QUIET: Duration = Duration::from_secs(8);
 /// How late the other side's ping may be before we take its turn.
 const TURN_GRACE: Duration = Duration::from_millis(30);
 /// A ping that has had no pong for this long, from a peer that is alive, was lost. That is held against its link for a minute.
@@ -192,6 +195,15 @@ impl Links {
         }
     }
 
+    /// Pings also measure loss and queues, so they are spared only where there are none.
+    fn ping_interval(&self, now: Time, slot: Slot) -> Duration {
+        let link = &self.table[slot];
+        let is_sound =
+            link.is_direct() && link.timing.is_trusted() && !self.is_lossy(now, slot) && self.uplink.is_clear(now);
+        let spread = BETWEEN_PINGS * self.liveness.partners.len() as u32;
+        if is_sound && link.is_partner() { spread.clamp(QUIET, LONGEST_QUIET) } else { QUIET }
+    }
+
     pub(crate) fn ping(&mut self, now: Time, slot: Slot) {
         self.ping_by(now, slot, self.table[slot].path());
     }
@@ -202,7 +214,7 @@ impl Links {
         let is_in_phase =
             !link.timing.is_settled() || matches!(&link.watch, Watch::Asking(it) if it.cause != Cause::Routine);
         let is_off_path = by != link.path();
-        let quiet = self.jittered(QUIET);
+        let quiet = self.jittered(self.ping_interval(now, slot));
         let quiet = if is_in_phase { quiet * self.rng.u32(10..=100) / 100 } else { quiet };
         if !is_off_path {
             self.count_lost_pings(now, slot);
@@ -219,7 +231,8 @@ impl Links {
         self.note_card(now, slot, card);
         self.count_lost_pings(now, slot);
         if let Some(quiet_ms) = quiet_ms {
-            self.table[slot].turn_at = now + Duration::from_millis(quiet_ms.into()).clamp(QUIET / 16, QUIET * 2);
+            self.table[slot].turn_at =
+                now + Duration::from_millis(quiet_ms.into()).clamp(QUIET / 16, LONGEST_QUIET * 4 / 3);
             self.rearm(now, slot);
         }
         let pong = Frame::Pong(self.card(now)).alone(Lane::Probe);

@@ -25,6 +25,12 @@ pub(crate) const CROWD: usize = 32;
 /// The group keeps several strong voters, since a weak coordinator would be overrun before it could recruit a better one.
 pub const LARGE_CROWD: usize = 200;
 
+/// A watched cell commits at least this often, which shows its watchers that it is alive and what tick it is.
+pub(crate) const TICK_EVERY: Duration = Duration::from_secs(1);
+/// Where that takes a whole group's packets and syncs for a few watchers, it is put off for as long as a failover that follows
+/// can still end before their views are marked stale: `journal/peer-cost.md`.
+pub(crate) const QUIET_TICK_EVERY: Duration = Duration::from_secs(2);
+
 /// A stall that lasts this long is reported whatever its cause: longer than an election or a poll, and within the ten
 /// seconds that are promised.
 pub(crate) const OVERDUE: Duration = Duration::from_secs(8);

@@ -11,7 +11,7 @@ const PATIENCE_MS = 13_000;
 /** Between attempts to connect, and between retries of an action whose outcome is unknown. */
 const RETRY_MS = 250;
 /**
- * A watched cell is heard from every second. Only the peer marks it stale, so one that is paused must be noticed here,
+ * A watched cell is heard from every second or two. Only the peer marks it stale, so one that is paused must be noticed here,
  * within the five seconds that are promised.
  */
 const SILENCE_MS = 4000;

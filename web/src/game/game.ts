@@ -47,8 +47,8 @@ import { describe } from "./names";
 import { meet, nameOf, type Person } from "./people";
 import { Stalls } from "./stalls";
 
-/** A cell tells its time at least once a second. Beyond this it has fallen silent, and its clock is not run on. */
-const MAX_GUESSED_TICKS = 20;
+/** A cell tells its time at least every two seconds. Beyond this it has fallen silent, and its clock is not run on. */
+const MAX_GUESSED_TICKS = 30;
 
 /** Actions that leave the avatar where it stands, so that it can go on with its errand. */
 const STANDING = ["say", "craft", "drop", "offer", "cancel", "write", "paint", "use", "rename", "price", "pave"];

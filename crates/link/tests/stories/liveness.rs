@@ -40,10 +40,10 @@ fn a_backlog_that_has_drained_holds_up_no_verdict() {
 }
 
 #[test]
-fn watching_28_partners_costs_under_15_packets_a_second() {
+fn watching_28_partners_costs_under_8_packets_a_second() {
     let mut net = Net::settled(29, 1);
     net.run(ms(120_000));
-    assert!(net.nodes.iter().all(|node| node.sent.len() < 15 * 120));
+    assert!(net.nodes.iter().all(|node| node.sent.len() < 8 * 120));
 }
 
 #[test]

@@ -7,10 +7,9 @@ use wire::{Contact, Time, encode};
 use super::budget::entry_beside_relief;
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::cell::{Command, Proposal};
+use crate::sizes::TICK_EVERY;
 
-/// A watched cell commits at least this often, which shows its watchers that it is alive and what tick it is.
-const QUIET: Duration = Duration::from_secs(1);
-/// And with relays this often, so that their children can soon tell a dead relay from a quiet cell.
+/// A cell with relays commits at least this often, so that their children can soon tell a dead relay from a quiet cell.
 const QUIET_RELAYED: Duration = Duration::from_millis(150);
 const MAX_ENTRY_BYTES: usize = 8 << 10;
 /// Proposed and not yet committed.
@@ -42,7 +41,7 @@ impl Coordinator {
     pub(super) fn submit_casually(&mut self, now: Time, command: Command) {
         self.capacity.offered += wire::encoded_len(&command);
         self.queue.push_back(command);
-        self.propose_by = self.propose_by.min(now + QUIET);
+        self.propose_by = self.propose_by.min(now + TICK_EVERY);
     }
 
     fn next_proposal(&self, desk: &Desk) -> Time {
@@ -54,7 +53,8 @@ impl Coordinator {
             .next_due()
             .filter(|&due| due > stamped)
             .map_or(Time::NEVER, |due| desk.clock.time_of(due));
-        let quiet = if self.audience.has_relays() { QUIET_RELAYED } else { QUIET };
+        let quiet =
+            if self.audience.has_relays() { QUIET_RELAYED } else { desk.env.net.tick_interval(self.audience.len()) };
         let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + quiet) };
         self.propose_by.min(ticking).max(self.budget.opens_at(&desk.env.net))
     }
@@ -91,6 +91,8 @@ impl Coordinator {
         self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 
+        let watchers = self.audience.len();
+        desk.group.expect_entries_every(if watchers == 0 { TICK_EVERY } else { desk.env.net.tick_interval(watchers) });
         self.draft(desk, &data);
         let index = desk.group.propose(data);
         if let (Some(_), Some(Command::Switch(order))) = (index, proposal.commands.first()) {

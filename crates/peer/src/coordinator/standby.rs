@@ -23,7 +23,7 @@ pub(super) struct Announcement {
 }
 
 impl Coordinator {
-    /// It needs no timer, since a watched cell commits every second.
+    /// It needs no timer, since the audience is reviewed every second.
     pub(super) fn announce_standby(&mut self, desk: &mut Desk) {
         let (net, announcement) = (&mut desk.env.net, &mut self.announcement);
         let is_due = net.now >= announcement.review_at && !self.audience.is_empty() && desk.group.is_established();

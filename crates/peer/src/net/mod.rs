@@ -32,6 +32,7 @@ use crate::message::{
     AdmissionTalk, Answer, BanTalk, CellRequest, ChunkTalk, Footing, Hint, Message, OfferTalk, SeatTalk,
 };
 use crate::sizes::GROUP_SIZE;
+use crate::sizes::{CROWD, QUIET_TICK_EVERY, TICK_EVERY};
 use crate::{ClientId, Effect, Note, Rare};
 
 /// A message longer than this would hold up others on a slow uplink, so it is paced.
@@ -299,6 +300,12 @@ impl Net {
     /// Whether too few peers are running to fill a group, as far as this one knows. Then it knows them all.
     pub fn is_small_world(&self) -> bool {
         self.overlay.len() + 1 < GROUP_SIZE
+    }
+
+    /// The longest that a cell with so many `players` goes without an entry. A crowd's followers count on the shorter, and a
+    /// cell may become one at any time.
+    pub fn tick_interval(&self, players: usize) -> Duration {
+        if self.is_small_world() || players >= CROWD / 2 { TICK_EVERY } else { QUIET_TICK_EVERY }
     }
 
     /// Whether this peer has only ever known a few others, and too few of them have answered to fill a group. Everybody is

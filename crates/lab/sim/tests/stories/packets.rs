@@ -66,6 +66,16 @@ fn ticks_and_renewals_ask_for_no_acknowledgment_and_events_do() {
 }
 
 #[test]
+fn an_idle_cell_commits_every_two_seconds_and_its_watcher_does_not_ask_after_it() {
+    let (mut sim, guest, _) = lone_guest();
+    let idle = overhear(&mut sim, guest, |sim| sim.run_for(secs(60)));
+    let count = |kind| idle.iter().filter(|it| it.0 == kind).count();
+    assert!((29..=32).contains(&count("FeedTalk Batch")), "{} batches", count("FeedTalk Batch"));
+    assert_eq!(count("CellRequest Enter"), 0);
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn events_that_have_gone_ahead_in_a_draft_get_no_second_copy() {
     let (mut sim, guest, _) = lone_guest();
     talk(&mut sim, guest, 20);

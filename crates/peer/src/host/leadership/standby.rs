@@ -27,7 +27,7 @@ use crate::sizes::{CROWD, LARGE_CROWD};
 /// Each player is probed once in this long, which is a little less than a connection lasts unused.
 const ROUND: Duration = Duration::from_secs(10);
 const STEP: Duration = Duration::from_millis(100);
-/// Twice the longest that a watched cell goes without an entry, and less than a crowd waits before it asks around.
+/// Twice the longest that a crowd goes without an entry, and less than a crowd waits before it asks around.
 const BURIED: Duration = Duration::from_secs(2);
 /// A pause is four times the usual gap between entries, within these bounds.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));

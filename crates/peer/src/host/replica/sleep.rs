@@ -19,6 +19,8 @@ use crate::net::Peers;
 const MIN_LOG_BYTES: usize = 10 << 10;
 /// A cell in which nothing has happened for this long is put to sleep. A player who strays is often back sooner.
 pub(super) const DOZE: Duration = Duration::from_secs(5);
+/// A follower of a quiet cell may get its entries in batches that are further apart.
+const FOLLOWER_DOZE: Duration = Duration::from_secs(8);
 /// A snapshot is a checkpoint and the log since. A coordinator that must pass one through an overrun line keeps its log
 /// so much shorter.
 const SOONER_FOR_RELIEF: usize = 8;
@@ -86,9 +88,9 @@ impl Replica {
             }
         }
         self.tend_checkpoint(env);
-        self.deferring.take_if(|deferring| now >= deferring.active + DOZE);
+        self.deferring.take_if(|deferring| now >= deferring.active + FOLLOWER_DOZE);
         let Some(awake) = &self.awake else {
-            return self.deferring.as_ref().map_or(Time::NEVER, |it| it.active + DOZE);
+            return self.deferring.as_ref().map_or(Time::NEVER, |it| it.active + FOLLOWER_DOZE);
         };
         let idle = now >= awake.active + DOZE;
         // New chunks are pinned only while the cell is awake.
