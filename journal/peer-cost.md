@@ -133,3 +133,27 @@ Counted in the simulator with real QUIC: `evening` at 200 peers and 200 KB, from
 
 No one item is large. By our reckoning 40 needs all of these, none of which is built: no entry for a mere tick (4 to 6 fewer, and 2 to 3 syncs), batches every eight entries (4), followers who answer the coordinator late
 when they have sent receipts (5), no acknowledgments of actions and batches (2), and half the pings (5). The last three may each cost the tail.
+
+## Fewer ticks and pings
+
+The same census, and runs of `evening` at 200 peers for a minute, one seed each. A report's mean is some eight packets above the census, since it includes the first minute, in which peers measure their lines and find their places.
+
+| change | packets a second | syncs | `seen_ms.p99` | kept |
+| --- | --- | --- | --- | --- |
+| None | 72 (census 68) | 12.3 | 115 | |
+| A quiet cell commits every two seconds, and its slowest followers get a batch every four | 68 | 9.9 | 118 | yes |
+| And a batch whose draft has gone ahead asks for no acknowledgment | 66 | | 114 | no |
+| And each of 34 partners is pinged every ten seconds, not three | census 54 | | 113 | at seven |
+
+**Why not leave the tick out of the log altogether?** That was the lead, and we designed it first. But the player's peer uses ticks as its proof that the cell still commits, and a tick that no majority holds can be
+taken back by the next coordinator. A lease on ticks would make the clock jump at each handover. With one action a second at random, a gap of one second brings 0.58 idle entries for each action, one of two seconds 0.16, and one of three 0.05.
+So two seconds gains three quarters of what there is, with no new mechanism. Three would leave no time for a failover before the stale mark.
+
+**The unacknowledged batch** saves one packet in fifty. When both it and the draft are lost, which we reckon happens to one player in seventy in ten minutes, the watcher waits for the next entry. That is a stall, so we undid it.
+
+**Pings.** With two coordinators crashed every four seconds, about 60 failovers each, at ten seconds against three: `evening` 449 / 1,166 ms against 450 / 994, and `worldwide` 732 / 1,481 against 678 / 1,413. `shared-line` did not change.
+A player whose answer is late tells the standby, so pings only add the cases in which nobody has acted yet. We kept seven seconds, and three wherever a link is lossy, queued or forwarded.
+
+**What is left of 54:** receipts 10.9, appends 8.0 and their answers 8.2, bare acknowledgments 6.0, pings with partners 3.8 and with watchers and other strangers 3.0, the overlay with its handshakes about 4.5, batches 2.1, actions 1.7,
+drafts 1.6, checkpoints and their heartbeats 1.8, probes 1.4. The third trip that we saved costs 15 of them: receipts, drafts, and the sessions between voters and watchers. Without it a peer would send about 40.
+We keep the trip, since `seen_ms` is the number. The one large saving left is for followers to answer only the watchers, but the coordinator's batch is what covers a lost receipt, and that is about one action in a hundred.
