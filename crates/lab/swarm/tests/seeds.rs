@@ -8,6 +8,10 @@ use peer::Rare;
 use stage::{Overrides, Scenario};
 use wire::Planted;
 
+/// A simulation is mostly small allocations.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[test]
 fn three_hundred_worlds_keep_their_promises_recover_and_between_them_reach_every_rare_path() {
     let findings = swarm(1..=300, Planted::default(), |_| ControlFlow::Continue(()));

@@ -123,6 +123,8 @@ pub(crate) struct Coordinator {
     questions: Vec<(Contact, Question, Awaited)>,
     neighbours: Neighbours,
     committed_at: Option<Time>,
+    /// When an entry last made a chunk.
+    pub sealed_at: Option<Time>,
     applicants: Queue,
     /// A much stronger peer is on its way into the group.
     pub awaits_relief: bool,
@@ -156,6 +158,7 @@ impl Coordinator {
             questions: Vec::new(),
             neighbours: Neighbours::new(now),
             committed_at: None,
+            sealed_at: None,
             applicants: Queue::new(now),
             awaits_relief: false,
         };

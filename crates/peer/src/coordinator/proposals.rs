@@ -7,10 +7,13 @@ use wire::{Contact, Time, encode};
 use super::budget::entry_beside_relief;
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::cell::{Command, Proposal};
+use crate::net::Net;
 use crate::sizes::TICK_EVERY;
 
 /// A cell with relays commits at least this often, so that their children can soon tell a dead relay from a quiet cell.
 const QUIET_RELAYED: Duration = Duration::from_millis(150);
+/// A voter writes a chunk once it knows that its entry is committed, which at the quicker pace takes this long at most.
+const CHUNKS_SPREAD: Duration = Duration::from_secs(3);
 const MAX_ENTRY_BYTES: usize = 8 << 10;
 /// Proposed and not yet committed.
 pub(super) const MAX_BACKLOG: u64 = 24;
@@ -44,6 +47,11 @@ impl Coordinator {
         self.propose_by = self.propose_by.min(now + TICK_EVERY);
     }
 
+    fn tick_interval(&self, net: &Net) -> Duration {
+        let has_new_chunks = self.sealed_at.is_some_and(|at| net.now - at < CHUNKS_SPREAD);
+        if self.audience.is_empty() || has_new_chunks { TICK_EVERY } else { net.tick_interval(self.audience.len()) }
+    }
+
     fn next_proposal(&self, desk: &Desk) -> Time {
         let (last, stamped) = (self.budget.last_proposal(), self.stamped);
         let due = desk
@@ -53,8 +61,7 @@ impl Coordinator {
             .next_due()
             .filter(|&due| due > stamped)
             .map_or(Time::NEVER, |due| desk.clock.time_of(due));
-        let quiet =
-            if self.audience.has_relays() { QUIET_RELAYED } else { desk.env.net.tick_interval(self.audience.len()) };
+        let quiet = if self.audience.has_relays() { QUIET_RELAYED } else { self.tick_interval(&desk.env.net) };
         let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + quiet) };
         self.propose_by.min(ticking).max(self.budget.opens_at(&desk.env.net))
     }
@@ -91,8 +98,7 @@ impl Coordinator {
         self.stamped = proposal.tick;
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 
-        let watchers = self.audience.len();
-        desk.group.expect_entries_every(if watchers == 0 { TICK_EVERY } else { desk.env.net.tick_interval(watchers) });
+        desk.group.expect_entries_every(self.tick_interval(&desk.env.net));
         self.draft(desk, &data);
         let index = desk.group.propose(data);
         if let (Some(_), Some(Command::Switch(order))) = (index, proposal.commands.first()) {

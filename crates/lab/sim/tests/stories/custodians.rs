@@ -474,7 +474,8 @@ fn a_log_that_only_its_own_voter_holds_does_not_count() {
     kill(&mut sim, &voters);
     sim.run_for(secs(60));
     assert_eq!(stored::custodian(&sim.shelf(last, cell)), Some(ROOT), "it has not promised");
-    assert!(wards_of_root(&mut sim).contains(&(cell, 0)));
+    let wards = wards_of_root(&mut sim);
+    assert!(wards.contains(&(cell, 0)), "{wards:?}");
 }
 
 #[test]

@@ -143,6 +143,9 @@ impl Replica {
             }
             (awake.index, awake.log_bytes) = (*index, awake.log_bytes + log_bytes(entry));
         }
+        if let Some(coordinator) = awake.coordinator.as_mut().filter(|_| !applied.sealed.is_empty()) {
+            coordinator.sealed_at = Some(env.net.now);
+        }
         awake.sealed.take_from(env, &mut applied);
         if awake.state.game.present_count() >= awake.gauge_at {
             awake.gauge_at = 4 * awake.state.game.present_count();
