@@ -103,7 +103,7 @@ test("the founder bans a player on the page, and lifts the ban there", async () 
   const [ada, bo] = [await newPage(browser, faults), await newPage(browser, faults)];
   await Promise.all([ada.goto(world.page(0)), bo.goto(world.page(2))]);
   await button(bo, "Help & invite").waitFor();
-  for (const step of ["Help & invite", "Invite a friend"]) await button(ada, step).click();
+  for (const step of ["Help & invite", "Moderate"]) await button(ada, step).click();
   const status = execFileSync(built("driftmoor"), ["status", "--json", "--dir", world.folder(2)]).toString();
   const key = (JSON.parse(status) as { peer: string }).peer.slice(0, 6);
   await ada.getByRole("button", { name: new RegExp(`${key}.* for a day`) }).click();
@@ -112,7 +112,7 @@ test("the founder bans a player on the page, and lifts the ban there", async () 
   for (const [name, page] of Object.entries({ moderation: ada, banned: bo }))
     if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
 
-  await button(ada, "Lift the ban").click();
+  for (const step of ["Bans", "Lift the ban"]) await button(ada, step).click();
   await bo.getByText("You are banned").waitFor({ state: "hidden" });
   expect(faults).toEqual([]);
 });

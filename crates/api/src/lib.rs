@@ -3,10 +3,10 @@
 use protocol::Progress;
 pub use protocol::{
     API_VERSION, Admission, Alarm, Amendment, AvatarFate, BanList, Cause, Dialect, Expellee, FREE_IDS, Forecast, Guest,
-    Hosted, Invitation, InviteOptions, Limit, Moderation, Overview, Position, Refusal, Rejection, ReleaseCount,
+    Hosted, Inbox, Invitation, InviteOptions, Limit, Moderation, Overview, Position, Refusal, Rejection, ReleaseCount,
     Restored, Role, Staleness, Status, Successor, SuccessorLoss, Tag, Thaw, Trouble, Uplink, Wait, Waiting, WorldInfo,
 };
-use rules::{Action, Avatar, Breach, Event, Item, Ledger, PenFriend, Private, Satchel, View};
+use rules::{Action, Avatar, Breach, Erasure, Event, Item, Ledger, PenFriend, Private, Satchel, View};
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use wire::{ActionId, CellId, Data, Epoch, Malformed, PeerId, PlayerId, Tick, Version, decode};
@@ -99,7 +99,7 @@ impl Dialect for Driftmoor {
                 scene.last_action = scene.last_action.max(id);
             }
         }
-        if let Event::Painted { .. } = event {
+        if let Event::Painted { .. } | Event::Erased { what: Erasure::Mural { .. }, .. } = event {
             // The event only names the new mural, which is read on demand.
             scene.mural = Data::default();
         }

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, SystemTime};
 
 use protocol::{
-    BanList, Dialect, Expellee, FREE_IDS, Forecast, Invitation, InviteOptions, Moderation, Outcome, Progress, Refusal,
-    Reply, ReplyIn, Request, RequestIn, Status, Tag, WorldInfo,
+    BanList, Dialect, Expellee, FREE_IDS, Forecast, Inbox, Invitation, InviteOptions, Moderation, Outcome, Progress,
+    Refusal, Reply, ReplyIn, Request, RequestIn, Status, Tag, WorldInfo,
 };
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -249,6 +249,42 @@ impl<D: Dialect> Client<D> {
         let reply = self.question(|tag| Request::Moderate { tag, change }).await?;
         let Reply::Bans { list, .. } = reply else { return Err(amiss()) };
         Ok(list)
+    }
+
+    /// Returns once it is saved in the moderators' inbox.
+    pub async fn report(&self, player: PlayerId, text: String) -> Result<(), Error> {
+        self.question(|tag| Request::Report { tag, player, text }).await.map(drop)
+    }
+
+    /// This and the next three are for the founder and the moderators.
+    pub async fn inbox(&self) -> Result<Inbox, Error> {
+        let Reply::Inbox { inbox, .. } = self.question(|tag| Request::Inbox { tag }).await? else {
+            return Err(amiss());
+        };
+        Ok(inbox)
+    }
+
+    pub async fn resolve(&self, reports: Vec<u32>) -> Result<(), Error> {
+        self.question(|tag| Request::Resolve { tag, reports }).await.map(drop)
+    }
+
+    pub async fn locate(&self, player: PlayerId) -> Result<CellId, Error> {
+        let reply = self.question(|tag| Request::Locate { tag, player }).await?;
+        let Reply::Located { cell, .. } = reply else { return Err(amiss()) };
+        Ok(cell)
+    }
+
+    /// It is saved unless a breach is named.
+    pub async fn intervene(&self, cell: CellId, action: D::Action) -> Result<Option<D::Breach>, Error> {
+        let reply = self.question(|tag| Request::Intervene { tag, cell, action }).await?;
+        let Reply::Posted { breach, .. } = reply else { return Err(amiss()) };
+        Ok(breach)
+    }
+
+    /// A new secret key, which the peer does not keep.
+    pub async fn draw_key(&self) -> Result<wire::KeyText, Error> {
+        let text = data_of(self.question(|tag| Request::DrawKey { tag }).await?)?;
+        Ok(wire::KeyText(String::from_utf8_lossy(&text).into()))
     }
 
     /// Who is out of the world once these are expelled, and who plays on by another invite.

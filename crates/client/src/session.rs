@@ -58,6 +58,8 @@ impl Ticket {
             | Reply::Read { tag, .. }
             | Reply::Peek { tag, .. }
             | Reply::Posted { tag, .. }
+            | Reply::Inbox { tag, .. }
+            | Reply::Located { tag, .. }
             | Reply::Status { tag, .. }
             | Reply::Invite { tag, .. }
             | Reply::Invitations { tag, .. }

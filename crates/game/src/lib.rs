@@ -46,6 +46,8 @@ use wire::{Blob, Bytes, CellId, ChunkRef, Malformed, OtherRules, PlayerId, Rules
 pub const MAX_CHUNKS: usize = 1 << 14;
 /// No longer action is sent to a cell, whose other players wait while it goes to every member.
 pub const MAX_ACTION: usize = 17 << 10;
+/// The same for a moderator's, which is rare, and may have to carry a whole chunk.
+pub const MAX_INTERVENTION: usize = 96 << 10;
 
 /// A game's rules. They hold no state of their own.
 pub trait Game: Send + Sync {
@@ -111,6 +113,11 @@ pub trait Game: Send + Sync {
     /// Whether `event` could be the result of `action`. A player's own event is its acknowledgment, and this keeps one
     /// from acknowledging another action that was given the same id.
     fn answers(&self, event: &[u8], action: &[u8]) -> bool;
+
+    /// Whether a newcomer on probation may do or post this: it shows nobody any words, and spoils nothing of theirs.
+    fn is_harmless(&self, action: &[u8]) -> bool {
+        self.inspect(action).is_ok_and(|intent| intent.way.is_some())
+    }
 
     /// Whether an action would mean something else in another cell. If a crossing overtakes it, it is then refused.
     fn is_local(&self, _action: &[u8]) -> bool {
@@ -192,6 +199,11 @@ pub trait Cell: Send + Sync {
     /// anywhere. It may come again at any time, which must change nothing. There is no event, so it may change only what
     /// a [`glimpse`](Self::glimpse) shows in private.
     fn receive(&mut self, _from: PlayerId, _to: PlayerId, _action: &[u8]) -> Result<(), Breach> {
+        Ok(())
+    }
+
+    /// Does an action that a moderator has signed for this cell, or else changes nothing. The moderator may be anywhere.
+    fn intervene(&mut self, _action: &[u8], _out: &mut Effects) -> Result<(), Breach> {
         Ok(())
     }
 

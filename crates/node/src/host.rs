@@ -378,6 +378,7 @@ async fn tell_of_admission(mail: mpsc::Sender<Mail>) -> Option<()> {
         match admission {
             _ if std::mem::replace(&mut told, admission) == admission => {}
             protocol::Admission::Admitted | protocol::Admission::Applying { .. } => tracing::info!("{admission}"),
+            protocol::Admission::Unapproved => tracing::warn!("{admission}"),
             _ => tracing::error!("{admission}"),
         }
     }

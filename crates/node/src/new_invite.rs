@@ -72,7 +72,7 @@ impl NewInvite {
         }
         let is_useless = match admission {
             Admission::Admitted => !has_admitted && !peer.is_applying() && !peer.has_reserve(),
-            Admission::Applying { .. } | Admission::Banned { .. } => false,
+            Admission::Applying { .. } | Admission::Banned { .. } | Admission::Unapproved => false,
             Admission::Rejected { .. } | Admission::Expelled { .. } => true,
         };
         if self.is_in_file && (is_saved || is_useless) {

@@ -39,9 +39,10 @@ impl Env {
 
     /// Keeps an order and passes it on, if it is genuine and outranks the last. Returns whether it did.
     pub fn take_order(&mut self, order: wire::Order) -> bool {
-        let record = wire::encode(&order);
+        let (record, staff) = (wire::encode(&order), order.staff());
         let is_news = self.net.orders.take(&self.net.world, order);
         if is_news {
+            self.net.lineages.set_staff(staff);
             self.disk.put_casually(Record::Order, record);
             self.disk.hurry();
             self.net.spread_order();

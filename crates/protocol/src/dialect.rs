@@ -122,6 +122,12 @@ impl<A: Serialize> Request<A> {
             Self::Overview { tag, within_ms } => Request::Overview { tag, within_ms },
             Self::Forecast { tag, targets } => Request::Forecast { tag, targets },
             Self::Moderate { tag, change } => Request::Moderate { tag, change },
+            Self::Report { tag, player, text } => Request::Report { tag, player, text },
+            Self::Inbox { tag } => Request::Inbox { tag },
+            Self::Resolve { tag, reports } => Request::Resolve { tag, reports },
+            Self::Locate { tag, player } => Request::Locate { tag, player },
+            Self::Intervene { tag, cell, action } => Request::Intervene { tag, cell, action: encode(&action) },
+            Self::DrawKey { tag } => Request::DrawKey { tag },
         }
     }
 }
@@ -166,6 +172,8 @@ impl Reply {
             Self::Overview { tag, overview } => Reply::Overview { tag, overview },
             Self::Forecast { tag, forecast } => Reply::Forecast { tag, forecast },
             Self::Bans { tag, list } => Reply::Bans { tag, list },
+            Self::Inbox { tag, inbox } => Reply::Inbox { tag, inbox },
+            Self::Located { tag, cell } => Reply::Located { tag, cell },
         })
     }
 }

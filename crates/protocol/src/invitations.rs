@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
-use wire::{Branch, CellId, CodeId, PeerId};
+use wire::{Branch, CellId, CodeId, PeerId, Screening};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(default)]
@@ -16,6 +16,8 @@ pub struct InviteOptions {
     pub label: Option<String>,
     /// For an invite without limits: do not wait for the cell that is to keep it. It then carries its own permit.
     pub long: Option<bool>,
+    /// What its guests, and all whom they invite, may do until a moderator approves of each.
+    pub screening: Option<Screening>,
 }
 
 /// One invite, and those who came by it.
@@ -30,6 +32,7 @@ pub struct Invitation {
     /// In seconds since 1970.
     #[ts(type = "number | null")]
     pub expires: Option<u64>,
+    pub screening: Screening,
     /// Why it admits nobody more.
     pub closed: Option<Rejection>,
     /// It has no limit, and so many have come that `guests` has only the first, and some whom this peer has met.
@@ -94,6 +97,8 @@ pub enum Admission {
     /// `until` is in seconds since 1970.
     #[error("player {by:.8} has banned you, or somebody through whom you were invited, {}", if until.is_some() { "for a time" } else { "for good" })]
     Banned { by: PeerId, until: Option<u32> },
+    #[error("your invite lets you in once a moderator has approved of you. Keep this peer running, or come back later")]
+    Unapproved,
 }
 
 impl Admission {

@@ -20,7 +20,7 @@ use std::sync::Arc;
 pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
 pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOptions, Queued, Rejection};
-pub use moderation::{Ban, BanList, Moderation};
+pub use moderation::{Ban, BanList, Inbox, MAX_REPORT, Moderation, Newcomer, PlayerReport};
 pub use orders::{Amendment, InForce};
 pub use outcome::{Outcome, Refusal};
 pub use overview::{CellList, Overview, PlayerCount, RefusalCount, ReleaseCount, Timings};
@@ -180,6 +180,37 @@ pub enum Request<A = Bytes> {
         tag: Tag,
         change: Option<Moderation>,
     },
+    /// Tells the moderators of a player. Answered by [`Reply::Posted`] once it is saved in their inbox.
+    Report {
+        tag: Tag,
+        player: PlayerId,
+        text: String,
+    },
+    /// This and the next three are for the founder and the moderators.
+    Inbox {
+        tag: Tag,
+    },
+    /// Takes reports out of the inbox. Answered by [`Reply::Posted`].
+    Resolve {
+        tag: Tag,
+        reports: Vec<u32>,
+    },
+    /// Finds the cell that has a player's avatar.
+    Locate {
+        tag: Tag,
+        player: PlayerId,
+    },
+    /// Does a moderator's action in any cell. Answered by [`Reply::Posted`].
+    Intervene {
+        tag: Tag,
+        cell: CellId,
+        #[ts(type = "Action")]
+        action: A,
+    },
+    /// A new secret key, which the peer does not keep. Its text comes as a [`Reply::Read`].
+    DrawKey {
+        tag: Tag,
+    },
     /// Signs an order with this peer's key, and publishes it. With `dry_run` it is only checked.
     Order {
         tag: Tag,
@@ -314,6 +345,14 @@ pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
     Bans {
         tag: Tag,
         list: BanList,
+    },
+    Inbox {
+        tag: Tag,
+        inbox: Inbox,
+    },
+    Located {
+        tag: Tag,
+        cell: CellId,
     },
     /// Unless it was a dry run, the order is on this peer's disk, and on its way to the others.
     Ordered {

@@ -1,24 +1,60 @@
-//! Bans, and who may make them.
+//! Bans, approvals and reports, and who runs the world.
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
-use wire::PeerId;
+use wire::{CellId, KeyText, PeerId, Screening};
+
+/// Bytes in the text of a report.
+pub const MAX_REPORT: usize = 500;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
 pub enum Moderation {
     /// Shuts these out, with all whom they invited, for so long or else for good. Their invites stay open.
-    Ban { players: Vec<PeerId>, seconds: Option<u32> },
+    Ban {
+        players: Vec<PeerId>,
+        seconds: Option<u32>,
+    },
     /// By the banned key, or enough of its first digits.
-    Unban { key: String },
+    Unban {
+        key: String,
+    },
     /// Only the founder names and dismisses moderators.
-    Appoint { player: PeerId },
+    Appoint {
+        player: PeerId,
+    },
     /// What the moderator has decided becomes the founder's decision, unless it is to be undone.
-    Dismiss { player: PeerId, undo: bool },
+    Dismiss {
+        player: PeerId,
+        undo: bool,
+    },
+    /// Ends the probation of these keys, or their wait.
+    Approve {
+        players: Vec<PeerId>,
+    },
+    /// Anybody may. The peer only keeps the list, and its clients hide what these players say and write.
+    Mute {
+        player: PeerId,
+    },
+    Unmute {
+        player: PeerId,
+    },
+    /// By its secret or its public half. The founder can do so only once.
+    NameRecoveryKey {
+        key: KeyText,
+    },
+    /// With the recovery key's secret, makes this player the founder. If the last one's key was `stolen`, its bans go.
+    TakeOver {
+        key: KeyText,
+        stolen: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct BanList {
+    /// Null until this peer has been admitted.
+    pub founder: Option<PeerId>,
+    pub recovery_key: Option<PeerId>,
     pub moderators: Vec<PeerId>,
     /// This player is the founder or a moderator.
     pub may_ban: bool,
@@ -26,6 +62,9 @@ pub struct BanList {
     pub count: u32,
     /// Up to a hundred of them, the latest first.
     pub latest: Vec<Ban>,
+    pub muted: Vec<PeerId>,
+    /// What holds for this player until a moderator approves.
+    pub screening: Screening,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -35,4 +74,32 @@ pub struct Ban {
     pub by: PeerId,
     /// In seconds since 1970. Null if it is for good.
     pub until: Option<u32>,
+}
+
+/// What waits for the moderators, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Inbox {
+    pub reports: Vec<PlayerReport>,
+    pub newcomers: Vec<Newcomer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct PlayerReport {
+    pub number: u32,
+    /// In seconds since 1970.
+    pub date: u32,
+    pub by: PeerId,
+    pub player: PeerId,
+    /// Where the reporter was.
+    pub cell: Option<CellId>,
+    pub text: String,
+}
+
+/// A player who is on probation, or waits for approval.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct Newcomer {
+    pub player: PeerId,
+    pub name: String,
+    /// In seconds since 1970.
+    pub since: u32,
 }

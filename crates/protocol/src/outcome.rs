@@ -44,4 +44,6 @@ pub enum Refusal {
     TooOld,
     #[error("that comes with a later release, whose rules this cell has not taken up yet")]
     TooNew,
+    #[error("you are on probation, and can do that once a moderator has approved of you")]
+    OnProbation,
 }

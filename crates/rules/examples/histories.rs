@@ -44,9 +44,21 @@ fn patched() -> island::Island {
     island
 }
 
+fn moderated() -> island::Island {
+    let (mut island, player) = (island::Island::with(&[island::ADA]), island::ADA);
+    careless::deface(&mut island, player);
+    let hash = island.view.mural.expect("it was painted").hash;
+    let page =
+        Erasure::Entries { page: Some(island.view.pages[0].hash), player: Some(player), tick: Some(wire::Tick(1)) };
+    for what in [Erasure::Name { player }, Erasure::Chat { player }, Erasure::Mural { hash }, page] {
+        island.erase(what).expect("it is there");
+    }
+    island
+}
+
 fn main() {
     let others = [careless::settle(1, 4000), careless::toil(1, 2000, true), careless::toil(2, 500, false), beacons()];
-    for island in (1..=2).flat_map(|seed| careless::play(seed, 4000)).chain([patched()]).chain(others) {
+    for island in (1..=2).flat_map(|seed| careless::play(seed, 4000)).chain([patched(), moderated()]).chain(others) {
         let mut view = Cell::new(&World { sandbox: island.view.sandbox, ..island::world() }, island.cell.id()).view();
         let mut satchels = vec![Satchel::default(); 5];
         println!("{}", json!({ "start": view }));

@@ -7,7 +7,8 @@ use wire::{CellId, Data, PlayerId};
 
 use crate::limits::{MAX_BUILDINGS, MAX_CARRIED, MAX_CRAFTS, MAX_FRIENDS, MAX_TRADED, MAX_YIELDING};
 use crate::{
-    Brush, BuildingId, Design, Direction, ItemId, Kind, Letter, NodeId, OfferId, PatchId, Slot, Spot, Surface, Tile,
+    Brush, BuildingId, Design, Direction, Erasure, ItemId, Kind, Letter, NodeId, OfferId, PatchId, Slot, Spot, Surface,
+    Tile,
 };
 
 /// Only gathering and crossing need the avatar to be near. The rest take effect at once, and it walks over by itself.
@@ -174,6 +175,11 @@ pub enum Action {
     Forget {
         friend: PlayerId,
     },
+    /// For a moderator to intervene with. `old` is the contents of the sealed page, if it names one.
+    Erase {
+        what: Erasure,
+        old: Data,
+    },
 }
 
 impl Action {
@@ -185,7 +191,7 @@ impl Action {
             Rename { .. } | Claim { .. } | Abandon {} | Share { .. } | Unshare { .. } | Move { .. } => true,
             Remove { .. } | Pave { .. } | Plant { .. } | Price { .. } | Buy { .. } => true,
             Use { .. } | Give { .. } | Sculpt { .. } => true,
-            Settle { .. } | Letter { .. } | KeepCopy { .. } | Forget { .. } => false,
+            Settle { .. } | Letter { .. } | KeepCopy { .. } | Forget { .. } | Erase { .. } => false,
             Walk { .. } | Gather { .. } | PickUp { .. } | Take { .. } | Cancel { .. } | Harvest { .. } => false,
             Say { .. } | Write { .. } | Paint { .. } | Cross { .. } | Sail { .. } => false,
         }
@@ -204,6 +210,13 @@ impl Action {
                 | Cross { .. }
                 | Sail { .. }
         )
+    }
+
+    /// See [`game::Game::is_harmless`].
+    pub fn is_harmless(&self) -> bool {
+        use Action::*;
+        matches!(self, Walk { .. } | Cross { .. } | Sail { .. } | Gather { .. } | Craft { .. } | Give { .. })
+            || matches!(self, Offer { .. } | Accept { .. } | Cancel { .. } | Buy { .. } | Put { .. } | Forget { .. })
     }
 
     pub fn is_crossing(&self) -> bool {
@@ -331,4 +344,10 @@ pub enum Breach {
     LetterTooOld,
     #[error("this world's catalog has no such thing; `driftmoor tables` lists what it has")]
     NotInCatalog,
+    #[error("you are talking too fast. Wait a moment")]
+    TooTalkative,
+    #[error("that is not done by an avatar, but by a moderator's intervention")]
+    NeedsModerator,
+    #[error("that page has no such entry, or has changed. Read the logbook again")]
+    NoSuchEntry,
 }

@@ -25,13 +25,17 @@ pub struct Avatar {
     pub(crate) past: Past,
 }
 
+pub(crate) fn plain_name(player: PlayerId) -> String {
+    format!("Drifter {player:.4}")
+}
+
 impl Avatar {
     /// An empty-handed avatar. Its name is what is printable of `name` and fits, or else is made from the key.
     pub fn new(player: PlayerId, name: &str) -> Self {
         let mut name: String = name.trim().chars().filter(|c| printable(*c)).take(MAX_NAME).collect();
         name.truncate(name.floor_char_boundary(MAX_NAME));
         let name = match name.trim() {
-            "" => format!("Drifter {player:.4}"),
+            "" => plain_name(player),
             name => name.to_owned(),
         };
         Self { player, name, satchel: Satchel { wind: FIRST_WIND, ..Satchel::default() }, past: Past::default() }

@@ -6,15 +6,17 @@ use game::{Grid, Loss};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Data, PlayerId, Tick, World};
 
-use crate::decide::Turn;
+use crate::avatar::plain_name;
+use crate::chat::ChatPace;
+use crate::decide::{Turn, require};
 use crate::grid::mix;
 use crate::limits::LANDING_REACH;
 use crate::logbook::{self, OpenPage};
 use crate::mail::Mailboxes;
 use crate::past::Past;
 use crate::{
-    Action, Avatar, Breach, BuildingId, Direction, Event, Inscription, Item, Ledger, PatchId, PenFriend, Place,
-    Satchel, Slot, Spot, View, Who, serial,
+    Action, Avatar, Breach, BuildingId, Direction, Erasure, Event, Inscription, Item, Ledger, PatchId, PenFriend,
+    Place, Satchel, Slot, Spot, View, Who, serial,
 };
 
 /// What a change to a cell leaves for its host to do.
@@ -28,7 +30,7 @@ pub struct Effects {
 
 /// One island and all that is on it. The same calls in the same order always give the same cell and effects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cell<V = View> {
+pub struct Cell<V = View, P = ChatPace> {
     grid: Grid,
     tick: Tick,
     view: V,
@@ -37,6 +39,7 @@ pub struct Cell<V = View> {
     due: BTreeSet<(Tick, Slot, Item)>,
     open_page: OpenPage,
     mail: Mailboxes,
+    chat_pace: P,
     /// See [`game::Cell::set_era`]. The view learns of it from the first thing that is made.
     #[serde(skip)]
     era: u64,
@@ -94,10 +97,11 @@ impl From<SavedResident> for Resident {
     }
 }
 
-impl<V> Cell<V> {
-    pub(crate) fn map_view<W>(self, convert: impl FnOnce(V) -> W) -> Cell<W> {
-        let Self { grid, tick, view, residents, due, open_page, mail, era } = self;
-        Cell { grid, tick, view: convert(view), residents, due, open_page, mail, era }
+impl<V, P> Cell<V, P> {
+    /// To or from rules 17, under which chat has no pace.
+    pub(crate) fn map_view<W, Q: Default>(self, convert: impl FnOnce(V) -> W) -> Cell<W, Q> {
+        let Self { grid, tick, view, residents, due, open_page, mail, era, chat_pace: _ } = self;
+        Cell { grid, tick, view: convert(view), residents, due, open_page, mail, era, chat_pace: Q::default() }
     }
 }
 
@@ -112,6 +116,7 @@ impl Cell {
             due: BTreeSet::new(),
             open_page: OpenPage::default(),
             mail: Mailboxes::default(),
+            chat_pace: ChatPace::default(),
             era: 0,
         }
     }
@@ -203,9 +208,40 @@ impl Cell {
                 *sealed = self.inscribe(player, Some(*building), inscription, out);
             }
             (Event::Wrote { sealed, .. }, Action::Write { data }) => *sealed = self.inscribe(player, None, data, out),
+            (Event::Said { .. }, _) if self.view.rules >= crate::id::PACED_CHAT && !self.view.sandbox => {
+                self.chat_pace.charge(player, self.tick)?
+            }
             _ => {}
         }
         self.emit(event, out);
+        Ok(())
+    }
+
+    /// See [`game::Cell::intervene`]. It gives exactly one event, or else changes nothing.
+    pub fn intervene(&mut self, action: &Action, out: &mut Effects) -> Result<(), Breach> {
+        let (&Action::Erase { what, ref old }, mut rest) = (action, None) else { return Err(Breach::Malformed) };
+        match what {
+            Erasure::Entries { page: None, player, tick } => {
+                let left = logbook::without(&self.open_page().0, player, tick).ok_or(Breach::NoSuchEntry)?;
+                self.open_page = Data(left).into();
+            }
+            Erasure::Entries { page: Some(hash), player, tick } => {
+                let page = logbook::name_of(&old.0);
+                require(page.hash == hash && self.view.pages.contains(&page), Breach::NoSuchEntry)?;
+                let left = logbook::without(&old.0, player, tick).ok_or(Breach::NoSuchEntry)?;
+                rest = (!left.is_empty()).then(|| logbook::name_of(&left));
+                out.sealed.extend(rest.map(|name| (name, left)));
+            }
+            Erasure::Mural { hash } => require(self.view.mural.is_some_and(|it| it.hash == hash), Breach::Gone)?,
+            Erasure::Chat { player } => {
+                require(self.view.chat.iter().any(|it| it.player == Some(player)), Breach::Gone)?
+            }
+            Erasure::Name { player } => match self.residents.get_mut(&player) {
+                Some(Resident { name, past, .. }) => past.rename(&std::mem::replace(name, plain_name(player))),
+                None => require(self.view.names_of(player).next().is_some(), Breach::Gone)?,
+            },
+        }
+        self.emit(Event::Erased { what, rest }, out);
         Ok(())
     }
 

@@ -147,6 +147,7 @@ impl<'a> Turn<'a> {
                 Ok(Event::Settled { who, patch, chunk })
             }
             Action::Letter { .. } | Action::KeepCopy { .. } | Action::Forget { .. } => Err(Breach::NeedsPosting),
+            Action::Erase { .. } => Err(Breach::NeedsModerator),
             Action::Cross { .. } | Action::Sail { .. } => Err(Breach::NeedsTransfer),
         }
     }

@@ -221,6 +221,11 @@ pub enum Event {
         #[ts(as = "Option<crate::Catalog>")]
         catalog: crate::Overrides,
     },
+    /// By a moderator. `rest` takes the place of a sealed page, unless nothing is left of that.
+    Erased {
+        what: crate::Erasure,
+        rest: Option<ChunkRef>,
+    },
 }
 
 impl Event {
@@ -268,7 +273,7 @@ impl Event {
             | Self::Painted { who, .. } => Some(*who),
             Self::Returned { slot, .. } | Self::Left { slot, .. } => Some(*slot),
             Self::Arrived { slot, .. } | Self::Departed { slot, .. } => *slot,
-            Self::Upgraded { .. } | Self::Patched { .. } => None,
+            Self::Upgraded { .. } | Self::Patched { .. } | Self::Erased { .. } => None,
         }
     }
 

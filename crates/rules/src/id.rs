@@ -11,6 +11,8 @@ use crate::{Catalog, catalog};
 pub(crate) const FIRST: u16 = RELEASED[0].version;
 /// From these rules on, whatever is said, written or painted has its author's key, and a homestead follows its keepers' names.
 pub(crate) const AUTHORS: u16 = 18;
+/// From these on, chat has a limit.
+pub(crate) const PACED_CHAT: u16 = 18;
 
 /// The rules of each earlier release.
 pub(crate) const RELEASED: [RulesId; 1] = [RulesId { version: 17, fingerprint: [0xc1, 0xc6, 0xf8, 0x0c, 0xf3, 0xf1] }];

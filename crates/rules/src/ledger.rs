@@ -107,7 +107,7 @@ impl Event {
             Self::Claimed { .. } | Self::Abandoned { .. } | Self::Shared { .. } | Self::Unshared { .. } => Vec::new(),
             Self::Sculpted { .. } | Self::Settled { .. } => Vec::new(),
             Self::Moved { .. } | Self::Removed { .. } | Self::Paved { .. } | Self::Priced { .. } => Vec::new(),
-            Self::Upgraded { .. } | Self::Patched { .. } => Vec::new(),
+            Self::Upgraded { .. } | Self::Patched { .. } | Self::Erased { .. } => Vec::new(),
         };
         entries.into_iter()
     }

@@ -25,7 +25,9 @@ mod action;
 mod avatar;
 mod catalog;
 mod cell;
+mod chat;
 mod decide;
+mod erasure;
 mod event;
 mod grid;
 mod homestead;
@@ -56,6 +58,7 @@ pub use catalog::{
     Surface, SurfaceInfo, catalog, recipes,
 };
 pub use cell::{Cell, Effects};
+pub use erasure::Erasure;
 pub use event::Event;
 pub use game::Direction;
 pub use grid::{biome_of, hearth, leagues, neighbour};

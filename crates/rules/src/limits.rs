@@ -91,6 +91,9 @@ pub const OFFER_TICKS: u64 = 1200;
 pub const MAX_SAY: usize = 240;
 /// Lines of chat that a cell keeps.
 pub const MAX_CHAT: usize = 64;
+/// Lines that a player may say at once, and ticks that each more takes: more than anybody types, and less than a flood.
+pub const CHAT_BURST: u64 = 8;
+pub const CHAT_TICKS: u64 = 20;
 
 /// Bytes in a building's inscription, which every watcher is sent.
 pub const MAX_INSCRIPTION: usize = 256;

@@ -35,7 +35,12 @@ enum Details {
 }
 
 /// The entries of a page, open or sealed.
-pub fn read_page(mut page: &[u8]) -> Result<Vec<Inscription>, Malformed> {
+pub fn read_page(page: &[u8]) -> Result<Vec<Inscription>, Malformed> {
+    Ok(split_page(page)?.into_iter().map(|(entry, _)| entry).collect())
+}
+
+/// Each entry with its bytes.
+fn split_page(mut page: &[u8]) -> Result<Vec<(Inscription, &[u8])>, Malformed> {
     let mut entries = Vec::new();
     while !page.is_empty() {
         let ((tick, by, details, data), rest): (Entry, _) = postcard::take_from_bytes(page).map_err(|_| Malformed)?;
@@ -44,10 +49,18 @@ pub fn read_page(mut page: &[u8]) -> Result<Vec<Inscription>, Malformed> {
             Details::On(building) => (None, Some(building)),
             Details::By(player, on) => (Some(player), on),
         };
-        entries.push(Inscription { tick, by, player, on, data });
+        entries.push((Inscription { tick, by, player, on, data }, &page[..page.len() - rest.len()]));
         page = rest;
     }
     Ok(entries)
+}
+
+/// A page without one player's entries of one tick, or of any. `None` if it has none.
+pub(crate) fn without(page: &[u8], player: Option<PlayerId>, tick: Option<Tick>) -> Option<Bytes> {
+    let stays = |entry: &Inscription| entry.player != player || tick.is_some_and(|tick| tick != entry.tick);
+    let kept = split_page(page).ok()?.into_iter().filter(|(entry, _)| stays(entry));
+    let rest = Vec::from_iter(kept.map(|(_, bytes)| bytes)).concat();
+    (rest.len() < page.len()).then(|| rest.into())
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]

@@ -28,6 +28,8 @@ impl View {
             }
             Event::Upgraded { rules } => require(self.rules.checked_add(1) == Some(*rules), "those rules are not next"),
             Event::Patched { catalog } => require(*catalog != self.catalog, "the patch changes nothing"),
+            // A view does not show who is a moderator.
+            Event::Erased { .. } => Ok(()),
             Event::Left { slot, player } => {
                 require(self.player_at(*slot) == Some(*player), "an avatar left a slot that was not its own")
             }
@@ -157,7 +159,7 @@ impl View {
                 allowed(self.may_settle(who, patch))
             }
             Event::Arrived { .. } | Event::Departed { .. } | Event::Returned { .. } | Event::Left { .. } => Ok(()),
-            Event::Upgraded { .. } | Event::Patched { .. } => Ok(()),
+            Event::Upgraded { .. } | Event::Patched { .. } | Event::Erased { .. } => Ok(()),
         }
     }
 

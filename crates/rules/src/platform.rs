@@ -57,7 +57,7 @@ impl Game for Driftmoor {
     }
 
     fn create(&self, world: &World, cell: CellId) -> Box<dyn game::Cell> {
-        Box::new(Cell::new(world, cell).map_view(|view| View { rules: crate::id::FIRST, ..view }))
+        Box::<Cell>::new(Cell::new(world, cell).map_view(|view| View { rules: crate::id::FIRST, ..view }))
     }
 
     fn load(&self, saved: &Saved) -> Result<Box<dyn game::Cell>, Malformed> {
@@ -134,6 +134,10 @@ impl Game for Driftmoor {
         decode::<Event>(event).is_ok_and(|event| decode(action).is_ok_and(|action| event.answers(&action)))
     }
 
+    fn is_harmless(&self, action: &[u8]) -> bool {
+        decode::<Action>(action).is_ok_and(|action| action.is_harmless())
+    }
+
     fn is_local(&self, action: &[u8]) -> bool {
         decode::<Action>(action).is_ok_and(|action| action.is_local())
     }
@@ -208,6 +212,11 @@ impl game::Cell for Cell {
 
     fn receive(&mut self, from: PlayerId, to: PlayerId, action: &[u8]) -> Result<(), game::Breach> {
         Ok(self.receive(from, to, &decode(action).map_err(|_| Breach::Malformed)?)?)
+    }
+
+    fn intervene(&mut self, action: &[u8], out: &mut game::Effects) -> Result<(), game::Breach> {
+        let action = decode(action).map_err(|_| Breach::Malformed)?;
+        Ok(step(out, |out| self.intervene(&action, out))?)
     }
 
     fn audit(&self) -> Bytes {

@@ -15,7 +15,7 @@ const LATER: u8 = 0;
 
 pub(crate) fn save(cell: &Cell) -> Bytes {
     match cell.as_view().rules {
-        FIRST => encode(&cell.clone().map_view(View17::from)),
+        FIRST => encode(&cell.clone().map_view::<_, ()>(View17::from)),
         _ => encode(&(LATER, cell)),
     }
 }
@@ -23,7 +23,7 @@ pub(crate) fn save(cell: &Cell) -> Bytes {
 pub(crate) fn load(bytes: &[u8]) -> Result<Cell, Malformed> {
     match bytes {
         [LATER, cell @ ..] => decode(cell),
-        _ => Ok(decode::<Cell<View17>>(bytes)?.map_view(View::from)),
+        _ => Ok(decode::<Cell<View17, ()>>(bytes)?.map_view(View::from)),
     }
 }
 

@@ -285,6 +285,7 @@ impl View {
         match event {
             Event::Upgraded { rules } => self.rules = *rules,
             Event::Patched { catalog } => self.catalog = catalog.clone(),
+            &Event::Erased { what, rest } => self.erase(what, rest),
             _ => {}
         }
         let Some(slot) = event.subject() else { return };
@@ -308,7 +309,7 @@ impl View {
                 return node.spot(self.shape, tick);
             }
             Event::CraftBegun { item, .. } => self.serial = item.id.serial.saturating_add(1),
-            Event::Crafted { .. } | Event::Upgraded { .. } | Event::Patched { .. } => {}
+            Event::Crafted { .. } | Event::Upgraded { .. } | Event::Patched { .. } | Event::Erased { .. } => {}
             Event::Built { building, design, at, crumbled, sealed, .. } => {
                 self.serial = building.0.saturating_add(1);
                 let haste = self.haste();

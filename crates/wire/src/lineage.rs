@@ -19,12 +19,36 @@ use crate::{Hash, Identity, Map, PeerId, Signature, World, encode};
 /// Invites between the founder and a peer. A tree of a million, grown at random, is about 35 deep at its deepest.
 pub const MAX_DEPTH: usize = 64;
 
-const GRANT: &str = "driftmoor invite";
 const USE: &str = "driftmoor use of an invite";
 
 /// Names one invite, and so everybody who was admitted through it, with all whom they invited.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, TS)]
 pub struct Branch(pub Hash);
+
+/// What those who come by an invite may do until a moderator has approved of them.
+///
+/// Only the maker's signature says which, so it is in each guest's lineage, and the invite's own key cannot change it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Screening {
+    /// Anything.
+    #[default]
+    None,
+    /// Only what the game holds to be harmless.
+    Probation,
+    /// Nothing.
+    Approval,
+}
+
+impl Screening {
+    fn purpose(self) -> &'static str {
+        match self {
+            Self::None => "driftmoor invite",
+            Self::Probation => "driftmoor invite on probation",
+            Self::Approval => "driftmoor invite for approval",
+        }
+    }
+}
 
 /// A lineage as it is sent and stored. It proves nothing until it has been [verified](Self::verify).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +82,10 @@ struct Node {
     peer: PeerId,
     /// The founder has none.
     origin: Option<(Lineage, Branch, Link)>,
+    /// Of the invite that it came by.
+    screening: Screening,
+    /// Whether any invite of the chain has some. This is asked for every message.
+    is_screened: bool,
 }
 
 /// The lineages that somebody in this process holds, by their digests. It changes no answer, only how long one takes: a
@@ -86,7 +114,9 @@ impl Lineage {
     pub fn of_founder(world: &World, peer: PeerId) -> Option<Self> {
         (world.is_founder(peer) && world.admission.admits(peer)).then_some(())?;
         let inherited = world.ancestor.and_then(|ancestor| ancestor.root);
-        Self::share(inherited.unwrap_or_else(|| Hash::of(&encode(&(world, peer)))), peer, None, || true)
+        Self::share(inherited.unwrap_or_else(|| Hash::of(&encode(&(world, peer)))), peer, None, || {
+            Some(Screening::None)
+        })
     }
 
     fn extended(self, world: &World, link: Link) -> Option<Self> {
@@ -94,9 +124,8 @@ impl Lineage {
         world.admission.admits(link.peer).then_some(())?;
         let branch = self.branch_of(link.grant.key);
         let holds = || {
-            self.depth() < MAX_DEPTH
-                && self.has_granted(&link.grant)
-                && link.grant.key.signed(USE, &encode(&(branch, link.peer)), &link.signature)
+            let is_used = || link.grant.key.signed(USE, &encode(&(branch, link.peer)), &link.signature);
+            self.screening_of(&link.grant).filter(|_| self.depth() < MAX_DEPTH && is_used())
         };
         Self::share(Hash::of(&encode(&(branch, link))), link.peer, Some((self.clone(), branch, link)), holds)
     }
@@ -105,14 +134,16 @@ impl Lineage {
         digest: Hash,
         peer: PeerId,
         origin: Option<(Self, Branch, Link)>,
-        holds: impl FnOnce() -> bool,
+        holds: impl FnOnce() -> Option<Screening>,
     ) -> Option<Self> {
         // A made-up successor could pair a true root with another founder.
         let founder = origin.as_ref().map_or(peer, |(inviter, ..)| inviter.founder().peer());
         let known = verified().get(&digest).and_then(Weak::upgrade);
         let known = known.map(Self).filter(|it| it.founder().peer() == founder);
         let checked = || {
-            let node = holds().then(|| Arc::new(Node { digest, peer, origin }))?;
+            let screening = holds()?;
+            let is_screened = screening != Screening::None || origin.as_ref().is_some_and(|(it, ..)| it.is_screened());
+            let node = Arc::new(Node { digest, peer, origin, screening, is_screened });
             verified().insert(digest, Arc::downgrade(&node));
             Some(Self(node))
         };
@@ -121,11 +152,28 @@ impl Lineage {
 
     /// Makes `key` the key of an invite. `maker` is this lineage's own peer.
     pub fn grant(&self, maker: &Identity, key: PeerId) -> Grant {
-        Grant { key, signature: maker.sign(GRANT, &self.branch_of(key).0.0) }
+        self.grant_with(maker, key, Screening::None)
     }
 
-    pub fn has_granted(&self, grant: &Grant) -> bool {
-        self.peer().signed(GRANT, &self.branch_of(grant.key).0.0, &grant.signature)
+    pub fn grant_with(&self, maker: &Identity, key: PeerId, screening: Screening) -> Grant {
+        Grant { key, signature: maker.sign(screening.purpose(), &self.branch_of(key).0.0) }
+    }
+
+    /// `None` unless this peer has signed it.
+    pub fn screening_of(&self, grant: &Grant) -> Option<Screening> {
+        let is_signed =
+            |it: &Screening| self.peer().signed(it.purpose(), &self.branch_of(grant.key).0.0, &grant.signature);
+        [Screening::None, Screening::Probation, Screening::Approval].into_iter().find(is_signed)
+    }
+
+    /// That of the invite that it was admitted through.
+    pub fn screening(&self) -> Screening {
+        self.0.screening
+    }
+
+    /// Whether that or any invite above it has some.
+    pub fn is_screened(&self) -> bool {
+        self.0.is_screened
     }
 
     /// The lineage of a peer that is admitted through one of this peer's invites, whose private key is `invite`.

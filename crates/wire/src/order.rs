@@ -1,4 +1,4 @@
-//! A signed order, by which a running world changes its rules or its tables.
+//! A signed order, by which a running world changes its rules, its tables, or who runs it.
 //!
 //! An order is whole: it says what is to hold, not what is to change. So only the one of highest [`Rank`] is kept, and
 //! whoever has missed some needs only the last. Programs pass on orders that they cannot obey, so this encoding is final.
@@ -8,11 +8,14 @@ use serde::{Deserialize, Serialize};
 use crate::{Bytes, Hash, Identity, Lineage, PeerId, RulesId, Signature, World, encode, encoded_len};
 
 const CHARTER: &str = "driftmoor charter";
+const RECOVERY: &str = "driftmoor recovery key";
+const TAKEOVER: &str = "driftmoor takeover";
 const ORDER: &str = "driftmoor order";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
     pub terms: OrderTerms,
+    /// The key that founded the world, and the signature of the one that is the founder's now.
     founder: (PeerId, Signature),
     /// The founder, or one of her deputies.
     author: (PeerId, Signature),
@@ -37,21 +40,86 @@ pub struct Charter {
     pub download: String,
     /// Who else may change the tables.
     pub deputies: Vec<PeerId>,
+    pub moderators: Vec<PeerId>,
+    pub recovery: Option<Box<Recovery>>,
+}
+
+/// A second key, which does nothing but say whose key is the founder's.
+///
+/// A thief of her key could name another, and date that as it liked. So the first that a peer or a cell hears of is final.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub key: PeerId,
+    /// By the key that founded the world.
+    named: Signature,
+    takeover: Option<(Takeover, Signature)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Takeover {
+    number: u16,
+    by: PeerId,
+    /// The key that founded the world is in other hands.
+    is_first_key_stolen: bool,
+}
+
+/// Who runs a world.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Staff {
+    /// Every lineage begins with it, even once it has been replaced.
+    pub first_key: PeerId,
+    pub is_first_key_stolen: bool,
+    pub founder: PeerId,
+    pub moderators: Vec<PeerId>,
+}
+
+impl Staff {
+    pub fn includes(&self, key: PeerId) -> bool {
+        key == self.founder || self.moderators.contains(&key)
+    }
+}
+
+impl Charter {
+    /// It counts only if `first_key` founded the world.
+    pub fn name_recovery_key(&mut self, world: &World, first_key: &Identity, key: PeerId) {
+        let named = first_key.sign(RECOVERY, &encode(&(root(world, first_key.id()), key)));
+        self.recovery = Some(Box::new(Recovery { key, named, takeover: None }));
+    }
+
+    fn takeover(&self) -> Option<Takeover> {
+        Some(self.recovery.as_ref()?.takeover?.0)
+    }
+
+    fn founder(&self, first_key: PeerId) -> PeerId {
+        self.takeover().map_or(first_key, |it| it.by)
+    }
+}
+
+impl Recovery {
+    fn is_genuine(&self, world: &World, first_key: PeerId) -> bool {
+        let root = root(world, first_key);
+        first_key.signed(RECOVERY, &encode(&(root, self.key)), &self.named)
+            && self.takeover.is_none_or(|(it, signed)| self.key.signed(TAKEOVER, &encode(&(root, it)), &signed))
+    }
 }
 
 /// Of two orders the higher holds. Two that were signed at once are told apart by their hashes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rank {
+    /// `None` until a recovery key is named. It is first, so that nothing that a replaced key signs can outrank it.
+    takeovers: Option<u16>,
     rules: u16,
     serial: u32,
     number: u32,
     hash: u64,
+    recovery_key: Option<PeerId>,
 }
 
 impl OrderTerms {
     /// What holds in a world that has had no order.
     pub fn first(rules: RulesId) -> Self {
-        let charter = Charter { serial: 0, rules, download: String::new(), deputies: Vec::new() };
+        let (download, deputies, moderators, recovery) = Default::default();
+        let charter = Charter { serial: 0, rules, download, deputies, moderators, recovery };
         Self { charter, number: 0, tables: Bytes::new() }
     }
 }
@@ -63,11 +131,11 @@ impl Order {
     /// The order that follows `last`, whose terms have been changed into these. `None` if `author` may not give it.
     pub fn sign(author: &Identity, world: &World, last: Option<&Self>, mut terms: OrderTerms) -> Option<Self> {
         terms.number = terms.number.saturating_add(1);
-        let is_founder = world.is_founder(author.id());
-        let root = root(world, if is_founder { author.id() } else { last?.founder.0 })?;
-        let founder = if is_founder {
+        let first_key = if world.is_founder(author.id()) { author.id() } else { last?.founder.0 };
+        let root = root(world, first_key)?;
+        let founder = if author.id() == terms.charter.founder(first_key) {
             terms.charter.serial = terms.charter.serial.saturating_add(1);
-            (author.id(), author.sign(CHARTER, &encode(&(root, &terms.charter))))
+            (first_key, author.sign(CHARTER, &encode(&(root, &terms.charter))))
         } else {
             last?.founder
         };
@@ -75,23 +143,53 @@ impl Order {
         Some(Self { terms, founder, author }).filter(|order| order.is_genuine(world))
     }
 
+    /// The terms by which `by` becomes the founder. They count only if `recovery` is the key that this order names.
+    pub fn taken_over(&self, world: &World, recovery: &Identity, by: PeerId, is_stolen: bool) -> OrderTerms {
+        let (mut terms, staff) = (self.terms.clone(), self.staff());
+        let number = terms.charter.takeover().map_or(1, |it| it.number.saturating_add(1));
+        let is_first_key_stolen = staff.is_first_key_stolen || is_stolen && staff.founder == staff.first_key;
+        let takeover = Takeover { number, by, is_first_key_stolen };
+        let signed = recovery.sign(TAKEOVER, &encode(&(root(world, staff.first_key), takeover)));
+        terms.charter.recovery.iter_mut().for_each(|it| it.takeover = Some((takeover, signed)));
+        // A thief may have used up both counts.
+        (terms.charter.serial, terms.number) = (0, terms.number.min(u32::MAX / 2));
+        terms
+    }
+
+    pub fn staff(&self) -> Staff {
+        let (first_key, charter) = (self.founder.0, &self.terms.charter);
+        let is_first_key_stolen = charter.takeover().is_some_and(|it| it.is_first_key_stolen);
+        Staff {
+            first_key,
+            is_first_key_stolen,
+            founder: charter.founder(first_key),
+            moderators: charter.moderators.clone(),
+        }
+    }
+
     pub fn is_genuine(&self, world: &World) -> bool {
-        let Self { terms, founder: (founder, chartered), author: (author, signed) } = self;
-        let Some(root) = root(world, *founder) else { return false };
-        (author == founder || terms.charter.deputies.contains(author))
+        let Self { terms, founder: (first_key, chartered), author: (author, signed) } = self;
+        let Some(root) = root(world, *first_key) else { return false };
+        let founder = terms.charter.founder(*first_key);
+        (*author == founder || terms.charter.deputies.contains(author))
+            && terms.charter.recovery.as_ref().is_none_or(|it| it.is_genuine(world, *first_key))
             && founder.signed(CHARTER, &encode(&(root, &terms.charter)), chartered)
             && author.signed(ORDER, &encode(&(root, terms)), signed)
     }
 
     /// Whether it is to be taken by whoever has one of rank `last`.
     pub fn supersedes(&self, last: Rank, world: &World) -> bool {
-        encoded_len(self) <= Self::MAX_LEN && self.rank() > last && self.is_genuine(world)
+        let rank = self.rank();
+        let keeps_recovery_key = last.recovery_key.is_none() || last.recovery_key == rank.recovery_key;
+        encoded_len(self) <= Self::MAX_LEN && rank > last && keeps_recovery_key && self.is_genuine(world)
     }
 
     pub fn rank(&self) -> Rank {
         let OrderTerms { charter, number, .. } = &self.terms;
         let hash = Hash::of(&encode(&self.terms)).short();
-        Rank { rules: charter.rules.version, serial: charter.serial, number: *number, hash }
+        let recovery_key = charter.recovery.as_ref().map(|it| it.key);
+        let takeovers = recovery_key.map(|_| charter.takeover().map_or(0, |it| it.number));
+        Rank { takeovers, rules: charter.rules.version, serial: charter.serial, number: *number, hash, recovery_key }
     }
 
     pub fn rules(&self) -> RulesId {
@@ -138,6 +236,33 @@ mod tests {
         let dismissal = Order::sign(&ann, &world, Some(&last), terms).unwrap();
         let bid = Order::sign(&bo, &world, Some(&last), OrderTerms { number: u32::MAX, ..last.terms.clone() }).unwrap();
         assert!(dismissal.supersedes(bid.rank(), &world) && !bid.supersedes(dismissal.rank(), &world));
+    }
+
+    #[test]
+    fn a_thief_of_the_founders_key_can_neither_change_the_recovery_key_nor_outbid_it() {
+        let (ann, bo, world, mut last) = studio();
+        let [safe, thiefs] = [3, 4].map(|byte| Identity::from_secret([byte; 32]));
+        last.terms.charter.name_recovery_key(&world, &ann, safe.id());
+        let named = Order::sign(&ann, &world, None, last.terms.clone()).unwrap();
+        let take_over =
+            |last: &Order, key| Order::sign(&bo, &world, Some(last), last.taken_over(&world, key, bo.id(), true));
+
+        (last.terms.charter.serial, last.terms.charter.rules.version) = (u32::MAX, u16::MAX);
+        let bid = Order::sign(&ann, &world, None, last.terms.clone()).unwrap();
+        last.terms.charter.name_recovery_key(&world, &ann, thiefs.id());
+        let renamed = Order::sign(&ann, &world, None, last.terms.clone()).unwrap();
+        last.terms.charter.recovery = None;
+        let unnamed = Order::sign(&ann, &world, None, last.terms).unwrap();
+        assert!(
+            [take_over(&renamed, &thiefs).unwrap(), renamed, unnamed]
+                .iter()
+                .all(|it| !it.supersedes(named.rank(), &world))
+        );
+        assert_eq!(take_over(&named, &thiefs), None);
+
+        let rescue = take_over(&named, &safe).unwrap();
+        assert!(rescue.supersedes(bid.rank(), &world) && !bid.supersedes(rescue.rank(), &world));
+        assert_eq!(Order::sign(&ann, &world, Some(&rescue), rescue.terms.clone()), None);
     }
 
     #[test]

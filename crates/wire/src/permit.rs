@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chain, Grant, Identity, Lineage, PeerId, Secrets, Signature, World, encode};
+use crate::{Chain, Grant, Identity, Lineage, PeerId, Screening, Secrets, Signature, World, encode};
 
 const PURPOSE: &str = "driftmoor permit";
 const PROOF: &str = "driftmoor proof of a code";
@@ -81,17 +81,29 @@ impl fmt::Debug for Code {
 
 impl Permit {
     pub fn issue(maker: &Identity, lineage: &Lineage, terms: Terms, secrets: &mut Secrets) -> (Code, Self) {
+        Self::issue_with(maker, lineage, terms, Screening::None, secrets)
+    }
+
+    pub fn issue_with(
+        maker: &Identity,
+        lineage: &Lineage,
+        terms: Terms,
+        screening: Screening,
+        secrets: &mut Secrets,
+    ) -> (Code, Self) {
         let mut draw = || (u128::from(secrets.u64()) << 64 | u128::from(secrets.u64())).to_le_bytes();
         let ([code @ .., _, _, _, _], share) = (draw(), draw());
         let code = Code(code);
-        let stub = Stub { grant: lineage.grant(maker, code.key(share).id()), terms, code: code.id(), share };
+        let grant = lineage.grant_with(maker, code.key(share).id(), screening);
+        let stub = Stub { grant, terms, code: code.id(), share };
         (code, Self { maker: lineage.chain(), signature: maker.sign(PURPOSE, &encode(&stub)), stub })
     }
 
     /// Its maker's lineage, if every signature holds.
     pub fn verify(&self, world: &World) -> Option<Lineage> {
         self.maker.verify(world).filter(|maker| {
-            maker.has_granted(&self.stub.grant) && maker.peer().signed(PURPOSE, &encode(&self.stub), &self.signature)
+            maker.screening_of(&self.stub.grant).is_some()
+                && maker.peer().signed(PURPOSE, &encode(&self.stub), &self.signature)
         })
     }
 }

@@ -214,6 +214,36 @@ export class Client {
     return (await this.question({ type: "moderate", tag: ++this.lastTag, change }, "bans")).list;
   }
 
+  /** Ends once it is saved in the moderators' inbox. */
+  async report(player: Api.PeerId, text: string): Promise<void> {
+    await this.question({ type: "report", tag: ++this.lastTag, player, text }, "posted");
+  }
+
+  /** This and the next three are for the founder and the moderators. */
+  async inbox(): Promise<Api.Inbox> {
+    return (await this.question({ type: "inbox", tag: ++this.lastTag })).inbox;
+  }
+
+  async resolve(reports: number[]): Promise<void> {
+    await this.question({ type: "resolve", tag: ++this.lastTag, reports }, "posted");
+  }
+
+  async locate(player: Api.PeerId): Promise<CellId> {
+    return (await this.question({ type: "locate", tag: ++this.lastTag, player }, "located")).cell;
+  }
+
+  async erase(cell: CellId, what: Api.Erasure): Promise<void> {
+    const old = "entries" in what && what.entries.page ? await this.read(cell, what.entries.page) : "";
+    const action = { erase: { what, old } };
+    const { breach } = await this.question({ type: "intervene", tag: ++this.lastTag, cell, action }, "posted");
+    if (breach) throw new Error(breaches[breach]);
+  }
+
+  /** A new secret key, which the peer does not keep. */
+  async drawKey(): Promise<string> {
+    return atob((await this.question({ type: "draw_key", tag: ++this.lastTag }, "read")).data);
+  }
+
   /** Who is out of the world once these are expelled, and who plays on by another invite. */
   async forecast(targets: Api.Expellee[]): Promise<Api.Forecast> {
     return (await this.question({ type: "forecast", tag: ++this.lastTag, targets })).forecast;

@@ -83,7 +83,7 @@ function apply(scene: Scene, player: PeerId, committed: Committed): void {
     if (subject(event) === me) scene.last_action = Math.max(scene.last_action, committed.action ?? 0);
   }
   // The event only names the new mural, which is read on demand.
-  if (event.type === "painted") scene.mural = "";
+  if (event.type === "painted" || (event.type === "erased" && "mural" in event.what)) scene.mural = "";
   applyToView(scene.view, committed.tick, event);
   scene.version = committed.version;
 }

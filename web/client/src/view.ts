@@ -2,7 +2,7 @@
 
 import { adoptCatalog, kindInfo } from "./catalog";
 import { limits } from "./generated/rules";
-import type { Event, Figure, Item, Offer, PeerId, Slot, Spot, Tick, View } from "./generated/types";
+import type { ChunkRef, Erasure, Event, Figure, Item, Offer, PeerId, Slot, Spot, Tick, View } from "./generated/types";
 import { changeHomestead, restock, setBuildings } from "./homestead";
 import { deplete, spotOf, walkerAt } from "./island";
 import { ashore } from "./shore";
@@ -58,6 +58,7 @@ export function offerOf(view: View, slot: Slot, tick: Tick): Offer | null {
 export function applyToView(view: View, tick: Tick, event: Flat<Event>): void {
   if ("rules" in event) view.rules = event.rules;
   if (event.type === "patched") view.catalog = event.catalog;
+  if (event.type === "erased") erase(view, flat(event.what), event.rest);
   adoptCatalog(view.catalog);
   const slot = subject(event);
   if (slot === null) return;
@@ -89,6 +90,7 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
     case "crafted":
     case "upgraded":
     case "patched":
+    case "erased":
       return;
     case "built": {
       view.serial = event.building + 1;
@@ -187,6 +189,22 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
     default:
       // A new event does not compile until it is mirrored here.
       event satisfies never;
+  }
+}
+
+/** Mirrors `crates/rules/src/erasure.rs`. */
+function erase(view: View, what: Flat<Erasure>, rest: ChunkRef | null): void {
+  if (what.type === "entries") {
+    const at = view.pages.findIndex(({ hash }) => hash === what.page);
+    if (at >= 0) view.pages.splice(at, 1, ...(rest ? [rest] : []));
+  } else if (what.type === "mural") [view.mural, view.painter] = [null, null];
+  else if (what.type === "chat") view.chat = view.chat.filter(({ player }) => player !== what.player);
+  else {
+    const [name, home] = [`Drifter ${what.player.slice(0, 4)}`, view.homestead];
+    for (const named of [...view.avatars, ...view.chat, home?.owner, ...(home?.friends ?? [])])
+      if (named?.player === what.player) named.name = name;
+    if (view.festival?.player === what.player) view.festival.host = name;
+    if (home?.owner.player === what.player) home.title = "Homestead";
   }
 }
 

@@ -43,6 +43,7 @@ import { Errands } from "./errands";
 import { type Goal, nextGoal } from "./goals";
 import { Ground } from "./ground";
 import { Mail } from "./mail";
+import { Moderation } from "./moderation";
 import { describe } from "./names";
 import { meet, nameOf, type Person } from "./people";
 import { Stalls } from "./stalls";
@@ -56,7 +57,7 @@ const STANDING = ["say", "craft", "drop", "offer", "cancel", "write", "paint", "
 export type Panel =
   | { name: "craft" | "build" | "map" | "logbook" | "mural" | "help" | "name" | "home" | "ground" | "friends" }
   | { name: "trade"; partner?: PeerId }
-  | { name: "invitations" }
+  | { name: "invitations" | "moderation" }
   | { name: "building"; id: BuildingId };
 
 /** Exists once the first scene has come. From then on there is always one to show, though it may be stale. */
@@ -68,6 +69,7 @@ export class Game {
   writings = 0;
   readonly drafts = new Drafts(() => this.changed());
   readonly mail: Mail;
+  readonly moderation: Moderation;
   readonly stalls: Stalls;
   readonly ground: Ground;
   readonly player: PeerId;
@@ -99,6 +101,7 @@ export class Game {
       (action) => this.describe(action),
     );
     this.ground = new Ground(this);
+    this.moderation = new Moderation(client, () => this.changed());
     this.mail = new Mail(this);
     this.stalls = new Stalls(this);
     client.on("event", ({ event }) => this.note(flat(event)));
@@ -242,7 +245,7 @@ export class Game {
 
   private note(event: Flat<Event>): void {
     if (event.type === "departed") this.afar.expect(event.to);
-    if (event.type === "wrote" || event.type === "built") this.writings++;
+    if (event.type === "wrote" || event.type === "built" || event.type === "erased") this.writings++;
     const figure = this.scene.view.avatars[subject(event) ?? -1];
     if (!figure) return;
     if ("name" in event) meet(figure);

@@ -41,7 +41,7 @@ export class Mail {
       if (!known.sent.some(({ sent, text }) => sent === letter.sent && text === letter.text))
         friends.set(friend.player, { ...known, sent: [...known.sent, letter] });
     }
-    return [...friends.values()].map((friend) => this.game.asNamedHere(friend));
+    return [...friends.values()].filter(this.game.moderation.hears).map((friend) => this.game.asNamedHere(friend));
   }
 
   stageOf(letter: Letter): Outgoing["stage"] {

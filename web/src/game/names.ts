@@ -149,6 +149,8 @@ export function describe(action: Action, { view, satchel }: Scene, titleOf: (cel
       return "Keep a copy";
     case "forget":
       return "Forget a friend";
+    case "erase":
+      return "Erase something";
     case "cross":
       return `Cross ${about.direction}`;
     case "sail":

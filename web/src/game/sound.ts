@@ -65,9 +65,10 @@ class Sound {
     game.changed();
   }
 
-  private hear(event: Flat<Event>, { me }: Game): void {
+  private hear(event: Flat<Event>, { me, scene, moderation }: Game): void {
     const tune = TUNES[event.type];
-    if (!tune) return;
+    const speaker = event.type === "said" && scene.view.avatars[event.who];
+    if (!tune || (speaker && !moderation.hears(speaker))) return;
     if (subject(event) === me || (event.type === "traded" && event.with === me)) return this.play(tune, OWN);
     if (performance.now() - this.othersHeard < OTHERS_EVERY_MS) return;
     this.othersHeard = performance.now();

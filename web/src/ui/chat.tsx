@@ -11,7 +11,7 @@ export function Chat({ game }: Props) {
   };
   // The list is laid out from the bottom up, which keeps it scrolled to the newest line.
   const lines = [
-    ...game.scene.view.chat.map(({ name, text, player }) => (
+    ...game.scene.view.chat.filter(game.moderation.hears).map(({ name, text, player }) => (
       <li>
         <span style={{ color: `hsl(${hashOf(player ?? name) % 360} 85% 80%)` }}>
           <Author player={player} name={name} />
@@ -21,10 +21,11 @@ export function Chat({ game }: Props) {
     )),
     ...game.attempts.awaited("say").map(({ text }) => <li class="pending">{text}</li>),
   ].reverse();
+  const isOnProbation = game.moderation.list?.screening === "probation";
   return (
     <form class="chat glass" onSubmit={say}>
       <ol aria-label="Chat">{lines}</ol>
-      <input aria-label="Say something" placeholder="Press Enter to say something" {...draft.input} />
+      <input aria-label="Say something" placeholder={isOnProbation ? "On probation: you cannot talk yet" : "Press Enter to say something"} {...draft.input} />
     </form>
   );
 }

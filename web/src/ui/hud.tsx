@@ -16,6 +16,7 @@ import { Invitations } from "./invitations";
 import { Home } from "./home";
 import { Build, Craft } from "./making";
 import { WorldMap } from "./map";
+import { Moderation } from "./moderation";
 import { Banner, Outcomes } from "./notices";
 import type { Props } from "./parts";
 import { designPicture, itemPicture } from "./pictures";
@@ -37,6 +38,7 @@ const WINDOWS = {
   mural: Mural,
   help: Help,
   invitations: Invitations,
+  moderation: Moderation,
   name: Name,
 };
 const TOOL_ICONS = {

@@ -1,12 +1,12 @@
 /** Making invites, and the tree of who invited whom, in which those below the player can be expelled. */
 
-import type { Admission, Client, Forecast, Guest, Invitation, PeerId, Rejection } from "@driftmoor/client";
+import type { Admission, Client, Forecast, Guest, Invitation, PeerId, Rejection, Screening } from "@driftmoor/client";
 import { useEffect, useState } from "preact/hooks";
 import { launcher } from "../connect";
 import { sentence } from "../game/names";
 import { shortKey, withKey } from "../game/people";
 import "../style/invitations.css";
-import { Bans, term } from "./moderation";
+import { term } from "./moderation/parts";
 import { type Props, Twice, Window } from "./parts";
 import { Who } from "./people";
 import { portrait } from "./pictures";
@@ -25,6 +25,7 @@ const SPANS = [
   [HOUR, "For an hour"],
   [0, "Until withdrawn"],
 ] as const;
+const SCREENINGS: Record<Screening, string> = { none: "Straight in", probation: "With probation", approval: "By approval" };
 const CLOSED: Record<Rejection, string> = {
   unknown: "unknown here",
   expired: "expired",
@@ -41,6 +42,7 @@ export function notAdmitted(admission: Admission): string {
     return "You have been expelled from this world, or somebody through whom you came has. Ask for a new invite to come back.";
   if (admission.state === "banned")
     return `You are banned from this world ${term(admission.until)}, or somebody through whom you came is.`;
+  if (admission.state === "unapproved") return "You can play once a moderator has approved of you. Wait here, or come back later.";
   if (admission.state === "rejected")
     return `Your invite is ${CLOSED[admission.why]}. Ask for a new one, and join with that.`;
   if (admission.state === "applying" && admission.queued) {
@@ -75,7 +77,6 @@ export function Invitations({ game }: Props) {
         </nav>
         <Invites key={top} client={client} above={lineage.map((it) => it.peer)} maker={top} edition={made} />
       </section>
-      <Bans game={game} isFounder={lineage[0]?.peer === player} />
     </Window>
   );
 }
@@ -96,7 +97,7 @@ function NewInvite({ client, onMade }: { client: Client; onMade: () => void }) {
     setCopied(false);
     try {
       const options = { label: String(form.get("label")).trim(), uses: limit("uses"), seconds: limit("seconds") };
-      setCommand(`driftmoor join ${await client.invite(options)}`);
+      setCommand(`driftmoor join ${await client.invite({ ...options, screening: form.get("screening") as Screening })}`);
       setTrouble("");
       onMade();
     } catch (error) {
@@ -112,6 +113,7 @@ function NewInvite({ client, onMade }: { client: Client; onMade: () => void }) {
         <input name="label" aria-label="For whom" placeholder="For whom?" maxLength={40} />
         <Choice name="uses" label="How many it admits" options={USES} />
         <Choice name="seconds" label="How long it lasts" options={SPANS} />
+<Choice name="screening" label="How its guests begin" options={Object.entries(SCREENINGS)} />
         <button class="primary" disabled={busy}>
           Make an invite
         </button>
@@ -136,7 +138,7 @@ function NewInvite({ client, onMade }: { client: Client; onMade: () => void }) {
   );
 }
 
-function Choice(props: { name: string; label: string; options: readonly (readonly [number, string])[] }) {
+function Choice(props: { name: string; label: string; options: readonly (readonly [number | string, string])[] }) {
   return (
     <select name={props.name} aria-label={props.label}>
       {props.options.map(([value, words]) => (
@@ -251,8 +253,9 @@ function nameOf(peer: PeerId, name: string | null): string {
   return name ? withKey({ player: peer, name }) : `Player ${shortKey(peer)}`;
 }
 
-function terms({ uses, expires, closed, is_public, guests }: Invitation): string {
-  const state = closed ? CLOSED[closed] : expires ? `open ${term(expires)}` : "open";
+function terms({ uses, expires, closed, is_public, guests, screening }: Invitation): string {
+  const how = screening === "none" ? "" : `, ${SCREENINGS[screening].toLowerCase()}`;
+  const state = (closed ? CLOSED[closed] : expires ? `open ${term(expires)}` : "open") + how;
   if (is_public) return `${state}, a public link that lists only some guests`;
   return uses && !closed ? `${state}, ${guests.length} of ${uses} used` : state;
 }

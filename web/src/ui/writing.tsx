@@ -16,7 +16,7 @@ const REREAD_MS = 250;
 const MAX_ENTRY_BYTES = 6000;
 
 /** The rules take any bytes, and some players are programs. */
-function legible(data: Data): string | null {
+export function legible(data: Data): string | null {
   try {
     return new TextDecoder("utf-8", { fatal: true }).decode(fromData(data));
   } catch {
@@ -45,7 +45,7 @@ export function Logbook({ game }: Props) {
     };
     void keepUp();
     return () => void (wanted = false);
-  }, [number]);
+  }, [number, view.pages[number ?? -1]?.hash]);
   const place = number ?? view.pages.length;
 
   const write = draft.submit((text) => game.act({ write: { data: toData(text) } }));
@@ -67,7 +67,7 @@ export function Logbook({ game }: Props) {
         {typeof page === "string" ? (
           <em>{page}</em>
         ) : page.length ? (
-          page.map(entry).reverse()
+          page.filter(game.moderation.hears).map(entry).reverse()
         ) : (
           <em>This page is blank. Be the first.</em>
         )}

@@ -294,10 +294,27 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
     });
     // It names a moderator, who bans another.
     story.scene(&[0, 1, 2], |company| {
+        company.run_for(2000);
         let ban = api::Moderation::Ban { players: vec![contact(2).id], seconds: None };
         for (peer, change) in [(0, api::Moderation::Appoint { player: contact(1).id }), (1, ban)] {
             ask(company, peer, &Request::Moderate { tag: 1, change: Some(change) });
             company.run_for(2500);
+        }
+    });
+    story.disks = before.clone();
+    // One reports another, whose name the founder erases. Then the reporter takes over.
+    story.scene(&[0, 1, 2, 3], |company| {
+        company.run_for(2000);
+        let (player, key) = (contact(2).id, wire::KeyText::of(&wire::Identity::from_secret([99; 32])));
+        let action = Action::Erase { what: rules::Erasure::Name { player }, old: Data::default() };
+        ask(company, 1, &Request::Report { tag: 1, player, text: "rude".into() });
+        ask(company, 0, &Request::Inbox { tag: 2 });
+        ask(company, 0, &Request::Locate { tag: 3, player });
+        ask(company, 0, &Request::Intervene { tag: 4, cell: CellId(0), action });
+        ask(company, 0, &Request::Resolve { tag: 5, reports: vec![1] });
+        let naming = api::Moderation::NameRecoveryKey { key: key.clone() };
+        for (peer, change) in [(0, naming), (1, api::Moderation::TakeOver { key, stolen: true })] {
+            ask(company, peer, &Request::Moderate { tag: 6, change: Some(change) });
         }
     });
     story.disks = before.clone();

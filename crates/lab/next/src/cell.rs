@@ -112,6 +112,10 @@ impl game::Cell for Cell {
         self.inner.receive(from, to, action)
     }
 
+    fn intervene(&mut self, action: &[u8], out: &mut Effects) -> Result<(), Breach> {
+        self.inner.intervene(action, out)
+    }
+
     fn audit(&self) -> Bytes {
         self.inner.audit()
     }

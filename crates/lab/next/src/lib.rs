@@ -115,6 +115,10 @@ impl Game for Next {
         Driftmoor.answers(event, said_by(action).as_deref().unwrap_or(action))
     }
 
+    fn is_harmless(&self, action: &[u8]) -> bool {
+        Driftmoor.is_harmless(action)
+    }
+
     fn is_local(&self, action: &[u8]) -> bool {
         Driftmoor.is_local(said_by(action).as_deref().unwrap_or(action))
     }

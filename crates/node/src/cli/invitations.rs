@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use protocol::{Expellee, Forecast, Guest, Invitation, InviteOptions, Rejection};
-use wire::{Invite, PeerId};
+use wire::{Invite, PeerId, Screening};
 
 use super::Client;
 use super::text::{Sheet, list};
@@ -32,6 +32,14 @@ pub enum Command {
         /// Whom it is for, so that you can tell it from your others. Any player can read this
         #[arg(long = "for", value_name = "LABEL")]
         label: Option<String>,
+        // Each makes a ban hold against a new key. Off, since somebody must then read the inbox. Turn one on for a link
+        // that you publish. See journal/moderation.md.
+        /// Its guests can play, but not talk, write or build, until a moderator has approved of them
+        #[arg(long, conflicts_with = "approval")]
+        probation: bool,
+        /// Its guests wait outside until a moderator has approved of them
+        #[arg(long)]
+        approval: bool,
     },
     /// Show who invited whom: your invites, those who came by them, their invites, and so on
     Invites {
@@ -77,9 +85,10 @@ impl Command {
         let client = &Client::in_folder(dir.to_owned()).await?;
         let below = async |top: Top| Tree::below(client, top.of.unwrap_or(client.player())).await;
         match self {
-            Self::Invite { uses, expires, label } => {
+            Self::Invite { uses, expires, label, probation, approval } => {
+                let screening = probation.then_some(Screening::Probation).or(approval.then_some(Screening::Approval));
                 let seconds = expires.map(|span| u32::try_from(span.as_secs()).unwrap_or(u32::MAX));
-                let text = client.invite_with(InviteOptions { uses, seconds, label, long: None }).await?;
+                let text = client.invite_with(InviteOptions { uses, seconds, label, long: None, screening }).await?;
                 let invite: Invite = text.parse()?;
                 let long = "note: your home cell did not answer, so this invite carries its own permit. It is longer, \
                             and only an expulsion can shut out a holder who runs altered code";
@@ -293,7 +302,7 @@ fn named(guest: &Guest) -> String {
     player(guest.peer, guest.name.as_deref())
 }
 
-fn terms(Invitation { id, label, uses, expires, closed, is_public, guests, .. }: &Invitation) -> String {
+fn terms(Invitation { id, label, uses, expires, closed, is_public, guests, screening, .. }: &Invitation) -> String {
     let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
     let state = match (closed, expires) {
         (Some(Rejection::Withdrawn), _) => "withdrawn".into(),
@@ -310,5 +319,10 @@ fn terms(Invitation { id, label, uses, expires, closed, is_public, guests, .. }:
     let label = if label.is_empty() { String::new() } else { format!(" for {label}") };
     let uses = uses.map(|uses| format!(", {} of {uses} used", guests.len())).unwrap_or_default();
     let public = if *is_public { ", a public link that lists only some guests" } else { "" };
-    format!("invite {:.8}{label}: {state}{uses}{public}", id.0)
+    let screening = match screening {
+        Screening::None => "",
+        Screening::Probation => ", with probation",
+        Screening::Approval => ", by approval",
+    };
+    format!("invite {:.8}{label}: {state}{uses}{screening}{public}", id.0)
 }

@@ -4,17 +4,11 @@ use std::fs::File;
 use std::io::{Read, Write, stdin};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use data_encoding::BASE32_NOPAD;
+use anyhow::{Context, Result, anyhow, ensure};
 use store::Folder;
-use wire::{Hash, Identity, MAX_PASTED, find_pasted};
+use wire::{BadKey, Identity, KeyText, MAX_PASTED};
 
 use super::reader::{Reader, command};
-
-/// It shouts, so that nobody takes it for an invite and sends it to a friend.
-const PREFIX: &str = "DRIFTMOOR-SECRET-KEY-";
-/// Any 32 bytes are a key, so without this a slip of the hand would make a new player.
-const CHECKSUM: usize = 3;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -45,20 +39,21 @@ impl Command {
                 }
                 Ok(spell(&identity))
             }
-            Self::Import { file } => {
-                let source: Box<dyn Read> = match file {
-                    Some(file) => {
-                        Box::new(File::open(&file).with_context(|| format!("cannot read {}", file.display()))?)
-                    }
-                    None => Box::new(stdin()),
-                };
-                let mut text = Vec::new();
-                source.take(MAX_PASTED as u64 + 1).read_to_end(&mut text).context("cannot read the key")?;
-                ensure!(text.len() <= MAX_PASTED, "this is not a key: it is over {} KiB", MAX_PASTED >> 10);
-                import(dir, &parse(&crate::text_file::decode(&text))?)
-            }
+            Self::Import { file } => import(dir, &parse(&read(file)?)?),
         }
     }
+}
+
+/// The text of a file that should hold a key, or else of standard input.
+pub(super) fn read(file: Option<PathBuf>) -> Result<String> {
+    let source: Box<dyn Read> = match file {
+        Some(file) => Box::new(File::open(&file).with_context(|| format!("cannot read {}", file.display()))?),
+        None => Box::new(stdin()),
+    };
+    let mut text = Vec::new();
+    source.take(MAX_PASTED as u64 + 1).read_to_end(&mut text).context("cannot read the key")?;
+    ensure!(text.len() <= MAX_PASTED, "this is not a key: it is over {} KiB", MAX_PASTED >> 10);
+    Ok(crate::text_file::decode(&text))
 }
 
 /// Refuses if cells would wait for ever once this folder is given up, and otherwise says what the move takes beside the key.
@@ -103,21 +98,14 @@ fn import(dir: &Path, identity: &Identity) -> Result<String> {
 }
 
 pub fn spell(identity: &Identity) -> String {
-    let secret = identity.secret();
-    format!("{PREFIX}{}", BASE32_NOPAD.encode(&[&secret, &Hash::of(&secret).0[..CHECKSUM]].concat()))
+    KeyText::of(identity).0
 }
 
 pub fn parse(text: &str) -> Result<Identity> {
-    let found = find_pasted(text, PREFIX, |digits| {
-        let bytes = BASE32_NOPAD.decode(digits.to_ascii_uppercase().as_bytes()).ok()?;
-        let (secret, checksum) = bytes.split_first_chunk::<32>()?;
-        (*checksum == Hash::of(secret).0[..CHECKSUM]).then_some(*secret)
-    });
-    ensure!(!found.is_empty(), "this is not a key: one starts with \"{PREFIX}\". Export it where you last played");
-    let mut whole = found.into_iter().flatten();
-    let secret = whole.next().context("this key is damaged or cut short. Copy the whole of it again")?;
-    ensure!(whole.all(|other| other == secret), "this holds more than one key. Give only the one that you mean");
-    Ok(Identity::from_secret(secret))
+    KeyText(text.into()).identity().map_err(|why| match why {
+        BadKey::Absent => anyhow!("{why}. Export it where you last played"),
+        why => why.into(),
+    })
 }
 
 #[cfg(test)]

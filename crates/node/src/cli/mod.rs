@@ -8,6 +8,7 @@ mod names;
 mod orders;
 pub(crate) mod overview;
 mod plain;
+pub mod players;
 pub mod reader;
 pub mod silence;
 pub(crate) mod status;
@@ -238,7 +239,7 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         Command::Refound { from, anyway, options } => succession::refound(app, &dir, &from, anyway, options).await?,
         Command::Follow { world, options } => succession::follow(app, &dir, world.as_deref(), options).await?,
         Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
-        Command::Moderation(command) => print(&command.run(&dir).await?),
+        Command::Moderation(command) => print(&command.run::<P>(&dir).await?),
         Command::Invitations(command) => print(&command.run::<P>(&dir).await?),
         Command::Orders(command) => print(&command.run(&dir).await?),
         Command::Status { json } => {

@@ -85,6 +85,7 @@ fn explain(cause: Cause, status: &Status, reader: &Reader) -> Option<String> {
         Cause::NotAdmitted if let protocol::Admission::Banned { until, .. } = status.admission => {
             format!("this player is banned {}.", super::moderation::term(until))
         }
+        Cause::NotAdmitted if status.admission == protocol::Admission::Unapproved => format!("{}.", status.admission),
         Cause::NotAdmitted => format!("this player has no place in the world. To get one, {}.", reader.rejoin()),
         Cause::TooOld => {
             let source = match status.in_force.download.as_str() {

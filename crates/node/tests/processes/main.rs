@@ -14,6 +14,7 @@ mod forwarding;
 mod invitations;
 mod last_release;
 mod limits;
+mod moderation;
 mod namesakes;
 mod overview;
 mod pasting;

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use wire::{Contact, Time};
+use wire::{Contact, Rank, Time};
 
 use crate::lineages::bans::BUCKETS;
 use crate::message::{BanPage, BanTalk, Message};
@@ -25,7 +25,6 @@ const PATIENCE: Duration = Duration::from_secs(4);
 pub(crate) struct BanSync {
     compare_at: Time,
     unpushed: Vec<BanPage>,
-    are_moderators_unpushed: bool,
     fetch: Option<Fetch>,
 }
 
@@ -36,6 +35,10 @@ struct Fetch {
 }
 
 impl BanSync {
+    pub fn is_fetching(&self) -> bool {
+        self.fetch.as_ref().is_some_and(|it| !it.buckets.is_empty())
+    }
+
     /// A round of chores.
     pub fn tend(&mut self, net: &mut Net) {
         self.push(net);
@@ -79,27 +82,24 @@ impl BanSync {
                 self.unpushed.drain(..self.unpushed.len().saturating_sub(MAX_PUSHED));
                 return has_changed;
             }
-            BanTalk::Moderators(moderators) => {
-                let has_changed = bans.take_moderators(&net.world, moderators);
-                self.are_moderators_unpushed |= has_changed;
-                return has_changed;
+            BanTalk::IsApproved(key) => {
+                if let Some(page) = bans.approval_of(key).cloned() {
+                    (key == from.id).then(|| show_moderators(net, &from));
+                    net.send(&from, Message::Bans(BanTalk::Pages { pages: vec![page], is_news: false }));
+                }
             }
         }
         false
     }
 
     fn push(&mut self, net: &mut Net) {
-        let is_due = std::mem::take(&mut self.are_moderators_unpushed);
-        let moderators = net.lineages.bans.moderators().filter(|_| is_due).cloned().map(BanTalk::Moderators);
-        let pages = Some(std::mem::take(&mut self.unpushed)).filter(|it| !it.is_empty());
-        let news =
-            Vec::from_iter(moderators.into_iter().chain(pages.map(|pages| BanTalk::Pages { pages, is_news: true })));
-        if news.is_empty() {
+        let pages = std::mem::take(&mut self.unpushed);
+        if pages.is_empty() {
             return;
         }
         let far = net.rng.choice(net.overlay.contacts().into_iter().take(net.overlay.len()));
         for peer in [(); FANOUT].map(|()| net.any_warm_acquaintance()).into_iter().flatten().chain(far) {
-            news.iter().for_each(|talk| net.send(&peer, Message::Bans(talk.clone())));
+            net.send(&peer, Message::Bans(BanTalk::Pages { pages: pages.clone(), is_news: true }));
         }
     }
 
@@ -125,12 +125,11 @@ pub(crate) fn offer(net: &mut Net, peer: &Contact) {
 }
 
 fn compare(net: &mut Net, with: &Contact, answer: bool) {
-    show_moderators(net, with);
+    net.tell_rank(with);
     net.send(with, Message::Bans(BanTalk::Compare { sums: net.lineages.bans.sums(), answer }));
 }
 
+/// To an outsider, whom no order may have reached.
 fn show_moderators(net: &mut Net, to: &Contact) {
-    if let Some(moderators) = net.lineages.bans.moderators().cloned() {
-        net.send(to, Message::Bans(BanTalk::Moderators(moderators)));
-    }
+    net.on_rank(to, Rank::default());
 }

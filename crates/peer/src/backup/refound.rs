@@ -331,7 +331,8 @@ impl NewWorld {
         if order.is_genuine(&self.world) {
             return Some(order);
         }
-        order.terms.charter.deputies.clear();
+        let charter = &mut order.terms.charter;
+        (charter.deputies, charter.moderators, charter.recovery) = Default::default();
         Order::sign(founder, &self.world, None, order.terms)
     }
 

@@ -123,6 +123,13 @@ impl State {
                     setting.out.facts.push(Fact::Posted(from, serial, breach));
                 }
             }
+            Command::Moderate { from, serial, date, submission } => {
+                let result = self.moderate(setting, from.id, date, *submission);
+                setting.out.facts.push(Fact::Moderated(from, serial, result));
+            }
+            Command::ListNewcomer { player, name, date } => {
+                setting.out.facts.push(Fact::Listed(player, self.inbox.list(player.id, &name, date)))
+            }
             Command::Thaw(ward, command) => {
                 self.custody.obey(ward, command, setting.planted);
                 setting.out.facts.push(Fact::Thaw(ward));

@@ -111,6 +111,18 @@ pub(crate) enum Command {
     Switch(Box<wire::Order>),
     /// Another cell's word. It counts if its certificate is sound.
     Import(Box<Import>),
+    /// The sender knows its request by `serial`. Dates are by the coordinator's clock, and only shown.
+    Moderate {
+        from: Contact,
+        serial: protocol::Tag,
+        date: u32,
+        submission: Box<super::Submission>,
+    },
+    ListNewcomer {
+        player: Contact,
+        name: String,
+        date: u32,
+    },
 }
 
 /// How a new avatar begins.
@@ -170,6 +182,8 @@ pub(crate) enum Fact {
     },
     ChildCreated(CellId),
     Posted(Contact, protocol::Tag, Option<game::Breach>),
+    Moderated(Contact, protocol::Tag, Result<(), super::Declined>),
+    Listed(Contact, bool),
     /// The thaw of this ward may have changed.
     Thaw(CellId),
 }

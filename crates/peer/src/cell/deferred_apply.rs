@@ -34,6 +34,7 @@ impl DeferredApply {
                     let Intent { bulk, stores, .. } = rules.inspect(&action).unwrap_or_default();
                     self.room = self.room.and_then(|room| room.checked_sub(bulk)).filter(|_| stores.is_none());
                 }
+                Command::Moderate { submission, .. } if submission.is_intervention() => self.room = None,
                 _ => {}
             }
         }

@@ -109,6 +109,10 @@ impl Instance {
         self.cell.receive(from, to, action)
     }
 
+    pub(super) fn intervene(&mut self, action: &[u8], out: &mut Effects) -> Result<(), Breach> {
+        self.cell.intervene(action, out)
+    }
+
     pub fn depart(&mut self, player: PlayerId, to: CellId, out: &mut Effects) -> Bytes {
         self.present.remove(&player);
         self.cell.depart(player, to, out)

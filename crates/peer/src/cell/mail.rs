@@ -48,7 +48,16 @@ struct Postmark {
 
 impl Postmarks {
     pub fn once(&mut self, sender: PlayerId, mail: &Mail, apply: impl FnOnce() -> Option<Breach>) -> Option<Breach> {
-        let request = Hash::of(&encode(&(sender, mail.to, &mail.action, mail.nonce))).short().to_le_bytes();
+        self.once_for(sender, &encode(&(sender, mail.to, &mail.action, mail.nonce)), apply)
+    }
+
+    pub fn once_for(
+        &mut self,
+        sender: PlayerId,
+        request: &[u8],
+        apply: impl FnOnce() -> Option<Breach>,
+    ) -> Option<Breach> {
+        let request = Hash::of(request).short().to_le_bytes();
         if let Some(known) = self.0.iter().find(|known| known.request == request) {
             return known.breach;
         }

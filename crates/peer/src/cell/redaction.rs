@@ -2,6 +2,7 @@
 //!
 //! Member ids are a group's secret. A log has its own group's in each change of voters, its children's in each birth, and
 //! its wards' in each thaw. No copy needs any of those: a world that is made of copies has new groups.
+//! The moderators' inbox is left out too, so that nobody learns from a backup who has reported them.
 
 use group::{Checkpoint, Entry, Payload};
 use wire::{Bytes, CellId, Tick, decode, decode_head, encode};
@@ -10,8 +11,9 @@ use super::{Command, Custody, FencingToken, Proposal, State};
 
 /// `None` if it cannot be read.
 pub(crate) fn redact_checkpoint(checkpoint: &Checkpoint) -> Option<Checkpoint> {
-    let (mut parts, order) =
+    let (mut parts, tail) =
         decode_head::<(State<()>, CellId, Tick, Vec<FencingToken>, Bytes)>(&checkpoint.state).ok()?;
+    let (_inbox, order) = super::switch::split_tail(tail)?;
     parts.0.custody = Custody::default();
     parts.0.children.values_mut().for_each(|child| child.founders.clear());
     Some(Checkpoint { state: [&encode(&parts), order].concat().into(), ..checkpoint.clone() })
@@ -26,7 +28,10 @@ pub(crate) fn redact_entry(entry: &Entry) -> Option<Entry> {
                 if let Command::CreateChild(_, founders) = command {
                     founders.clear();
                 }
-                !matches!(command, Command::Thaw(..))
+                match command {
+                    Command::Moderate { submission, .. } => submission.is_intervention(),
+                    command => !matches!(command, Command::Thaw(..) | Command::ListNewcomer { .. }),
+                }
             });
             Payload::Data(encode(&proposal))
         }

@@ -64,10 +64,23 @@ impl State {
         }
     }
 
-    /// A cell that has taken no order is saved as it was before there were any.
-    pub(super) fn end_with_order(&self, checkpoint: Bytes) -> Bytes {
-        let Some(order) = self.order().map(encode) else { return checkpoint };
-        [&checkpoint[..], &order, &(order.len() as u16).to_le_bytes()].concat().into()
+    /// Adds the inbox, the order and the order's length. A cell with neither is saved as it was before there were any.
+    pub(super) fn with_tail(&self, checkpoint: Bytes) -> Bytes {
+        let inbox = (self.inbox != Default::default()).then(|| encode(&self.inbox));
+        let [inbox, order] = match [inbox, self.order().map(encode)] {
+            [None, None] => return checkpoint,
+            parts => parts.map(Option::unwrap_or_default),
+        };
+        [&checkpoint[..], &inbox, &order, &(order.len() as u16).to_le_bytes()].concat().into()
+    }
+}
+
+/// The inbox, and the order with its length. Either may be empty.
+pub(super) fn split_tail(tail: &[u8]) -> Option<(&[u8], &[u8])> {
+    match tail.split_last_chunk() {
+        None => Some((&[], tail)),
+        Some((inbox, [0, 0])) => Some((inbox, &[])),
+        Some((rest, len)) => Some(tail.split_at(rest.len().checked_sub(u16::from_le_bytes(*len).into())?)),
     }
 }
 

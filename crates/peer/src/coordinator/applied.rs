@@ -52,6 +52,7 @@ impl Coordinator {
                 Question::SessionRequest { login, asked, config, .. } => {
                     self.send_session_reply(desk, asker, login, asked, config)
                 }
+                Question::Inbox(serial) => self.show_inbox(desk, asker, serial),
                 Question::Invites { serial, maker } => self.list_invites(desk, asker, serial, maker),
                 Question::Admission(maker, code) => self.answer_application(desk, asker, maker, code),
             }
@@ -69,6 +70,8 @@ impl Coordinator {
         let now = desk.env.net.now;
         match fact {
             Fact::Posted(from, serial, breach) => desk.env.net.answer(&from, self.cell, Answer::Posted(serial, breach)),
+            Fact::Moderated(from, serial, result) => self.answer_submission(desk, from, serial, result),
+            Fact::Listed(player, is_listed) => desk.env.net.answer(&player, self.cell, Answer::Listed(is_listed)),
             Fact::Acted { token, player, key, outcome, evident } => {
                 if let Some(undecided) = self.undecided.get_mut(&token) {
                     undecided.retain(|&other| other != key);

@@ -16,6 +16,7 @@ mod drafts;
 mod exports;
 mod imports;
 mod invites;
+mod moderation;
 mod neighbours;
 mod outbox;
 mod proposals;
@@ -85,6 +86,7 @@ enum Question {
     SessionRequest { login: Login, asked: u32, config: Index, fresh_at: Option<Version> },
     Invites { serial: u32, maker: PeerId },
     Admission(PeerId, wire::CodeId),
+    Inbox(Tag),
 }
 
 /// What a question waits for.
@@ -274,6 +276,8 @@ impl Coordinator {
                 }
             }
             CellRequest::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
+            CellRequest::Moderation(serial, request) => self.on_moderation(desk, from, serial, request),
+            CellRequest::AskApproval(name) => self.on_newcomer(desk, from, &name),
             CellRequest::Apply(application) => self.on_application(desk, from, *application),
             CellRequest::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),
             CellRequest::Approach { from: source, id, .. } => self.on_approach(desk, from, source, id),

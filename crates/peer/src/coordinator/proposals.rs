@@ -27,7 +27,7 @@ impl Coordinator {
     pub(super) fn ask(&mut self, now: Time, asker: Contact, question: Question) {
         let ahead = match question {
             // The answer tells what came of commands that were submitted for it, or for an earlier copy of it.
-            Question::Invites { .. } | Question::Admission(..) => self.queue.len(),
+            Question::Invites { .. } | Question::Admission(..) | Question::Inbox(_) => self.queue.len(),
             Question::Audit(_) | Question::Snapshot(_) | Question::SessionRequest { .. } => 0,
         };
         self.questions.push((asker, question, Awaited::Commands(ahead)));

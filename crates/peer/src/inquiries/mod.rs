@@ -15,7 +15,7 @@ use crate::ClientId;
 use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{Mail, tree};
 use crate::env::Env;
-use crate::message::{CellRequest, ChunkTalk, CopyTalk, Message, RouteTalk};
+use crate::message::{CellRequest, ChunkTalk, CopyTalk, Message, ModerationRequest, RouteTalk};
 use crate::net::Net;
 use crate::player::Player;
 
@@ -73,6 +73,7 @@ pub(crate) enum Subject {
     StaleRead,
     Mail(Box<Mail>),
     Collect(Box<Collect>),
+    Moderation(ModerationRequest),
 }
 
 impl Inquiries {
@@ -171,6 +172,19 @@ impl Inquiries {
         }
     }
 
+    /// Returns who asked.
+    pub fn on_moderation(&mut self, serial: Tag, cell: CellId) -> Option<(ClientId, Tag)> {
+        self.close(|it| matches!(it, Subject::Moderation(_)), serial, cell).map(|it| (it.client, it.tag))
+    }
+
+    /// The avatar that is sought has gone on to `next`.
+    pub fn follow_trail(&mut self, now: Time, serial: Tag, cell: CellId, next: CellId) {
+        let seeks = |it: &&mut Inquiry| matches!(it.subject, Subject::Moderation(ModerationRequest::Locate(_)));
+        if let Some(inquiry) = self.open.iter_mut().filter(seeks).find(|it| (it.serial, it.cell) == (serial, cell)) {
+            (inquiry.cell, inquiry.tries, inquiry.next, self.wake) = (next, 0, now, Some(now));
+        }
+    }
+
     fn close(&mut self, is_about: fn(&Subject) -> bool, serial: Tag, cell: CellId) -> Option<Inquiry> {
         self.open.extract_if(.., |it| is_about(&it.subject) && (it.serial, it.cell) == (serial, cell)).next()
     }
@@ -211,6 +225,9 @@ impl Inquiries {
                 Subject::Snapshot => _ = env.request(inquiry.cell, CellRequest::Snapshot(inquiry.serial)),
                 Subject::Mail(ref mail) => {
                     _ = env.request(inquiry.cell, CellRequest::Mail(inquiry.serial, mail.clone()))
+                }
+                Subject::Moderation(ref request) => {
+                    _ = env.request(inquiry.cell, CellRequest::Moderation(inquiry.serial, request.clone()))
                 }
                 // Each asker keeps to a voter of its own, so that a cell at which a whole world looks has nine uplinks.
                 Subject::StaleRead if !unknown => {
@@ -258,6 +275,8 @@ impl Inquiries {
                 Subject::Changes => CHANGES_WITHIN,
                 Subject::Copy(_) if !unknown => ASK_AGAIN_FOR_A_COPY,
                 Subject::Collect(_) => ASK_AGAIN_FOR_A_COPY,
+                // The question or its answer may be long.
+                Subject::Moderation(_) if inquiry.tries > 1 => ASK_AGAIN_FOR_A_COPY,
                 _ => ASK_AGAIN,
             };
             (inquiry.tries, inquiry.next) = (inquiry.tries + 1, now + patience);

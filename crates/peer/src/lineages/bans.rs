@@ -1,17 +1,17 @@
-//! The keys that the founder and its moderators have banned. Unlike an expulsion, a ban leaves its invite open, and can end.
+//! The keys that the founder and its moderators have banned or approved. Unlike an expulsion, a ban leaves its invite open, and can end.
 //!
 //! Every peer keeps them all, so each must be cheap: 18 bytes, and one signature for a page of 64. A signer copies its last
 //! page into the next until that is full. A page is kept for as long as it is its signer's latest word on some key. So any
 //! two peers can merge theirs in any order, and a signer that has lost its disk can undo nothing by accident.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use wire::{Bytes, Hash, Identity, Lineage, Map, PeerId, World, decode, encode};
+use wire::{Bytes, Hash, Identity, Lineage, Map, PeerId, Screening, Staff, World, decode, encode};
 
 use crate::Key;
 use crate::io::PEER_SHELF;
-use crate::message::{BanPage, KeyPrefix, Moderators, Ruling};
+use crate::message::{BanPage, KeyPrefix, Ruling};
 
 /// A full page fits one datagram.
 const PAGE: usize = 64;
@@ -20,16 +20,22 @@ const MAX_PAGES: usize = 4096;
 pub(crate) const MAX_MODERATORS: usize = 32;
 /// Pages are compared and stored by buckets. With 100,000 bans, one has a dozen.
 pub(crate) const BUCKETS: u8 = 128;
-/// On the peer's own shelf, far beyond its other records. The moderators come after the last bucket.
+/// On the peer's own shelf, far beyond its other records.
 const FIRST_SLOT: u64 = 1024;
+/// These come after the last bucket.
+const STAFF: u8 = BUCKETS;
+const MUTED: u8 = BUCKETS + 1;
 const SIGNED_PAGE: &str = "driftmoor bans";
-const SIGNED_MODERATORS: &str = "driftmoor moderators";
 
 #[derive(Default)]
 pub(crate) struct Bans {
     /// By this peer's clock, in seconds since 1970.
     pub date: u32,
-    moderators: Option<Moderators>,
+    /// This player's own choice, which no other peer is told.
+    pub muted: BTreeSet<PeerId>,
+    /// As the latest order has it. It is stored with the pages, which a successor needs before it has had that order.
+    staff: Option<Staff>,
+    is_staff_unstored: bool,
     /// By bucket and id, each with the number of its rulings that count.
     pages: BTreeMap<(u8, u64), (BanPage, u32)>,
     /// Each signer's latest on each key, with its page's serial and id.
@@ -41,6 +47,11 @@ pub(crate) struct Bans {
 
 pub(crate) fn prefix(key: PeerId) -> KeyPrefix {
     key.0.as_chunks().0[0]
+}
+
+/// An approval is a ruling that bans nobody, under this other name of the key. So bans and approvals leave each other alone.
+pub(crate) fn approval(key: PeerId) -> KeyPrefix {
+    key.0.as_chunks().0[1]
 }
 
 fn place(id: u64) -> (u8, u64) {
@@ -58,54 +69,73 @@ fn signed_form(world: &World, founder: PeerId, contents: impl Serialize) -> Opti
 
 impl Bans {
     pub fn is_record(key: Key) -> bool {
-        (record_key(0)..=record_key(BUCKETS)).contains(&key)
+        (record_key(0)..=record_key(MUTED)).contains(&key)
     }
 
     pub fn load(world: &World, records: &[(Key, Bytes)]) -> Self {
-        let ours = records.iter().filter(|(key, _)| Self::is_record(*key));
-        let (moderators, buckets): (Vec<_>, Vec<_>) = ours.partition(|(key, _)| *key == record_key(BUCKETS));
-        let mut bans = Self::default();
-        moderators.iter().filter_map(|(_, it)| decode(it).ok()).for_each(|it| _ = bans.take_moderators(world, it));
-        buckets.iter().filter_map(|(_, it)| decode(it).ok()).for_each(|pages| _ = bans.merge(world, pages));
+        let each = |slot| records.iter().filter(move |(key, _)| *key == record_key(slot)).map(|(_, it)| it);
+        let mut bans =
+            Self { muted: each(MUTED).find_map(|it| decode(it).ok()).unwrap_or_default(), ..Self::default() };
+        each(STAFF).filter_map(|it| decode(it).ok()).for_each(|it| bans.set_staff(it));
+        (0..BUCKETS).flat_map(each).filter_map(|it| decode(it).ok()).for_each(|pages| _ = bans.merge(world, pages));
         bans
     }
 
-    /// The buckets that have changed since the last call.
+    /// The buckets that have changed since the last call, and the staff if that has.
     pub fn take_records(&mut self) -> Vec<(Key, Bytes)> {
-        let unstored = std::mem::take(&mut self.unstored);
+        let (unstored, is_staff_due) =
+            (std::mem::take(&mut self.unstored), std::mem::take(&mut self.is_staff_unstored));
+        let staff = self.staff.as_ref().filter(|_| is_staff_due).map(|it| (record_key(STAFF), encode(it)));
         let record = |bucket| (record_key(bucket), encode(&Vec::from_iter(self.bucket(bucket).map(|(_, page)| page))));
-        (0..BUCKETS).filter(|bucket| unstored >> bucket & 1 == 1).map(record).collect()
+        (0..BUCKETS).filter(|bucket| unstored >> bucket & 1 == 1).map(record).chain(staff).collect()
     }
 
-    pub fn record_of_moderators(&self) -> Option<(Key, Bytes)> {
-        self.moderators.as_ref().map(|it| (record_key(BUCKETS), encode(it)))
+    pub fn record_of_muted(&self) -> (Key, Bytes) {
+        (record_key(MUTED), encode(&self.muted))
     }
 
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty()
     }
 
-    pub fn moderators(&self) -> Option<&Moderators> {
-        self.moderators.as_ref()
+    pub fn staff(&self) -> Option<&Staff> {
+        self.staff.as_ref()
     }
 
-    /// The founder, if `signer` may ban in its name.
+    /// The key that founded the world, if `signer` is the founder now or a moderator.
     pub fn authority_of(&self, world: &World, signer: PeerId) -> Option<PeerId> {
-        self.appointer_of(signer).or_else(|| world.is_founder(signer).then_some(signer))
+        match &self.staff {
+            Some(staff) => staff.includes(signer).then_some(staff.first_key),
+            None => world.is_founder(signer).then_some(signer),
+        }
     }
 
-    fn appointer_of(&self, peer: PeerId) -> Option<PeerId> {
-        self.moderators.as_ref().filter(|it| it.keys.contains(&peer)).map(|it| it.founder)
+    /// This peer and those above it, up to the nearest moderator or founder.
+    fn below_staff<'a>(&self, lineage: &'a Lineage) -> impl Iterator<Item = &'a Lineage> {
+        lineage.ancestry().take_while(move |&it| match &self.staff {
+            // A first key that has been replaced is still above everybody, so its ban takes only itself.
+            Some(staff) => !staff.includes(it.peer()) && (it.peer() != staff.first_key || it == lineage),
+            None => it.peer() != lineage.founder().peer(),
+        })
     }
 
     /// The longest ban of this peer or of anybody above it, with its signer. None passes a moderator, or touches the founder.
     pub fn ban_of(&self, lineage: &Lineage) -> Option<(Ruling, &BanPage)> {
         (!self.is_empty()).then_some(())?;
-        let founder = lineage.founder().peer();
-        let keys = lineage.ancestry().map(Lineage::peer);
-        let keys = keys.take_while(|&key| key != founder && self.appointer_of(key).is_none());
-        let rulings = keys.filter_map(|key| self.ruling_on(prefix(key)));
+        let rulings = self.below_staff(lineage).filter_map(|it| self.ruling_on(prefix(it.peer())));
         rulings.filter(|(it, _)| self.date < it.until).max_by_key(|(it, _)| it.until)
+    }
+
+    /// What holds for this peer until it is approved. No approval above it counts, or a guest could sign keys past the link.
+    pub fn screening_of(&self, lineage: &Lineage) -> Screening {
+        if !lineage.is_screened() || self.approval_of(lineage.peer()).is_some() {
+            return Screening::None;
+        }
+        self.below_staff(lineage).map(Lineage::screening).max().unwrap_or_default()
+    }
+
+    pub fn approval_of(&self, key: PeerId) -> Option<&BanPage> {
+        self.ruling_on(approval(key)).map(|(_, page)| page)
     }
 
     pub fn ruling_on(&self, key: KeyPrefix) -> Option<(Ruling, &BanPage)> {
@@ -132,8 +162,7 @@ impl Bans {
 
     /// The same at any two peers that know the same. Zero in a world without moderation.
     pub fn digest(&self) -> u64 {
-        let moderators = self.moderators.as_ref().map_or(0, |it| Hash::of(&encode(&it.signature)).short());
-        self.pages.keys().fold(moderators, |digest, (_, id)| digest ^ id)
+        self.pages.keys().fold(0, |digest, (_, id)| digest ^ id)
     }
 
     /// Returns those that are new. It stops at a forgery, so a sender's signatures are checked in vain only once.
@@ -181,27 +210,14 @@ impl Bans {
         }
     }
 
-    /// Returns whether they are new. All that anybody else has signed, but for the founder, goes.
-    pub fn take_moderators(&mut self, world: &World, new: Moderators) -> bool {
-        let Moderators { date, ref keys, founder, signature } = new;
-        let is_later = self.moderators.as_ref().is_none_or(|known| (known.date, &known.keys) < (date, keys));
-        let is_signed = |text: Bytes| founder.signed(SIGNED_MODERATORS, &text, &signature);
-        if !is_later || keys.len() > MAX_MODERATORS || !signed_form(world, founder, (date, keys)).is_some_and(is_signed)
-        {
-            return false;
+    /// All that anybody else has signed goes.
+    pub fn set_staff(&mut self, staff: Staff) {
+        if self.staff.as_ref() != Some(&staff) {
+            let signers = Vec::from_iter(staff.moderators.iter().copied().chain([staff.founder]).map(prefix));
+            let void = Vec::from_iter(self.rulings.extract_if(.., |(_, signer), _| !signers.contains(signer)));
+            void.into_iter().for_each(|(_, (.., id))| self.discount(id));
+            (self.staff, self.is_staff_unstored) = (Some(staff), true);
         }
-        let signers = Vec::from_iter(keys.iter().copied().chain([founder]).map(prefix));
-        let void = Vec::from_iter(self.rulings.extract_if(.., |(_, signer), _| !signers.contains(signer)));
-        void.into_iter().for_each(|(_, (.., id))| self.discount(id));
-        self.moderators = Some(new);
-        true
-    }
-
-    /// `None` unless that is the founder.
-    pub fn sign_moderators(&self, world: &World, founder: &Identity, keys: Vec<PeerId>) -> Option<Moderators> {
-        let date = self.date.max(self.moderators.as_ref().map_or(0, |it| it.date.saturating_add(1)));
-        let signature = founder.sign(SIGNED_MODERATORS, &signed_form(world, founder.id(), (date, &keys))?);
-        Some(Moderators { date, keys, founder: founder.id(), signature })
     }
 
     /// A ruling that outranks those on the key so far.
@@ -238,18 +254,16 @@ mod tests {
             self.merge(&family.0, self.sign(&family.0, &identity(by), vec![ruling]).unwrap())
         }
 
-        fn appoint(&mut self, family: &Family, keys: &[u32]) -> Moderators {
-            let keys = keys.iter().map(|&it| identity(it).id()).collect();
-            let moderators = self.sign_moderators(&family.0, &identity(0), keys).unwrap();
-            assert!(self.take_moderators(&family.0, moderators.clone()));
-            moderators
+        fn appoint(&mut self, keys: &[u32]) {
+            let (founder, moderators) = (identity(0).id(), keys.iter().map(|&it| identity(it).id()).collect());
+            self.set_staff(Staff { first_key: founder, is_first_key_stolen: false, founder, moderators });
         }
     }
 
     #[test]
     fn a_ban_takes_a_key_wherever_it_is_and_all_below_it_until_it_ends() {
         let (family, mut bans) = (Family::new(), Bans::default());
-        bans.appoint(&family, &[7]);
+        bans.appoint(&[7]);
         [2, 0, 7].into_iter().for_each(|key| _ = bans.rule(&family, 7, key, 100));
         let lines: [&[u32]; 7] = [&[1, 2], &[5, 2], &[1, 2, 3], &[1], &[1, 4], &[], &[2, 7, 8]];
         let banned = |bans: &Bans| lines.map(|it| bans.ban_of(&family.line(it)).is_some());
@@ -261,26 +275,24 @@ mod tests {
     #[test]
     fn only_the_founder_and_its_present_moderators_are_heeded() {
         let (family, mut bans) = (Family::new(), Bans::default());
-        let appointment = bans.appoint(&family, &[7]);
+        bans.appoint(&[7]);
         let page = bans.rule(&family, 7, 2, u32::MAX).remove(0);
-        bans.appoint(&family, &[]);
-        let (forged, redated) =
-            (BanPage { by: identity(0).id(), ..page.clone() }, Moderators { date: 9, ..appointment.clone() });
-        assert!([appointment, redated].into_iter().all(|it| !bans.take_moderators(&family.0, it)));
+        bans.appoint(&[]);
+        let forged = BanPage { by: identity(0).id(), ..page.clone() };
         assert!(bans.merge(&family.0, vec![page, forged]).is_empty() && bans.is_empty());
-        assert!(bans.sign_moderators(&family.0, &identity(7), Vec::new()).is_none());
     }
 
     #[test]
     fn pages_come_to_the_same_in_any_order_even_those_of_a_signer_who_has_lost_its_disk() {
         let (family, mut first, mut emptied) = (Family::new(), Bans::default(), Bans::default());
-        let (moderators, mut rng) = (first.appoint(&family, &[7]), wire::Rng::with_seed(1));
+        first.appoint(&[7]);
+        let mut rng = wire::Rng::with_seed(1);
         let mut rule = |_| first.rule(&family, 7 * rng.u32(..2), rng.u32(10..150), rng.u32(..2) * u32::MAX);
         let mut pages = Vec::from_iter((0..300).flat_map(&mut rule).chain(emptied.rule(&family, 0, 2, u32::MAX)));
         let expected = BTreeMap::from_iter(first.all().chain(emptied.all()).map(|(key, ruling, _)| (key, ruling)));
         let digests = [(); 3].map(|()| {
             let mut bans = Bans::default();
-            bans.take_moderators(&family.0, moderators.clone());
+            bans.appoint(&[7]);
             rng.shuffle(&mut pages);
             bans.merge(&family.0, pages.clone());
             assert_eq!(BTreeMap::from_iter(bans.all().map(|(key, ruling, _)| (key, ruling))), expected);

@@ -101,6 +101,8 @@ pub(crate) struct Expulsions {
     /// In the order in which they are passed on.
     turns: Vec<Key>,
     digest: Option<Hash>,
+    /// A key that has been stolen, and whose expulsions no longer count.
+    disowned: Option<PeerId>,
 }
 
 impl<Maker> Expulsion<Maker> {
@@ -238,7 +240,8 @@ impl Expulsions {
     pub fn merge(&mut self, world: &World, expulsions: &[Expulsion]) -> Vec<Expulsion> {
         let (before, mut has_changed) = (self.ids(), false);
         for (key, verified) in expulsions.iter().map_while(|expulsion| expulsion.verify(world)) {
-            if self.all.get(&key).is_none_or(|known| verified.depth < known.depth) {
+            let counts = Some(verified.signed.by) != self.disowned;
+            if counts && self.all.get(&key).is_none_or(|known| verified.depth < known.depth) {
                 self.all.insert(key, verified);
                 has_changed = true;
             }
@@ -250,9 +253,19 @@ impl Expulsions {
         while let Some(key) = self.one_too_many() {
             self.all.remove(&key);
         }
-        self.turns = self.ranked(Vec::from_iter(self.all.values().map(|it| it.weight)));
-        self.digest = Some(Hash::of(&encode(&self.ids())));
+        self.index();
         self.except(&before).collect()
+    }
+
+    pub fn disown(&mut self, signer: PeerId) {
+        self.disowned = Some(signer);
+        self.all.retain(|_, it| it.signed.by != signer);
+        self.index();
+    }
+
+    fn index(&mut self) {
+        self.turns = self.ranked(Vec::from_iter(self.all.values().map(|it| it.weight)));
+        self.digest = (!self.all.is_empty()).then(|| Hash::of(&encode(&self.ids())));
     }
 
     /// With the place of each expulsion's maker.

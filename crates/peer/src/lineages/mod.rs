@@ -13,7 +13,7 @@ mod tree;
 
 use std::time::Duration;
 
-use wire::{Bytes, Chain, Lineage, Map, PeerId, Time, World, decode};
+use wire::{Bytes, Chain, Lineage, Map, PeerId, Screening, Staff, Time, World, decode};
 
 pub(crate) use self::bans::Bans;
 #[cfg(test)]
@@ -69,7 +69,23 @@ impl Lineages {
     }
 
     pub fn is_admitted(&self, peer: PeerId) -> bool {
-        self.of(peer).is_some_and(|lineage| !self.is_out(lineage))
+        self.of(peer).is_some_and(|lineage| !self.is_out(lineage) && !self.is_kept_waiting(lineage))
+    }
+
+    /// Its approval may only be unknown here, so it is not [out](Self::is_out), and loses no seat. A peer that is not in
+    /// yet knows no approvals, and must find its way by somebody.
+    pub fn is_kept_waiting(&self, lineage: &Lineage) -> bool {
+        let waits = |it| self.bans.screening_of(it) == Screening::Approval;
+        waits(lineage) && self.own.as_ref().is_some_and(|own| own == lineage || !waits(own))
+    }
+
+    pub fn screening_of(&self, peer: PeerId) -> Screening {
+        self.of(peer).map_or(Screening::None, |it| self.bans.screening_of(it))
+    }
+
+    pub fn set_staff(&mut self, staff: Staff) {
+        staff.is_first_key_stolen.then(|| self.expulsions.disown(staff.first_key));
+        self.bans.set_staff(staff);
     }
 
     /// Expelled or banned. While a ban lasts, the rest of the peer treats the two alike.

@@ -5,7 +5,7 @@ use protocol::{Outcome, Rejection, Tag};
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Epoch, Tick, Version};
 
-use super::{Admittance, Hint, Ticket, Wants};
+use super::{Admittance, Hint, ModerationAnswer, Ticket, Wants};
 use crate::backup::{Patch, Snapshot};
 use crate::cell::{Listing, Login, Report, RequestKey, Whereabouts};
 
@@ -66,6 +66,9 @@ pub(crate) enum Answer {
         standby: wire::Contact,
         takes_over: bool,
     },
+    Moderation(Tag, Box<ModerationAnswer>),
+    /// Whether the moderators' inbox has you among its newcomers. If not, it is full.
+    Listed(bool),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

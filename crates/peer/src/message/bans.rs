@@ -32,15 +32,6 @@ pub(crate) struct BanPage {
     pub signature: Signature,
 }
 
-/// The one with the greatest date holds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Moderators {
-    pub date: u32,
-    pub keys: Vec<PeerId>,
-    pub founder: PeerId,
-    pub signature: Signature,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum BanTalk {
     Digest(u64),
@@ -59,5 +50,6 @@ pub(crate) enum BanTalk {
         pages: Vec<BanPage>,
         is_news: bool,
     },
-    Moderators(Moderators),
+    /// Send me the page that approves of this key, if you have one.
+    IsApproved(PeerId),
 }

@@ -10,6 +10,7 @@ mod comparison;
 mod copies;
 mod feed;
 mod load;
+mod moderation;
 mod names;
 mod order;
 mod overview;
@@ -29,12 +30,13 @@ pub(crate) use self::admission::{
 };
 pub(crate) use self::answer::{Answer, Greeting, SessionReply};
 pub(crate) use self::append::{AppendTalk, SIGNED_APPEND};
-pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, Moderators, Ruling};
+pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, Ruling};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
 pub(crate) use self::feed::{Draft, Drafted, FeedTalk, KeyShare, LockedSignature, SealedBatch};
 pub(crate) use self::load::{Load, RateLimit};
+pub(crate) use self::moderation::{ModerationAnswer, ModerationRequest};
 pub(crate) use self::names::kinds;
 pub(crate) use self::order::OrderTalk;
 pub(crate) use self::overview::{OverviewTalk, Walk};
@@ -159,7 +161,8 @@ impl Message {
                 Comparison::Later { .. } | Comparison::RollCall { .. } | Comparison::Present { .. } => Needs::Admission,
             },
             Self::Bans(talk) => match talk {
-                BanTalk::Pages { .. } | BanTalk::Moderators(_) => Needs::Nothing,
+                BanTalk::Pages { .. } => Needs::Nothing,
+                BanTalk::IsApproved(_) => Needs::Lineage,
                 // A banned peer must be able to learn that its ban has been lifted.
                 BanTalk::Digest(_) | BanTalk::Compare { .. } | BanTalk::Want { .. } => Needs::Lineage,
             },

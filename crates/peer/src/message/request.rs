@@ -8,7 +8,7 @@ use protocol::Tag;
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature, Version};
 
-use super::{Application, Hint, InviteRequest, Needs, ThawTalk};
+use super::{Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
 use crate::cell::{Delivery, Departure, Export, Login, RequestKey, Start, TransferNotice, Whereabouts};
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
@@ -81,6 +81,9 @@ pub(crate) enum CellRequest {
         player: Contact,
         id: ActionId,
     },
+    Moderation(Tag, ModerationRequest),
+    /// To the cell that keeps the moderators' inbox: list me among the newcomers, by this name.
+    AskApproval(String),
 }
 
 impl CellRequest {
@@ -89,6 +92,8 @@ impl CellRequest {
         match self {
             Self::Apply(_) => Needs::Nothing,
             Self::FromCell { .. } => Needs::Seat,
+            Self::AskApproval(_) => Needs::Lineage,
+            Self::Moderation(..) => Needs::Admission,
             Self::Approach { .. } | Self::Relayed { .. } => Needs::Admission,
             Self::Thaw(_, talk) => match talk {
                 ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,

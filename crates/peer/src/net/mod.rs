@@ -385,6 +385,7 @@ fn class_of(message: &Message) -> Class {
         Message::Group(..) | Message::Append(..) | Message::Request(_, CellRequest::FromCell { .. }) => Class::Commit,
         Message::Signing(..) => Class::Commit,
         Message::Copies(_) | Message::Successor(_) | Message::Order(_) | Message::Overview(_) => Class::Lookup,
+        Message::Answer(_, crate::message::Answer::Moderation(..)) => Class::Lookup,
         Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use wire::{Bytes, Contact, Order, PeerId, Rank, Time, World, decode};
+use wire::{Bytes, CellId, Contact, Order, PeerId, Rank, Time, World, decode};
 
 use super::Net;
 use crate::message::{Message, OrderTalk};
@@ -60,8 +60,18 @@ impl Net {
 
     pub fn tell_rank(&mut self, to: &Contact) {
         if self.orders.latest.is_some() {
-            self.send(to, Message::Order(OrderTalk::Rank(self.orders.rank)));
+            self.tell_any_rank(to);
         }
+    }
+
+    /// Even that of a peer that has had no order.
+    pub fn tell_any_rank(&mut self, to: &Contact) {
+        self.send(to, Message::Order(OrderTalk::Rank(self.orders.rank)));
+    }
+
+    /// The cell that keeps the moderators' inbox: the home of the world's first key, which every lineage names.
+    pub fn inbox_cell(&self) -> Option<CellId> {
+        Some(crate::cell::tree::home_of(&self.world, self.lineages.own.as_ref()?.founder().peer()))
     }
 
     pub fn on_rank(&mut self, from: &Contact, theirs: Rank) {

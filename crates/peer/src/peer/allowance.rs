@@ -46,6 +46,7 @@ impl Allowances {
             Message::Request(_, CellRequest::Act { action, .. }) if action.len() > game::MAX_ACTION => return false,
             Message::Request(_, CellRequest::Act { .. } | CellRequest::Mail(..)) => game::MAX_ACTION + MAX_WRAPPING,
             Message::Request(_, CellRequest::Thaw(_, ThawTalk::Promise(_) | ThawTalk::Cede(..))) => MAX_PROMISE,
+            Message::Request(_, CellRequest::Moderation(..)) => game::MAX_INTERVENTION + MAX_WRAPPING,
             Message::Admission(AdmissionTalk::Have { .. }) => 2 * MAX_REQUEST,
             Message::Request(..) | Message::Admission(_) | Message::Signing(..) => MAX_REQUEST,
             Message::Bans(_) => 2 * MAX_REQUEST,
@@ -126,7 +127,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Admission(_) | Message::Request(_, CellRequest::Invites(..)) => 100,
         Message::Request(_, CellRequest::Apply(_) | CellRequest::Approach { .. } | CellRequest::Expect { .. }) => 250,
         Message::Request(_, CellRequest::Relayed { .. }) => 50,
-        Message::Bans(BanTalk::Want { .. }) => 400,
+        Message::Request(_, CellRequest::Moderation(..) | CellRequest::AskApproval(_)) => 100,
+        Message::Bans(BanTalk::Want { .. } | BanTalk::IsApproved(_)) => 400,
         Message::Bans(_) => 100,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,

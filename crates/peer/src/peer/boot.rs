@@ -93,6 +93,9 @@ impl Peer {
         net.lineages.bans = Bans::load(&world, own);
         // They are on the disk already.
         net.lineages.bans.take_records();
+        if let Some(staff) = net.orders.latest().map(wire::Order::staff).or(net.lineages.bans.staff().cloned()) {
+            net.lineages.set_staff(staff);
+        }
         let habit = record(Record::Habit).and_then(|habit| decode::<Habit>(habit).ok()).unwrap_or_default().next_run();
         net.links.set_latest_rules(game.id().version);
         net.links.set_stay(habit.stay());
@@ -153,6 +156,7 @@ impl Peer {
             host,
             player,
             inquiries,
+            approval_request: Default::default(),
             friends,
             host_names,
             announcer,

@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use group::{Doubt, Standing};
 use link::{Class, Condition};
 use protocol::{
-    API_VERSION, Admission, Alarm, InviteOptions, Reply, Request, Restored, Status, Trouble, Uplink, WorldInfo,
+    API_VERSION, Admission, Alarm, InviteOptions, Outcome, Refusal, Reply, Request, Restored, Status, Trouble, Uplink,
+    WorldInfo,
 };
 use wire::{Code, Contact, Invite, Permit, Reach, Terms};
 
@@ -40,7 +41,8 @@ impl Peer {
     /// Why no host will answer this player, if that is so.
     fn why_turned_away(&self) -> Option<String> {
         let admission = self.admission();
-        matches!(admission, Admission::Expelled { .. } | Admission::Rejected { .. }).then(|| admission.to_string())
+        matches!(admission, Admission::Expelled { .. } | Admission::Rejected { .. } | Admission::Unapproved)
+            .then(|| admission.to_string())
     }
 
     pub(super) fn tend_inquiries(&mut self) {
@@ -53,6 +55,18 @@ impl Peer {
             && let Some(message) = self.why_turned_away()
         {
             return self.env.net.reply(client, Reply::Error { tag: Some(tag), message });
+        }
+        match &request {
+            // A retry may have been saved, under an approval that has since been undone.
+            Request::Act { id, action, retry: false, .. } if self.is_barred(self.env.net.me.id, action) => {
+                let outcome = Outcome::Refused { why: Refusal::OnProbation };
+                return self.env.net.reply(client, Reply::Outcome { id: *id, outcome });
+            }
+            Request::Post { tag, action, .. } if self.is_barred(self.env.net.me.id, action) => {
+                let message = Refusal::OnProbation.to_string();
+                return self.env.net.reply(client, Reply::Error { tag: Some(*tag), message });
+            }
+            _ => {}
         }
         let env = &mut self.env;
         match request {
@@ -102,10 +116,11 @@ impl Peer {
                 let status = Box::new(self.status());
                 self.env.net.reply(client, Reply::Status { tag, status });
             }
-            Request::Invite { tag, options: InviteOptions { uses, seconds, label, long } } => {
+            Request::Invite { tag, options: InviteOptions { uses, seconds, label, long, screening } } => {
                 let expires = seconds.map(|seconds| env.net.date().as_secs() + u64::from(seconds));
                 let (me, terms) = (env.net.me.id, Terms { uses, expires, label: label.unwrap_or_default() });
-                self.requests.begin(&mut env.net, (client, tag), me, Task::Make { terms, long: long == Some(true) })
+                let task = Task::Make { terms, screening: screening.unwrap_or_default(), long: long == Some(true) };
+                self.requests.begin(&mut env.net, (client, tag), me, task)
             }
             Request::Invitations { tag, maker } => self.requests.begin(&mut env.net, (client, tag), maker, Task::List),
             Request::Withdraw { tag, maker, invite } => {
@@ -115,6 +130,15 @@ impl Peer {
                 self.requests.begin(&mut env.net, (client, tag), maker, Task::Expel(invite, guest))
             }
             Request::Moderate { tag, change } => self.moderate(client, tag, change),
+            Request::Report { tag, player, text } => self.report((client, tag), player, &text),
+            Request::Inbox { tag } => self.read_inbox((client, tag)),
+            Request::Resolve { tag, reports } => self.resolve((client, tag), reports),
+            Request::Locate { tag, player } => self.locate((client, tag), player),
+            Request::Intervene { tag, cell, action } => self.intervene((client, tag), cell, action),
+            Request::DrawKey { tag } => {
+                let data = wire::Data(self.draw_key().0.into());
+                self.env.net.reply(client, Reply::Read { tag, data })
+            }
             Request::Forecast { tag, targets } => {
                 let (me, walk) = (env.net.me.id, Walk::new(&env.net.lineages, targets));
                 self.requests.begin(&mut env.net, (client, tag), me, Task::Forecast(Box::new(walk)))

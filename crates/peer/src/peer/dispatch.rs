@@ -122,6 +122,7 @@ impl Peer {
     /// The one way in: it asks for the standing that a message needs, and then for the seat that it claims.
     pub(super) fn screen(&mut self, from: Contact, message: Message) -> Option<Message> {
         let message = self.gate.screen(&mut self.env.net, &self.host, from, message)?;
+        let message = (!self.breaks_probation(from, &message)).then_some(message)?;
         let message = (!self.host.puts_off(&mut self.env, from, &message)).then_some(message)?;
         let claimed = match &message {
             Message::Feed(cell, FeedTalk::Assign { epoch, .. }) => {
@@ -159,6 +160,8 @@ impl Peer {
             Message::Answer(cell, Answer::Queued(ticket)) => self.on_queued(cell, *ticket),
             Message::Answer(cell, Answer::Admission(verdict)) => self.on_verdict(cell, verdict),
             Message::Answer(cell, Answer::Invites(serial, listing)) => self.on_invites(cell, serial, &listing),
+            Message::Answer(cell, Answer::Moderation(serial, answer)) => self.on_moderation(cell, serial, *answer),
+            Message::Answer(cell, Answer::Listed(is_listed)) => self.on_listed(cell, is_listed),
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
             Message::Order(OrderTalk::Rank(rank)) => env.net.on_rank(&from, rank),
             Message::Order(OrderTalk::Latest(order)) => _ = env.take_order(*order),

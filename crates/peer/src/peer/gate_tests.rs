@@ -20,7 +20,7 @@ const OPEN: [(&str, &str); 6] = [
     ),
     (
         "signed or hashed",
-        "Admission Digest, Admission Expulsions, Bans Pages, Bans Moderators, Chunk Have, Providers, Order Latest, Order Rank, Successor Notice",
+        "Admission Digest, Admission Expulsions, Bans Pages, Chunk Have, Providers, Order Latest, Order Rank, Successor Notice",
     ),
     (
         "only from one whom we asked",
@@ -130,7 +130,9 @@ fn no_kind_of_message_gets_through_without_the_standing_or_the_seat_that_it_need
     assert_eq!(let_through(&kinds, Sender::NeverAdmitted), open);
     assert_eq!(
         &let_through(&kinds, Sender::Expelled) - &open,
-        named("Admission Have, Bans Compare, Bans Digest, Bans Want, Seat PollCandidate")
+        named(
+            "Admission Have, Bans Compare, Bans Digest, Bans Want, Bans IsApproved, Request AskApproval, Seat PollCandidate"
+        )
     );
 
     // Everybody is offered every seat in so small a world, and an offer of a player commits nobody to anything.

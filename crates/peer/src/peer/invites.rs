@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use protocol::{Guest, Invitation, Rejection, Reply, Tag};
 use serde::{Deserialize, Serialize};
-use wire::{Branch, Bytes, CodeId, Invite, Lineage, MAX_DEPTH, PeerId, Permit, Terms, Time, decode, encode};
+use wire::{Branch, Bytes, CodeId, Invite, Lineage, MAX_DEPTH, PeerId, Permit, Screening, Terms, Time, decode, encode};
 
 use crate::admission::Walk;
 use crate::cell::{Listing, MAX_LABEL, MAX_USES, Maker, Recorded, State, tree};
@@ -72,6 +72,7 @@ pub(crate) enum Task {
     /// It waits for this peer to be admitted.
     Make {
         terms: Terms,
+        screening: Screening,
         long: bool,
     },
     /// With the permit.
@@ -212,8 +213,8 @@ impl Peer {
             return self.walk_on(request);
         }
         let mut is_long = waited >= PATIENCE.0;
-        if let Task::Make { terms, long } = &request.task {
-            let Some(invite) = self.invite(terms.clone()) else {
+        if let Task::Make { terms, screening, long } = &request.task {
+            let Some(invite) = self.screened_invite(terms.clone(), *screening) else {
                 let why = format!("you are {MAX_DEPTH} invites from the founder, which is the most. Ask your inviter");
                 fail(&mut self.env.net, request.asker, &why);
                 return false;
@@ -471,11 +472,15 @@ impl Peer {
     }
 
     /// A long invite, whose permit is in no cell yet. `None` if this peer cannot invite.
-    pub fn invite(&mut self, mut terms: Terms) -> Option<Invite> {
+    pub fn invite(&mut self, terms: Terms) -> Option<Invite> {
+        self.screened_invite(terms, Screening::None)
+    }
+
+    fn screened_invite(&mut self, mut terms: Terms, screening: Screening) -> Option<Invite> {
         let Env { net, secrets, .. } = &mut self.env;
         let own = net.lineages.own.as_ref().filter(|own| own.depth() < MAX_DEPTH)?;
         terms.label = terms.label.chars().take(MAX_LABEL).collect();
-        let (code, permit) = Permit::issue(&net.identity, own, terms, secrets);
+        let (code, permit) = Permit::issue_with(&net.identity, own, terms, screening, secrets);
         Some(self.invite_with(code, permit))
     }
 }
@@ -522,6 +527,10 @@ fn describe(
         Guest { peer, name, expelled_by: expulsions.expeller_of_guest(&maker, id, peer), has_moved }
     };
     let Terms { uses, expires, label } = recorded.map(|it| it.stub.terms.clone()).unwrap_or_default();
+    let met =
+        || net.lineages.known().chain(&net.lineages.own).flat_map(Lineage::ancestry).find(|it| it.branch() == Some(id));
+    let granted = recorded.and_then(|it| maker.screening_of(&it.stub.grant));
+    let screening = granted.or_else(|| met().map(Lineage::screening)).unwrap_or_default();
     let closed = (above.is_some() || expulsions.closes(id)).then_some(Rejection::Expelled);
     Invitation {
         id,
@@ -530,6 +539,7 @@ fn describe(
         label: plain(&label),
         uses,
         expires,
+        screening,
         closed: closed
             .or(recorded.and_then(|it| it.rejection(net.date().as_secs())))
             .or(is_full.then_some(Rejection::Full)),

@@ -10,12 +10,15 @@ mod gate_tests;
 mod greeter;
 pub(crate) mod habit;
 pub mod hostile;
+mod inbox;
 mod invites;
 mod lookups;
 mod moderation;
 mod orders;
 mod outlook;
 mod overview;
+mod screening;
+mod staff;
 mod standing;
 #[cfg(test)]
 mod tests;
@@ -71,6 +74,7 @@ pub struct Peer {
     ban_sync: BanSync,
     requests: Requests,
     overviews: Overviews,
+    approval_request: screening::ApprovalRequest,
     listening: SocketAddr,
     mapped: Option<SocketAddr>,
     dht: DhtUse,

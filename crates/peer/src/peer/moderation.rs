@@ -1,20 +1,22 @@
 //! A client's requests about bans, and what news of a ban means for the rest of the peer.
 
 use protocol::{Admission, Ban, BanList, Moderation, Reply, Tag};
-use wire::{Contact, Lineage, PeerId};
+use wire::{Contact, Lineage};
 
 use crate::disk::Waiter;
-use crate::lineages::bans::{MAX_MODERATORS, prefix};
+use crate::lineages::bans::{approval, prefix};
 use crate::message::{BanTalk, KeyPrefix, Ruling};
 use crate::{ClientId, Edit, Peer, admission};
 
 const LISTED: usize = 100;
-const NOT_THE_FOUNDER: &str = "only the founder can name and dismiss moderators";
+/// They are one record, of 32 KB.
+const MAX_MUTED: usize = 1000;
 
 impl Peer {
     pub(super) fn tend_bans(&mut self) {
         self.date_bans();
         self.ban_sync.tend(&mut self.env.net);
+        self.seek_approval();
         if matches!(self.player.admission(), told @ Admission::Banned { .. } if told != self.admission()) {
             self.mind_own_standing();
         }
@@ -25,12 +27,18 @@ impl Peer {
     }
 
     pub(super) fn on_ban_talk(&mut self, from: Contact, talk: BanTalk) {
-        let (net, is_of_moderators) = (&mut self.env.net, matches!(talk, BanTalk::Moderators(_)));
-        if !self.ban_sync.on_talk(net, from, talk) {
-            return;
+        let was_admitted = self.env.net.lineages.is_admitted(from.id);
+        if self.ban_sync.on_talk(&mut self.env.net, from, talk) {
+            self.on_rulings_changed();
+            if !was_admitted && self.env.net.lineages.is_admitted(from.id) {
+                self.on_standing_shown(from, true);
+            }
         }
-        let moderators = net.lineages.bans.record_of_moderators().filter(|_| is_of_moderators);
-        for (key, record) in net.lineages.bans.take_records().into_iter().chain(moderators) {
+    }
+
+    pub(super) fn on_rulings_changed(&mut self) {
+        let net = &mut self.env.net;
+        for (key, record) in net.lineages.bans.take_records() {
             self.env.disk.edit(Edit::Put(key, record));
         }
         let banned = net.lineages.known().filter(|it| net.lineages.bans.ban_of(it).is_some()).map(Lineage::peer);
@@ -48,7 +56,11 @@ impl Peer {
 
     pub(super) fn moderate(&mut self, client: ClientId, tag: Tag, change: Option<Moderation>) {
         self.date_bans();
-        let reply = match change.map_or(Ok(()), |change| self.change_bans(change)) {
+        // A mere list must not wait for a disk that has stalled.
+        let Some(change) = change else {
+            return self.env.net.reply(client, Reply::Bans { tag, list: self.ban_list() });
+        };
+        let reply = match self.change_bans(change) {
             Ok(()) => Reply::Bans { tag, list: self.ban_list() },
             Err(message) => Reply::Error { tag: Some(tag), message },
         };
@@ -57,13 +69,28 @@ impl Peer {
 
     fn change_bans(&mut self, change: Moderation) -> Result<(), String> {
         let (net, bans) = (&self.env.net, &self.env.net.lineages.bans);
-        let mut moderators = bans.moderators().map_or(Vec::new(), |it| it.keys.clone());
         match change {
-            Moderation::Appoint { .. } | Moderation::Dismiss { .. } if !net.world.is_founder(net.me.id) => {
-                Err(NOT_THE_FOUNDER.into())
+            Moderation::Appoint { player } => self.appoint(player),
+            Moderation::Dismiss { player, undo } => self.dismiss(player, undo),
+            Moderation::NameRecoveryKey { key } => self.name_recovery_key(&key),
+            Moderation::TakeOver { key, stolen } => self.take_over(&key, stolen),
+            Moderation::Mute { player } if player == net.me.id => Err("that is your own key".into()),
+            Moderation::Mute { .. } if bans.muted.len() >= MAX_MUTED => {
+                Err(format!("you can mute at most {MAX_MUTED} players. Unmute one first"))
             }
-            _ if bans.authority_of(&net.world, net.me.id).is_none() => {
-                Err("only the founder and its moderators can ban, or lift a ban".into())
+            Moderation::Mute { player } | Moderation::Unmute { player } => {
+                let bans = &mut self.env.net.lineages.bans;
+                bans.muted.remove(&player);
+                bans.muted.extend(matches!(change, Moderation::Mute { .. }).then_some(player));
+                let (key, record) = bans.record_of_muted();
+                self.env.disk.edit(Edit::Put(key, record));
+                Ok(())
+            }
+            _ if !self.is_moderator() => {
+                Err("only the founder and its moderators can ban, lift a ban, or approve".into())
+            }
+            Moderation::Approve { players } => {
+                self.rule(players.into_iter().map(|it| bans.next_ruling(approval(it), 0)).collect())
             }
             Moderation::Ban { players, seconds } => {
                 if let Some(player) = players.iter().find(|it| bans.authority_of(&net.world, **it).is_some()) {
@@ -73,7 +100,9 @@ impl Peer {
                 self.rule(players.into_iter().map(|it| bans.next_ruling(prefix(it), until)).collect())
             }
             Moderation::Unban { key } => {
-                let sought = String::from_iter(key.trim().to_lowercase().chars().take(2 * size_of::<KeyPrefix>()));
+                let sought = String::from_iter(
+                    key.to_lowercase().chars().filter(|c| c.is_alphanumeric()).take(2 * size_of::<KeyPrefix>()),
+                );
                 let banned =
                     bans.all().filter(|(it, ruling, _)| bans.date < ruling.until && digits(*it).starts_with(&sought));
                 match Vec::from_iter(banned.take(2))[..] {
@@ -82,36 +111,15 @@ impl Peer {
                     _ => Err("give more of the banned key's digits".into()),
                 }
             }
-            Moderation::Appoint { player } if bans.authority_of(&net.world, player).is_some() => Ok(()),
-            Moderation::Appoint { .. } if moderators.len() >= MAX_MODERATORS => {
-                Err(format!("a world has at most {MAX_MODERATORS} moderators. Dismiss one first"))
-            }
-            Moderation::Appoint { player } => self.name_moderators([moderators, vec![player]].concat()),
-            Moderation::Dismiss { player, .. } if !moderators.contains(&player) => {
-                Err(format!("player {player:.8} is no moderator"))
-            }
-            Moderation::Dismiss { player, undo } => {
-                let kept = bans.all().filter(|(.., by)| *by == player && !undo);
-                self.rule(kept.map(|(key, ruling, _)| (key, ruling)).collect())?;
-                moderators.retain(|it| *it != player);
-                self.name_moderators(moderators)
-            }
         }
     }
 
-    fn rule(&mut self, rulings: Vec<(KeyPrefix, Ruling)>) -> Result<(), String> {
+    pub(super) fn rule(&mut self, rulings: Vec<(KeyPrefix, Ruling)>) -> Result<(), String> {
         let net = &self.env.net;
         let pages = net.lineages.bans.sign(&net.world, &net.identity, rulings);
         let pages =
             pages.ok_or("one key can rule on no more than about 260,000 others. Leave it to another moderator")?;
         self.on_ban_talk(net.me, BanTalk::Pages { pages, is_news: true });
-        Ok(())
-    }
-
-    fn name_moderators(&mut self, keys: Vec<PeerId>) -> Result<(), String> {
-        let net = &self.env.net;
-        let moderators = net.lineages.bans.sign_moderators(&net.world, &net.identity, keys).ok_or(NOT_THE_FOUNDER)?;
-        self.on_ban_talk(net.me, BanTalk::Moderators(moderators));
         Ok(())
     }
 
@@ -121,10 +129,14 @@ impl Peer {
         banned.sort_unstable_by_key(|&(key, ruling, _)| (ruling, key));
         let describe = |&(key, ruling, by): &(_, Ruling, _)| Ban { key: digits(key), by, until: ruling.end() };
         BanList {
-            moderators: bans.moderators().map_or(Vec::new(), |it| it.keys.clone()),
-            may_ban: bans.authority_of(&net.world, net.me.id).is_some(),
+            founder: self.founder(),
+            recovery_key: self.terms().charter.recovery.map(|it| it.key),
+            moderators: bans.staff().map_or(Vec::new(), |it| it.moderators.clone()),
+            may_ban: self.is_moderator(),
             count: banned.len() as u32,
             latest: banned.iter().rev().take(LISTED).map(describe).collect(),
+            muted: bans.muted.iter().copied().collect(),
+            screening: net.lineages.screening_of(net.me.id),
         }
     }
 }

@@ -34,6 +34,7 @@ impl Peer {
         } else {
             tracing::info!(order, rules, "the world has a new order");
         }
+        self.on_rulings_changed();
         self.host.stir_all(false);
         self.player.wake = self.env.net.now;
     }

@@ -8,7 +8,7 @@ use crate::admission::{self, Applicant};
 use crate::cell::tree;
 use crate::disk::Record;
 use crate::lineages::Expulsions;
-use crate::message::{AdmissionTalk, Admittance, Expulsion, Ticket};
+use crate::message::{AdmissionTalk, Admittance, BanTalk, Expulsion, Message, Ticket};
 
 impl Peer {
     pub(super) fn on_admission_talk(&mut self, from: Contact, talk: AdmissionTalk) {
@@ -22,27 +22,34 @@ impl Peer {
                 net.tell_rank(&from);
                 self.requests.on_lineage(net.now, from.id);
                 self.on_digest(from, digest);
-                let net = &mut self.env.net;
-                match net.lineages.is_admitted(from.id) {
-                    true if net.links.state(from.id).1 == link::Condition::Leaving => {}
-                    true => net.overlay.heard(net.now, from),
-                    false => admission::shut_out(net, from.id),
-                }
-                if net.lineages.is_admitted(from.id) {
-                    net.links.set_admitted(from.id, true);
-                    self.env.routes.on_admitted(net, from.id);
-                }
-                is_news.then(|| admission::offer_bans(net, &from));
-                is_news.then(|| self.host.on_peer(from.id, false));
-                for (from, message) in self.gate.release(from.id) {
-                    if admission::has_standing(&self.env.net, &self.host, from.id, &message) {
-                        self.dispatch(from, *message, Blob::default());
-                    }
-                }
+                self.on_standing_shown(from, is_news);
             }
             AdmissionTalk::Digest(digest) => self.on_digest(from, digest),
             AdmissionTalk::Have { ids, answer } => self.gossip.on_have(net, from, &ids, answer),
             AdmissionTalk::Expulsions { expulsions, is_news } => self.on_expulsions(from, &expulsions, is_news),
+        }
+    }
+
+    /// That peer has shown its lineage, or its approval.
+    pub(super) fn on_standing_shown(&mut self, from: Contact, is_news: bool) {
+        let net = &mut self.env.net;
+        match net.lineages.is_admitted(from.id) {
+            true if net.links.state(from.id).1 == link::Condition::Leaving => {}
+            true => net.overlay.heard(net.now, from),
+            false => admission::shut_out(net, from.id),
+        }
+        if net.lineages.is_admitted(from.id) {
+            net.links.set_admitted(from.id, true);
+            self.env.routes.on_admitted(net, from.id);
+        } else if net.lineage(from.id).is_some_and(|it| net.lineages.is_kept_waiting(it)) {
+            net.send(&from, Message::Bans(BanTalk::IsApproved(from.id)));
+        }
+        is_news.then(|| admission::offer_bans(net, &from));
+        is_news.then(|| self.host.on_peer(from.id, false));
+        for (from, message) in self.gate.release(from.id) {
+            if admission::has_standing(&self.env.net, &self.host, from.id, &message) {
+                self.dispatch(from, *message, Blob::default());
+            }
         }
     }
 
@@ -131,7 +138,11 @@ impl Peer {
     pub(super) fn mind_own_standing(&mut self) {
         let admission = self.admission();
         // Its neighbours have dropped it from their tables.
-        if matches!((self.player.admission(), admission), (Admission::Banned { .. }, Admission::Admitted)) {
+        let was_out = matches!(
+            self.player.admission(),
+            Admission::Banned { .. } | Admission::Expelled { .. } | Admission::Unapproved
+        );
+        if was_out && admission == Admission::Admitted {
             self.env.net.overlay.join(self.env.net.now);
         }
         self.player.on_admission(&mut self.env, admission);
@@ -148,6 +159,7 @@ impl Peer {
         match (&self.applicant, lineages.own.as_ref().map(|own| lineages.expulsions.expeller(own))) {
             (_, Some(None)) => match self.lineage().and_then(|own| lineages.bans.ban_of(own)) {
                 Some((ruling, page)) => Admission::Banned { by: page.by, until: ruling.end() },
+                None if !lineages.is_admitted(net.me.id) => Admission::Unapproved,
                 None => Admission::Admitted,
             },
             (Some(applicant), _) if let Some(by) = applicant.expeller(net) => Admission::Expelled { by },

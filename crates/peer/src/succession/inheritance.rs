@@ -131,7 +131,8 @@ impl Inheritance {
         ];
         let records = unchanged.into_iter().chain(made).filter_map(|(record, value)| Some((record.key(), value?)));
         let mut bans = Bans::load(&self.world, &self.records);
-        records.chain(bans.take_records()).chain(bans.record_of_moderators()).collect()
+        let muted = (!bans.muted.is_empty()).then(|| bans.record_of_muted());
+        records.chain(bans.take_records()).chain(muted).collect()
     }
 
     /// `first`, and then the others that the records name.

@@ -154,3 +154,16 @@ pub fn play_with(seed: u64, steps: usize, wait: fn(&mut Island, u64)) -> [Island
 pub fn play(seed: u64, steps: usize) -> [Island; 2] {
     play_with(seed, steps, Island::wait)
 }
+
+/// Leaves something rude wherever it can, and an entry in each of the next five ticks, of which four fill a page.
+pub fn deface(island: &mut Island, player: PlayerId) {
+    let rude = || String::from("Rude");
+    let words = [Action::Rename { name: rude() }, Action::Claim { title: rude() }, Action::Say { text: rude() }];
+    for action in words.into_iter().chain([Action::Paint { data: data(9, 1) }]) {
+        island.act(player, action).unwrap();
+    }
+    for byte in 1..=5 {
+        island.wait(1);
+        island.act(player, Action::Write { data: data(limits::MAX_DATA, byte) }).unwrap();
+    }
+}

@@ -124,6 +124,12 @@ impl Island {
         Ok(event.clone())
     }
 
+    /// As a moderator, who has read the first sealed page.
+    pub fn erase(&mut self, what: Erasure) -> Result<(), Breach> {
+        let old = self.view.pages.first().map(|page| Data(self.chunks[page].clone())).unwrap_or_default();
+        self.change(|cell, out| cell.intervene(&Action::Erase { what, old }, out))
+    }
+
     pub fn wait(&mut self, ticks: u64) {
         self.change(|cell, out| cell.advance(Tick(cell.tick().0 + ticks), out));
     }

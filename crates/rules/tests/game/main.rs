@@ -12,6 +12,7 @@ mod judging;
 mod labour;
 mod mail;
 mod making;
+mod moderation;
 mod patches;
 mod terrain;
 mod trading;

@@ -455,6 +455,8 @@ fn tag_of(reply: &Reply) -> Option<Tag> {
         | Reply::Read { tag, .. }
         | Reply::Peek { tag, .. }
         | Reply::Posted { tag, .. }
+        | Reply::Inbox { tag, .. }
+        | Reply::Located { tag, .. }
         | Reply::Status { tag, .. }
         | Reply::Invitations { tag, .. }
         | Reply::Forecast { tag, .. }

@@ -9,7 +9,7 @@ use wire::{Hash, PeerId};
 use crate::invitations::{admit, invite, is_served, seats};
 use crate::telling::{Telling, busy_world, is_saved, secs};
 
-fn moderate(sim: &mut Sim, by: PeerNo, change: impl Into<Option<Moderation>>) -> Result<BanList, String> {
+pub fn moderate(sim: &mut Sim, by: PeerNo, change: impl Into<Option<Moderation>>) -> Result<BanList, String> {
     match sim.ask(by, |tag| Request::Moderate { tag, change: change.into() }) {
         Reply::Bans { list, .. } => Ok(list),
         Reply::Error { message, .. } => Err(message),
@@ -17,11 +17,11 @@ fn moderate(sim: &mut Sim, by: PeerNo, change: impl Into<Option<Moderation>>) ->
     }
 }
 
-fn ban(sim: &mut Sim, by: PeerNo, player: PeerNo, seconds: Option<u32>) -> Result<BanList, String> {
+pub fn ban(sim: &mut Sim, by: PeerNo, player: PeerNo, seconds: Option<u32>) -> Result<BanList, String> {
     moderate(sim, by, Moderation::Ban { players: vec![sim.id(player)], seconds })
 }
 
-fn is_banned(sim: &Sim, peer: PeerNo) -> bool {
+pub fn is_banned(sim: &Sim, peer: PeerNo) -> bool {
     matches!(sim.admission(peer), Admission::Banned { .. })
 }
 

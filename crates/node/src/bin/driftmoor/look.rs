@@ -35,10 +35,12 @@ pub async fn look(dir: &Path, as_json: bool) -> Result<String> {
         tokio::time::sleep(NOTHING_TO_SHOW).await;
         awaited().await
     };
-    let scene = tokio::select! {
+    let mut scene = tokio::select! {
         scene = client.look() => scene?,
         Some(status) = waiting => return Err(anyhow!(why(&status))),
     };
+    let muted = client.moderate(None).await?.muted;
+    scene.view.chat.retain(|line| line.player.is_none_or(|it| !muted.contains(&it)));
     let (player, status) = (client.player(), if scene.stale.is_some() { awaited().await } else { None });
     Ok(if as_json {
         json(&scene, player, status).to_string()
@@ -50,7 +52,8 @@ pub async fn look(dir: &Path, as_json: bool) -> Result<String> {
 pub async fn letters(client: &Client) -> Result<String> {
     let mut sheet = Sheet::default();
     let Scene { friends, stale, .. } = client.peek(None).await?;
-    for friend in friends {
+    let muted = client.moderate(None).await?.muted;
+    for friend in friends.into_iter().filter(|it| !muted.contains(&it.player)) {
         let home = friend.received.last().and_then(|letter| letter.home).map(|home| format!(", of cell {home}"));
         sheet.line(&format!("{} {:.8}{}", friend.name, friend.player, home.unwrap_or_default()));
         let mut letters: Vec<_> =
@@ -193,7 +196,7 @@ fn describe(scene: &Scene, player: PlayerId, awaited: Option<String>) -> String 
 }
 
 /// The key comes first, where no name can pass for it.
-fn author(key: Option<PlayerId>, name: &str) -> String {
+pub fn author(key: Option<PlayerId>, name: &str) -> String {
     key.map_or_else(|| format!("[no key] {name}"), |key| format!("[{key:.8}] {name}"))
 }
 

@@ -1,6 +1,7 @@
 //! The `driftmoor` command: the shell, with this game's rules, page and words.
 
 mod act;
+mod erase;
 mod look;
 
 use std::path::Path;
@@ -35,6 +36,23 @@ enum Command {
     },
     /// Show your friends, and your letters
     Letters,
+    /// Show what players have left on an island: names, chat, the mural and a page of the logbook
+    Read {
+        /// [default: the one that you are in]
+        #[arg(long, value_name = "N")]
+        cell: Option<u32>,
+        /// Counted from 1 [default: the latest]
+        #[arg(long, value_name = "N")]
+        page: Option<usize>,
+    },
+    /// As the founder or a moderator, remove something from any island
+    Erase {
+        /// [default: the one that you are in, or for a name, the one that its player is in]
+        #[arg(long, global = true, value_name = "N")]
+        cell: Option<u32>,
+        #[command(subcommand)]
+        what: erase::What,
+    },
     /// Do something
     #[command(after_help = act::EXIT_CODES, subcommand_value_name = "ACTION", subcommand_help_heading = "Actions")]
     Act {
@@ -57,6 +75,14 @@ impl Play for Command {
             }
             Self::Letters => {
                 print(&look::letters(&Client::in_folder(dir).await?).await?);
+                Ok(ExitCode::SUCCESS)
+            }
+            Self::Read { cell, page } => {
+                print(&erase::read(dir, cell, page).await?);
+                Ok(ExitCode::SUCCESS)
+            }
+            Self::Erase { cell, what } => {
+                print(&erase::erase(dir, cell, what).await?);
                 Ok(ExitCode::SUCCESS)
             }
             Self::Act { json, verb } => Ok(act::act(dir, verb, json).await),

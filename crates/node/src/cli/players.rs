@@ -1,0 +1,71 @@
+//! From a key as somebody typed or pasted it, to the player who is meant.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use tokio::time::timeout;
+use wire::{KeyText, PeerId};
+
+use super::{Client, Play};
+
+/// As many as `look` shows.
+const FEWEST_DIGITS: usize = 8;
+/// For the cells that may show a key. One that is frozen must not hold up a ban.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A whole key, or its beginning.
+#[derive(Clone)]
+pub struct Digits(String);
+
+impl std::str::FromStr for Digits {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match KeyText(text.into()).digits() {
+            None => bail!("a player's key has only 0 to 9 and a to f. A name will not do, since anybody can take it"),
+            Some(digits) if (FEWEST_DIGITS..=64).contains(&digits.len()) => Ok(Self(digits)),
+            Some(digits) => {
+                bail!("this has {} digits. Give a key's 64, or at least its first {FEWEST_DIGITS}", digits.len())
+            }
+        }
+    }
+}
+
+impl Digits {
+    pub fn among(&self, known: impl IntoIterator<Item = PeerId>) -> Result<PeerId> {
+        let Self(digits) = self;
+        let all = known.into_iter().chain(digits.parse().ok());
+        let mut fitting = BTreeSet::from_iter(all.filter(|it| it.to_string().starts_with(digits))).into_iter();
+        match (fitting.next(), fitting.next()) {
+            (Some(key), None) => Ok(key),
+            (Some(one), Some(other)) => Err(anyhow!("both {one} and {other} begin with {digits}. Give the whole key")),
+            _ => Err(anyhow!("no key that you are shown begins with {digits}. Give the whole key")),
+        }
+    }
+}
+
+/// The keys that this player is shown: by the game, as muted or moderators, and in the inbox. None if all `sought` are whole.
+pub async fn shown<P: Play>(dir: &Path, sought: &[Digits]) -> Result<Vec<PeerId>> {
+    if sought.iter().all(|it| it.among([]).is_ok()) {
+        return Ok(Vec::new());
+    }
+    let (client, mut names) = (Client::in_folder(dir).await?, Vec::new());
+    let list = client.moderate(None).await?;
+    let (_, inbox) =
+        tokio::join!(timeout(PATIENCE, P::names_shown(dir, &mut names)), timeout(PATIENCE, client.inbox()));
+    let inbox = inbox.ok().and_then(Result::ok).unwrap_or_default();
+    let waiting =
+        inbox.reports.iter().flat_map(|it| [it.by, it.player]).chain(inbox.newcomers.iter().map(|it| it.player));
+    Ok(names.into_iter().map(|(key, _)| key).chain(list.moderators).chain(list.muted).chain(waiting).collect())
+}
+
+#[test]
+fn a_key_is_read_however_it_was_pasted_and_a_doubtful_one_is_refused() {
+    let [one, twin] = [0xab, 0].map(|last| PeerId(std::array::from_fn(|at| if at < 31 { 0xab } else { last })));
+    let read = |text: &str, known: &[PeerId]| text.parse::<Digits>().and_then(|it| it.among(known.to_vec())).ok();
+    assert_eq!(read(&format!("\u{feff}\"{0}\r\n{0}\"\r\n", "AB".repeat(16)), &[]), Some(one));
+    assert_eq!(read("[abababab]", &[one, one]), Some(one));
+    assert_eq!([read("abababab", &[one, twin]), read("abab", &[one]), read("Bo", &[one])], [None; 3]);
+}

@@ -1,0 +1,63 @@
+//! Moderating a world from the command line.
+
+use rules::Action;
+
+use crate::command_line::assert_fails;
+use crate::world::{World, eventually, save};
+
+async fn ok(world: &World, peer: usize, words: &[&str]) -> String {
+    let ran = world.cli(peer, words).await;
+    assert_eq!(ran.code, 0, "{words:?}: {}{}", ran.out, ran.err);
+    ran.out
+}
+
+#[tokio::test]
+async fn a_newcomer_is_approved_muted_and_reported_and_what_it_left_is_erased() {
+    let mut world = World::of(3).await;
+    let link = ok(&world, 0, &["invite", "--probation"]).await;
+    let rogue = world.add(&["join", link.trim()]).await;
+    let key = &format!("[{:.8}]", world.client(rogue).player()).to_uppercase();
+    assert!(world.cli(rogue, &["act", "say", "hello"]).await.out.contains("on probation"));
+    eventually("its request", async || ok(&world, 0, &["inbox"]).await.contains("Newcomers: 1").then_some(())).await;
+    assert!(ok(&world, 0, &["approve", "--waited", "1h"]).await.starts_with("Approved: 0"));
+    ok(&world, 0, &["approve", key]).await;
+    eventually("a name", async || (world.cli(rogue, &["act", "rename", "Rude"]).await.code == 0).then_some(())).await;
+    ok(&world, rogue, &["act", "say", "buy gold"]).await;
+    let data = wire::Data("buy gold ".repeat(1820).into());
+    save(world.client(rogue), Action::Paint { data: data.clone() }).await;
+    for _ in 0..5 {
+        save(world.client(rogue), Action::Write { data: data.clone() }).await;
+    }
+
+    ok(&world, 1, &["mute", key]).await;
+    ok(&world, 1, &["report", key, "sells", "things"]).await;
+    world.kill(&[1]).await;
+    world.start(1, &["run"]);
+    eventually("the list", async || world.cli(1, &["bans"]).await.out.contains("Muted by you: 1").then_some(())).await;
+    assert!(!ok(&world, 1, &["look"]).await.contains("gold") && ok(&world, 2, &["look"]).await.contains("gold"));
+    assert_fails(world.cli(2, &["erase", "mural"]).await, 1, "only the founder and its moderators");
+    assert!(ok(&world, 0, &["inbox"]).await.contains("sells things"));
+    for what in [&["mural"][..], &["entry", key], &["entry", key, "--page", "1"], &["name", key], &["chat", key]] {
+        ok(&world, 0, &[&["erase"], what].concat()).await;
+    }
+    let left = ok(&world, 2, &["read"]).await;
+    assert!(left.contains("page 1 of 1") && ["Rude", "gold", "Mural"].iter().all(|it| !left.contains(it)), "{left}");
+}
+
+#[tokio::test]
+async fn a_recovery_key_works_as_notepad_saves_it_while_the_founder_is_gone() {
+    let mut world = World::of(3).await;
+    let path = world.folder(0).with_file_name("recovery.txt");
+    let file = path.to_str().unwrap();
+    ok(&world, 0, &["recovery", "new", file]).await;
+    eventually("the news", async || world.client(1).moderate(None).await.ok()?.recovery_key).await;
+    world.kill(&[0]).await;
+    let text = std::fs::read_to_string(file).unwrap();
+    std::fs::write(file, &text[..60]).unwrap();
+    assert_fails(world.cli(1, &["recovery", "use", file]).await, 1, "damaged or cut short");
+    let wrapped = format!("\u{feff}\"{}\r\n{}\"", &text[..40], &text[40..]).to_lowercase();
+    std::fs::write(file, Vec::from_iter(wrapped.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    ok(&world, 1, &["recovery", "use", file]).await;
+    ok(&world, 1, &["appoint", &world.client(2).player().to_string()]).await;
+    eventually("the appointment", async || world.client(2).moderate(None).await.ok()?.may_ban.then_some(())).await;
+}

@@ -1,0 +1,56 @@
+//! Reports, newcomers who ask for approval, and moderators' requests. What would change nothing reaches no log.
+
+use protocol::Tag;
+use wire::Contact;
+
+use super::{Coordinator, Desk};
+use crate::cell::{Command, Declined, MAX_LABEL, Matter};
+use crate::message::{Answer, ModerationAnswer, ModerationRequest};
+
+impl Coordinator {
+    pub(super) fn on_moderation(&mut self, desk: &mut Desk, from: Contact, serial: Tag, request: ModerationRequest) {
+        let (net, state) = (&mut desk.env.net, desk.state);
+        // This peer's order may be ahead of the cell's, and then heads the next entry.
+        let is_moderator = net.lineages.bans.authority_of(&net.world, from.id).is_some();
+        let answer = match request {
+            ModerationRequest::Submit(submission) => match submission.matter {
+                Matter::Report { .. } if net.inbox_cell() != Some(self.cell) => return,
+                Matter::Resolve { .. } | Matter::Intervene(_) if !is_moderator => return net.tell_any_rank(&from),
+                ref matter if let Some(result) = state.foregone(from.id, matter) => ModerationAnswer::Done(result),
+                _ if !submission.is_from(from.id, &net.world, self.cell) => return,
+                _ => {
+                    return self
+                        .submit(net.now, Command::Moderate { from, serial, date: net.lineages.bans.date, submission });
+                }
+            },
+            // It may have an order that has yet to come here, and asks again.
+            _ if !is_moderator => return net.tell_any_rank(&from),
+            ModerationRequest::Inbox => return self.ask(net.now, from, super::Question::Inbox(serial)),
+            ModerationRequest::Locate(player) => {
+                let here = state.session(player).map(|_| self.cell);
+                ModerationAnswer::Located(here.or(state.lead_to(player).map(|it| it.cell)))
+            }
+        };
+        net.answer(&from, self.cell, Answer::Moderation(serial, Box::new(answer)));
+    }
+
+    pub(super) fn answer_submission(&self, desk: &mut Desk, to: Contact, serial: Tag, result: Result<(), Declined>) {
+        desk.env.net.answer(&to, self.cell, Answer::Moderation(serial, Box::new(ModerationAnswer::Done(result))));
+    }
+
+    pub(super) fn show_inbox(&self, desk: &mut Desk, to: Contact, serial: Tag) {
+        let inbox = ModerationAnswer::Inbox(desk.state.inbox.contents.clone());
+        desk.env.net.answer(&to, self.cell, Answer::Moderation(serial, Box::new(inbox)));
+    }
+
+    pub(super) fn on_newcomer(&mut self, desk: &mut Desk, player: Contact, name: &str) {
+        let net = &mut desk.env.net;
+        let is_newcomer = net.lineages.of(player.id).is_some_and(|it| it.is_screened() && !net.lineages.is_out(it));
+        let (name, date) = (name.chars().take(MAX_LABEL).collect(), net.lineages.bans.date);
+        match desk.state.inbox.lists(player.id) {
+            _ if !is_newcomer || net.inbox_cell() != Some(self.cell) => {}
+            Some(is_listed) => net.answer(&player, self.cell, Answer::Listed(is_listed)),
+            None => self.submit(net.now, Command::ListNewcomer { player, name, date }),
+        }
+    }
+}

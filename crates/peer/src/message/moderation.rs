@@ -1,0 +1,22 @@
+//! What moderators, and those who turn to them, ask of a cell.
+
+use protocol::Inbox;
+use serde::{Deserialize, Serialize};
+use wire::{CellId, PlayerId};
+
+use crate::cell::{Declined, Submission};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ModerationRequest {
+    Inbox,
+    Locate(PlayerId),
+    Submit(Box<Submission>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ModerationAnswer {
+    Inbox(Inbox),
+    /// This cell, or the one to ask next.
+    Located(Option<CellId>),
+    Done(Result<(), Declined>),
+}

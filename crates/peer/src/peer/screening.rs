@@ -1,0 +1,74 @@
+//! Probation and approval: asking the moderators for this peer's, and holding other peers to theirs.
+
+use std::time::Duration;
+
+use wire::{CellId, Contact, PeerId, Screening, Time};
+
+use crate::Peer;
+use crate::message::{BanTalk, CellRequest, Message};
+
+/// The pause between two requests doubles from the first figure to the second.
+const ASK_AGAIN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(120));
+/// After the inbox was full, and after it has listed this peer. A whole launch may be waiting.
+const REST: (Duration, Duration) = (Duration::from_mins(15), Duration::from_hours(6));
+/// No gossip reaches a peer that waits outside, so it asks.
+const POLL_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct ApprovalRequest {
+    ask_at: Time,
+    pause: Duration,
+    poll_at: Time,
+}
+
+impl Peer {
+    pub(super) fn seek_approval(&mut self) {
+        let (lineages, me) = (&self.env.net.lineages, self.env.net.me.id);
+        let (now, screening) = (self.env.net.now, lineages.screening_of(me));
+        if screening == Screening::None || lineages.is_expelled(me) {
+            // An approval can be undone, and a ban can end.
+            self.approval_request = ApprovalRequest::default();
+            return;
+        }
+        let (me, env, request) = (self.friends.get(me), &mut self.env, &mut self.approval_request);
+        let Some(cell) = env.net.inbox_cell() else { return };
+        if now >= request.ask_at {
+            env.request(cell, CellRequest::AskApproval(me.name.unwrap_or_default()));
+            (!request.pause.is_zero()).then(|| env.doubt(cell));
+            request.pause = (request.pause * 2).clamp(ASK_AGAIN.0, ASK_AGAIN.1);
+            request.ask_at = now + request.pause;
+        }
+        let net = &mut env.net;
+        if screening == Screening::Approval && now >= request.poll_at {
+            request.poll_at = now + POLL_EVERY;
+            let anybody = net.any_warm_acquaintance().or_else(|| net.rng.choice(net.overlay.contacts()));
+            anybody.inspect(|it| net.send(it, Message::Bans(BanTalk::IsApproved(me.peer))));
+        }
+    }
+
+    pub(super) fn on_listed(&mut self, cell: CellId, is_listed: bool) {
+        if self.env.net.inbox_cell() == Some(cell) {
+            self.approval_request.ask_at = self.env.net.now + if is_listed { REST.1 } else { REST.0 };
+            self.approval_request.pause = Duration::ZERO;
+        }
+    }
+
+    pub(super) fn is_barred(&self, player: PeerId, action: &[u8]) -> bool {
+        self.env.net.lineages.screening_of(player) == Screening::Probation && !self.env.game.is_harmless(action)
+    }
+
+    /// A player's own peer refuses such an action. So its sender has altered code, or an approval that is not known
+    /// here. It is asked for that, and sends the action again.
+    pub(super) fn breaks_probation(&mut self, from: Contact, message: &Message) -> bool {
+        let is_barred = match message {
+            Message::Request(_, CellRequest::Act { action, .. }) => self.is_barred(from.id, action),
+            Message::Request(_, CellRequest::Mail(_, mail)) => self.is_barred(from.id, &mail.action),
+            _ => false,
+        };
+        let net = &mut self.env.net;
+        if is_barred && from.id != net.me.id && net.lineages.should_ask(net.now, from.id) {
+            net.send(&from, Message::Bans(BanTalk::IsApproved(from.id)));
+        }
+        is_barred
+    }
+}

@@ -1,0 +1,31 @@
+/** Who runs the world, and whom the player has muted. The peer keeps both, so the command line agrees. */
+
+import type { BanList, Client, Moderation as Change, PeerId } from "@driftmoor/client";
+
+const ASK_EVERY_MS = 15_000;
+
+export class Moderation {
+  list: BanList | null = null;
+  private muted = new Set<PeerId | null>();
+
+  constructor(
+    private readonly client: Client,
+    private readonly changed: () => void,
+  ) {
+    this.refresh();
+    setInterval(() => this.refresh(), ASK_EVERY_MS);
+  }
+
+  refresh(): void {
+    if (this.client.connected) this.change(null).catch(() => {});
+  }
+
+  async change(change: Change | null): Promise<void> {
+    this.list = await this.client.moderate(change);
+    this.muted = new Set(this.list.muted);
+    this.changed();
+  }
+
+  /** Whether their words are to be shown. */
+  hears = ({ player }: { player: PeerId | null }): boolean => !this.muted.has(player);
+}
