@@ -26,6 +26,5 @@ A dismissed moderator can date a page as it likes, so nothing that it has signed
 
 ## Left open
 
-- A new key is not banned. Probation or approval would need a countersignature that the link's guests cannot make, since each of them knows the link's whole key.
-- The founder's key cannot be replaced.
+- New keys, and replacing the founder's, came later: see [moderation.md](moderation.md).
 - The swarm bans nobody, since the judge does not know of bans.

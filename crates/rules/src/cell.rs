@@ -236,10 +236,13 @@ impl Cell {
             Erasure::Chat { player } => {
                 require(self.view.chat.iter().any(|it| it.player == Some(player)), Breach::Gone)?
             }
-            Erasure::Name { player } => match self.residents.get_mut(&player) {
-                Some(Resident { name, past, .. }) => past.rename(&std::mem::replace(name, plain_name(player))),
-                None => require(self.view.names_of(player).next().is_some(), Breach::Gone)?,
-            },
+            Erasure::Name { player } => {
+                let is_shown = self.open_page.unname(player) || self.view.names_of(player).next().is_some();
+                match self.residents.get_mut(&player) {
+                    Some(Resident { name, past, .. }) => past.rename(&std::mem::replace(name, plain_name(player))),
+                    None => require(is_shown, Breach::Gone)?,
+                }
+            }
         }
         self.emit(Event::Erased { what, rest }, out);
         Ok(())

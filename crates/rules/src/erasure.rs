@@ -17,7 +17,7 @@ pub enum Erasure {
     Entries { page: Option<Hash>, player: Option<PlayerId>, tick: Option<Tick> },
     /// Naming it means that a later one is not erased in its place.
     Mural { hash: Hash },
-    /// Wherever the island shows it, but for the logbook. The title of the player's homestead goes too.
+    /// Wherever the island shows it, but for sealed pages. The title of the player's homestead goes too.
     Name { player: PlayerId },
     /// All that the player has said.
     Chat { player: PlayerId },

@@ -70,13 +70,26 @@ pub(crate) struct OpenPage(Vec<u8>);
 impl OpenPage {
     /// Appends an entry, and hands over the page if that filled it.
     pub fn write(&mut self, entry: &Inscription) -> Option<Bytes> {
+        self.append(entry);
+        (self.0.len() >= PAGE_BYTES).then(|| std::mem::take(&mut self.0).into())
+    }
+
+    /// Leaves only the key under a player's entries, since another name might not fit. Returns whether any had a name.
+    pub fn unname(&mut self, player: PlayerId) -> bool {
+        let (Ok(mut entries), before) = (read_page(&self.0), self.0.len()) else { return false };
+        entries.iter_mut().filter(|it| it.player == Some(player)).for_each(|it| it.by.clear());
+        self.0.clear();
+        entries.iter().for_each(|entry| self.append(entry));
+        self.0.len() < before
+    }
+
+    fn append(&mut self, entry: &Inscription) {
         let details = match entry.player {
             Some(player) => Details::By(player, entry.on),
             None => entry.on.map_or(Details::None, Details::On),
         };
         let entry: Entry<&str> = (entry.tick, &entry.by, details, entry.data.clone());
         self.0.extend_from_slice(&wire::encode(&entry));
-        (self.0.len() >= PAGE_BYTES).then(|| std::mem::take(&mut self.0).into())
     }
 
     pub fn room(&self) -> usize {

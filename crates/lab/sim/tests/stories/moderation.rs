@@ -40,7 +40,7 @@ fn a_newcomer_waits_outside_until_it_is_approved_and_can_sign_no_key_past_that()
     sim.crash(FOUNDER, DiskFate::Kept);
     let guest = sim.join_with(link);
     sim.run_for(secs(90));
-    assert_eq!((sim.admission(guest), seats(&sim, &[guest])), (Admission::Unapproved, 0));
+    assert_eq!((sim.admission(guest), seats(&mut sim, &[guest])), (Admission::Unapproved, 0));
     assert!(!is_served(&mut sim, guest, cell) && !approve(&mut sim, PeerNo(8), &[guest]));
     assert!(inbox(&mut sim, moderator).unwrap().newcomers.iter().map(|it| it.player).eq([sim.id(guest)]));
     assert!(approve(&mut sim, moderator, &[guest]));
@@ -65,7 +65,7 @@ fn a_world_of_none_but_the_approved_runs_without_its_founder_and_lets_in_one_who
     assert!(approve(&mut sim, FOUNDER, &guests));
     guests[1..].iter().for_each(|guest| sim.gets_through(20, *guest));
     sim.run_for(secs(90));
-    let link = Invite { contacts: vec![sim.contact(guests[1])], ..link };
+    let link = Invite { contacts: vec![sim.contact(FOUNDER), sim.contact(guests[1])], ..link };
     sim.crash(FOUNDER, DiskFate::Kept);
     sim.restart_with(guests[0], link);
     guests.iter().for_each(|guest| sim.gets_through(30, *guest));
