@@ -49,7 +49,12 @@ test("a newcomer is approved, muted, reported and cleaned up after, and the foun
   await press(rowOn(ada), "Approve");
   await press(rogue, "Help & invite");
   await rogue.close();
-  for (const words of [["say", "buy gold <b>"], ["write", "cheap gold here"], ["paint", import.meta.filename]]) act(...words);
+  for (const words of [
+    ["say", "buy gold <b>"],
+    ["write", "cheap gold here"],
+    ["paint", import.meta.filename],
+  ])
+    act(...words);
 
   const bo = await open(1);
   await bo.getByText("buy gold <b>").waitFor();

@@ -116,8 +116,9 @@ export class Attempts {
     const why = isBarred
       ? waiting.not_admitted.admission.state === "banned"
         ? "you are banned from this world"
-        : waiting.not_admitted.admission.state === "unapproved" ? "a moderator has yet to approve of you"
-        : "you have no place in this world. Only another invite lets you in"
+        : waiting.not_admitted.admission.state === "unapproved"
+          ? "a moderator has yet to approve of you"
+          : "you have no place in this world. Only another invite lets you in"
       : explain(outcome);
     this.end(attempt, outcome === "unknown" ? "unknown" : "undone", sentence(why));
   }

@@ -25,7 +25,11 @@ export function Chat({ game }: Props) {
   return (
     <form class="chat glass" onSubmit={say}>
       <ol aria-label="Chat">{lines}</ol>
-      <input aria-label="Say something" placeholder={isOnProbation ? "On probation: you cannot talk yet" : "Press Enter to say something"} {...draft.input} />
+      <input
+        aria-label="Say something"
+        placeholder={isOnProbation ? "On probation: you cannot talk yet" : "Press Enter to say something"}
+        {...draft.input}
+      />
     </form>
   );
 }

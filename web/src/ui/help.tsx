@@ -76,10 +76,10 @@ export function Help({ game }: Props) {
         <button class="primary" onClick={() => game.open({ name: "invitations" })}>
           Invite a friend
         </button>
-<h3>Keep the peace</h3>
-<button class="plain" onClick={() => game.open({ name: "moderation" })}>
-{game.moderation.list?.may_ban ? "Moderate" : "Mute or report"}
-</button>
+        <h3>Keep the peace</h3>
+        <button class="plain" onClick={() => game.open({ name: "moderation" })}>
+          {game.moderation.list?.may_ban ? "Moderate" : "Mute or report"}
+        </button>
       </section>
     </Window>
   );

@@ -25,7 +25,11 @@ const SPANS = [
   [HOUR, "For an hour"],
   [0, "Until withdrawn"],
 ] as const;
-const SCREENINGS: Record<Screening, string> = { none: "Straight in", probation: "With probation", approval: "By approval" };
+const SCREENINGS: Record<Screening, string> = {
+  none: "Straight in",
+  probation: "With probation",
+  approval: "By approval",
+};
 const CLOSED: Record<Rejection, string> = {
   unknown: "unknown here",
   expired: "expired",
@@ -42,7 +46,8 @@ export function notAdmitted(admission: Admission): string {
     return "You have been expelled from this world, or somebody through whom you came has. Ask for a new invite to come back.";
   if (admission.state === "banned")
     return `You are banned from this world ${term(admission.until)}, or somebody through whom you came is.`;
-  if (admission.state === "unapproved") return "You can play once a moderator has approved of you. Wait here, or come back later.";
+  if (admission.state === "unapproved")
+    return "You can play once a moderator has approved of you. Wait here, or come back later.";
   if (admission.state === "rejected")
     return `Your invite is ${CLOSED[admission.why]}. Ask for a new one, and join with that.`;
   if (admission.state === "applying" && admission.queued) {
@@ -97,7 +102,9 @@ function NewInvite({ client, onMade }: { client: Client; onMade: () => void }) {
     setCopied(false);
     try {
       const options = { label: String(form.get("label")).trim(), uses: limit("uses"), seconds: limit("seconds") };
-      setCommand(`driftmoor join ${await client.invite({ ...options, screening: form.get("screening") as Screening })}`);
+      setCommand(
+        `driftmoor join ${await client.invite({ ...options, screening: form.get("screening") as Screening })}`,
+      );
       setTrouble("");
       onMade();
     } catch (error) {
@@ -113,7 +120,7 @@ function NewInvite({ client, onMade }: { client: Client; onMade: () => void }) {
         <input name="label" aria-label="For whom" placeholder="For whom?" maxLength={40} />
         <Choice name="uses" label="How many it admits" options={USES} />
         <Choice name="seconds" label="How long it lasts" options={SPANS} />
-<Choice name="screening" label="How its guests begin" options={Object.entries(SCREENINGS)} />
+        <Choice name="screening" label="How its guests begin" options={Object.entries(SCREENINGS)} />
         <button class="primary" disabled={busy}>
           Make an invite
         </button>

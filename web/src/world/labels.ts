@@ -29,7 +29,12 @@ export class Labels {
     const slot = subject(event) ?? -1;
     const [player, walker] = [game.scene.view.avatars[slot]?.player, this.crowd.walkers[slot]];
     const mine = player === game.player;
-    if (event.type === "said" && player && game.moderation.hears({ player }) && (mine || this.speech.size < MAX_SPEAKING)) {
+    if (
+      event.type === "said" &&
+      player &&
+      game.moderation.hears({ player }) &&
+      (mine || this.speech.size < MAX_SPEAKING)
+    ) {
       this.speech.set(player, { text: event.text, until: performance.now() + SPEECH_MS });
     }
     if (!walker || (!mine && (!this.tags.has(walker) || this.floating >= MAX_FLOATING))) return;

@@ -158,7 +158,7 @@ pub fn play(seed: u64, steps: usize) -> [Island; 2] {
 /// Leaves something rude wherever it can, and an entry in each of the next five ticks, of which four fill a page.
 pub fn deface(island: &mut Island, player: PlayerId) {
     let rude = || String::from("Rude");
-    let words = [Action::Rename { name: rude() }, Action::Claim { title: rude() }, Action::Say { text: rude() }];
+    let words = [Action::Rename { name: rude() }, Action::Claim { title: rude() }, Action::Say { text: "Boo".into() }];
     for action in words.into_iter().chain([Action::Paint { data: data(9, 1) }]) {
         island.act(player, action).unwrap();
     }

@@ -71,6 +71,7 @@ export const breaches: Record<Breach, string> = {
   "mailbox_full": "that mailbox has no room for another friend",
   "malformed": "that is no action of this game",
   "missing_items": "you do not have all that this takes",
+  "needs_moderator": "that is not done by an avatar, but by a moderator's intervention",
   "needs_posting": "that is not done on an island, but posted",
   "needs_tool": "that is too hard for what you carry. Craft a better pick",
   "needs_transfer": "a crossing takes two cells, and cannot be done by one alone",
@@ -79,6 +80,7 @@ export const breaches: Record<Breach, string> = {
   "no_recipe": "that cannot be crafted. Gather it, or trade for it",
   "no_such_building": "there is no such building on this island",
   "no_such_chest": "there is no such chest on this island",
+  "no_such_entry": "that page has no such entry, or has changed. Read the logbook again",
   "no_such_node": "that does not grow on this island",
   "no_such_offer": "that offer no longer stands",
   "no_such_partner": "there is no such other player on this island",
@@ -103,6 +105,7 @@ export const breaches: Record<Breach, string> = {
   "too_many_chests": "this island has no room for another building that holds things",
   "too_many_friends": "a homestead can be shared with only 8 friends",
   "too_many_yielding": "only 6 buildings of a homestead can yield. Remove one, or trade for what it would make",
+  "too_talkative": "you are talking too fast. Wait a moment",
   "unprintable": "that must be one line of plain text, without control characters",
   "unsettled": "the ground must be settled before it is shaped any more"
 };
@@ -114,6 +117,7 @@ export const refusals: Record<Refusal, string> = {
   "left_the_cell": "you had left the cell that this was meant for",
   "no_majority": "the cell cannot reach a majority of its hosts; try again when it is no longer stale",
   "not_in_play": "your avatar is not in play yet; try again once you can see its cell",
+  "on_probation": "you are on probation, and can do that once a moderator has approved of you",
   "overloaded": "too many actions are waiting; slow down and try again",
   "playing_elsewhere": "this key has logged in somewhere else; restart this peer to play here again",
   "too_new": "that comes with a later release, whose rules this cell has not taken up yet",

@@ -23,27 +23,51 @@ export function Inbox({ game: { client }, attempt, change, edition, inspect }: T
   const [listed, search] = useSearch(typeof inbox === "string" ? [] : inbox.newcomers);
   if (typeof inbox === "string") return <em>{inbox}</em>;
   const { reports, newcomers } = inbox;
-  const approve = (who: typeof newcomers) => () => change({ approve: { players: who.map((it) => it.player) } }, "Approved.");
+  const approve = (who: typeof newcomers) => () =>
+    change({ approve: { players: who.map((it) => it.player) } }, "Approved.");
   const resolve = (numbers: number[]) => () => attempt(() => client.resolve(numbers), "Resolved.");
   return (
     <>
       <section>
         <div class="row">
           <h3>Reports: {reports.length}</h3>
-          {reports.length > 1 && <Twice label="Resolve all" again="Read or not?" onClick={resolve(reports.map((it) => it.number))} />}
+          {reports.length > 1 && (
+            <Twice label="Resolve all" again="Read or not?" onClick={resolve(reports.map((it) => it.number))} />
+          )}
         </div>
         <ul>
           {reports.slice(0, REPORTS_SHOWN).map(({ number, by, player, cell, text, date: sent }) => (
             <li key={number} class="row">
               <div>
-                <small><Key of={by} /> reports <Key of={player} />, {date(sent)}</small>
-                <p><bdi>{text}</bdi></p>
+                <small>
+                  <Key of={by} /> reports <Key of={player} />, {date(sent)}
+                </small>
+                <p>
+                  <bdi>{text}</bdi>
+                </p>
               </div>
-              {cell !== null && <button class="plain" onClick={() => inspect(cell)}>See cell {cell}</button>}
-              <button class="plain" onClick={() => attempt(() => client.locate(player).then(inspect), "Their avatar is in this cell.")}>Find</button>
+              {cell !== null && (
+                <button class="plain" onClick={() => inspect(cell)}>
+                  See cell {cell}
+                </button>
+              )}
+              <button
+                class="plain"
+                onClick={() => attempt(() => client.locate(player).then(inspect), "Their avatar is in this cell.")}
+              >
+                Find
+              </button>
               <BanButtons {...{ player, change }} />
-              <Twice label="Erase name" again="Erase it?" onClick={() => attempt(async () => client.erase(await client.locate(player), { name: { player } }), "Erased.")} />
-              <button class="plain" onClick={resolve([number])}>Resolve</button>
+              <Twice
+                label="Erase name"
+                again="Erase it?"
+                onClick={() =>
+                  attempt(async () => client.erase(await client.locate(player), { name: { player } }), "Erased.")
+                }
+              />
+              <button class="plain" onClick={resolve([number])}>
+                Resolve
+              </button>
             </li>
           ))}
         </ul>
@@ -51,14 +75,20 @@ export function Inbox({ game: { client }, attempt, change, edition, inspect }: T
       <section>
         <div class="row">
           <h3>Newcomers: {newcomers.length}</h3>
-          {newcomers.length > 1 && <Twice label="Approve all" again={`All ${newcomers.length}?`} onClick={approve(newcomers)} />}
+          {newcomers.length > 1 && (
+            <Twice label="Approve all" again={`All ${newcomers.length}?`} onClick={approve(newcomers)} />
+          )}
         </div>
         <ul>
           {search}
           {listed.map((person) => (
             <li key={person.player} class="row" aria-label={withKey(person)}>
-              <span><Who person={person} /> <small>since {date(person.since)}</small></span>
-              <button class="plain" onClick={approve([person])}>Approve</button>
+              <span>
+                <Who person={person} /> <small>since {date(person.since)}</small>
+              </span>
+              <button class="plain" onClick={approve([person])}>
+                Approve
+              </button>
               <BanButtons player={person.player} change={change} />
             </li>
           ))}

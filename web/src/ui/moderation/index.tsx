@@ -15,11 +15,17 @@ const FOR_EVERYBODY: Tab[] = ["People", "Staff"];
 
 export function Moderation({ game }: Props) {
   const [[chosen, choose], [cell, setCell]] = [useState<Tab>("People"), useState(game.scene.cell)];
-  const [[result, setResult], [edition, setEdition]] = [useState<["status" | "alert", string] | null>(null), useState(0)];
+  const [[result, setResult], [edition, setEdition]] = [
+    useState<["status" | "alert", string] | null>(null),
+    useState(0),
+  ];
   useEffect(() => game.moderation.refresh(), [chosen]);
   const attempt: TabProps["attempt"] = async (work, done) => {
     setResult(["status", "Working…"]);
-    const trouble = await work().then(() => "", (error: Error) => sentence(error.message));
+    const trouble = await work().then(
+      () => "",
+      (error: Error) => sentence(error.message),
+    );
     setResult(trouble ? ["alert", trouble] : ["status", done]);
     setEdition((count) => count + 1);
     return !trouble;
@@ -39,7 +45,11 @@ export function Moderation({ game }: Props) {
           </button>
         ))}
       </nav>
-      {result && <p class="result" role={result[0]}>{result[1]}</p>}
+      {result && (
+        <p class="result" role={result[0]}>
+          {result[1]}
+        </p>
+      )}
       {list ? <Open {...{ game, list, attempt, change, edition, cell, inspect }} /> : <em>Asking…</em>}
     </Window>
   );

@@ -39,12 +39,35 @@ export function Island(props: TabProps) {
   return (
     <>
       <form onSubmit={submit}>
-        <input name="cell" aria-label="Cell" type="number" required min={0} max={game.world.cells - 1} defaultValue={cell} />
+        <input
+          name="cell"
+          aria-label="Cell"
+          type="number"
+          required
+          min={0}
+          max={game.world.cells - 1}
+          defaultValue={cell}
+        />
         <button class="primary">See that cell</button>
-        <button type="button" class="plain" disabled={typeof reading === "string" || back >= reading.view.pages.length} onClick={() => turn(back + 1)}>Older page</button>
-        <button type="button" class="plain" disabled={back === 0} onClick={() => turn(back - 1)}>Newer page</button>
+        <button
+          type="button"
+          class="plain"
+          disabled={typeof reading === "string" || back >= reading.view.pages.length}
+          onClick={() => turn(back + 1)}
+        >
+          Older page
+        </button>
+        <button type="button" class="plain" disabled={back === 0} onClick={() => turn(back - 1)}>
+          Newer page
+        </button>
       </form>
-      {typeof reading === "string" ? <em>{reading}</em> : reading.view.cell === cell ? <Contents {...props} {...reading} /> : <em>Asking…</em>}
+      {typeof reading === "string" ? (
+        <em>{reading}</em>
+      ) : reading.view.cell === cell ? (
+        <Contents {...props} {...reading} />
+      ) : (
+        <em>Asking…</em>
+      )}
     </>
   );
 }
@@ -65,8 +88,17 @@ function Contents({ game, attempt, view, page, entries, picture }: TabProps & Re
         return (
           <li key={player} class="row" aria-label={withKey(person)}>
             <div>
-              <Who person={person} /> {homestead?.owner.player === player && <small>of <bdi>{homestead.title}</bdi></small>}
-              {lines.map(({ text }) => <p><bdi>{text}</bdi></p>)}
+              <Who person={person} />{" "}
+              {homestead?.owner.player === player && (
+                <small>
+                  of <bdi>{homestead.title}</bdi>
+                </small>
+              )}
+              {lines.map(({ text }) => (
+                <p>
+                  <bdi>{text}</bdi>
+                </p>
+              ))}
             </div>
             {lines.length > 0 && erase("Erase chat", { chat: { player } })}
             {erase("Erase name", { name: { player } })}
@@ -75,15 +107,21 @@ function Contents({ game, attempt, view, page, entries, picture }: TabProps & Re
       })}
       {mural && (
         <li key={mural.hash} class="row">
-          <div><img class="mural" src={picture} alt="The mural" /> {painter && <Key of={painter} />}</div>
+          <div>
+            <img class="mural" src={picture} alt="The mural" /> {painter && <Key of={painter} />}
+          </div>
           {erase("Erase mural", { mural: { hash: mural.hash } })}
         </li>
       )}
       {entries.toReversed().map(({ tick, by, player, data }) => (
         <li class="row">
           <div>
-            <small>In the logbook, by <Author player={player} name={by} /></small>
-            <p><bdi>{legible(data) ?? "(not text)"}</bdi></p>
+            <small>
+              In the logbook, by <Author player={player} name={by} />
+            </small>
+            <p>
+              <bdi>{legible(data) ?? "(not text)"}</bdi>
+            </p>
           </div>
           {erase("Erase entry", { entries: { page, player, tick } })}
           {player && erase("All theirs on this page", { entries: { page, player, tick: null } })}

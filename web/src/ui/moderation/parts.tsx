@@ -29,7 +29,12 @@ export function BanButtons({ player, change }: Pick<TabProps, "change"> & { play
   const ban = (seconds: number | null) => () => change({ ban: { players: [player], seconds } }, "Banned.");
   return (
     <>
-      <Twice label="Ban for a day" name={`Ban ${shortKey(player)} for a day`} again="Until tomorrow?" onClick={ban(DAY)} />
+      <Twice
+        label="Ban for a day"
+        name={`Ban ${shortKey(player)} for a day`}
+        again="Until tomorrow?"
+        onClick={ban(DAY)}
+      />
       <Twice label="Ban" name={`Ban ${shortKey(player)} for good`} again="For good?" onClick={ban(null)} />
     </>
   );

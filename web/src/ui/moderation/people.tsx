@@ -23,10 +23,21 @@ export function People(props: TabProps) {
       </small>
       <ul>
         {search}
-        {people.toSorted((a, b) => a.player.localeCompare(b.player)).map((person) => <Row key={person.player} {...props} person={person} />)}
+        {people
+          .toSorted((a, b) => a.player.localeCompare(b.player))
+          .map((person) => (
+            <Row key={person.player} {...props} person={person} />
+          ))}
       </ul>
-      {people.length === 0 && <em>{key ? "A whole key has 64 digits, of 0 to 9 and a to f." : "Nobody else is here."}</em>}
-      <input aria-label="Another player's key" placeholder="Or paste anybody's whole key" value={pasted} onInput={({ currentTarget }) => setPasted(currentTarget.value)} />
+      {people.length === 0 && (
+        <em>{key ? "A whole key has 64 digits, of 0 to 9 and a to f." : "Nobody else is here."}</em>
+      )}
+      <input
+        aria-label="Another player's key"
+        placeholder="Or paste anybody's whole key"
+        value={pasted}
+        onInput={({ currentTarget }) => setPasted(currentTarget.value)}
+      />
     </section>
   );
 }
@@ -36,20 +47,31 @@ function Row({ game, list, attempt, change, person }: TabProps & { person: Perso
   const isStaff = player === list.founder || list.moderators.includes(player);
   const send = async (event: SubmitEvent) => {
     event.preventDefault();
-    if (await attempt(() => game.client.report(player, report ?? ""), "Saved, in the moderators' inbox.")) setReport(null);
+    if (await attempt(() => game.client.report(player, report ?? ""), "Saved, in the moderators' inbox."))
+      setReport(null);
   };
   return (
     <li class="row" aria-label={withKey(person)}>
-      <span><Who person={person} /> {isStaff && <small>{player === list.founder ? "founder" : "moderator"}</small>}</span>
+      <span>
+        <Who person={person} /> {isStaff && <small>{player === list.founder ? "founder" : "moderator"}</small>}
+      </span>
       {game.moderation.hears(person) ? (
-        <button class="plain" onClick={() => change({ mute: { player } }, "Muted. They are not told.")}>Mute</button>
+        <button class="plain" onClick={() => change({ mute: { player } }, "Muted. They are not told.")}>
+          Mute
+        </button>
       ) : (
-        <button class="plain" onClick={() => change({ unmute: { player } }, "Unmuted.")}>Unmute</button>
+        <button class="plain" onClick={() => change({ unmute: { player } }, "Unmuted.")}>
+          Unmute
+        </button>
       )}
-      <button class="plain" aria-expanded={report !== null} onClick={() => setReport(report === null ? "" : null)}>Report</button>
+      <button class="plain" aria-expanded={report !== null} onClick={() => setReport(report === null ? "" : null)}>
+        Report
+      </button>
       {list.may_ban && !isStaff && (
         <>
-          <button class="plain" onClick={() => change({ approve: { players: [player] } }, "Approved.")}>Approve</button>
+          <button class="plain" onClick={() => change({ approve: { players: [player] } }, "Approved.")}>
+            Approve
+          </button>
           <BanButtons {...{ player, change }} />
         </>
       )}
@@ -58,8 +80,15 @@ function Row({ game, list, attempt, change, person }: TabProps & { person: Perso
       )}
       {report !== null && (
         <form style={{ width: "100%" }} onSubmit={send}>
-          <input aria-label="What happened" placeholder="What happened?" value={report} onInput={({ currentTarget }) => setReport(currentTarget.value)} />
-          <button class="primary" disabled={!report.trim()}>Send</button>
+          <input
+            aria-label="What happened"
+            placeholder="What happened?"
+            value={report}
+            onInput={({ currentTarget }) => setReport(currentTarget.value)}
+          />
+          <button class="primary" disabled={!report.trim()}>
+            Send
+          </button>
         </form>
       )}
     </li>

@@ -11,8 +11,12 @@ export function Bans({ list: { latest, count }, change }: TabProps) {
       <ul>
         {latest.map(({ key, by, until }) => (
           <li key={key} class="row">
-            <span><code>{key.slice(0, 8)}</code> is banned {term(until)}, by <Key of={by} /></span>
-            <button class="plain" onClick={() => change({ unban: { key } }, "The ban is lifted.")}>Lift the ban</button>
+            <span>
+              <code>{key.slice(0, 8)}</code> is banned {term(until)}, by <Key of={by} />
+            </span>
+            <button class="plain" onClick={() => change({ unban: { key } }, "The ban is lifted.")}>
+              Lift the ban
+            </button>
           </li>
         ))}
       </ul>
@@ -27,18 +31,34 @@ export function Staff(props: TabProps) {
   return (
     <>
       <ul>
-        {founder && <li class="row"><span><Key of={founder} /> is the founder{isFounder && ": you"}</span></li>}
+        {founder && (
+          <li class="row">
+            <span>
+              <Key of={founder} /> is the founder{isFounder && ": you"}
+            </span>
+          </li>
+        )}
         {moderators.map((player) => {
           const dismiss = (undo: boolean) => () => props.change({ dismiss: { player, undo } }, "Dismissed.");
           return (
             <li key={player} class="row">
-              <span><Key of={player} /> is a moderator</span>
+              <span>
+                <Key of={player} /> is a moderator
+              </span>
               {isFounder && <Twice label="Dismiss" again="And keep their rulings?" onClick={dismiss(false)} />}
-              {isFounder && <Twice label="Dismiss and undo" again="All their bans and approvals?" onClick={dismiss(true)} />}
+              {isFounder && (
+                <Twice label="Dismiss and undo" again="All their bans and approvals?" onClick={dismiss(true)} />
+              )}
             </li>
           );
         })}
-        {recovery_key && <li class="row"><span><Key of={recovery_key} /> is the recovery key</span></li>}
+        {recovery_key && (
+          <li class="row">
+            <span>
+              <Key of={recovery_key} /> is the recovery key
+            </span>
+          </li>
+        )}
       </ul>
       {isFounder && !recovery_key && <NewRecoveryKey {...props} />}
       {!isFounder && recovery_key && <TakeOver {...props} />}
@@ -49,17 +69,32 @@ export function Staff(props: TabProps) {
 /** It cannot be changed, so it is named only once it has been pasted back. */
 function NewRecoveryKey({ game, attempt, change }: TabProps) {
   const [[drawn, setDrawn], [key, setKey]] = [useState(""), useState("")];
-  const draw = () => attempt(() => game.client.drawKey().then(setDrawn), "Save this key away from this machine, and paste it back from there.");
+  const draw = () =>
+    attempt(
+      () => game.client.drawKey().then(setDrawn),
+      "Save this key away from this machine, and paste it back from there.",
+    );
   return (
     <section>
       <h3>A recovery key</h3>
       <small>If your key is lost or stolen, a second one can make any player the founder. Keep it offline.</small>
       <div class="made">
-        {drawn ? <input readOnly aria-label="New recovery key" value={drawn} onFocus={(it) => it.currentTarget.select()} /> : <button class="primary" onClick={draw}>Make a recovery key</button>}
+        {drawn ? (
+          <input readOnly aria-label="New recovery key" value={drawn} onFocus={(it) => it.currentTarget.select()} />
+        ) : (
+          <button class="primary" onClick={draw}>
+            Make a recovery key
+          </button>
+        )}
       </div>
       <div class="made">
         <SecretField value={key} onInput={setKey} />
-        <Twice label="Name it" again="For good?" disabled={!key.trim()} onClick={() => change({ name_recovery_key: { key } }, "That is the recovery key.")} />
+        <Twice
+          label="Name it"
+          again="For good?"
+          disabled={!key.trim()}
+          onClick={() => change({ name_recovery_key: { key } }, "That is the recovery key.")}
+        />
       </div>
     </section>
   );
@@ -71,16 +106,31 @@ function TakeOver({ change }: TabProps) {
     <section>
       <h3>Replace the founder's key</h3>
       <label>
-        <input type="checkbox" checked={stolen} onChange={() => setStolen(!stolen)} /> It was stolen: undo its bans and expulsions, and ban it
+        <input type="checkbox" checked={stolen} onChange={() => setStolen(!stolen)} /> It was stolen: undo its bans and
+        expulsions, and ban it
       </label>
       <div class="made">
         <SecretField value={key} onInput={setKey} />
-        <Twice label="Take over" again="As the founder?" disabled={!key.trim()} onClick={() => change({ take_over: { key, stolen } }, "You are the founder now. Check the moderators.")} />
+        <Twice
+          label="Take over"
+          again="As the founder?"
+          disabled={!key.trim()}
+          onClick={() => change({ take_over: { key, stolen } }, "You are the founder now. Check the moderators.")}
+        />
       </div>
     </section>
   );
 }
 
 function SecretField({ value, onInput }: { value: string; onInput: (value: string) => void }) {
-  return <input aria-label="Paste the recovery key" placeholder="Paste the recovery key" autocomplete="off" spellcheck={false} value={value} onInput={({ currentTarget }) => onInput(currentTarget.value)} />;
+  return (
+    <input
+      aria-label="Paste the recovery key"
+      placeholder="Paste the recovery key"
+      autocomplete="off"
+      spellcheck={false}
+      value={value}
+      onInput={({ currentTarget }) => onInput(currentTarget.value)}
+    />
+  );
 }
