@@ -45,6 +45,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Public links](public-links.md)
 - [The door: a first join, and a wave of them](the-door.md)
 - [Bans](bans.md)
+- [Moderation on a public link](moderation.md)
 - [Layers in `peer`, and the field's words](layers-of-the-peer.md)
 - [The transport and the log: what we took, and what we wrote](libraries.md)
 - [The owner's limits](limits.md)

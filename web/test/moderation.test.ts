@@ -45,6 +45,8 @@ test("a newcomer is approved, muted, reported and cleaned up after, and the foun
   const rogue = await open(90);
   await rogue.getByText("once a moderator has approved").waitFor();
   await shoot(rogue, "unapproved");
+  const inbox = () => String(execFileSync(built("driftmoor"), ["--dir", world.folder(0), "inbox"]));
+  await expect.poll(inbox).toContain("Rude");
   await press(ada, "Help & invite", "Moderate", "Inbox");
   await press(rowOn(ada), "Approve");
   await press(rogue, "Help & invite");

@@ -24,6 +24,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 const SCATTER: u64 = 1024;
 /// Requests that wait for a connection, and replies that wait for a slow reader of [`Client::news`].
 const QUEUE: usize = 256;
+/// A peer takes no request of over 256 KiB.
+const KEYS_AT_ONCE: usize = 3000;
 
 /// A player's hands and eyes. Clones share one connection, which is made again whenever it ends or goes silent.
 #[derive(Clone)]
@@ -245,7 +247,10 @@ impl<D: Dialect> Client<D> {
     }
 
     /// Makes the change, if there is one, and lists the bans.
-    pub async fn moderate(&self, change: Option<Moderation>) -> Result<BanList, Error> {
+    pub async fn moderate(&self, mut change: Option<Moderation>) -> Result<BanList, Error> {
+        while let Some(part) = change.as_mut().and_then(split_off) {
+            self.question(|tag| Request::Moderate { tag, change: Some(part) }).await?;
+        }
         let reply = self.question(|tag| Request::Moderate { tag, change }).await?;
         let Reply::Bans { list, .. } = reply else { return Err(amiss()) };
         Ok(list)
@@ -333,6 +338,16 @@ impl<D: Dialect> Client<D> {
         let (asker, reply) = oneshot::channel();
         let _ = self.commands.send(Command::Ask(ticket, request, asker)).await;
         reply.await.map_err(|_| Error::Lost("the client is shutting down".into()))
+    }
+}
+
+/// A part of a change that is too long for one request.
+fn split_off(change: &mut Moderation) -> Option<Moderation> {
+    let some = |all: &mut Vec<_>| (all.len() > KEYS_AT_ONCE).then(|| all.split_off(all.len() - KEYS_AT_ONCE));
+    match change {
+        Moderation::Ban { players, seconds } => Some(Moderation::Ban { players: some(players)?, seconds: *seconds }),
+        Moderation::Approve { players } => Some(Moderation::Approve { players: some(players)? }),
+        _ => None,
     }
 }
 

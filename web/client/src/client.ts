@@ -17,6 +17,8 @@ const RETRY_MS = 250;
 const SILENCE_MS = 4000;
 /** Clients that chose one id would all choose the next too, so each skips up to this many. */
 const SCATTER = 1024;
+/** A peer takes no request of over 256 KiB. */
+const KEYS_AT_ONCE = 3000;
 
 export type Socket = Pick<WebSocket, "send" | "close" | "onmessage" | "onclose" | "onerror">;
 
@@ -211,6 +213,13 @@ export class Client {
 
   /** Makes the change, if there is one, and lists the bans. */
   async moderate(change: Api.Moderation | null = null): Promise<Api.BanList> {
+    const ban = change && "ban" in change && change.ban;
+    const all = ban ? ban.players : change && "approve" in change ? change.approve.players : [];
+    if (all.length > KEYS_AT_ONCE) {
+      const part = (players: Api.PeerId[]) => (ban ? { ban: { ...ban, players } } : { approve: { players } });
+      await this.moderate(part(all.slice(0, KEYS_AT_ONCE)));
+      return this.moderate(part(all.slice(KEYS_AT_ONCE)));
+    }
     return (await this.question({ type: "moderate", tag: ++this.lastTag, change }, "bans")).list;
   }
 

@@ -13,7 +13,8 @@ export class Moderation {
     private readonly changed: () => void,
   ) {
     this.refresh();
-    setInterval(() => this.refresh(), ASK_EVERY_MS);
+    // With 100,000 bans a list takes the peer tens of milliseconds, so only whoever waits for news asks again.
+    setInterval(() => this.list?.screening !== "none" && this.refresh(), ASK_EVERY_MS);
   }
 
   refresh(): void {

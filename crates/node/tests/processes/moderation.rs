@@ -61,3 +61,11 @@ async fn a_recovery_key_works_as_notepad_saves_it_while_the_founder_is_gone() {
     ok(&world, 1, &["appoint", &world.client(2).player().to_string()]).await;
     eventually("the appointment", async || world.client(2).moderate(None).await.ok()?.may_ban.then_some(())).await;
 }
+
+#[tokio::test]
+async fn more_keys_than_one_request_holds_are_banned_at_once() {
+    let world = World::of(1).await;
+    let players = (0..7000u32).map(|number| wire::PeerId(wire::Hash::of(&number.to_le_bytes()).0)).collect();
+    let list = world.client(0).moderate(Some(api::Moderation::Ban { players, seconds: None })).await;
+    assert_eq!(list.unwrap().count, 7000);
+}

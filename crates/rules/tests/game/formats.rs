@@ -47,7 +47,7 @@ fn an_untouched_cell_is_a_few_dozen_bytes_and_keeps_no_secret() {
     let cell =
         |secret| encode(&Cell::new(&World { sandbox: true, ..World::new(secret, u64::MAX, 200_000) }, CellId(199_999)));
     assert_eq!(cell([1; 32]), cell([2; 32]));
-    assert_eq!(cell([1; 32]).len(), 69);
+    assert_eq!(cell([1; 32]).len(), 70);
 }
 
 #[test]

@@ -38,7 +38,7 @@ export function Inbox({ game: { client }, attempt, change, edition, inspect }: T
         <ul>
           {reports.slice(0, REPORTS_SHOWN).map(({ number, by, player, cell, text, date: sent }) => (
             <li key={number} class="row">
-              <div>
+              <div style={{ flexBasis: "100%" }}>
                 <small>
                   <Key of={by} /> reports <Key of={player} />, {date(sent)}
                 </small>

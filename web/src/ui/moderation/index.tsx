@@ -9,6 +9,7 @@ import type { TabProps } from "./parts";
 import { People } from "./people";
 import { Bans, Staff } from "./staff";
 
+const ASK_EVERY_MS = 5000;
 const TABS = { People, Inbox, Island, Bans, Staff };
 type Tab = keyof typeof TABS;
 const FOR_EVERYBODY: Tab[] = ["People", "Staff"];
@@ -19,7 +20,11 @@ export function Moderation({ game }: Props) {
     useState<["status" | "alert", string] | null>(null),
     useState(0),
   ];
-  useEffect(() => game.moderation.refresh(), [chosen]);
+  useEffect(() => {
+    const timer = setInterval(() => game.moderation.refresh(), ASK_EVERY_MS);
+    game.moderation.refresh();
+    return () => clearInterval(timer);
+  }, [chosen]);
   const attempt: TabProps["attempt"] = async (work, done) => {
     setResult(["status", "Working…"]);
     const trouble = await work().then(

@@ -170,3 +170,37 @@ fn the_recovery_key_makes_another_the_founder_and_undoes_what_a_thief_did() {
         sim.assert_promises_kept();
     }
 }
+
+#[test]
+fn the_recovery_key_works_after_a_thief_has_banned_everybody() {
+    let (mut sim, heir) = (Sim::story("peers.online = 20"), PeerNo(10));
+    let (key, victims) = (KeyText::of(&Identity::from_secret([1; 32])), sim.all_but(&[FOUNDER]));
+    moderate(&mut sim, FOUNDER, Moderation::NameRecoveryKey { key: key.clone() }).unwrap();
+    sim.run_for(secs(30));
+    let players = victims.iter().map(|it| sim.id(*it)).collect();
+    moderate(&mut sim, FOUNDER, Moderation::Ban { players, seconds: None }).unwrap();
+    sim.run_for(secs(300));
+    moderate(&mut sim, heir, Moderation::TakeOver { key, stolen: true }).unwrap();
+    victims.iter().for_each(|victim| sim.gets_through(90, *victim));
+    assert!(is_banned(&sim, FOUNDER));
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn what_is_left_of_a_sealed_page_is_with_every_voter_once_an_entry_is_erased() {
+    let (mut sim, writer) = (Sim::story("peers.online = 12"), PeerNo(11));
+    (1..=4).for_each(|byte| sim.saves(writer, Action::Write { data: Data(vec![byte; 16 << 10].into()) }));
+    sim.run_for(secs(30));
+    let api::Scene { cell, view, .. } = sim.look(writer);
+    let hash = view.pages.last().unwrap().hash;
+    let Reply::Read { data: old, .. } = sim.ask(FOUNDER, |tag| Request::Read { tag, cell, hash }) else {
+        panic!("no page")
+    };
+    let entry = rules::read_page(&old.0).unwrap().pop().unwrap();
+    let what = Erasure::Entries { page: Some(hash), player: entry.player, tick: Some(entry.tick) };
+    let reply = sim.ask(FOUNDER, |tag| Request::Intervene { tag, cell, action: Action::Erase { what, old } });
+    assert!(matches!(reply, Reply::Posted { breach: None, .. }), "{reply:?}");
+    sim.run_for(secs(3));
+    let rest = sim.look(writer).view.pages.last().unwrap().hash;
+    assert!(rest != hash && sim.voters(cell).iter().all(|voter| sim.is_whole(*voter, rest)));
+}
