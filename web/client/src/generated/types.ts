@@ -11,14 +11,14 @@ nonce?: number, } } | { "keep_copy": { friend: PeerId, name: string, letter: Let
 /**
  * Drawn at random for each letter. It tells a repeat from another with the same words and time.
  */
-nonce?: number, } } | { "forget": { friend: PeerId, } };
+nonce?: number, } } | { "forget": { friend: PeerId, } } | { "erase": { what: Erasure, old: Data, } };
 
 /**
  * Names one action of one player for ever, so that a retry can be told from a new action.
  */
 export type ActionId = number;
 
-export type Admission = { "state": "admitted" } | { "state": "applying", cell: CellId, queued: Queued | null, } | { "state": "rejected", why: Rejection, } | { "state": "expelled", by: PeerId, } | { "state": "banned", by: PeerId, until: number | null, };
+export type Admission = { "state": "admitted" } | { "state": "applying", cell: CellId, queued: Queued | null, } | { "state": "rejected", why: Rejection, } | { "state": "expelled", by: PeerId, } | { "state": "banned", by: PeerId, until: number | null, } | { "state": "unapproved" };
 
 /**
  * A sign that a cell's replicas are not all the same.
@@ -63,7 +63,11 @@ key: string, by: PeerId,
  */
 until: number | null, };
 
-export type BanList = { moderators: Array<PeerId>,
+export type BanList = {
+/**
+ * Null until this peer has been admitted.
+ */
+founder: PeerId | null, recovery_key: PeerId | null, moderators: Array<PeerId>,
 /**
  * This player is the founder or a moderator.
  */
@@ -75,7 +79,11 @@ count: number,
 /**
  * Up to a hundred of them, the latest first.
  */
-latest: Array<Ban>, };
+latest: Array<Ban>, muted: Array<PeerId>,
+/**
+ * What holds for this player until a moderator approves.
+ */
+screening: Screening, };
 
 /**
  * What an island is like, such as `"meadow"`.
@@ -92,7 +100,7 @@ export type Branch = Hash;
 /**
  * Why an action is against the rules, in words for the player.
  */
-export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale" | "too_far" | "still_working" | "needs_tool" | "hiding" | "needs_workshop" | "becalmed" | "not_wanted" | "unsettled" | "already_settled" | "mailbox_full" | "needs_posting" | "letter_too_old" | "not_in_catalog";
+export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale" | "too_far" | "still_working" | "needs_tool" | "hiding" | "needs_workshop" | "becalmed" | "not_wanted" | "unsettled" | "already_settled" | "mailbox_full" | "needs_posting" | "letter_too_old" | "not_in_catalog" | "too_talkative" | "needs_moderator" | "no_such_entry";
 
 /**
  * The first three change heights. Each of the rest lays a colour, whose number is its place among them.
@@ -250,6 +258,8 @@ invited_by: PeerId, branch: Branch, cells: Array<CellId>, };
  */
 export type Epoch = number;
 
+export type Erasure = { "entries": { page: Hash | null, player: PeerId | null, tick: Tick | null, } } | { "mural": { hash: Hash, } } | { "name": { player: PeerId, } } | { "chat": { player: PeerId, } };
+
 /**
  * One step of a cell's history. With its tick, it is all that a watcher needs to keep a view or a satchel current.
  */
@@ -261,7 +271,7 @@ crumbled: BuildingId | null,
 /**
  * The page of the logbook that the inscription filled.
  */
-sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } } | { "renamed": { who: Slot, name: string, } } | { "claimed": { who: Slot, cell: CellId, title: string, } } | { "abandoned": { who: Slot, home: CellId | null, } } | { "shared": { who: Slot, player: PeerId, } } | { "unshared": { who: Slot, player: PeerId, } } | { "moved": { who: Slot, building: BuildingId, to: Spot, } } | { "removed": { who: Slot, building: BuildingId, } } | { "paved": { who: Slot, surface: Surface | null, tiles: Array<Tile>, } } | { "planted": { who: Slot, garden: BuildingId, item: Item, first: boolean, } } | { "harvested": { who: Slot, building: BuildingId, item: Item, input: Item | null, } } | { "priced": { who: Slot, stall: BuildingId, price: Kind | null, } } | { "bought": { who: Slot, stall: BuildingId, got: Item, gave: Item, } } | { "used": { who: Slot, item: Item, } } | { "gave": { who: Slot, building: BuildingId, used: Array<Item>, } } | { "sculpted": { who: Slot, brush: Brush, size: number, spots: Array<Spot>, } } | { "settled": { who: Slot, patch: PatchId, chunk: ChunkRef, } } | { "upgraded": { rules: number, } } | { "patched": { catalog: Catalog | null, } };
+sealed: ChunkRef | null, } } | { "dropped": { who: Slot, item: Item, blown_away: ItemId | null, } } | { "picked_up": { who: Slot, item: Item, } } | { "put": { who: Slot, chest: BuildingId, item: Item, } } | { "took": { who: Slot, chest: BuildingId, item: Item, } } | { "offered": { who: Slot, offer: OfferId, to: Slot | null, give: Array<Item>, want: Array<Kind>, } } | { "traded": { who: Slot, with: Slot, offer: OfferId, got: Array<Item>, gave: Array<Item>, } } | { "cancelled": { who: Slot, offer: OfferId, } } | { "said": { who: Slot, text: string, } } | { "wrote": { who: Slot, len: number, sealed: ChunkRef | null, } } | { "painted": { who: Slot, mural: ChunkRef, } } | { "arrived": { slot: Slot | null, player: PeerId, name: string, at: Spot, from: CellId, items: Array<ItemId>, } } | { "departed": { slot: Slot | null, player: PeerId, to: CellId, items: Array<ItemId>, } } | { "returned": { slot: Slot, player: PeerId, name: string, at: Spot, } } | { "left": { slot: Slot, player: PeerId, } } | { "renamed": { who: Slot, name: string, } } | { "claimed": { who: Slot, cell: CellId, title: string, } } | { "abandoned": { who: Slot, home: CellId | null, } } | { "shared": { who: Slot, player: PeerId, } } | { "unshared": { who: Slot, player: PeerId, } } | { "moved": { who: Slot, building: BuildingId, to: Spot, } } | { "removed": { who: Slot, building: BuildingId, } } | { "paved": { who: Slot, surface: Surface | null, tiles: Array<Tile>, } } | { "planted": { who: Slot, garden: BuildingId, item: Item, first: boolean, } } | { "harvested": { who: Slot, building: BuildingId, item: Item, input: Item | null, } } | { "priced": { who: Slot, stall: BuildingId, price: Kind | null, } } | { "bought": { who: Slot, stall: BuildingId, got: Item, gave: Item, } } | { "used": { who: Slot, item: Item, } } | { "gave": { who: Slot, building: BuildingId, used: Array<Item>, } } | { "sculpted": { who: Slot, brush: Brush, size: number, spots: Array<Spot>, } } | { "settled": { who: Slot, patch: PatchId, chunk: ChunkRef, } } | { "upgraded": { rules: number, } } | { "patched": { catalog: Catalog | null, } } | { "erased": { what: Erasure, rest: ChunkRef | null, } };
 
 /**
  * Whom an expulsion names: one guest of an invite, or all of them.
@@ -393,6 +403,11 @@ download: string,
 deputies: Array<PeerId>, };
 
 /**
+ * What waits for the moderators, oldest first.
+ */
+export type Inbox = { reports: Array<PlayerReport>, newcomers: Array<Newcomer>, };
+
+/**
  * One invite, and those who came by it.
  */
 export type Invitation = { id: Branch, maker: PeerId,
@@ -403,7 +418,7 @@ code: CodeId | null, label: string, uses: number | null,
 /**
  * In seconds since 1970.
  */
-expires: number | null,
+expires: number | null, screening: Screening,
 /**
  * Why it admits nobody more.
  */
@@ -433,7 +448,11 @@ label?: string,
 /**
  * For an invite without limits: do not wait for the cell that is to keep it. It then carries its own permit.
  */
-long?: boolean, };
+long?: boolean,
+/**
+ * What its guests, and all whom they invite, may do until a moderator approves of each.
+ */
+screening?: Screening, };
 
 export type Item = { id: ItemId, kind: Kind, };
 
@@ -447,6 +466,11 @@ export type Keeper = { player: PeerId,
  * As it was when they became one.
  */
 name: string, };
+
+/**
+ * It may hold a secret, so no log shows it.
+ */
+export type KeyText = string;
 
 /**
  * What an item is, such as `"driftwood"`.
@@ -534,7 +558,16 @@ player: PeerId | null, };
  */
 export type Litter = { item: Item, at: Spot, };
 
-export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } };
+export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } } | { "approve": { players: Array<PeerId>, } } | { "mute": { player: PeerId, } } | { "unmute": { player: PeerId, } } | { "name_recovery_key": { key: KeyText, } } | { "take_over": { key: KeyText, stolen: boolean, } };
+
+/**
+ * A player who is on probation, or waits for approval.
+ */
+export type Newcomer = { player: PeerId, name: string,
+/**
+ * In seconds since 1970.
+ */
+since: number, };
 
 /**
  * Somewhere that one kind of resource grows, or the haunt of a creature that sheds it.
@@ -672,6 +705,16 @@ export type Place = { "avatar": Who } | "ground" | { "chest": BuildingId } | { "
 
 export type PlayerCount = { cell: CellId, players: number, };
 
+export type PlayerReport = { number: number,
+/**
+ * In seconds since 1970.
+ */
+date: number, by: PeerId, player: PeerId,
+/**
+ * Where the reporter was.
+ */
+cell: CellId | null, text: string, };
+
 /**
  * A place in one cell's history.
  */
@@ -698,7 +741,7 @@ export type Recipe = { makes: Kind, cost: Cost, ticks: number,
  */
 needs: Design | null, };
 
-export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new";
+export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new" | "on_probation";
 
 export type RefusalCount = { why: Refusal, actions: number, };
 
@@ -725,7 +768,7 @@ through: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick
 /**
  * False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
  */
-is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, } | { "type": "bans", tag: number, list: BanList, } | { "type": "ordered", tag: number, order: number,
+is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, } | { "type": "bans", tag: number, list: BanList, } | { "type": "inbox", tag: number, inbox: Inbox, } | { "type": "located", tag: number, cell: CellId, } | { "type": "ordered", tag: number, order: number,
 /**
  * For a person to read. If there are none, no order was needed.
  */
@@ -763,7 +806,7 @@ nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type
 /**
  * A request with this is refused, and gives no word: a world is never rolled back.
  */
-accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "moderate", tag: number, change: Moderation | null, } | { "type": "order", tag: number, amendment: Amendment, dry_run: boolean, } | { "type": "tables", tag: number, } | { "type": "overview", tag: number,
+accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "moderate", tag: number, change: Moderation | null, } | { "type": "report", tag: number, player: PeerId, text: string, } | { "type": "inbox", tag: number, } | { "type": "resolve", tag: number, reports: Array<number>, } | { "type": "locate", tag: number, player: PeerId, } | { "type": "intervene", tag: number, cell: CellId, action: Action, } | { "type": "draw_key", tag: number, } | { "type": "order", tag: number, amendment: Amendment, dry_run: boolean, } | { "type": "tables", tag: number, } | { "type": "overview", tag: number,
 /**
  * After this long, or ten seconds, the answer is whatever the peer has.
  */
@@ -814,6 +857,13 @@ mural: Data,
  * The highest id that this player is known to have used.
  */
 last_action: ActionId, };
+
+/**
+ * What those who come by an invite may do until a moderator has approved of them.
+ *
+ * Only the maker's signature says which, so it is in each guest's lineage, and the invite's own key cannot change it.
+ */
+export type Screening = "none" | "probation" | "approval";
 
 /**
  * Picks one of 65,536 outlines.
