@@ -22,6 +22,16 @@ import { type WebSocket, WebSocketServer } from "ws";
 import { built, ROOT } from "./repo";
 
 export const ME = "1".repeat(64);
+const NO_BANS = {
+  founder: null,
+  recovery_key: null,
+  moderators: [],
+  may_ban: false,
+  count: 0,
+  latest: [],
+  muted: [],
+  screening: "none" as const,
+};
 const WORLD: Omit<WorldInfo, "sandbox"> = { id: "0".repeat(64), seed: 7, width: 5, cells: 23 };
 
 let starts: View[] | undefined;
@@ -90,6 +100,7 @@ export class Puppet {
           return seen && this.say({ type: "peek", tag: request.tag, scene: { ...this.scene, ...seen } });
         }
         if (request.type === "look") return this.say({ ...request, scene: this.scene });
+        if (request.type === "moderate") return this.say({ type: "bans", tag: request.tag, list: NO_BANS });
         this.requests.push(request);
         this.onRequest(request);
         if (request.type !== "subscribe") return;
