@@ -189,6 +189,12 @@ impl Uplink {
         self.queue == Queue::Foreign
     }
 
+    /// Whether somebody else's queue has long been seen by only a few of the partners. No other can become a witness while it
+    /// stands, so a wrong floor would keep it for ever. Their late samples are then left out, and it lapses.
+    pub fn rests_on_too_few(&self, now: Time, witnesses: usize, partners: usize) -> bool {
+        self.is_shared() && now - self.clear_at > DELAY_MEMORY && witnesses < WITNESSES && 2 * witnesses < partners
+    }
+
     /// In the router.
     pub fn delay(&self, now: Time) -> Duration {
         self.own_delay.get(now).max(self.foreign_delay.get(now))

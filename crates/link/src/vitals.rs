@@ -82,6 +82,9 @@ impl Links {
         let can_witness = |slot: &Slot| self.table[*slot].is_at_hand(now) && self.table[*slot].timing.is_trusted();
         let witnesses: Vec<_> =
             self.liveness.partners.iter().copied().filter(|slot| is_late && can_witness(slot)).collect();
+        if is_late && self.uplink.rests_on_too_few(now, witnesses.len(), self.liveness.partners.len()) {
+            return None;
+        }
         if self.uplink.take_sample(sample, witnesses.len(), &self.transport.meter) {
             self.probe_now(now);
         }

@@ -78,6 +78,21 @@ fn an_upload_that_lasts_five_minutes_does_not_come_to_pass_for_distance() {
     }
 }
 
+/// Swarm seed 1050002558. A clock that races makes round trips seem short, and every true one late thereafter.
+#[test]
+fn one_partners_racing_clock_does_not_make_a_line_seem_shared_once_there_are_others() {
+    let mut sim = busy_world("peers.online = 2\nnetwork = { last_mile_ms = [25, 25] }");
+    let (racing, misled) = (PeerNo(0), PeerNo(1));
+    sim.run_for(secs(10));
+    sim.condition(racing, |it| it.clock_rate = 2.0);
+    sim.run_for(secs(30));
+    sim.condition(racing, |it| it.clock_rate = 1.0);
+    sim.within(20, "its line seems shared", |sim| sim.peer(misled).unwrap().status().uplink.is_shared);
+    (0..4).for_each(|_| _ = sim.join(racing));
+    sim.within(20, "it no longer does", |sim| !sim.peer(misled).unwrap().status().uplink.is_shared);
+    sim.assert_promises_kept();
+}
+
 #[test]
 fn a_crowd_whose_nine_hosts_fall_to_one_megabit_plays_again_within_fifteen_seconds() {
     let (mut sim, _) = gathering(200, "peers.queue_ms = 500\npeers.uplink_mbit = [[1, 10]]");
