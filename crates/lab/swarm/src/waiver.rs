@@ -118,7 +118,7 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
     // One of two takes its seat back from the other.
     let is_running_pair = voters.len() == 2 && voters.iter().all(|voter| sim.is_running(*voter));
     if is_running_pair && matches!(serving[..], [other] if !blows.took_disk_of(other)) {
-        return None;
+        return is_last_of_three(sim, blows, cell, serving[0]).then_some(Excuse::MajorityLost);
     }
     // A seat that was lost with its disk and filled again counts for nothing until the others confirm it. One other can.
     let is_refilled = |voter: &PeerNo| blows.took_disk_of(*voter) && stored::is_outdated(&sim.shelf(*voter, cell));
@@ -169,6 +169,15 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
         (is_alone && was_few).then_some(Excuse::AwaitsOwner)
     });
     waits.or_else(|| lacks_witnesses(sim, blows, cell, &serving).then_some(Excuse::MajorityLost))
+}
+
+/// Whether its disk never heard that three had become two, and the faults have wiped both others. For all that it can know, they
+/// went on without it.
+fn is_last_of_three(sim: &Sim, blows: &Blows, cell: CellId, last: PeerNo) -> bool {
+    let replica = |peer| sim.shelf(peer, cell).iter().find_map(|(key, value)| stored::group(*key, value));
+    let voters = replica(last).into_iter().flat_map(|(_, group)| group.voters).map(|(_, id)| sim.number(id));
+    <[PeerNo; 2]>::try_from(Vec::from_iter(voters.filter(|voter| *voter != last)))
+        .is_ok_and(|others| others.iter().all(|it| replica(*it).is_none()) && blows.took_both_disks(cell, others))
 }
 
 /// An old disk brings back its seat, but not what it had promised. Among three or more it takes a majority of voters whose
