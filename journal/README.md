@@ -85,6 +85,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Suspects that are no bugs](suspects.md)
 - [The swarm: routers, crowds, and what a lost cell excuses](swarm.md)
 - [What fresh seeds found once releases and certificates were in](fresh-seeds.md)
+- [Two frozen cells, and what more fresh seeds found](more-fresh-seeds.md)
 - [Tests that failed now and then](rare-failures.md)
 - [Thawing a cell whose voters are never online together](thaw.md)
 - [A large world thaws by default](thaws-by-default.md)

@@ -817,4 +817,4 @@ Eleven tests failed when five lines of work met. A second reader checked each ch
 | Swarm scenario 31934 | The system. A coordinator logged the demotion of a crashed voter and died. The next was elected with that voter's help, committed the demotion, and was left with three of six. | **Not mended.** It is an expected failure. |
 | Swarm scenario 880022-39, which failed after those mends | The system, untraced. A source had not forgotten a traveller who had arrived. A suspect is the certificate that is now kept for 30 s. | **Not mended.** It is an expected failure, and has had no second reader. |
 
-The reader also found `swarm/src/hermits.rs` wider than its cause: one such peer turns the DHT on for all. That is not yet narrowed.
+The reader also found `swarm/src/hermits.rs` wider than its cause: one such peer turns the DHT on for all. It has [since been narrowed](more-fresh-seeds.md#the-judge), and both scenarios are mended.

@@ -68,12 +68,9 @@ This has no story either, only the first seed's scenario.
 
 Once the swarm drew patches, five of the first seventy seeds or so lost items "that no action explains". The judge took the craft of an added item to cost nothing. It now knows that the lab's costs one.
 
-## Open
+## Left open
 
-Neither was traced to its cause.
-
-- **Seed 2000921125.** A group stays at seven voters. Its coordinator recruits again every 0.7 s, and by its vitals always the same peer. Perhaps that one answers the poll and refuses the invitation, which nothing remembers.
-- **Seed 921475.** An open newcomer, whose inviter crashed with it two seconds later, is still joining two minutes after both are back. The DHT is off.
+Seeds 2000921125 and 921475 were [traced later](more-fresh-seeds.md).
 
 ## Found by reading
 
