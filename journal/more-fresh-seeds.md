@@ -79,4 +79,7 @@ A larger crowd did not widen the gap enough. The breakdown now traces those entr
 Its snapshot of 164 KB came only at 9.1 s, through the coordinator's 1 Mbit/s and beside the crowd's own traffic. So anything that a strained coordinator sends, or that deposes it, moves the end by seconds. That is the product's margin, and no luck of the test's.
 A follower could send the snapshot instead. That is not built.
 
+**A third, `seeds::a_transfer_to_a_cell_whose_…`,** flipped with these fixes. It demanded that no cell but the root be excused. Its scatter takes 12 of 26 peers at once, and cells 1 and 3 now stop at that instant, since their voters are others.
+That line is gone. `open_peer::tests::such_a_world_gets_one_open_peer_and_no_excuse` and `transfers::a_transfer_between_cells_whose_…` make the same demand of a scene that is set by construction.
+
 The followers' longer wait beside a recruit no longer counts a learner who is down. That has no test.

@@ -111,14 +111,13 @@ fn a_lone_voter_whose_disk_is_set_back_just_after_it_recruited_another_takes_its
     recovers(&draw(2_000_684));
 }
 
-/// Bug 293. Its faults take every open peer for good.
+/// Bug 293. Its faults take every open peer for good, and whichever majorities lay on the peers that they scatter. That the
+/// want of an open peer excuses no cell is shown by `open_peer::tests`, and the transfer by a story in `transfers`.
 #[test]
 fn a_transfer_to_a_cell_whose_voters_cannot_meet_ends_once_an_open_peer_is_back() {
     let seed = THAWS + 3_100_272;
     let findings = swarm(seed..=seed, Planted::default(), |_| ControlFlow::Continue(()));
     assert!(findings.failures.is_empty() && findings.lacked_an_open_peer.contains(&seed), "{findings:?}");
-    // They take the root's majority too. No other cell is excused.
-    assert!(findings.waivers.values().flat_map(|it| it.cells.keys()).all(|cell| cell.0 == 0), "{findings:?}");
 }
 
 #[test]
