@@ -69,6 +69,7 @@ Test: `homes::one_partners_racing_clock_…`.
 - **Stricter:** the DHT that a hermit is given helps only hermits. The others write the record, and dial nobody by it.
 - **Looser:** in **seed 1050002748** three voters became two while both of those had full disks. Only the demoted one wrote that down. Then it and one of the pair were wiped. The judge demanded that the pair's seat be taken back. But the last disk has three voters, of whom two
   may have gone on without it, so to resume could lose what was saved. That is now a lost majority, if blows took both other disks and neither has a replica.
+  In **seed 1050003366** only the coordinator knew, and it was wiped. The other two had rebooted, and by their own disks are a bare majority of three. That is now excused as any other such is.
 
 ## Two tests that flipped
 

@@ -203,6 +203,10 @@ impl Blows {
         }
     }
 
+    pub fn rebooted(&self, peer: PeerNo) -> bool {
+        self.blows.iter().any(|it| it.peer == peer && it.disk != DiskFate::Kept)
+    }
+
     /// Whether the second of them lost its disk before the first had been made good in this cell.
     pub fn took_both_disks(&self, cell: CellId, [one, other]: [PeerNo; 2]) -> bool {
         let followed = |first, second| {

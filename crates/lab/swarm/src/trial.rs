@@ -556,7 +556,7 @@ mod tests {
 
     #[test]
     fn the_same_end_excuses_nothing_if_no_fault_led_to_it() {
-        for seed in [1000101107, 1000400879, 1000600140, 1050002748] {
+        for seed in [1000101107, 1000400879, 1000600140, 1050002748, 1050003366] {
             let path = format!("{}/tests/failed/{seed}.toml", env!("CARGO_MANIFEST_DIR"));
             let scenario = Scenario::parse(&std::fs::read_to_string(path).unwrap(), Default::default()).unwrap();
             let (mut sim, ..) = live_through(&scenario, Planted::default());

@@ -118,7 +118,7 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
     // One of two takes its seat back from the other.
     let is_running_pair = voters.len() == 2 && voters.iter().all(|voter| sim.is_running(*voter));
     if is_running_pair && matches!(serving[..], [other] if !blows.took_disk_of(other)) {
-        return is_last_of_three(sim, blows, cell, serving[0]).then_some(Excuse::MajorityLost);
+        return excuse_as_three(sim, blows, cell, serving[0]);
     }
     // A seat that was lost with its disk and filled again counts for nothing until the others confirm it. One other can.
     let is_refilled = |voter: &PeerNo| blows.took_disk_of(*voter) && stored::is_outdated(&sim.shelf(*voter, cell));
@@ -171,13 +171,20 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
     waits.or_else(|| lacks_witnesses(sim, blows, cell, &serving).then_some(Excuse::MajorityLost))
 }
 
-/// Whether its disk never heard that three had become two, and the faults have wiped both others. For all that it can know, they
-/// went on without it.
-fn is_last_of_three(sim: &Sim, blows: &Blows, cell: CellId, last: PeerNo) -> bool {
-    let replica = |peer| sim.shelf(peer, cell).iter().find_map(|(key, value)| stored::group(*key, value));
-    let voters = replica(last).into_iter().flat_map(|(_, group)| group.voters).map(|(_, id)| sim.number(id));
-    <[PeerNo; 2]>::try_from(Vec::from_iter(voters.filter(|voter| *voter != last)))
-        .is_ok_and(|others| others.iter().all(|it| replica(*it).is_none()) && blows.took_both_disks(cell, others))
+/// The `last` of a pair may never have heard that three had become two. If only wiped disks knew, it is judged as one of three.
+fn excuse_as_three(sim: &mut Sim, blows: &Blows, cell: CellId, last: PeerNo) -> Option<Excuse> {
+    let group_of = |peer| Some(sim.shelf(peer, cell).iter().find_map(|(key, value)| stored::group(*key, value))?.1);
+    let three = group_of(last)?;
+    let others = three.voters.iter().map(|(_, id)| sim.number(*id)).filter(|voter| *voter != last);
+    let (wiped, kept): (Vec<_>, Vec<_>) = others.partition(|it| group_of(*it).is_none());
+    match (&wiped[..], &kept[..]) {
+        (&[one, other], []) => blows.took_both_disks(cell, [one, other]).then_some(Excuse::MajorityLost),
+        (&[wiped], &[third]) if blows.took_disk_of(wiped) && group_of(third) == Some(three) => {
+            let waits = |voter| blows.rebooted(voter) && unconfirmed(sim, voter, cell).is_some();
+            [last, third].into_iter().any(waits).then_some(Excuse::Rebooted)
+        }
+        _ => None,
+    }
 }
 
 /// An old disk brings back its seat, but not what it had promised. Among three or more it takes a majority of voters whose
