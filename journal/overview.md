@@ -57,6 +57,18 @@ A liar can have any peer count each depth once in 45 s, which is a few hundred s
 
 At 500 peers, five walks each counted the peers exactly, in 1.5 to 3.1 s. All 47 frozen cells showed, and no others. A walk was 2.04 messages and 81 bytes for each peer.
 
+At 4,000 peers, on seed 46, each figure beside the lab's:
+
+| at | took | peers | playing | working cells | frozen cells | questions without an open session |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 s, while all start at once | 3.3 s | 3,996 of 4,000 | 3,963 of 3,995 | 19,978 of 20,000 | **4 of none** | 10 |
+| 83 s, as the voters crash | 5.0 s | 3,979 of 3,981 | 3,979 of 3,980 | 19,866 of 19,926 | None yet, of 74 | **224** |
+
+The lab calls a cell frozen when it lacks a majority, and the overview when it has saved nothing for eight seconds. That probably explains the four, which were not traced.
+
+A walk was 8,165 messages and 363 KB. Allowing an acknowledgment for each and eight packets for a handshake, that is 0.1 packets a second for each peer at one walk in 45 s.
+A peer sent 130 a second, so that is under 0.1% of the packets. Of the bytes it is less.
+
 On 48 real processes on loopback, the command took 27 ms, `/healthz` 47 and `/metrics` 17. Seven voters were killed: `/healthz` told of 18 frozen cells after 25 s, and was plain again 46 s after they restarted.
 
 ## Wrong guesses
