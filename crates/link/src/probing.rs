@@ -29,6 +29,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const SOON: Duration = Duration::from_millis(200);
 const GAP_A_PACKET: Duration = Duration::from_millis(1200);
 const LONGEST_GAP: Duration = Duration::from_secs(60);
+/// A reading is not doubted for this long.
+const FRESH: Duration = Duration::from_secs(3);
 /// Loss and jitter keep readings from agreeing, and make it seem that another probe is needed. So each burst is paid for, at
 /// half the gap that it would have earned. This many of the same size may be owed, which is enough to measure a line twice.
 const CREDIT: u32 = 12;
@@ -45,6 +47,8 @@ pub struct Probing {
     was_lost: bool,
     /// When a burst last lost so much that the router must have been full.
     pub overflowed_at: Time,
+    /// When a probe last got through, or the estimate was last doubted.
+    concluded_at: Time,
     /// The last burst was in the router between these times, so what left then says nothing of other queues.
     blind: (Time, Time),
     /// The bursts that are yet to be paid for, as of that time, and how long each takes.
@@ -72,6 +76,7 @@ impl Probing {
             spread: Duration::ZERO,
             was_lost: false,
             overflowed_at: Time(0),
+            concluded_at: Time(0),
             blind: (Time(0), Time(0)),
             debt: (0, Time(0), SOON),
         }
@@ -101,6 +106,29 @@ impl Links {
             self.probing.aim_kbit = Some(self.uplink.cautious_kbit() / 3);
             self.probing.wake = self.probing.wake.min(now + SOON / 2);
         }
+    }
+
+    /// Much is about to be sent, and an idle line may have sagged unseen. Unless it has just been measured, it is measured at once,
+    /// and is taken for a thin one meanwhile. A router that has once been filled takes seconds to drain.
+    pub fn doubt_uplink(&mut self, now: Time) {
+        if now - self.probing.concluded_at >= FRESH {
+            self.probe_soon(now);
+            self.probing.concluded_at = now;
+            if self.probing.burst.is_none() {
+                self.probing.wake = now;
+            }
+            self.uplink.doubt(now, self.transport.meter.prompt_kbit(now));
+            self.transport.scheduler.pace = self.uplink.pace(now);
+        }
+    }
+
+    pub fn is_uplink_in_doubt(&self, now: Time) -> bool {
+        self.uplink.is_in_doubt(now)
+    }
+
+    /// The least that the uplink is thought or suspected to carry. It follows a sag sooner than the vitals do.
+    pub fn cautious_kbit(&self) -> u32 {
+        self.uplink.cautious_kbit()
     }
 
     /// The first few probes take a third of the uplink's time, and a player who is logging in would wait behind each.
@@ -203,6 +231,7 @@ impl Links {
             self.probing.aim_kbit = Some(aimed / 2);
             return self.uplink.take_lost_probe(now, &self.transport.meter);
         };
+        self.probing.concluded_at = now;
         gaps.sort_unstable();
         let took = (gaps[gaps.len() / 2] + gaps[(gaps.len() - 1) / 2]) / 2;
         let spread = gaps[gaps.len() * 3 / 4] - gaps[gaps.len() / 4];

@@ -45,6 +45,8 @@ const SHARE_A_SECOND: f32 = 12.0;
 const SLOW_START: (u32, Duration) = (600, Duration::from_millis(80));
 /// The span over which our own sending is compared with the capacity.
 const LATELY: Duration = Duration::from_secs(1);
+/// Longer than a probe takes to cross an ocean and back.
+const DOUBT: Duration = Duration::from_millis(600);
 /// A delay is owned up to at once and forgotten over this long, so that duties do not come back in every lull.
 const DELAY_MEMORY: Duration = Duration::from_secs(10);
 
@@ -56,6 +58,8 @@ pub struct Uplink {
     readings: Vec<u32>,
     /// A queue or a reading has suggested this much, and copies keep to it until a probe says otherwise.
     suspected_kbit: u32,
+    /// What is taken for the capacity until a probe has confirmed the estimate, and for how long at most.
+    in_doubt: (u32, Time),
     queue: Queue,
     /// When the last queue was seen, and when the last packet left that met none.
     queued_at: Time,
@@ -133,6 +137,7 @@ impl Uplink {
             kbit: ASSUMED_KBIT,
             readings: Vec::new(),
             suspected_kbit: u32::MAX,
+            in_doubt: (0, Time(0)),
             queue: Queue::None,
             queued_at: Time(0),
             clear_at: Time(0),
@@ -166,6 +171,15 @@ impl Uplink {
     /// The least that the capacity is thought or suspected to be.
     pub fn cautious_kbit(&self) -> u32 {
         self.kbit.min(self.suspected_kbit)
+    }
+
+    /// Sends little more than the present `prompt_kbit` until the next reading.
+    pub fn doubt(&mut self, now: Time, prompt_kbit: u32) {
+        self.in_doubt = (ASSUMED_KBIT.max(2 * prompt_kbit), now + DOUBT);
+    }
+
+    pub fn is_in_doubt(&self, now: Time) -> bool {
+        now < self.in_doubt.1
     }
 
     pub fn noise(&self) -> Duration {
@@ -202,7 +216,7 @@ impl Uplink {
 
     pub fn pace(&self, now: Time) -> Pace {
         // An estimate that is 1% high would fill the router in the end.
-        let kbit = self.kbit / 10 * 9;
+        let kbit = self.kbit.min(if self.is_in_doubt(now) { self.in_doubt.0 } else { u32::MAX }) / 10 * 9;
         if self.silence.0 == Silence::Deep {
             // Or the router of the slowest line would take minutes to drain.
             return Pace { kbit: kbit / 2, copying_kbit: 0 };
@@ -235,8 +249,10 @@ impl Uplink {
     pub fn take_reading(&mut self, now: Time, kbit: u32, is_noisy: bool) -> bool {
         let kbit = kbit.clamp(*KBIT.start(), *KBIT.end()).min(self.cap_kbit);
         let wanted = if is_noisy { 5 } else { 3 };
-        // A reading that explains a queue needs no other to bear it out.
-        let kept = if self.suspected_kbit.max(kbit) < self.kbit / 2 && !self.is_clear(now) { 0 } else { wanted - 1 };
+        // A reading that explains a queue, or that would soon make one, needs no other to bear it out.
+        let explains = self.suspected_kbit < self.kbit / 2 && !self.is_clear(now);
+        let kept = if kbit < self.kbit / 2 && (explains || self.is_in_doubt(now)) { 0 } else { wanted - 1 };
+        self.in_doubt.1 = now;
         self.readings.drain(..self.readings.len().saturating_sub(kept));
         self.readings.push(kbit);
         let mut sorted = self.readings.clone();
@@ -250,7 +266,7 @@ impl Uplink {
     /// A probe was too short to time, which shows that the line carries at least this much.
     pub fn take_lower_bound(&mut self, kbit: u32) {
         let kbit = kbit.min(self.cap_kbit);
-        self.suspected_kbit = self.suspected_kbit.max(kbit);
+        (self.suspected_kbit, self.in_doubt.1) = (self.suspected_kbit.max(kbit), Time(0));
         // One reading may be a cut that was made blindly.
         if self.readings.len() <= 1 {
             self.kbit = self.kbit.max(kbit);

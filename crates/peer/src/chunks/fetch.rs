@@ -38,6 +38,11 @@ impl Chunks {
         self.copy(net, cell, &Vec::from_iter(wanted.copied()), source, Some(witness));
     }
 
+    /// The [`Source::ahead`] of a copy that is under way.
+    pub fn ahead_of_copy(&self, cell: CellId) -> Option<usize> {
+        self.copies.iter().find(|copy| copy.cell == cell && copy.witness.is_some()).map(|copy| copy.ahead)
+    }
+
     pub fn copies_from(&self, cell: CellId, holder: &Contact) -> bool {
         self.copies.iter().any(|copy| copy.cell == cell && copy.holders.contains(holder))
     }

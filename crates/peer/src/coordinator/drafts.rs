@@ -72,6 +72,7 @@ impl Coordinator {
     pub(super) fn introduce(&mut self, desk: &Desk, stranger: Contact) {
         let (net, drafts) = (&desk.env.net, &mut self.drafts);
         if self.audience.len() < BUSY
+            && !self.arrivals.is_rush
             && drafts.strangers.len() < MAX_STRANGERS
             && stranger.id != net.me.id
             && !net.is_backed_up()
@@ -83,7 +84,7 @@ impl Coordinator {
     /// A draft costs as much as the batch that follows it.
     fn can_afford_drafts(&self, net: &Net, watchers: usize) -> bool {
         let bytes_a_second = watchers * self.audience.stream_kbit as usize * 1000 / 8;
-        self.capacity.load() == Load::Light && net.time_to_send(bytes_a_second, SHARE) <= Duration::from_secs(1)
+        self.relief.is_none() && self.capacity.load() == Load::Light && net.time_to_send(bytes_a_second, SHARE) <= Duration::from_secs(1)
     }
 
     /// `data` is about to be proposed.

@@ -7,6 +7,7 @@
 
 mod actions;
 mod applied;
+mod arrivals;
 mod audience;
 mod births;
 mod budget;
@@ -37,6 +38,7 @@ use link::Vitals;
 use protocol::Tag;
 use wire::{CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Tick, Time, Version};
 
+use self::arrivals::Arrivals;
 use self::audience::Audience;
 use self::births::Birth;
 use self::budget::Budget;
@@ -62,6 +64,8 @@ use crate::message::{CellMessage, CellRequest, Hint, ThawTalk};
 const CROWDED_QUEUE: usize = 512;
 const FULL_QUEUE: usize = 4096;
 const MAX_AUDITS: usize = 16;
+/// Nobody knows where a rush will end, and an arrival costs as much as a hundred actions. So it is taken for a large crowd.
+const RUSH_FORECAST: usize = 1000;
 
 /// What a coordinator works with.
 pub(crate) struct Desk<'a> {
@@ -101,6 +105,7 @@ pub(crate) struct Coordinator {
     cell: CellId,
     epoch: Epoch,
     audience: Audience,
+    arrivals: Arrivals,
     announcement: Announcement,
     queue: VecDeque<Command>,
     /// When the queue must be proposed, even if it is empty. Commands that nobody waits for do not bring this forward.
@@ -130,6 +135,8 @@ pub(crate) struct Coordinator {
     applicants: Queue,
     /// A much stronger peer is on its way into the group.
     pub awaits_relief: bool,
+    /// That peer, if travellers wait for it.
+    pub relief: Option<Contact>,
 }
 
 impl Coordinator {
@@ -140,6 +147,7 @@ impl Coordinator {
             cell,
             epoch,
             audience: Audience::inherit(&mut desk.env.net, desk.state, epoch),
+            arrivals: Arrivals::default(),
             announcement: Announcement::default(),
             queue: VecDeque::new(),
             propose_by: Time::NEVER,
@@ -163,6 +171,7 @@ impl Coordinator {
             sealed_at: None,
             applicants: Queue::new(now),
             awaits_relief: false,
+            relief: None,
         };
         if !recent.is_empty() {
             coordinator.root_feed(desk);
@@ -185,7 +194,7 @@ impl Coordinator {
     }
 
     pub fn forecast(&self) -> usize {
-        self.audience.forecast()
+        self.audience.forecast().max(RUSH_FORECAST * usize::from(self.arrivals.is_rush))
     }
 
     pub fn stream_kbit(&self) -> u32 {
@@ -204,6 +213,7 @@ impl Coordinator {
 
     pub fn is_idle(&self) -> bool {
         self.audience.is_empty()
+            && self.arrivals.is_idle()
             && self.queue.is_empty()
             && self.outbox.is_empty()
             && self.births.is_empty()
@@ -319,7 +329,7 @@ impl Coordinator {
         }
         self.announce_standby(desk);
         let roll = self.audience.call_roll(&mut desk.env.net, &mut self.budget);
-        let crossings = self.tend_crossings(desk);
+        let crossings = self.tend_crossings(desk).min(self.tend_arrivals(desk));
         self.tend_exports(desk);
         let outbox = self.send_outbox(desk);
         let births = self.tend_births(desk);

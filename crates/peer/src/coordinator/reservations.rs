@@ -49,8 +49,8 @@ impl Coordinator {
     ) {
         if desk.group.config().on_peer(member.id).is_some()
             && desk.env.net.world.contains(source)
-            && !self.is_swamped(desk)
             && desk.env.routes.tellers.may_add(&desk.env.net, member.id, [&player].into_iter())
+            && self.admits(desk, player.id, member.id)
         {
             desk.env.routes.learn(&mut desk.env.net, source, member, hint.into_hearsay());
             desk.env.net.check(player);
@@ -61,7 +61,7 @@ impl Coordinator {
     /// The player's own word that it has asked `source` to let it cross.
     pub(super) fn on_approach(&mut self, desk: &mut Desk, player: Contact, source: CellId, id: ActionId) {
         if let Some(asker) = desk.env.routes.coordinator(source)
-            && !self.is_swamped(desk)
+            && self.admits(desk, player.id, asker.id)
         {
             // The reservation follows all the same, since too few of the others may be able to tell the source.
             if self.seems_fit(desk) {

@@ -102,6 +102,9 @@ impl Coordinator {
             VIEW_BYTES.0 + VIEW_BYTES.1 * desk.state.game.present_count() + attachment.map_or(0, |it| it.len as usize);
         let newcomer = !desk.state.game.is_present(player.id);
         self.audience.enrol(&mut desk.env.net, player, vitals, if newcomer { view_bytes } else { 0 }, perch);
+        if newcomer && self.audience.is_direct(player.id) == Some(true) {
+            self.charge_arrival(view_bytes);
+        }
         if newcomer && self.audience.len() > 1 {
             self.budget.charge(&desk.env.net, ARRIVAL_BYTES);
         } else {

@@ -25,11 +25,12 @@ pub(super) struct Announcement {
 impl Coordinator {
     /// It needs no timer, since the audience is reviewed every second.
     pub(super) fn announce_standby(&mut self, desk: &mut Desk) {
+        let crowd = self.forecast();
         let (net, announcement) = (&mut desk.env.net, &mut self.announcement);
         let is_due = net.now >= announcement.review_at && !self.audience.is_empty() && desk.group.is_established();
         if is_due {
             announcement.review_at = net.now + REVIEW;
-            desk.group.review_standby(net.now, &Peers { net, crowd: self.audience.forecast() });
+            desk.group.review_standby(net.now, &Peers { net, crowd });
         }
         let Some(standby) = desk.group.standby().filter(|_| self.audience.len() < CROWD) else { return };
         let takes_over = desk.group.is_handing_over();

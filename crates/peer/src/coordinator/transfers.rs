@@ -11,15 +11,13 @@ use crate::message::{Answer, CellMessage, CellRequest, Hint, Message};
 use crate::net::Net;
 
 /// The source gives up after this long, so the player is back in play within five seconds. It always waits for one commit.
-const GIVE_UP: Duration = Duration::from_secs(4);
+pub(super) const GIVE_UP: Duration = Duration::from_secs(4);
 const BACK_IN_PLAY: Duration = Duration::from_secs(5);
 /// An offer is repeated, and its route doubted, after longer than a handshake and a commit take.
-const OFFER_AGAIN: Duration = Duration::from_millis(500);
+pub(super) const OFFER_AGAIN: Duration = Duration::from_millis(500);
 
 /// A cell with fewer watchers than this is not what keeps its coordinator busy.
-const ALWAYS_ROOM: usize = 4;
-/// A coordinator that took in all it could would have no uplink left with which to bring its successor up to date.
-const KBIT_EACH_UNTIL_RELIEVED: u32 = 40;
+pub(super) const ALWAYS_ROOM: usize = 4;
 
 /// A crossing that has been offered. Nothing of it is in the log yet.
 pub(super) struct Crossing {
@@ -179,10 +177,13 @@ impl Coordinator {
         let import = |export, certificate: Box<_>| Import { from, export, certificate: *certificate };
         let notice = |notice, certificate| import(Export::Notice(notice), certificate);
         match body {
-            CellMessage::Later { player, wait_ms } => {
+            CellMessage::Later { player, wait_ms, successor } => {
                 if let Some(crossing) = self.crossings.get_mut(&player).filter(|it| it.to == from) {
                     crossing.unanswered = 0;
                     crossing.offer_at = crossing.offer_at.max(now + Duration::from_millis(wait_ms.into()));
+                    if desk.env.routes.tellers.may_add(&desk.env.net, teller.id, successor.iter()) {
+                        successor.into_iter().for_each(|it| desk.env.net.check(it));
+                    }
                 }
             }
             // The source can still abort, which is better than an avatar that waits between two cells.
@@ -250,27 +251,5 @@ impl Coordinator {
         ) {
             self.conclude(now, player, None);
         }
-    }
-
-    /// Newcomers are let in no faster than they can be shown the cell. Returns whether this one's offer was put off.
-    ///
-    /// It comes before anybody asks whether `teller` speaks for `source`, since that asking is a large part of the cost.
-    pub fn puts_off(&mut self, desk: &mut Desk, teller: Contact, source: CellId, player: PlayerId) -> bool {
-        let put_off = !self.audience.is_enrolled(player) && self.is_swamped(desk);
-        if put_off {
-            let hint = Hint::of_coordinator(self.epoch, desk.env.net.me);
-            let wait_ms = self.budget.next_turn(&desk.env.net, GIVE_UP).as_millis() as u16;
-            let later = CellRequest::FromCell { from: self.cell, hint, body: CellMessage::Later { player, wait_ms } };
-            desk.env.net.send(&teller, Message::Request(source, later));
-        }
-        put_off
-    }
-
-    pub(super) fn is_swamped(&self, desk: &Desk) -> bool {
-        let net = &desk.env.net;
-        let bearable = (net.links.own_vitals().uplink_kbit / KBIT_EACH_UNTIL_RELIEVED) as usize;
-        let holds_out = self.awaits_relief && self.audience.len() >= bearable;
-        self.audience.len() >= ALWAYS_ROOM
-            && (holds_out || self.audience.is_swamped(net) || self.budget.is_swamped(net))
     }
 }

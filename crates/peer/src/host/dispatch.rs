@@ -180,16 +180,13 @@ impl Host {
 
     /// Whether this is the offer of a player for whom there is no room just now, and has been answered so.
     pub fn puts_off(&mut self, env: &mut Env, from: Contact, message: &Message) -> bool {
-        let Message::Request(cell, CellRequest::FromCell { from: source, body: CellMessage::Offer { player, .. }, .. }) =
-            message
-        else {
+        let Message::Request(cell, CellRequest::FromCell { body: CellMessage::Offer { .. }, .. }) = *message else {
             return false;
         };
-        let replica = self
-            .replicas
-            .get_mut(cell)
-            .filter(|it| it.is_coordinating_awake() && env.net.lineages.is_admitted(from.id));
-        replica.and_then(|it| it.coordinate(env, |it, desk| it.puts_off(desk, from, *source, player.id))) == Some(true)
+        let is_heard = env.net.lineages.is_admitted(from.id);
+        let Some(replica) = self.touch(cell).filter(|it| it.is_coordinating_awake() && is_heard) else { return false };
+        let put_off = replica.coordinate(env, |it, desk| it.puts_off(desk, from, message)) == Some(true);
+        put_off.then(|| replica.note_caller(env.net.now, from)).is_some()
     }
 
     /// One who knows no configuration is looking for witnesses, and believes only those who have been admitted.
@@ -212,7 +209,7 @@ impl Host {
         env.net.send(&from, Message::Route(cell, hint.map_or(RouteTalk::NotHere, RouteTalk::Here)));
         if doubt {
             self.explain_stall(&mut env.net, from, cell);
-        } else if let Some(replica) = self.replicas.get_mut(&cell) {
+        } else if let Some(replica) = self.replicas.get_mut(&cell).filter(|it| !it.is_in_a_rush()) {
             replica.note_caller(env.net.now, from);
         }
     }

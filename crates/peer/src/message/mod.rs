@@ -150,7 +150,7 @@ impl Message {
                 OfferTalk::Willing { .. } | OfferTalk::Unwilling | OfferTalk::Full | OfferTalk::Busy { .. } => {
                     Needs::Admission
                 }
-                OfferTalk::Copying | OfferTalk::Ready(_) | OfferTalk::Prepared { .. } => Needs::Admission,
+                OfferTalk::Copying(_) | OfferTalk::Ready(_) | OfferTalk::Prepared { .. } => Needs::Admission,
             },
             Self::Chunk(_, talk) => match talk {
                 ChunkTalk::Want { .. } => Needs::Admission,

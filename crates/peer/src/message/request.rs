@@ -143,10 +143,12 @@ pub(crate) enum CellMessage {
         /// The latest under which an avatar could land.
         rules: u16,
     },
-    /// The offer was heard, but too many are arriving: make it again.
+    /// The offer was heard, but has to wait its turn. Repeat it only after this long.
     Later {
         player: PlayerId,
         wait_ms: u16,
+        /// Who is about to take over. The handshake with it can overlap the wait.
+        successor: Option<Contact>,
     },
     /// With too few signatures, it is ahead of its commit, and the rest come as `Attested`.
     Deliver(Box<Delivery>, Box<ExportCertificate>),

@@ -32,7 +32,8 @@ pub(crate) enum OfferTalk {
     Busy {
         ahead: usize,
     },
-    Copying,
+    /// With the seat that it will take.
+    Copying(MemberId),
     Ready(MemberId),
     Prepared {
         child: CellId,

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use group::{Change, Group, Member, Standing};
-use link::Condition;
+use link::{Condition, Vitals};
 use wire::{CellId, Contact, Epoch, Index, MemberId, PeerId, Tick, Time};
 
 use super::leaving;
@@ -47,10 +47,14 @@ const BEHIND_COST: u32 = 50;
 const UNREADY_COST: u32 = 50;
 /// So many times another's uplink.
 const MUCH_STRONGER: u32 = 3;
+/// In a rush it is enough to have so many times ours, as a fraction: nearly twice, since readings waver.
+const RELIEVES: (u32, u32) = (7, 4);
 /// When a crowd forms, the members measure their uplinks again. For this long their figures are not to be trusted.
 const REGAUGING: Duration = Duration::from_secs(4);
 /// How often a crowd's coordinator looks for a better one.
 const CROWD_ROUND: Duration = Duration::from_secs(1);
+/// And while travellers wait for one.
+const RUSH_ROUND: Duration = Duration::from_millis(50);
 /// A coordinator does not hand over for the sake of speed within this long of its election or its last try.
 const SETTLE_IN: Duration = Duration::from_secs(3);
 /// Players get so many round trips to open a session with the successor: a hidden one takes two handshakes.
@@ -80,6 +84,9 @@ pub(in crate::host) struct MembershipController {
     crowd_round: Time,
     /// The last entry applied, while a later one is committed and waits for our own disk, and since when.
     disk_lag: Option<(Index, Time)>,
+    /// Whom we have recruited in a rush, until it votes.
+    relief: Option<PeerId>,
+    is_rush: bool,
     /// Our uplink at the last look.
     uplink_kbit: u32,
     /// Those who are there now. A successor is chosen for the crowd to come, but has only these to dial.
@@ -102,6 +109,8 @@ impl MembershipController {
             handover_at,
             crowd_round,
             disk_lag: None,
+            relief: None,
+            is_rush: false,
             uplink_kbit: 0,
             watchers: orphans,
             overrun_at,
@@ -130,6 +139,10 @@ impl MembershipController {
     /// other.
     fn mind_crowd(&mut self, env: &mut Env, group: &Group, coordinator: &Coordinator) {
         let net = &mut env.net;
+        let is_coming = |it: PeerId| {
+            self.recruiter.coming(net, group).any(|other| other == it) || !group.can_change() && group.is_admitting()
+        };
+        self.relief = self.relief.filter(|&it| self.is_rush && is_coming(it));
         if coordinator.forecast() < CROWD {
             return;
         }
@@ -139,22 +152,31 @@ impl MembershipController {
         if uplink_kbit < std::mem::replace(&mut self.uplink_kbit, uplink_kbit) / 2 {
             self.handover_at = net.now + 2 * CROWD_ROUND;
         }
-        if net.now < self.crowd_round || !group.is_established() {
+        if net.now < self.crowd_round || !group.is_established() || group.is_handing_over() {
             return;
         }
         if net.now - self.crowd_round > REGAUGING {
             self.handover_at = net.now + REGAUGING;
         }
-        (self.compare, self.crowd_round) = (true, net.now + CROWD_ROUND);
-        if group.config().members.len() + self.recruiter.count() > GROUP_SIZE || !group.can_change() {
+        let is_urgent = self.is_rush && coordinator.crowd() < CROWD && self.relief.is_none();
+        // The vitals follow a sag only after a second reading.
+        let own_kbit = if is_urgent { net.links.cautious_kbit() } else { uplink_kbit };
+        (self.compare, self.crowd_round) = (true, net.now + if is_urgent { RUSH_ROUND } else { CROWD_ROUND });
+        let is_changing = group.config().members.len() + self.recruiter.count() > GROUP_SIZE || !group.can_change();
+        if is_changing && !is_urgent {
             return;
         }
         let costs = self.costs(net, group, coordinator.forecast());
         let voters = group.config().voters().map(|voter| voter.contact.id);
         let trusted = voters.filter(|&voter| voter == net.me.id || net.now >= self.handover_at);
         let mut rivals: Vec<_> = trusted
-            .chain(self.recruiter.coming(net, group))
-            .map(|peer| (costs.of(peer), net.vitals(peer).uplink_kbit))
+            .chain(self.recruiter.coming(net, group).filter(|_| !is_urgent))
+            .map(|peer| match net.site(peer) {
+                Site { id, vitals } if id == net.me.id && is_urgent => {
+                    (costs.of_site(&Site { id, vitals: Vitals { uplink_kbit: own_kbit, ..vitals } }), own_kbit)
+                }
+                site => (costs.of(peer), site.vitals.uplink_kbit),
+            })
             .collect();
         rivals.sort_unstable();
         // Finding a standby is for whoever will stay.
@@ -162,18 +184,19 @@ impl MembershipController {
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
         let (to_beat, rivals_kbit) = rivals.last().copied().unwrap_or_default();
         let outsiders =
-            coordinator.candidates().filter(|(contact, _)| self.recruiter.is_eligible(net, group, *contact));
+            coordinator.candidates().chain(coordinator.travellers()).filter(|(contact, _)| self.recruiter.is_eligible(net, group, *contact));
         // What it said on entering may be out of date, and it will keep or lose its seat by what the links say.
         let measured = outsiders.map(|(it, vitals)| (net.links.vitals(it.id).unwrap_or(vitals), it));
         let costed = measured
-            .filter(|(vitals, _)| vitals.uplink_kbit > 0)
+            .filter(|(vitals, _)| vitals.uplink_kbit > if is_urgent { own_kbit * RELIEVES.0 / RELIEVES.1 } else { 0 })
             .map(|(vitals, it)| (costs.of_site(&Site { id: it.id, vitals }), it, vitals.uplink_kbit));
         let best = costed.min_by_key(|(cost, contact, _)| (*cost, contact.id));
         // A stronger standby costs the players no handover. Distances waver, and would have us copy the cell again and again.
         let is_cheap = |kbit: u32| stays && !coordinator.is_heavily_loaded() && kbit / 3 >= rivals_kbit / 2;
         let worth = |kbit| WORTH_A_SEAT + margin(if is_cheap(kbit) { 0 } else { coordinator.crowd() });
         if let Some((_, contact, _)) = best.filter(|&(cost, _, kbit)| cost + worth(kbit) < to_beat) {
-            self.recruiter.recruit_for_crowd(net, contact);
+            self.relief = is_urgent.then_some(contact.id);
+            self.recruiter.recruit_for_crowd(net, group, contact, is_urgent);
         }
     }
 
@@ -195,6 +218,10 @@ impl MembershipController {
 
     /// Takes the next step, and returns when there may be another without anything else happening.
     pub fn tend(&mut self, env: &mut Env, group: &mut Group, tick: Tick, coordinator: Option<&Coordinator>) -> Time {
+        self.is_rush = coordinator.is_some_and(Coordinator::is_in_a_rush);
+        if coordinator.is_some_and(|it| it.travellers().count() >= it.crowd() / 2) {
+            self.hand_to_relief(&env.net, group);
+        }
         coordinator.inspect(|coordinator| self.mind_crowd(env, group, coordinator));
         let (watchers, crowd) = coordinator.map_or((0, 0), |it| (it.crowd(), it.forecast()));
         self.watchers = watchers;
@@ -275,6 +302,21 @@ impl MembershipController {
         wake.min(self.recruiter.tend(net, group, tick, self.retiring(net, group)))
     }
 
+    /// Many wait outside, and few would have to find the successor. So there is no notice, and the successor drops the tenth voter.
+    fn hand_to_relief(&mut self, net: &Net, group: &mut Group) {
+        let Some(relief) = self.relief.and_then(|it| group.config().on_peer(it)).copied() else { return };
+        let (ours, theirs) = (net.links.own_vitals(), net.vitals(relief.contact.id));
+        if relief.voter
+            && theirs.uplink_kbit > ours.uplink_kbit * RELIEVES.0 / RELIEVES.1
+            && net.standing(relief.contact.id) == Standing::Up
+            && group.keeps_up(net.now, relief.id)
+        {
+            tracing::debug!(cell = self.cell.0, ?ours, ?theirs, "handing over in a rush");
+            self.relief = None;
+            group.hand_over(net.now, relief.id);
+        }
+    }
+
     /// Hands over if players wait for nothing but our disk. Returns when to look again.
     fn mind_disk(&mut self, net: &mut Net, group: &mut Group, crowd: usize) -> Time {
         let is_lagging = crowd > 0 && group.waits_for_own_disk() && !group.is_handing_over();
@@ -316,13 +358,17 @@ impl MembershipController {
 
     /// Whether a crowd is about to get a coordinator with several times our uplink.
     pub fn expects_relief(&self, net: &Net, group: &Group) -> bool {
-        self.recruiter.coming(net, group).any(|peer| is_much_stronger(net, peer))
+        self.relief.is_some() || self.recruiter.coming(net, group).any(|peer| is_much_stronger(net, peer))
+    }
+
+    pub fn relief(&self, net: &Net) -> Option<Contact> {
+        net.links.contact(self.relief?)
     }
 
     /// A voter with a line like ours would be overrun in its turn, and would have to begin the relief again.
     fn had_better_hold_out(&self, net: &Net, group: &Group) -> bool {
         self.expects_relief(net, group)
-            && net.links.own_vitals().is_strained()
+            && (self.is_rush || net.links.own_vitals().is_strained())
             && !net.links.is_uplink_shared()
             && !group.config().voters().any(|voter| is_much_stronger(net, voter.contact.id))
     }
@@ -416,7 +462,9 @@ impl MembershipController {
             let mut voters: Vec<_> = config.voters().collect();
             voters.sort_by_key(|voter| costs.of(voter.contact.id));
             // A successor would not know whom a move is for.
-            let may_go = crowd < CROWD && !self.recruiter.moving.is_under_way;
+            // And we may just have been handed the cell for a crowd whose offers have yet to find us.
+            let is_new = crowd > 0 && group.reigning_since().is_some_and(|since| net.now - since < CROWD_ROUND);
+            let may_go = crowd < CROWD && !self.recruiter.moving.is_under_way && !is_new;
             let spare = voters.drain(strong_seats(crowd)..).filter(|voter| may_go || voter.id != group.me());
             return self.recruiter.least_needed(net, group, spare).map(Change::Remove);
         }

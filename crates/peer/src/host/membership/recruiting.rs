@@ -17,7 +17,7 @@ use super::votes::{electorate, loss};
 use crate::message::{Message, OfferTalk, SeatTalk};
 use crate::net::{Net, Peers, Quest};
 use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread, WIDER_NEIGHBOURHOOD};
-use crate::sizes::{ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD};
+use crate::sizes::{ENDANGERED, FOR_A_CROWD, GROUP_SIZE, NEIGHBOURHOOD};
 
 /// The candidates have just answered a lookup, so their connections are open.
 const CANDIDATE_POLL: Duration = Duration::from_millis(400);
@@ -36,6 +36,8 @@ const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(2);
 /// A recruit that has not answered for this long, or has not finished in this long, is given up.
 pub(super) const RECRUIT_SILENCE: Duration = Duration::from_secs(7);
 const RECRUIT_PATIENCE: Duration = Duration::from_secs(180);
+/// Eight weak holders send this much before a snapshot would be sent again.
+const SOON_COPIED: u64 = 4 << 20;
 /// A lookup for the cell ends at the closest twenty peers. With this many members among them it cannot miss.
 const MEMBERS_NEAR_KEY: usize = 4;
 /// The routing table shows drift only to a coordinator near the key, so a lookup checks every so many rounds too.
@@ -86,6 +88,8 @@ struct Recruit {
     /// holders, so that the later ones copy from the earlier and not all through one uplink.
     takes_turns: bool,
     is_for_crowd: bool,
+    /// Travellers wait until it coordinates.
+    is_awaited: bool,
     /// Once it has every chunk.
     seat: Option<MemberId>,
 }
@@ -286,7 +290,7 @@ impl Recruiter {
     fn weigh(&self, net: &Net, group: &Group, candidates: &mut [Candidate<Contact>]) {
         let aim = self.moving.aim(net, group, candidates);
         let holders = net.voter_sites(group.config());
-        let bytes = group.checkpoint().chunks.to_vec().iter().map(|chunk| u64::from(chunk.len)).sum();
+        let bytes = chunk_bytes(group);
         for candidate in candidates {
             let site = net.site(candidate.peer.id);
             aim.weigh(candidate, &site);
@@ -319,6 +323,10 @@ impl Recruiter {
         let Some(at) = self.recruits.iter().position(|recruit| recruit.contact.id == from.id) else { return };
         self.recruits[at].heard = now;
         match offer {
+            // Its admission and its snapshot then overlap the copy. It acknowledges neither until it has the chunks.
+            OfferTalk::Copying(seat) if self.recruits[at].is_awaited && chunk_bytes(group) <= SOON_COPIED => {
+                self.recruits[at].seat = Some(seat)
+            }
             OfferTalk::Ready(seat) => self.recruits[at].seat = Some(seat),
             OfferTalk::Unwilling | OfferTalk::Busy { .. } => net.release(self.recruits.remove(at).contact.id),
             _ => {}
@@ -466,9 +474,13 @@ impl Recruiter {
             && net.world.admission.has_room(net.freshen(contact), members.chain(recruits))
     }
 
-    pub fn recruit_for_crowd(&mut self, net: &mut Net, contact: Contact) {
+    pub fn recruit_for_crowd(&mut self, net: &mut Net, group: &Group, contact: Contact, is_awaited: bool) {
+        // Those who were to bring a whole group nearer its earlier players would only be in the way.
+        if serving(net, group) >= GROUP_SIZE {
+            self.recruits.drain(..).for_each(|recruit| net.release(recruit.contact.id));
+        }
         self.recruit(net, contact);
-        self.recruits.last_mut().into_iter().for_each(|it| it.is_for_crowd = true);
+        self.recruits.last_mut().into_iter().for_each(|it| (it.is_for_crowd, it.is_awaited) = (true, is_awaited));
     }
 
     fn recruit(&mut self, net: &mut Net, contact: Contact) {
@@ -481,6 +493,7 @@ impl Recruiter {
             invite_at: net.now,
             takes_turns: false,
             is_for_crowd: false,
+            is_awaited: false,
             seat: None,
         });
     }
@@ -504,9 +517,9 @@ impl Recruiter {
                 net.release(recruit.contact.id);
             } else if now >= recruit.invite_at {
                 recruit.invite_at = now + INVITE_AGAIN;
-                let (mut voters, ahead) = (holders(net, group), serving(net, group) + place);
+                let (mut voters, ahead) = (holders(net, group), if recruit.is_for_crowd { FOR_A_CROWD } else { serving(net, group) + place });
                 // The recruit may be the last to hear of an overrun line, and would wait for it while the crowd does.
-                let is_free = |holder: &Contact| holder.id == net.me.id || !net.vitals(holder.id).is_strained();
+                let is_free = |holder: &Contact| holder.id != net.me.id && !net.vitals(holder.id).is_strained();
                 if recruit.is_for_crowd && voters.iter().filter(|it| is_free(it)).count() > voters.len() / 2 {
                     voters.retain(is_free);
                 }
@@ -540,6 +553,10 @@ fn gains_by(net: &Net, group: &Group, spread: &Spread, candidate: &Candidate<Con
     // It would bring no vote, so one who has none would be dropped for it. That must not be the candidate itself.
     let (excess, with_it) = (spread.excess_with(&candidate.domains), spread.clone().with([candidate.domains.clone()]));
     electorate(net, group).bystanders().iter().any(|it| with_it.excess_of(&net.domains(it.contact)) > excess)
+}
+
+fn chunk_bytes(group: &Group) -> u64 {
+    group.checkpoint().chunks.to_vec().iter().map(|chunk| u64::from(chunk.len)).sum()
 }
 
 /// How many members are staying. Just after a start the absent are not yet lost, but only a voter's seat is held for it.

@@ -141,7 +141,7 @@ impl Seats {
         let mut clock = Clock::new(now);
         clock.observe(tick, now);
         if !env.chunks.has_all_there_is(cell, &chunks) {
-            env.net.send(&inviter, Message::Offer(cell, OfferTalk::Copying));
+            env.net.send(&inviter, Message::Offer(cell, OfferTalk::Copying(seat)));
         }
         env.chunks.gather(&mut env.net, cell, &chunks, source, inviter.id);
         self.invited.insert(cell, Invited { seat, inviter, chunks, clock, until: now + INVITATION });

@@ -14,19 +14,24 @@ use crate::net::Net;
 
 /// A little longer than a neighbour takes to ask again.
 const REMEMBERED_FOR: Duration = Duration::from_secs(15);
-/// The coordinators of four neighbours, and as many others.
-const MAX_CALLERS: usize = 8;
+/// The coordinators of four neighbours, and as many others. In a rush, those whose offers wait.
+const MAX_CALLERS: (usize, usize) = (8, 48);
 
 /// Who has lately been told that this member coordinates, and until when that is remembered.
 #[derive(Default)]
 pub(super) struct Callers(Vec<(Contact, Time)>);
 
 impl Replica {
+    pub fn is_in_a_rush(&self) -> bool {
+        self.coordinator().is_some_and(|it| it.is_in_a_rush())
+    }
+
     pub fn note_caller(&mut self, now: Time, caller: Contact) {
         if self.group.role() == Role::Coordinator {
+            let most = if self.is_in_a_rush() { MAX_CALLERS.1 } else { MAX_CALLERS.0 };
             let Callers(callers) = &mut **self.callers.get_or_insert_default();
             callers.retain(|&(other, until)| other.id != caller.id && now < until);
-            callers.drain(..(callers.len() + 1).saturating_sub(MAX_CALLERS));
+            callers.drain(..(callers.len() + 1).saturating_sub(most));
             callers.push((caller, now + REMEMBERED_FOR));
         }
     }
@@ -34,8 +39,10 @@ impl Replica {
     pub(super) fn redirect_callers(&mut self, net: &mut Net) {
         self.callers.take_if(|callers| callers.0.last().is_none_or(|&(_, until)| net.now >= until));
         let has_successor = |_: &mut _| self.group.coordinator().is_some_and(|it| it.id != net.me.id);
+        // Those of a rush wait for nothing else.
+        let is_backed_up = self.callers.as_ref().is_some_and(|it| it.0.len() <= MAX_CALLERS.0 && net.is_backed_up());
         for (caller, until) in self.callers.take_if(has_successor).into_iter().flat_map(|it| it.0) {
-            if net.now < until && !net.is_backed_up() {
+            if net.now < until && !is_backed_up {
                 net.send(&caller, Message::Route(self.cell, RouteTalk::Here(net.hint_of(&self.group))));
             }
         }

@@ -374,7 +374,10 @@ impl Replica {
         }
         if let Some(controller) = &mut self.controller {
             let mut coordinator = self.awake.as_mut().and_then(|awake| awake.coordinator.as_mut());
-            coordinator.iter_mut().for_each(|it| it.awaits_relief = controller.expects_relief(&env.net, &self.group));
+            if let Some(coordinator) = &mut coordinator {
+                coordinator.awaits_relief = controller.expects_relief(&env.net, &self.group);
+                coordinator.relief = controller.relief(&env.net).or(coordinator.relief.filter(|_| !self.group.is_open()));
+            }
             let coordinator = coordinator.as_deref();
             wake = wake.min(controller.tend(env, &mut self.group, self.clock.tick_at(env.net.now), coordinator));
         }

@@ -8,6 +8,7 @@ use group::{Configuration, Entry, Message, Payload};
 use wire::{CellId, ChunkRef, Contact, PeerId, Time};
 
 use crate::Note;
+use crate::chunks::Source;
 use crate::env::Env;
 
 /// After this long a snapshot is given up. Its sender will send another.
@@ -63,7 +64,8 @@ impl PendingSnapshots {
             env.chunks.unpin(env.net.now, &dropped.chunks);
         }
         if self.0.contains_key(&cell) {
-            env.chunks.gather(&mut env.net, cell, &chunks, holders.into_iter().collect(), from.id);
+            let ahead = env.chunks.ahead_of_copy(cell).unwrap_or(usize::MAX).min(holders.len());
+            env.chunks.gather(&mut env.net, cell, &chunks, Source { holders, ahead }, from.id);
         }
         None
     }
