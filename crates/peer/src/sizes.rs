@@ -9,8 +9,8 @@ pub const SHED_FLOOR: usize = 5;
 /// A group that is down to this many voters gets recruits who have no room for others. It takes seven losses in a row
 /// to freeze a cell, so what counts is how long the later ones last: `journal/durability.md`.
 pub(crate) const ENDANGERED: usize = GROUP_SIZE - 2;
-/// A copy is as urgent as its group has few voters. One that a crowd waits for counts as if there were so many.
-pub(crate) const FOR_A_CROWD: usize = ENDANGERED - 1;
+/// A copy is as urgent as its group has few voters. One that a rush of travellers waits for counts as if there were none.
+pub(crate) const AWAITED: usize = 0;
 /// Members are drawn from this many peers closest to the cell's key, the least loaded first.
 pub const NEIGHBOURHOOD: usize = 16;
 /// A peer that knows fewer others than this is among friends: thirty of them, and their spare machines. It learns their

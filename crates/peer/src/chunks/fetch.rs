@@ -11,7 +11,7 @@ use super::{Ask, Chunks, Copy, Presence, Reader, Shun, Source};
 use crate::Note;
 use crate::message::{ChunkTalk, Message};
 use crate::net::{Net, Signal};
-use crate::sizes::{ENDANGERED, GROUP_SIZE};
+use crate::sizes::{AWAITED, ENDANGERED, GROUP_SIZE};
 
 /// Chunks asked for at once. With 64 KB pages this fills about half of a 50 Mbit/s downlink.
 const MAX_ASKED: usize = 8;
@@ -191,7 +191,7 @@ impl Chunks {
                 // An older ask is with a holder that is too slow to fill anything.
                 let coming = self.asked.iter().filter(|ask| ask.due - now > ASK_PATIENCE - ON_ITS_WAY);
                 let is_full = coming.map(|ask| ask.chunk.len).sum::<u32>() >= self.window.bytes;
-                if is_full || self.asked.len() >= MAX_ASKED || engaged || !answers {
+                if is_full && copy.ahead != AWAITED || self.asked.len() >= MAX_ASKED || engaged || !answers {
                     continue;
                 }
                 let is_second_best =
@@ -208,7 +208,13 @@ impl Chunks {
                         && !self.asked.iter().any(|ask| ask.chunk == *chunk && is_awaited(ask))
                 };
                 let mut askable = copy.missing.iter().filter(|it| wanted(it) && !lacks(it, holder));
-                let Some(&chunk) = askable.find(|it| !is_second_best || is_rare(it)) else {
+                // Where travellers wait, holders with nothing to do race the others for the last chunks.
+                let is_asked_once = |it: &&ChunkRef| {
+                    presence(it) == Some(Presence::Absent) && self.asked.iter().filter(|ask| ask.chunk == **it).count() == 1
+                };
+                let raced = copy.missing.iter().take_while(|_| copy.ahead == AWAITED && copy.lacks.is_empty());
+                let raced = || raced.filter(is_asked_once).max_by_key(|it| it.len);
+                let Some(&chunk) = askable.find(|it| !is_second_best || is_rare(it)).or_else(raced) else {
                     if copy.lacks.is_empty() { break } else { continue }
                 };
                 self.asked.push(Ask { chunk, holder: *holder, due: now + ASK_PATIENCE });

@@ -21,12 +21,12 @@ use crate::sizes::CROWD;
 const IMPORT_BYTES: usize = 1800;
 /// The share of the uplink that arrivals may take, in percent. While a stronger coordinator is on its way they leave so many kbit/s
 /// more, for it and for the handshakes of those who wait.
-const SHARE: u32 = 70;
+const SHARE: u32 = 80;
 const RELIEF_KBIT: u32 = 1500;
 /// But a trickle goes on, in case it is long in coming.
 const LEAST_KBIT: u32 = 100;
-/// How far they may run ahead of that.
-const BURST: Duration = Duration::from_millis(200);
+/// How far they may run ahead of that: about as long as their avatars take to come.
+const BURST: Duration = Duration::from_millis(400);
 /// So many within this span never wait for that share. With two more it is a rush, if any of them waits.
 const FEW: usize = 4;
 const LATELY: Duration = Duration::from_secs(1);
@@ -69,6 +69,11 @@ impl Arrivals {
 impl Coordinator {
     pub fn is_in_a_rush(&self) -> bool {
         self.arrivals.is_rush
+    }
+
+    /// Whether a rush may be beginning.
+    pub fn is_filling(&self) -> bool {
+        self.arrivals.admitted.len() + 1 >= FEW
     }
 
     /// Those whose offers wait. The strongest of a crowd that is forming is most likely among them.

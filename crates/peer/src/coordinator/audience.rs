@@ -173,6 +173,11 @@ impl Audience {
         self.tree.least_backlog(net.now) > SWAMPED_BACKLOG
     }
 
+    /// Whether a large crowd's new coordinator has yet to see its usual rate.
+    pub fn is_catching_up(&self) -> bool {
+        self.first_usual_review > 0 && self.reviews <= self.first_usual_review
+    }
+
     pub fn is_calling_roll(&self) -> bool {
         !self.roll.is_empty()
     }

@@ -41,6 +41,10 @@ const LEAST_FAN_OUT: f32 = 4.0;
 const FULL_AFTER: u32 = 4;
 /// With this many actions in a window for each player, it is full as soon as it has a queue.
 const FRANTIC: usize = 2;
+/// Newcomers' views and a tree that is still unfolding are in no arithmetic. So while travellers pour in, players who have averaged so
+/// many actions a second, for so many windows, are held to about the pace of a hand.
+const HASTY: (f32, u32) = (14.0, 2);
+const HANDS_PACE_MS: f32 = 170.0;
 /// It is then held at this fill, so that it can recover from a hitch.
 const STEADY: f32 = 0.98;
 /// A queue of this many seconds is the ordinary wait for the next entry.
@@ -70,6 +74,8 @@ pub(super) struct Capacity {
     is_very_heavy: bool,
     overfilled: u32,
     has_just_filled: bool,
+    /// Windows in a row in which the players were hasty. Once they are held, only the end of the arrivals ends it.
+    hasty: u32,
     interval_ms: Option<f32>,
     /// How long the queue is, in seconds. Players are slowed by that share more, until it has drained.
     queue_s: f32,
@@ -98,6 +104,18 @@ impl Capacity {
         is_admitted && has_room
     }
 
+    fn count_haste(&mut self, span_ms: f32, is_pouring_in: bool) {
+        let each = self.actions as f32 * 1000.0 / span_ms / self.actors.len().max(CROWD / 8) as f32;
+        let goes_on = is_pouring_in && (each >= HASTY.0 || self.hasty >= HASTY.1);
+        self.hasty = if goes_on { HASTY.1.min(self.hasty + 1) } else { 0 };
+    }
+
+    fn hold_the_hasty(&mut self) {
+        if self.hasty >= HASTY.1 {
+            self.interval_ms = Some(HANDS_PACE_MS.max(self.interval_ms.unwrap_or_default()));
+        }
+    }
+
     /// `fill` is what the window of `span_ms` brought, over what the cell can carry. Players who ask for less than the rate
     /// lose nothing, and the rest get equal shares.
     fn steer(&mut self, fill: f32, span_ms: f32) {
@@ -124,19 +142,23 @@ impl Coordinator {
 
     /// It needs no timer, since a cell with any load is tended many times in a window.
     pub(super) fn review_capacity(&mut self, desk: &mut Desk) {
+        let is_pouring_in = self.is_filling() || !self.arrivals.is_idle();
         let (net, capacity) = (&desk.env.net, &mut self.capacity);
         if net.now - capacity.began < WINDOW {
             return;
         }
         let (uplink_kbit, followers) =
             (net.links.own_vitals().uplink_kbit as f32, desk.group.config().members.len() - 1);
+        let span_ms = (net.now - capacity.began).as_millis() as f32;
+        capacity.count_haste(span_ms, is_pouring_in);
         if self.audience.len() < CROWD || uplink_kbit == 0.0 {
-            (*capacity, self.cascade) = (Capacity { began: net.now, ..Capacity::default() }, Default::default());
+            *capacity = Capacity { began: net.now, hasty: capacity.hasty, ..Capacity::default() };
+            capacity.hold_the_hasty();
+            self.cascade = Default::default();
             self.audience.offered = Offered::default();
             desk.group.set_thrifty(true);
             return;
         }
-        let span_ms = (net.now - capacity.began).as_millis() as f32;
         let taken = (capacity.actions - capacity.turned_away + CROWD) as f32 / (capacity.actions + CROWD) as f32;
         let log_kbit = capacity.offered as f32 / taken * 8.0 / span_ms;
         capacity.log_kbit += (log_kbit - capacity.log_kbit) / if log_kbit > capacity.log_kbit { 3.0 } else { 6.0 };
@@ -190,6 +212,7 @@ impl Coordinator {
         if capacity.interval_ms.is_some() || !self.audience.is_calling_roll() {
             capacity.steer(fill, span_ms);
         }
+        capacity.hold_the_hasty();
         let events_kbit = capacity.log_kbit * event_ratio * PACKETS;
         self.audience.offered = Offered {
             log_kbit: (capacity.log_kbit * copies as f32) as u32,

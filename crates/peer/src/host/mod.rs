@@ -39,7 +39,7 @@ use crate::cell::{Clock, Instance, State, tree};
 use crate::env::Env;
 use crate::message::{Hint, Message, OfferTalk};
 use crate::net::{Net, Quest};
-use crate::sizes::{ENDANGERED, FOR_A_CROWD};
+use crate::sizes::{ENDANGERED, AWAITED};
 
 #[derive(Default)]
 pub(crate) struct Host {
@@ -227,7 +227,7 @@ impl Host {
     /// A crowd's recruit is most likely its next coordinator, for whom all its players wait. So a follower may fill its line.
     pub fn class_of_copy(&self, net: &Net, chunk: Hash, ahead: usize) -> Class {
         // A follower sees nothing of those who wait outside. But only they make a whole group's copy so urgent.
-        let is_awaited = |it: &Replica| ahead == FOR_A_CROWD && it.crowd() > 0 && it.members().count() >= ENDANGERED;
+        let is_awaited = |it: &Replica| ahead == AWAITED && it.is_stirring() && it.members().count() >= ENDANGERED;
         let mut crowded =
             self.replicas.values().filter(|it| it.controller.is_none() && (it.is_crowded(net) || is_awaited(it)));
         match crowded.any(|replica| replica.chunks().iter().any(|it| it.hash == chunk)) {

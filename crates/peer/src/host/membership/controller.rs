@@ -47,6 +47,8 @@ const BEHIND_COST: u32 = 50;
 const UNREADY_COST: u32 = 50;
 /// So many times another's uplink.
 const MUCH_STRONGER: u32 = 3;
+/// A line like this lets in some twenty travellers a second. They would lose more by waiting for a better one.
+const RUSH_KBIT: u32 = 7_500;
 /// In a rush it is enough to have so many times ours, as a fraction: nearly twice, since readings waver.
 const RELIEVES: (u32, u32) = (7, 4);
 /// When a crowd forms, the members measure their uplinks again. For this long their figures are not to be trusted.
@@ -87,6 +89,8 @@ pub(in crate::host) struct MembershipController {
     /// Whom we have recruited in a rush, until it votes.
     relief: Option<PeerId>,
     is_rush: bool,
+    /// Those of a rush who wait.
+    travellers: usize,
     /// Our uplink at the last look.
     uplink_kbit: u32,
     /// Those who are there now. A successor is chosen for the crowd to come, but has only these to dial.
@@ -111,6 +115,7 @@ impl MembershipController {
             disk_lag: None,
             relief: None,
             is_rush: false,
+            travellers: 0,
             uplink_kbit: 0,
             watchers: orphans,
             overrun_at,
@@ -144,6 +149,10 @@ impl MembershipController {
         };
         self.relief = self.relief.filter(|&it| self.is_rush && is_coming(it));
         if coordinator.forecast() < CROWD {
+            // We have just measured our line, and would lose against the others' old figures.
+            if coordinator.is_filling() {
+                self.handover_at = self.handover_at.max(net.now + CROWD_ROUND);
+            }
             return;
         }
         // What has slowed our line may have slowed the followers' too. They hear of it through our full router, and
@@ -152,15 +161,15 @@ impl MembershipController {
         if uplink_kbit < std::mem::replace(&mut self.uplink_kbit, uplink_kbit) / 2 {
             self.handover_at = net.now + 2 * CROWD_ROUND;
         }
-        if net.now < self.crowd_round || !group.is_established() || group.is_handing_over() {
+        if net.now < self.crowd_round || !group.is_established() || group.is_handing_over() || net.links.is_uplink_in_doubt(net.now) {
             return;
         }
         if net.now - self.crowd_round > REGAUGING {
             self.handover_at = net.now + REGAUGING;
         }
-        let is_urgent = self.is_rush && coordinator.crowd() < CROWD && self.relief.is_none();
-        // The vitals follow a sag only after a second reading.
-        let own_kbit = if is_urgent { net.links.cautious_kbit() } else { uplink_kbit };
+        // The vitals may follow a sag only after a second reading.
+        let own_kbit = net.links.cautious_kbit();
+        let is_urgent = self.is_rush && coordinator.crowd() < CROWD && self.relief.is_none() && own_kbit < RUSH_KBIT;
         (self.compare, self.crowd_round) = (true, net.now + if is_urgent { RUSH_ROUND } else { CROWD_ROUND });
         let is_changing = group.config().members.len() + self.recruiter.count() > GROUP_SIZE || !group.can_change();
         if is_changing && !is_urgent {
@@ -219,7 +228,8 @@ impl MembershipController {
     /// Takes the next step, and returns when there may be another without anything else happening.
     pub fn tend(&mut self, env: &mut Env, group: &mut Group, tick: Tick, coordinator: Option<&Coordinator>) -> Time {
         self.is_rush = coordinator.is_some_and(Coordinator::is_in_a_rush);
-        if coordinator.is_some_and(|it| it.travellers().count() >= it.crowd() / 2) {
+        self.travellers = coordinator.filter(|_| self.is_rush).map_or(0, |it| it.travellers().count());
+        if self.travellers >= self.watchers / 2 {
             self.hand_to_relief(&env.net, group);
         }
         coordinator.inspect(|coordinator| self.mind_crowd(env, group, coordinator));
@@ -365,10 +375,10 @@ impl MembershipController {
         net.links.contact(self.relief?)
     }
 
-    /// A voter with a line like ours would be overrun in its turn, and would have to begin the relief again.
+    /// A voter with a line like ours would be overrun in its turn, and would have to begin the relief again. Travellers
+    /// would lose their places in the queue.
     fn had_better_hold_out(&self, net: &Net, group: &Group) -> bool {
-        self.expects_relief(net, group)
-            && (self.is_rush || net.links.own_vitals().is_strained())
+        (self.travellers > 0 || self.expects_relief(net, group) && net.links.own_vitals().is_strained())
             && !net.links.is_uplink_shared()
             && !group.config().voters().any(|voter| is_much_stronger(net, voter.contact.id))
     }

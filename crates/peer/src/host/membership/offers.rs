@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::host::recovery::orphans::{ask_about_history, is_needed_at_once};
 use crate::host::{Host, newborn};
 use crate::message::{Message, OfferTalk, RouteTalk, SeatTalk};
-use crate::sizes::{ENDANGERED, FOR_A_CROWD};
+use crate::sizes::{ENDANGERED, AWAITED};
 
 /// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
 const COPYING_WEIGHT: u32 = 5;
@@ -63,7 +63,7 @@ impl Host {
             {
                 voters.truncate(Configuration::MAX);
                 // Or the travellers who wait for us would then wait for the probe.
-                if ahead == FOR_A_CROWD && voters.len() > ahead {
+                if ahead == AWAITED {
                     env.net.links.probe_soon(env.net.now);
                 }
                 self.seats.on_invite(env, cell, from, chunks, Source { holders: voters, ahead }, tick);

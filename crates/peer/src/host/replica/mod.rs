@@ -183,6 +183,10 @@ impl Replica {
         self.awake.as_ref().map_or(estimate, |awake| awake.state.game.present_count())
     }
 
+    pub fn is_stirring(&self) -> bool {
+        self.is_awake() || self.deferring.is_some() || self.group.last_index() > self.group.applied()
+    }
+
     /// Whether the cell has a crowd, or would have one if its coordinator could let it in.
     pub fn is_crowded(&self, net: &Net) -> bool {
         let is_overrun = || self.group.coordinator().is_some_and(|it| net.vitals(it.id).is_strained());
