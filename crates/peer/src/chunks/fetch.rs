@@ -210,7 +210,8 @@ impl Chunks {
                 let mut askable = copy.missing.iter().filter(|it| wanted(it) && !lacks(it, holder));
                 // Where travellers wait, holders with nothing to do race the others for the last chunks.
                 let is_asked_once = |it: &&ChunkRef| {
-                    presence(it) == Some(Presence::Absent) && self.asked.iter().filter(|ask| ask.chunk == **it).count() == 1
+                    presence(it) == Some(Presence::Absent)
+                        && self.asked.iter().filter(|ask| ask.chunk == **it).count() == 1
                 };
                 let raced = copy.missing.iter().take_while(|_| copy.ahead == AWAITED && copy.lacks.is_empty());
                 let raced = || raced.filter(is_asked_once).max_by_key(|it| it.len);

@@ -13,7 +13,7 @@ use wire::{CellId, Contact, PeerId, PlayerId, Time};
 use super::budget::ARRIVAL_BYTES;
 use super::transfers::{ALWAYS_ROOM, GIVE_UP, OFFER_AGAIN};
 use super::{Coordinator, Desk};
-use crate::message::{CellMessage, CellRequest, Hint, Message};
+use crate::message::{CellMessage, CellRequest, Hint, Load, Message};
 use crate::net::{Net, Signal};
 use crate::sizes::CROWD;
 
@@ -23,6 +23,8 @@ const IMPORT_BYTES: usize = 1800;
 /// more, for it and for the handshakes of those who wait.
 const SHARE: u32 = 80;
 const RELIEF_KBIT: u32 = 1500;
+/// And in a cell that already refuses actions.
+const SHARE_WHEN_FULL: u32 = 45;
 /// But a trickle goes on, in case it is long in coming.
 const LEAST_KBIT: u32 = 100;
 /// How far they may run ahead of that: about as long as their avatars take to come.
@@ -168,7 +170,8 @@ impl Coordinator {
     /// The bytes that arrivals may take in this time.
     fn share_in(&self, net: &Net, span: Duration) -> usize {
         let kept_kbit = if self.relief.is_some() { RELIEF_KBIT } else { 0 };
-        let kbit = (net.links.cautious_kbit() * SHARE / 100).saturating_sub(kept_kbit).max(LEAST_KBIT);
+        let share = if matches!(self.capacity.load(), Load::Full { .. }) { SHARE_WHEN_FULL } else { SHARE };
+        let kbit = (net.links.cautious_kbit() * share / 100).saturating_sub(kept_kbit).max(LEAST_KBIT);
         (span.as_micros() * u128::from(kbit) / 8_000) as usize
     }
 }

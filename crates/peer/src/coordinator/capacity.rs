@@ -41,8 +41,8 @@ const LEAST_FAN_OUT: f32 = 4.0;
 const FULL_AFTER: u32 = 4;
 /// With this many actions in a window for each player, it is full as soon as it has a queue.
 const FRANTIC: usize = 2;
-/// Newcomers' views and a tree that is still unfolding are in no arithmetic. So while travellers pour in, players who have averaged so
-/// many actions a second, for so many windows, are held to about the pace of a hand.
+/// Newcomers' views and a tree that is still unfolding are in no arithmetic. So while travellers pour in, a full cell holds its players
+/// to about the pace of a hand. It is full as soon as they have averaged so many actions a second, for so many windows.
 const HASTY: (f32, u32) = (14.0, 2);
 const HANDS_PACE_MS: f32 = 170.0;
 /// It is then held at this fill, so that it can recover from a hitch.
@@ -74,7 +74,7 @@ pub(super) struct Capacity {
     is_very_heavy: bool,
     overfilled: u32,
     has_just_filled: bool,
-    /// Windows in a row in which the players were hasty. Once they are held, only the end of the arrivals ends it.
+    /// Windows in a row in which the players were hasty.
     hasty: u32,
     interval_ms: Option<f32>,
     /// How long the queue is, in seconds. Players are slowed by that share more, until it has drained.
@@ -104,14 +104,13 @@ impl Capacity {
         is_admitted && has_room
     }
 
-    fn count_haste(&mut self, span_ms: f32, is_pouring_in: bool) {
+    fn count_haste(&mut self, span_ms: f32) {
         let each = self.actions as f32 * 1000.0 / span_ms / self.actors.len().max(CROWD / 8) as f32;
-        let goes_on = is_pouring_in && (each >= HASTY.0 || self.hasty >= HASTY.1);
-        self.hasty = if goes_on { HASTY.1.min(self.hasty + 1) } else { 0 };
+        self.hasty = if each >= HASTY.0 { HASTY.1.min(self.hasty + 1) } else { 0 };
     }
 
-    fn hold_the_hasty(&mut self) {
-        if self.hasty >= HASTY.1 {
+    fn make_room_for_arrivals(&mut self) {
+        if self.hasty >= HASTY.1 || self.interval_ms.is_some() {
             self.interval_ms = Some(HANDS_PACE_MS.max(self.interval_ms.unwrap_or_default()));
         }
     }
@@ -150,10 +149,11 @@ impl Coordinator {
         let (uplink_kbit, followers) =
             (net.links.own_vitals().uplink_kbit as f32, desk.group.config().members.len() - 1);
         let span_ms = (net.now - capacity.began).as_millis() as f32;
-        capacity.count_haste(span_ms, is_pouring_in);
+        capacity.count_haste(span_ms);
         if self.audience.len() < CROWD || uplink_kbit == 0.0 {
-            *capacity = Capacity { began: net.now, hasty: capacity.hasty, ..Capacity::default() };
-            capacity.hold_the_hasty();
+            capacity.make_room_for_arrivals();
+            let (hasty, interval_ms) = (capacity.hasty, capacity.interval_ms.filter(|_| is_pouring_in));
+            *capacity = Capacity { began: net.now, hasty, interval_ms, ..Capacity::default() };
             self.cascade = Default::default();
             self.audience.offered = Offered::default();
             desk.group.set_thrifty(true);
@@ -212,7 +212,9 @@ impl Coordinator {
         if capacity.interval_ms.is_some() || !self.audience.is_calling_roll() {
             capacity.steer(fill, span_ms);
         }
-        capacity.hold_the_hasty();
+        if is_pouring_in {
+            capacity.make_room_for_arrivals();
+        }
         let events_kbit = capacity.log_kbit * event_ratio * PACKETS;
         self.audience.offered = Offered {
             log_kbit: (capacity.log_kbit * copies as f32) as u32,

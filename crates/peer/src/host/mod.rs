@@ -39,7 +39,7 @@ use crate::cell::{Clock, Instance, State, tree};
 use crate::env::Env;
 use crate::message::{Hint, Message, OfferTalk};
 use crate::net::{Net, Quest};
-use crate::sizes::{ENDANGERED, AWAITED};
+use crate::sizes::{AWAITED, ENDANGERED};
 
 #[derive(Default)]
 pub(crate) struct Host {

@@ -114,7 +114,6 @@ fn a_crowd_soon_leaves_a_relay_whose_household_begins_to_upload() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it took over two seconds, or an election")]
 fn a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload() {
     let (mut longest, mut elections) = (Duration::ZERO, 0);
     for seed in 1..=4 {
@@ -125,7 +124,7 @@ fn a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload() {
         elections += sim.elections(SQUARE, since);
         longest = longest.max(sim.now() - since);
     }
-    assert!(longest <= secs(2) && elections == 0, "known issue: it took over two seconds, or an election");
+    assert!(longest <= secs(2) && elections == 0, "it took {longest:?}, and {elections} elections");
 }
 
 #[test]

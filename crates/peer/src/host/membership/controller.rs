@@ -59,6 +59,8 @@ const CROWD_ROUND: Duration = Duration::from_secs(1);
 const RUSH_ROUND: Duration = Duration::from_millis(50);
 /// A coordinator does not hand over for the sake of speed within this long of its election or its last try.
 const SETTLE_IN: Duration = Duration::from_secs(3);
+/// A queue that comes sooner after an election is most likely the crowd's own, and would follow it from voter to voter.
+const SERVED: Duration = Duration::from_secs(7);
 /// Players get so many round trips to open a session with the successor: a hidden one takes two handshakes.
 const NOTICE_TRIPS: u32 = 5;
 const LONGEST_NOTICE: Duration = Duration::from_secs(3);
@@ -161,7 +163,11 @@ impl MembershipController {
         if uplink_kbit < std::mem::replace(&mut self.uplink_kbit, uplink_kbit) / 2 {
             self.handover_at = net.now + 2 * CROWD_ROUND;
         }
-        if net.now < self.crowd_round || !group.is_established() || group.is_handing_over() || net.links.is_uplink_in_doubt(net.now) {
+        if net.now < self.crowd_round
+            || !group.is_established()
+            || group.is_handing_over()
+            || net.links.is_uplink_in_doubt(net.now)
+        {
             return;
         }
         if net.now - self.crowd_round > REGAUGING {
@@ -192,8 +198,10 @@ impl MembershipController {
         let stays = rivals.first().is_some_and(|(best, _)| costs.of(net.me.id) <= best + margin(coordinator.crowd()));
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
         let (to_beat, rivals_kbit) = rivals.last().copied().unwrap_or_default();
-        let outsiders =
-            coordinator.candidates().chain(coordinator.travellers()).filter(|(contact, _)| self.recruiter.is_eligible(net, group, *contact));
+        let outsiders = coordinator
+            .candidates()
+            .chain(coordinator.travellers())
+            .filter(|(contact, _)| self.recruiter.is_eligible(net, group, *contact));
         // What it said on entering may be out of date, and it will keep or lose its seat by what the links say.
         let measured = outsiders.map(|(it, vitals)| (net.links.vitals(it.id).unwrap_or(vitals), it));
         let costed = measured
@@ -267,6 +275,9 @@ impl MembershipController {
             let own_cost = own_cost(&self.costs(net, group, crowd), net.me.id);
             self.seek_relief(net, group, (watchers, crowd), own_cost);
         }
+        if watchers >= CROWD {
+            self.flee_an_upload(net, group, crowd);
+        }
         // A player on a bad line needs seconds to find a new coordinator, which a few milliseconds' gain is not worth.
         let has_slow_watcher = || {
             let is_slow = |(it, _): (wire::Contact, _)| net.vitals(it.id).is_slow();
@@ -324,6 +335,16 @@ impl MembershipController {
             tracing::debug!(cell = self.cell.0, ?ours, ?theirs, "handing over in a rush");
             self.relief = None;
             group.hand_over(net.now, relief.id);
+        }
+    }
+
+    /// Hands a crowd over for a queue that our own traffic does not explain, without waiting for a probe to get through it.
+    fn flee_an_upload(&self, net: &mut Net, group: &mut Group, crowd: usize) {
+        let ours = net.links.own_vitals();
+        let has_served = group.reigning_since().is_some_and(|since| net.now - since >= SERVED);
+        if ours.is_overrun() && ours.is_slowed_by_others() && has_served && !group.is_handing_over() {
+            let own_cost = self.costs(net, group, crowd).of(net.me.id) + u32::from(ours.load_ms);
+            self.hand_over(net, group, crowd, |cost| cost < own_cost);
         }
     }
 

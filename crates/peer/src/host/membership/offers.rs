@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::host::recovery::orphans::{ask_about_history, is_needed_at_once};
 use crate::host::{Host, newborn};
 use crate::message::{Message, OfferTalk, RouteTalk, SeatTalk};
-use crate::sizes::{ENDANGERED, AWAITED};
+use crate::sizes::{AWAITED, ENDANGERED};
 
 /// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
 const COPYING_WEIGHT: u32 = 5;

@@ -17,7 +17,7 @@ use super::votes::{electorate, loss};
 use crate::message::{Message, OfferTalk, SeatTalk};
 use crate::net::{Net, Peers, Quest};
 use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread, WIDER_NEIGHBOURHOOD};
-use crate::sizes::{ENDANGERED, AWAITED, GROUP_SIZE, NEIGHBOURHOOD};
+use crate::sizes::{AWAITED, ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD};
 
 /// The candidates have just answered a lookup, so their connections are open.
 const CANDIDATE_POLL: Duration = Duration::from_millis(400);
@@ -517,7 +517,8 @@ impl Recruiter {
                 net.release(recruit.contact.id);
             } else if now >= recruit.invite_at {
                 recruit.invite_at = now + INVITE_AGAIN;
-                let (mut voters, ahead) = (holders(net, group), if recruit.is_awaited { AWAITED } else { serving(net, group) + place });
+                let (mut voters, ahead) =
+                    (holders(net, group), if recruit.is_awaited { AWAITED } else { serving(net, group) + place });
                 // The recruit may be the last to hear of an overrun line, and would wait for it while the crowd does.
                 let is_free = |holder: &Contact| holder.id != net.me.id && !net.vitals(holder.id).is_strained();
                 if recruit.is_for_crowd && voters.iter().filter(|it| is_free(it)).count() > voters.len() / 2 {

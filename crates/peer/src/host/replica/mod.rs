@@ -364,6 +364,9 @@ impl Replica {
             self.called_in = epoch;
             if crowd >= CROWD {
                 // Calling its roll at a pace that the line has since lost would overflow the router for seconds.
+                if self.members().any(|it| env.net.vitals(it.id).is_overrun()) {
+                    env.net.links.doubt_uplink(env.net.now);
+                }
                 return env.net.links.probe_soon(env.net.now);
             }
             let Some(awake) = self.rouse(env, self.group.applied()) else { return };
@@ -380,7 +383,8 @@ impl Replica {
             let mut coordinator = self.awake.as_mut().and_then(|awake| awake.coordinator.as_mut());
             if let Some(coordinator) = &mut coordinator {
                 coordinator.awaits_relief = controller.expects_relief(&env.net, &self.group);
-                coordinator.relief = controller.relief(&env.net).or(coordinator.relief.filter(|_| !self.group.is_open()));
+                coordinator.relief =
+                    controller.relief(&env.net).or(coordinator.relief.filter(|_| !self.group.is_open()));
             }
             let coordinator = coordinator.as_deref();
             wake = wake.min(controller.tend(env, &mut self.group, self.clock.tick_at(env.net.now), coordinator));
