@@ -44,7 +44,7 @@ const FRANTIC: usize = 2;
 /// Newcomers' views and a tree that is still unfolding are in no arithmetic. So while travellers pour in, a full cell holds its players
 /// to about the pace of a hand. It is full as soon as they have averaged so many actions a second, for so many windows.
 const HASTY: (f32, u32) = (14.0, 2);
-const HANDS_PACE_MS: f32 = 170.0;
+const HANDS_PACE_MS: f32 = 250.0;
 /// It is then held at this fill, so that it can recover from a hitch.
 const STEADY: f32 = 0.98;
 /// A queue of this many seconds is the ordinary wait for the next entry.
@@ -83,6 +83,12 @@ pub(super) struct Capacity {
 }
 
 impl Capacity {
+    /// A successor that plays in the cell knows the last rate. It could not measure the need for one, since the players keep to that.
+    pub fn inherit(load: Load) -> Self {
+        let interval_ms = Some(load.interval().as_millis() as f32).filter(|&ms| ms > 0.0);
+        Self { interval_ms: interval_ms.map(|ms| ms.min(HANDS_PACE_MS)), ..Self::default() }
+    }
+
     pub fn load(&self) -> Load {
         match self.interval_ms {
             Some(interval_ms) => Load::Full { interval_ms: (interval_ms * (1.0 + self.queue_s)) as u16 },
@@ -183,8 +189,9 @@ impl Coordinator {
         );
         let wished = match (capacity.is_heavy, capacity.is_very_heavy) {
             (_, true) => LEAST_COPIES,
-            (true, _) => majority.max(LEAST_COPIES),
-            _ => followers,
+            // What has piled up in a failover drains only as fast as the uplink has room to spare.
+            (false, _) if !self.audience.is_catching_up() => followers,
+            _ => majority.max(LEAST_COPIES),
         };
         self.cascade.review(net, desk.group, wished, capacity.log_kbit as u32);
         let copies = self.cascade.copies(desk.group);

@@ -49,6 +49,8 @@ const UNREADY_COST: u32 = 50;
 const MUCH_STRONGER: u32 = 3;
 /// A line like this lets in some twenty travellers a second. They would lose more by waiting for a better one.
 const RUSH_KBIT: u32 = 7_500;
+/// Among so many travellers there is nearly always such a line, if the world has many.
+const ENOUGH_TO_CHOOSE: usize = 8;
 /// In a rush it is enough to have so many times ours, as a fraction: nearly twice, since readings waver.
 const RELIEVES: (u32, u32) = (7, 4);
 /// When a crowd forms, the members measure their uplinks again. For this long their figures are not to be trusted.
@@ -204,8 +206,14 @@ impl MembershipController {
             .filter(|(contact, _)| self.recruiter.is_eligible(net, group, *contact));
         // What it said on entering may be out of date, and it will keep or lose its seat by what the links say.
         let measured = outsiders.map(|(it, vitals)| (net.links.vitals(it.id).unwrap_or(vitals), it));
+        let least_kbit = match is_urgent {
+            // One that would need relief in its turn loses more time than a few more offers take to come.
+            true if self.travellers < ENOUGH_TO_CHOOSE => RUSH_KBIT.max(own_kbit * RELIEVES.0 / RELIEVES.1),
+            true => own_kbit * RELIEVES.0 / RELIEVES.1,
+            false => 0,
+        };
         let costed = measured
-            .filter(|(vitals, _)| vitals.uplink_kbit > if is_urgent { own_kbit * RELIEVES.0 / RELIEVES.1 } else { 0 })
+            .filter(|(vitals, _)| vitals.uplink_kbit > least_kbit)
             .map(|(vitals, it)| (costs.of_site(&Site { id: it.id, vitals }), it, vitals.uplink_kbit));
         let best = costed.min_by_key(|(cost, contact, _)| (*cost, contact.id));
         // A stronger standby costs the players no handover. Distances waver, and would have us copy the cell again and again.
