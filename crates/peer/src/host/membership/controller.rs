@@ -531,8 +531,10 @@ fn would_set_back_a_repair(net: &Net, group: &Group) -> bool {
         && !group.config().voters().any(|voter| is_much_stronger(net, voter.contact.id))
 }
 
+/// One that is overrun may have sagged too, and be unable to get a probe out.
 fn is_much_stronger(net: &Net, peer: PeerId) -> bool {
-    net.vitals(peer).uplink_kbit / MUCH_STRONGER >= net.vitals(net.me.id).uplink_kbit.max(1)
+    let theirs = net.vitals(peer);
+    !theirs.is_overrun() && theirs.uplink_kbit / MUCH_STRONGER >= net.vitals(net.me.id).uplink_kbit.max(1)
 }
 
 /// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its standbys'.
