@@ -101,7 +101,7 @@ disowned it, and the snapshot began again. Smaller entries in that state brought
 
 **An upload at the coordinator.** Its story now passes, with 1.15, 1.998, 1.998 and 1.02 s of the 2 allowed. No mend that was kept aims at it, so that is luck and no margin.
 
-**What is left.** A crowd that forms on weak hosts waits three seconds or more for a strong one, and each of the seven steps of that passes a full router. Those arrivals decide `cross_ms.p99` and `stalled_players`.
+**What was left,** until [rushes](rush.md) were taken up. A crowd that forms on weak hosts waits three seconds or more for a strong one, and each of the seven steps of that passes a full router. Those arrivals decide `cross_ms.p99` and `stalled_players`.
 On the gate's seed it took seven seconds, and 25 crossings were refused where 2 had been. Among fewer than 32 players, a new coordinator does not know that a crowd is forming.
 
 `homes::a_coordinator_that_loses_a_fifth_of_its_packets_hands_over` now fails with twelve players. Loss is measured by pings alone, about five a second, and in fifteen seconds that mean reached 0.15.
