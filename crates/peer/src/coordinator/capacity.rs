@@ -41,8 +41,8 @@ const LEAST_FAN_OUT: f32 = 4.0;
 const FULL_AFTER: u32 = 4;
 /// With this many actions in a window for each player, it is full as soon as it has a queue.
 const FRANTIC: usize = 2;
-/// Newcomers' views and a tree that is still unfolding are in no arithmetic. So while travellers pour in, a full cell holds its players
-/// to about the pace of a hand. It is full as soon as they have averaged so many actions a second, for so many windows.
+/// Newcomers' views and a tree that is still unfolding are in no arithmetic. So while travellers pour in, a full cell falls to about the pace
+/// of a hand at any queue. Players who have averaged so many actions a second, for so many windows, are held there.
 const HASTY: (f32, u32) = (14.0, 2);
 const HANDS_PACE_MS: f32 = 250.0;
 /// It is then held at this fill, so that it can recover from a hitch.
@@ -74,7 +74,7 @@ pub(super) struct Capacity {
     is_very_heavy: bool,
     overfilled: u32,
     has_just_filled: bool,
-    /// Windows in a row in which the players were hasty.
+    /// Windows in a row in which the players were hasty. Once they are held, only the end of the arrivals ends it.
     hasty: u32,
     interval_ms: Option<f32>,
     /// How long the queue is, in seconds. Players are slowed by that share more, until it has drained.
@@ -83,12 +83,6 @@ pub(super) struct Capacity {
 }
 
 impl Capacity {
-    /// A successor that plays in the cell knows the last rate. It could not measure the need for one, since the players keep to that.
-    pub fn inherit(load: Load) -> Self {
-        let interval_ms = Some(load.interval().as_millis() as f32).filter(|&ms| ms > 0.0);
-        Self { interval_ms: interval_ms.map(|ms| ms.min(HANDS_PACE_MS)), ..Self::default() }
-    }
-
     pub fn load(&self) -> Load {
         match self.interval_ms {
             Some(interval_ms) => Load::Full { interval_ms: (interval_ms * (1.0 + self.queue_s)) as u16 },
@@ -110,13 +104,14 @@ impl Capacity {
         is_admitted && has_room
     }
 
-    fn count_haste(&mut self, span_ms: f32) {
+    fn count_haste(&mut self, span_ms: f32, is_pouring_in: bool) {
         let each = self.actions as f32 * 1000.0 / span_ms / self.actors.len().max(CROWD / 8) as f32;
-        self.hasty = if each >= HASTY.0 { HASTY.1.min(self.hasty + 1) } else { 0 };
+        let goes_on = is_pouring_in && (each >= HASTY.0 || self.hasty >= HASTY.1);
+        self.hasty = if goes_on { HASTY.1.min(self.hasty + 1) } else { 0 };
     }
 
     fn make_room_for_arrivals(&mut self) {
-        if self.hasty >= HASTY.1 || self.interval_ms.is_some() {
+        if self.hasty >= HASTY.1 || self.interval_ms.is_some() && self.queue_s > 0.0 {
             self.interval_ms = Some(HANDS_PACE_MS.max(self.interval_ms.unwrap_or_default()));
         }
     }
@@ -155,11 +150,10 @@ impl Coordinator {
         let (uplink_kbit, followers) =
             (net.links.own_vitals().uplink_kbit as f32, desk.group.config().members.len() - 1);
         let span_ms = (net.now - capacity.began).as_millis() as f32;
-        capacity.count_haste(span_ms);
+        capacity.count_haste(span_ms, is_pouring_in);
         if self.audience.len() < CROWD || uplink_kbit == 0.0 {
+            *capacity = Capacity { began: net.now, hasty: capacity.hasty, ..Capacity::default() };
             capacity.make_room_for_arrivals();
-            let (hasty, interval_ms) = (capacity.hasty, capacity.interval_ms.filter(|_| is_pouring_in));
-            *capacity = Capacity { began: net.now, hasty, interval_ms, ..Capacity::default() };
             self.cascade = Default::default();
             self.audience.offered = Offered::default();
             desk.group.set_thrifty(true);

@@ -152,7 +152,7 @@ impl Coordinator {
             queue: VecDeque::new(),
             propose_by: Time::NEVER,
             budget: Budget::new(now),
-            capacity: Capacity::inherit(desk.env.feeds.replicated_view(cell).map(|it| it.load).unwrap_or_default()),
+            capacity: Capacity::default(),
             cascade: Cascade::default(),
             drafts: Drafts::default(),
             stamped: desk.state.game.tick(),
