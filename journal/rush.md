@@ -49,7 +49,7 @@ Four seeds hand over within 2 s, without an election. With nine sagged hosts the
 
 ## While a hasty crowd pours in
 
-In the gate's `own/overload` up to 1,800 commands queued for six seconds. The rate was found from above, by an arithmetic that knows nothing of arrivals. A full cell now takes four actions a second from each player until the arrivals end.
+In the gate's `own/overload` up to 1,800 commands queued for six seconds. The rate was found from above, by an arithmetic that knows nothing of arrivals. Hasty players are now held to four actions a second until the arrivals end.
 
 | `taken_seen_ms.p99`, one seed | 0 to 10 s | 10 to 20 | 20 to 30 |
 | --- | --- | --- | --- |
@@ -59,7 +59,18 @@ In the gate's `own/overload` up to 1,800 commands queued for six seconds. The ra
 
 The first row failed at the handover. The players kept to the old rate, so the successor saw no haste.
 
+Neither of the other two was kept as it is. An inherited rate left a strong successor counting as full for ten seconds, which failed the story of nine sagged hosts. And a cell that had been full for a moment
+would have held ordinary players for as long as anybody came. So a full cell that has seen no haste falls to four a second at each queue, and relaxes from there.
+
+## After a failover among 900
+
+The election takes 0.5 to 0.6 s. The rest of the wait is the backlog, which drained at the quarter of the successor's line that was spare. For its first two seconds it now has followers pass the log on, and sends no drafts.
+On one seed, 2,163 actions were answered later than 600 ms, for 3,419. That run's election was also 0.15 s quicker.
+
+It shared the log for three seconds. The tree was then sized for the room that this left, and `crowd_back_ms.p99` rose from 538 to 638. Hence two.
+
 ## What is left
 
 - Those who set out in a rush's first second still arrive after two to four.
-- **A failover among 900** makes 1,400 to 3,400 actions later than 600 ms, and `world-fair` may have about 2,800. The election takes 0.5 to 0.6 s. The rest is the backlog, which drains at the quarter of the successor's line that is spare.
+- One failover still uses up nearly all of the late actions that `world-fair`'s p99 allows.
+- The crowd's median was 309 to 339 on three seeds, where 320 is allowed. It goes with the round trip and the disks of the coordinator's majority, and a crowd's voters are not chosen for that.

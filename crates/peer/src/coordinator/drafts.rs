@@ -85,7 +85,7 @@ impl Coordinator {
     fn can_afford_drafts(&self, net: &Net, watchers: usize) -> bool {
         let bytes_a_second = watchers * self.audience.stream_kbit as usize * 1000 / 8;
         self.relief.is_none()
-            && !self.audience.is_catching_up()
+            && !self.audience.lacks_usual_rate()
             && self.capacity.load() == Load::Light
             && net.time_to_send(bytes_a_second, SHARE) <= Duration::from_secs(1)
     }
