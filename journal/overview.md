@@ -63,6 +63,11 @@ At 4,000 peers, on seed 46, each figure beside the lab's:
 | --- | --- | --- | --- | --- | --- | --- |
 | 30 s, while all start at once | 3.3 s | 3,996 of 4,000 | 3,963 of 3,995 | 19,978 of 20,000 | **4 of none** | 10 |
 | 83 s, as the voters crash | 5.0 s | 3,979 of 3,981 | 3,979 of 3,980 | 19,866 of 19,926 | None yet, of 74 | **224** |
+| 138 s | **over 10 s** | | | | **Not shown,** of 74 | **225** |
+
+The third walk had sent 8,139 messages, and had not ended when its client could wait no longer. The cause was not traced. The client got the sum from 83 s, with its age, since that was the more complete.
+The run ended before the next question. **So frozen cells were not seen to show at 4,000 peers.** By the timeouts that walk ends within 80 s of the crash.
+A fresh sum that lacks a part would have served better than a whole old one: `answer_clients` should prefer it.
 
 The lab calls a cell frozen when it lacks a majority, and the overview when it has saved nothing for eight seconds. That probably explains the four, which were not traced.
 
