@@ -211,16 +211,20 @@ impl Links {
         self.say(now, helper, Trial::Ask(Acquaintances::of(self.table.iter().map(|(_, link)| link.id()))));
     }
 
-    /// A peer behind a symmetric router gets through only to open peers, and to those in its own house. But one that has
-    /// just moved may take itself for such a peer, and one may lie. So it takes two to make us give up a rendezvous peer.
+    /// An open peer lets in everybody who is behind a symmetric router. A hidden one lets in a few: those whose router happens to
+    /// use a port twice, who have just moved and mistake their router, or who lie. Among many partners there are always such,
+    /// so most must get in. And it takes two to make us give up a rendezvous peer.
     fn lets_in_the_symmetric(&self, now: Time) -> bool {
         let Some(own) = self.outside.addr.map(|addr| addr.ip()) else { return false };
-        let let_in = self.table.iter().filter(|(_, link)| {
+        let symmetric = self.table.iter().map(|(_, link)| link).filter(|link| {
             let ip = link.contact.addr.ip();
             let is_outside = ip != own && ip.is_ipv4() == own.is_ipv4() && is_local(ip) == is_local(own);
-            link.reach() == Reach::Symmetric && link.is_at_hand(now) && is_outside
+            link.reach() == Reach::Symmetric && !link.is_doubted() && !link.is_cold(now) && is_outside
         });
-        let_in.count() > usize::from(self.outside.via.is_some())
+        let (let_in, kept_out): (Vec<_>, Vec<_>) = symmetric.partition(|link| link.is_direct());
+        let (let_in, kept_out) = (let_in.len(), kept_out.len());
+        tracing::debug!(let_in, kept_out, "peers behind symmetric routers");
+        let_in > kept_out + usize::from(self.outside.via.is_some())
     }
 
     fn end_trial(&mut self, now: Time, points: i8) {
@@ -241,6 +245,7 @@ impl Links {
         outside.wake = outside.wake.min(outside.doubt_due);
         let (before, reach) = (outside.reach, outside.verdict());
         outside.reach = reach;
+        tracing::debug!(points, ?reach, "a trial has ended");
         // No address behind a symmetric router is better than another.
         let seen = outside.sighting.map(|(_, seen)| seen).filter(|_| reach != Reach::Symmetric || before != reach);
         let addr = seen.or(outside.addr);
@@ -318,6 +323,11 @@ mod tests {
 
     /// What a peer behind a port-restricted router concludes, when so many who say that they are symmetric reach it.
     fn verdict(claimants: u8, has_rendezvous_peer: bool) -> Reach {
+        verdict_among(claimants, 0, has_rendezvous_peer)
+    }
+
+    /// The same, when so many more reach it only through a forwarder.
+    fn verdict_among(claimants: u8, forwarded: u8, has_rendezvous_peer: bool) -> Reach {
         let (now, at) = (Time(0), |host| SocketAddr::from(([203, 0, 113, host], 7470)));
         let peer = |n| Contact::new(PeerId([n; 32]), at(n));
         let (identity, world) = (Identity::from_secret([1; 32]), World::new([0; 32], 0, 1));
@@ -328,7 +338,12 @@ mod tests {
         (links.outside.reach, links.outside.score) = (Reach::Cone, HIDDEN);
         let vitals = Vitals { reach: Reach::Symmetric, ..Vitals::default() };
         let card = Card { boot: Boot(1), edition: 0, vitals, via: None, lost_ms: 0 };
-        (1..=claimants).for_each(|n| links.inject(now, peer(n), Frame::Notice(card).alone(Lane::Prompt)));
+        for n in 1..=claimants + forwarded {
+            links.inject(now, peer(n), Frame::Notice(card).alone(Lane::Prompt));
+            if n > claimants {
+                links.take_path(now, links.table.find(peer(n).id).unwrap(), Path::Via(peer(50).id));
+            }
+        }
         for _ in 0..3 {
             links.outside.sighting = Some((peer(50).id, at(100)));
             links.end_trial(now, -1);
@@ -339,5 +354,13 @@ mod tests {
     #[test]
     fn one_who_calls_itself_symmetric_does_not_cost_a_hidden_peer_its_rendezvous_peer() {
         assert_eq!([verdict(1, true), verdict(2, true), verdict(1, false)], [Reach::Cone, Reach::Open, Reach::Open]);
+    }
+
+    #[test]
+    fn a_hidden_peer_that_keeps_most_symmetric_peers_out_is_not_made_open_by_a_few_who_get_in() {
+        for has_rendezvous_peer in [false, true] {
+            assert_eq!(verdict_among(3, 27, has_rendezvous_peer), Reach::Cone);
+            assert_eq!(verdict_among(27, 3, has_rendezvous_peer), Reach::Open);
+        }
     }
 }
