@@ -8,6 +8,9 @@ machine take to write its share of the full world, which is 14 GB?
 **Half of it is answered.** The cost was measured, with the programs of `d07ecc7`. The lab for failing machines was built and tried on one machine only.
 **No real power cut has been run.**
 
+**The next run** is the same world on the same 20 machines, the fewest that carried it. One machine is cut off, one paused and one loses power. Then all lose power, and then one is lost for good.
+Is anything lost that was acknowledged? And does every cell now answer a stranger? A world that fits one machine hides that, since too few in it are strangers.
+
 ## A lab that outlasts its machine
 
 [docs/LIVE.md](../docs/LIVE.md#machines-that-fail) says what it does. Only one design was built.
@@ -51,15 +54,8 @@ Of the 20, two ran links 8 ms late at p99, and the rest under 5. None dropped a 
 
 **The run had no violation, and missed seven lines.** `seen_ms` was 141 / 308, where 4,000 simulated peers give 129 / 280. The worst is not slowness:
 
-- **Open: some cells that work cannot be reached.** Of 10,000 audits 963 got no answer in 12 s. Asked of another peer, 186 of those failed again, and 33 a third time.
-  Those 33 count as frozen, and nothing in them was held to an audit. Of the six whose logs we read, one changed its coordinator 8 s after the last failure.
-- Failures do not grow with the audit's load, nor with how often a cell was handed over. They gather at some coordinators: 263 of 1,163 had them all, and the worst failed for a third to a half of their cells.
-- **They are the coordinators behind routers.** First audits failed for 944 of 5,221 cells whose coordinator was behind a cone, 16 of 124 behind a symmetric router, and 3 of 4,655 that were open.
-  The asker's router made little difference. Nor did it matter whether the coordinator's first rendezvous peer had left (19% against 18%), which was our guess.
-  The next guess, not tested: a hidden peer moves to a nearer rendezvous peer, and strangers are still told the old one.
-- One machine shows failed audits too: 300 peers of `worldwide`, with two cells each, 0.1 actions a second, and 30 + 10 + 45 s. Of 600 first audits 145 failed, 113 of them behind cones, and there were
-  13 violations. That machine was overloaded, and its links ran 35 ms late at p99. The simulator's audit reads disks, so it cannot show this.
-- `join_ms.p99` of 43 s, `stalled_players` of 7% and 274 aborted transfers may have the same cause. That is a guess.
+- **Some cells that work could not be reached** ([why](hidden-peers-that-seemed-open.md)). Of 10,000 audits 963 got no answer in 12 s. Asked of another peer, 186 of those failed again, and 33 a third time.
+  Those 33 count as frozen, and nothing in them was held to an audit. `join_ms.p99` was 43 s and `stalled_players` 7%, and 274 transfers were aborted.
 - `removed_member_returned` was counted 224,048 times, beside 37,002 handovers. It is no rare path.
 
 ## The lab's own cost
