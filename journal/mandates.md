@@ -49,8 +49,11 @@ In `group/tests/stories/liars.rs` a liar tries everything twenty times a second,
 | Each coordinator gives way after 1, 4, 16 s and so on | 18.1 s | 2.4 s | 15 |
 | After 20, 160 and 1,280 s | 16.9 s | 3.1 s | 11 |
 | And nobody waits for one who has lost twice in a row | 4.7 s | 1.5 s | 8 |
+| **In place of that, an unseated coordinator tells the others** | 4.1 s | 1.5 s | 4 |
 
-We had guessed that the number of elections mattered. It was the second that each voter gave the liar to win. In a group of nine it could still unseat each voter in turn, so an unseated coordinator now tells the others.
+Longer pauses gained little, since the liar unseated each voter in turn. The third row was deleted once no story failed without it. Each of 25 other guards was taken out in turn, and some story failed for each.
+
+The swarm found one more. A fellow could raise a candidate's epoch every 4 s, and failed campaigns come no oftener than that, so it could spoil them all. That pause now doubles, unless a second member has shown the epoch too.
 
 ## What is left open
 
@@ -74,4 +77,8 @@ and that slows the shedding of the dead when it matters most.
 some entry, and not that the draft is of it. Asking a second voter does not either, while one voter can rewrite the list of voters in a route. It needs a certified route, and a follower that applies each entry
 ahead and puts a hash of the events in its receipt.
 
-**A member that has rebooted** takes the best log that any one voter offers, and so a liar's. **Tales of later disks** no longer freeze a cell, but each costs its hearer a write and a round trip, and nothing paces them.
+**A liar that asks for votes all the time** gets one from any follower that has just missed a probe, and that follower then unseats the coordinator. Only a liar that has lately done so itself is kept from that.
+
+**A member whose applied configuration has four voters** has no guards, though the group may have grown since. The swarm's seed 700046101 has a liar deceive such recruits.
+
+**A member that has rebooted** takes the best log that any one voter offers, and so a liar's. **Tales of later disks** no longer freeze a cell, but each costs its hearer a write and a round trip, and nothing paces them. One of the last count also ends the fencing of that seat's twins.

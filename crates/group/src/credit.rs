@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use wire::{Contact, Epoch, MemberId, Time};
+use wire::{Contact, Epoch, MemberId, PeerId, Time};
 
 use crate::log::Tip;
 use crate::message::Body;
@@ -20,14 +20,17 @@ use crate::{Era, Group, Liveness, Message, Standing};
 const MAX_LEAP: u64 = 32;
 /// A fellow may disturb an election twice in a row, and then once in this long. That leaves time for a whole campaign.
 const DISTURBANCE: Duration = Duration::from_secs(4);
+/// Campaigns grow rarer as they fail, so the disturbances must too.
+const MAX_DOUBLINGS: u32 = 3;
 /// After a member has unseated this coordinator, it cannot for this long. That grows eightfold each time, up to 21 minutes.
 const UNSEATING: Duration = Duration::from_secs(20);
 const MAX_UNSEATINGS: u32 = 2;
 /// No one word unseats a coordinator that has only just won.
 const LEAST_REIGN: Duration = Duration::from_secs(5);
-/// Nobody waits for the campaign of one who has lost so many elections in a row.
-const HOPELESS: u8 = 2;
+/// How long a fellow's past counts against it.
 const REMEMBERED: Duration = Duration::from_secs(30 * 60);
+/// Voters that are up may be unable to vote. A member that has had no coordinator for this long bars nobody.
+const DESPERATE: Duration = Duration::from_secs(12);
 
 /// Empty while the group is calm.
 #[derive(Default)]
@@ -45,15 +48,15 @@ struct Account {
     unseated: Time,
     unseatings: u32,
     barred: Time,
-    /// The elections in a row in which it has raised our epoch and not won, and whether it has in this one.
-    lost: u8,
-    has_stood: bool,
+    /// The latest epoch that it has told us of, and how often its word alone has raised ours since we last had a coordinator.
+    shown: Epoch,
+    raises: u32,
 }
 
-fn spend(debt: &mut Time, now: Time) -> bool {
+fn spend(debt: &mut Time, now: Time, cost: Duration) -> bool {
     let has_credit = *debt - now <= DISTURBANCE;
     if has_credit {
-        *debt = now.max(*debt) + DISTURBANCE;
+        *debt = now.max(*debt) + cost;
     }
     has_credit
 }
@@ -71,8 +74,15 @@ impl Account {
         may
     }
 
+    fn may_raise(&mut self, now: Time, is_needed: bool) -> bool {
+        let doublings = if is_needed { 0 } else { self.raises.min(MAX_DOUBLINGS) };
+        let may = spend(&mut self.raised, now, DISTURBANCE * 2u32.pow(doublings));
+        self.raises += u32::from(may);
+        may
+    }
+
     fn is_settled(&self, now: Time) -> bool {
-        let is_forgiven = self.unseatings == 0 && self.lost == 0 || now >= self.unseated.max(self.raised) + REMEMBERED;
+        let is_forgiven = self.unseatings == 0 || now >= self.unseated.max(self.raised) + REMEMBERED;
         is_forgiven && now >= self.raised.max(self.put_off).max(self.barred)
     }
 }
@@ -80,9 +90,9 @@ impl Account {
 impl Credit {
     fn of(&mut self, member: MemberId) -> &mut Account {
         let place = self.accounts.iter().position(|it| it.member == member).unwrap_or_else(|| {
-            let (raised, put_off, unseated, unseatings, barred, lost, has_stood) = Default::default();
+            let (raised, put_off, unseated, unseatings, barred, shown, raises) = Default::default();
             self.accounts.reserve_exact(1);
-            self.accounts.push(Account { member, raised, put_off, unseated, unseatings, barred, lost, has_stood });
+            self.accounts.push(Account { member, raised, put_off, unseated, unseatings, barred, shown, raises });
             self.accounts.len() - 1
         });
         &mut self.accounts[place]
@@ -90,12 +100,10 @@ impl Credit {
 
     /// A campaign that has won was no disturbance.
     pub fn on_following(&mut self, now: Time, coordinator: MemberId) {
-        for account in &mut self.accounts {
-            account.lost = account.lost.saturating_add(std::mem::take(&mut account.has_stood).into());
-            if account.member == coordinator {
-                (account.raised, account.put_off, account.lost) = (now, now, 0);
-            }
-        }
+        self.promised = None;
+        self.accounts.iter_mut().for_each(|it| it.raises = 0);
+        let winner = self.accounts.iter_mut().filter(|it| it.member == coordinator);
+        winner.for_each(|it| (it.raised, it.put_off) = (now, now));
         self.accounts.retain(|it| !it.is_settled(now));
         self.accounts.shrink_to_fit();
     }
@@ -104,14 +112,6 @@ impl Credit {
     pub fn bar(&mut self, member: MemberId, until: Time) {
         let barred = &mut self.of(member).barred;
         *barred = until.max(*barred);
-    }
-
-    pub fn is_hopeless(&self, member: MemberId) -> bool {
-        self.accounts.iter().any(|it| it.member == member && it.lost >= HOPELESS)
-    }
-
-    pub fn is_barred(&self, now: Time, member: MemberId) -> bool {
-        self.accounts.iter().any(|it| it.member == member && now < it.barred)
     }
 }
 
@@ -174,9 +174,32 @@ impl Group {
         others.filter(|it| peers.standing(it.contact.id) != Standing::Down).count() >= self.config().majority()
     }
 
+    /// The owner has seen this peer abuse the lead. For a while it gets no vote, unless the group cannot do without it.
+    pub fn withhold_votes(&mut self, now: Time, peer: PeerId) {
+        if let Some(member) = self.config().on_peer(peer).map(|it| it.id) {
+            self.credit.bar(member, now + REMEMBERED);
+        }
+    }
+
+    fn is_barred(&self, now: Time, member: MemberId, peers: &impl Liveness) -> bool {
+        self.credit.accounts.iter().any(|it| it.member == member && now < it.barred)
+            && self.can_do_without(member, peers)
+            && self.adrift_since().is_none_or(|since| now - since < DESPERATE)
+    }
+
     fn hears_candidate(&mut self, now: Time, message: &mut Message, pre_vote: bool, peers: &impl Liveness) -> bool {
         let (candidate, epoch) = (message.from, message.epoch);
-        if self.credit.is_barred(now, candidate) && self.can_do_without(candidate, peers) {
+        if self.is_barred(now, candidate, peers) {
+            return false;
+        }
+        // Or it could ask all the time, and lead off whoever has just missed one probe.
+        let is_in_debt = self.credit.accounts.iter().any(|it| it.member == candidate && now < it.unseated);
+        if is_in_debt
+            && self.node.leader().is_some_and(|it| it != candidate)
+            && !self.has_abdicated()
+            && self.can_do_without(candidate, peers)
+            && !self.is_ordered(candidate, Epoch(epoch.0 - 1), message)
+        {
             return false;
         }
         if pre_vote || epoch <= self.epoch() || !self.takes_part() {
@@ -201,19 +224,21 @@ impl Group {
         if message.epoch <= self.epoch() {
             return true;
         }
-        let is_barred = self.credit.is_barred(now, message.from) && self.can_do_without(message.from, peers);
+        let is_barred = self.is_barred(now, message.from, peers);
+        self.credit.of(message.from).shown = message.epoch;
+        let is_seconded = self.credit.accounts.iter().any(|it| it.member != message.from && it.shown >= message.epoch);
+        if is_seconded && !is_barred {
+            return true;
+        }
+        let is_needed = !self.can_do_without(message.from, peers);
         let may = match self.has_coordinator_up(peers) {
             _ if is_barred => false,
-            true if self.node.is_leader() && !self.can_do_without(message.from, peers) => true,
+            true if self.node.is_leader() && is_needed => true,
             true => {
                 self.reigning_since().is_some_and(|since| now - since >= LEAST_REIGN)
                     && self.credit.of(message.from).may_unseat(now)
             }
-            false => {
-                let account = self.credit.of(message.from);
-                account.has_stood |= matches!(message.body, Body::RequestVote { .. });
-                spend(&mut account.raised, now)
-            }
+            false => self.credit.of(message.from).may_raise(now, is_needed),
         };
         if may && self.is_staying() {
             self.others().into_iter().for_each(|member| self.tell(member, Body::UnseatedBy(message.from)));
@@ -235,7 +260,7 @@ impl Group {
 
     /// Whether a request for a vote is to put off this member's own campaign.
     pub(crate) fn may_be_put_off(&mut self, now: Time, by: MemberId) -> bool {
-        !self.is_wary() || spend(&mut self.credit.of(by).put_off, now)
+        !self.is_wary() || spend(&mut self.credit.of(by).put_off, now, DISTURBANCE)
     }
 
     /// Of what a fellow says is committed, leaves only the changes of configuration. Screening has found those certified.

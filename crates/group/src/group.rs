@@ -521,7 +521,7 @@ impl Group {
     pub(crate) fn step_raft(&mut self, now: Time, message: Message) {
         let (from, last) = (message.from, self.tip().index);
         let is_vote_request = matches!(message.body, Body::RequestVote { pre_vote: false, .. });
-        let (ballot, may_win) = ((self.epoch(), self.vote()), !self.credit.is_hopeless(from));
+        let ballot = (self.epoch(), self.vote());
         match &message.body {
             // Raft would panic on these, which no member in good order sends.
             Body::Heartbeat { committed } if *committed > last => return,
@@ -538,7 +538,7 @@ impl Group {
             Body::RequestVote { tip, .. } if *tip >= self.tip() => {
                 self.credit.promised = Some((from, message.epoch));
                 let is_new = is_vote_request && message.epoch > self.epoch();
-                if may_win && (is_new || self.may_be_put_off(now, from)) {
+                if is_new || self.may_be_put_off(now, from) {
                     self.give_way(now);
                 }
             }
@@ -547,7 +547,7 @@ impl Group {
         // The other of two has polled, or has not been away.
         self.awaits_poll &= !self.config().get(from).is_some_and(|member| member.voter);
         self.node.step(message);
-        if is_vote_request && may_win && self.vote() == Some(from) && ballot != (self.epoch(), self.vote()) {
+        if is_vote_request && self.vote() == Some(from) && ballot != (self.epoch(), self.vote()) {
             // If it wins, its first entry has to pass its uplink's queue as the vote request did.
             self.await_winner(now);
         }

@@ -100,7 +100,8 @@ impl Group {
             claim.held.into_iter().for_each(|(sender, held)| self.step(now, sender, held, peers));
             return self.check_mandate(now, sender, message, peers);
         }
-        if is_first && !is_elected {
+        // Later votes overtake the append that has the first ones.
+        if is_first && !is_elected && message.body != Body::MoreVotes {
             self.ask_about(&claim, FIRST_ASKED, peers);
         }
 
@@ -207,12 +208,17 @@ impl Group {
         } else if self.vote() == Some(claimant) && votes.iter().all(|it| it.voter != self.me) {
             votes.push(self.sign_vote(epoch, claimant, self.vouched_end()));
         }
-        let others = self.certified().members.iter().filter(|it| it.id != self.me && (it.voter || it.id == claimant));
+        // A winner sends its later votes unasked, and its voters have no more to say.
+        let is_worth_asking = |it: &&Member| match it.id == claimant {
+            true => votes.is_empty(),
+            false => it.voter && it.id != self.me && votes.iter().all(|vote| vote.voter != it.id),
+        };
+        let others = self.certified().members.iter().filter(is_worth_asking);
         let mut others = Vec::from_iter(others.filter(|it| peers.standing(it.contact.id) != Standing::Down).copied());
         others.sort_by_key(|it| (it.id == claimant, peers.standing(it.contact.id) != Standing::Up));
         for other in others.into_iter().take(so_many) {
             // One who has not voted may not know that its epoch is over.
-            let is_news = other.id != claimant && !votes.is_empty() && votes.iter().all(|it| it.voter != other.id);
+            let is_news = !votes.is_empty();
             let evidence = is_news.then(|| Evidence::of_votes(Mandate { floor: None, votes: votes.clone() }));
             let question = Message { evidence, ..self.envelope(other.id, self.epoch(), Body::WhoLeads { claimant }) };
             self.outbox.push((other.contact, question));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftmoor_group::{Entry, Lie, LogSnapshot, Message, Payload, Role};
 use wire::{Epoch, Index};
 
-use crate::crew::{Crew, Letter, seat};
+use crate::crew::{Crew, Letter, contact, seat};
 
 const HONEST: &str = "ABCD";
 const A_MOMENT: Duration = Duration::from_millis(50);
@@ -310,12 +310,58 @@ fn a_liar_cannot_keep_the_others_from_electing() {
 }
 
 #[test]
+fn one_who_has_abused_the_lead_gets_votes_only_if_it_is_needed() {
+    for (dead, may_win) in [("A", false), ("ADE", true)] {
+        let mut crew = Crew::of("ABCDE");
+        let now = crew.now;
+        "CDE".chars().for_each(|it| crew.with_group(it, |group| group.withhold_votes(now, contact('B').id)));
+        crew.hold(|it| it.from == 'A' && it.to != 'B');
+        crew.propose('A', "so that B has the best log");
+        crew.run_for(A_MOMENT);
+        crew.release();
+        crew.crash(dead);
+        may_win.then(|| crew.restart("D"));
+        assert_eq!(crew.coordinator_among("BCDE") == 'B', may_win);
+        assert!(crew.now - now < Duration::from_secs(3));
+    }
+}
+
+#[test]
 fn no_word_uses_up_the_epochs() {
     let mut crew = with_a_liar();
     crew.crash("A");
     tell(&mut crew, "BCD", 999_999, Lie::Stand { end: (Epoch(2), Index(1000)), pre_vote: false });
     crew.assert_agreed("BCD");
     assert!(crew.group('B').epoch() < Epoch(100));
+}
+
+/// It waits for each campaign, and answers that from a far later epoch.
+#[test]
+fn a_liar_cannot_spoil_every_campaign_once_they_have_grown_rare() {
+    let mut crew = with_a_liar();
+    crew.hold(|it| muted(it) || it.is("RequestVote"));
+    crew.crash("A");
+    crew.run_for(A_WHILE);
+    crew.release();
+    crew.hold(muted);
+    let end = crew.now + A_WHILE;
+    while crew.elected.len() == 1 && crew.step(end) {
+        for Letter { from, .. } in std::mem::take(&mut crew.held) {
+            crew.deliver(Letter { from: 'E', to: from, message: forge(&crew, from, 999_999, &Lie::Reply) });
+        }
+    }
+    assert_eq!(crew.elected.len(), 2);
+}
+
+#[test]
+fn one_who_has_just_unseated_a_coordinator_cannot_lead_off_a_follower_that_is_in_doubt() {
+    let mut crew = with_a_liar();
+    tell(&mut crew, "A", 3, Lie::Reply);
+    crew.assert_agreed(HONEST);
+    let (coordinator, epoch) = (crew.coordinator_among("ABC"), crew.group('D').epoch());
+    crew.home('D').peers.doubtful = vec![coordinator];
+    tell(&mut crew, "D", epoch.0 + 1, Lie::Stand { end: (epoch, Index(1000)), pre_vote: false });
+    assert_eq!(crew.group('D').epoch(), epoch);
 }
 
 #[test]
@@ -327,4 +373,33 @@ fn tales_of_later_disks_leave_the_voters_confirmed() {
     crew.crash("B");
     crew.reboot("B");
     crew.assert_agreed(HONEST);
+}
+
+#[test]
+fn nobody_seconds_itself() {
+    let (mut crew, end) = saved_by_a_bare_majority();
+    tell(&mut crew, "CD", 3, append(end, &[3]));
+    tell(&mut crew, "CD", 3, Lie::Seconds(seat('E')));
+    assert_eq!(crew.group('C').epoch(), Epoch(2));
+}
+
+#[test]
+fn one_who_has_voted_for_another_does_not_lead_beside_it() {
+    let mut crew = with_a_liar();
+    let (ballots, end) = (win_votes(&mut crew, "CD", 3), crew.group('C').end());
+    let is_across = |it: &Letter| "AB".contains(it.from) != "AB".contains(it.to) && !muted(it);
+    crew.hold(is_across);
+    crew.hand_over('A', 'B');
+    crew.until("B has won", |crew| crew.role('B') == Role::Coordinator);
+    crew.hold(move |it| muted(it) || is_across(it));
+    tell_with(&mut crew, "CD", 3, append(end, &[3]), |it| it.forged_on(&ballots));
+    crew.hold(muted);
+    assert_nothing_is_lost(&mut crew);
+}
+
+#[test]
+fn a_liar_cannot_unseat_each_voter_in_turn() {
+    let mut crew = with_a_liar();
+    harass(&mut crew, HONEST, Duration::from_secs(120));
+    assert!(crew.elected.len() <= 3, "{:?}", crew.elected);
 }
