@@ -36,7 +36,8 @@ So the cell has to move, and all that counts is how soon. That took 8 to 12 s.
 | Holders race for the last chunks, and 10 Mbit/s waits for no relief | | 1 / 36 | 0 / 15 | | 0 / 9 |
 
 In the last row a strong peer coordinated after 1.9, 2.2 and 3.0 s. Seed 2 lost a second by handing over to a host that had yet to measure itself, and a run with 930 peers lost two by a relief with 5 Mbit/s.
-Both are now ruled out, and were not run again.
+Each now has a guard, but the first needs three arrivals and so still happens.
+Two fresh seeds, with all of it: `stalled_players` fell from 0.114 to 0.025 on one. On the other, which had that handover, it fell only from 0.171 to 0.125, and six sails were refused.
 
 **Wrong guess:** that overlapping the steps would be the large gain. It gained nothing while the router was full.
 
@@ -61,16 +62,24 @@ The first row failed at the handover. The players kept to the old rate, so the s
 
 Neither of the other two was kept as it is. An inherited rate left a strong successor counting as full for ten seconds, which failed the story of nine sagged hosts. And a cell that had been full for a moment
 would have held ordinary players for as long as anybody came. So a full cell that has seen no haste falls to four a second at each queue, and relaxes from there.
+**With that the whole run has 710, for 792, and still misses its 500.** Its slices of ten seconds: 1,300, 1,044, 526, 582, 740, 818, and then under 400.
 
 ## After a failover among 900
 
-The election takes 0.5 to 0.6 s. The rest of the wait is the backlog, which drained at the quarter of the successor's line that was spare. For its first two seconds it now has followers pass the log on, and sends no drafts.
-On one seed, 2,163 actions were answered later than 600 ms, for 3,419. That run's election was also 0.15 s quicker.
+The election takes 0.5 to 0.6 s. The rest of the wait is the backlog, which drains at the quarter of the successor's line that is spare. It now sends no drafts until it knows its rate, which was not measured by itself.
 
-It shared the log for three seconds. The tree was then sized for the room that this left, and `crowd_back_ms.p99` rose from 538 to 638. Hence two.
+**Built and dropped** (`f9de07ea`): followers pass the log on while the successor catches up. One seed, whose runs differ in more than this:
+
+| | answers later than 600 ms | `crowd_back_ms.p99` |
+| --- | --- | --- |
+| Without | 3,419 | 538 |
+| For three seconds | 2,163 | 638 |
+| For two | not counted: a queue of 1,000 stood for three seconds | 620 |
+
+Both times the root grew from about 30 children to over 40, after a dozen leaves had complained, and was overfull once it sent every copy again. That growth is the thing to mend first.
 
 ## What is left
 
 - Those who set out in a rush's first second still arrive after two to four.
-- One failover still uses up nearly all of the late actions that `world-fair`'s p99 allows.
-- The crowd's median was 309 to 339 on three seeds, where 320 is allowed. It goes with the round trip and the disks of the coordinator's majority, and a crowd's voters are not chosen for that.
+- One failover makes 1,400 to 3,400 answers later than 600 ms, and `world-fair`'s p99 allows about 2,800.
+- The crowd's median was 309 to 351 on three seeds, where 320 is allowed. It goes with the round trip and the disks of the coordinator's majority, and a crowd's voters are not chosen for that.

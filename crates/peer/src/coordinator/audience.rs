@@ -173,12 +173,7 @@ impl Audience {
         self.tree.least_backlog(net.now) > SWAMPED_BACKLOG
     }
 
-    /// Whether a large crowd's new coordinator is still working off what has piled up.
-    pub fn is_catching_up(&self) -> bool {
-        self.reviews < self.first_usual_review
-    }
-
-    /// That lasts for one review more.
+    /// Whether a large crowd's new coordinator has yet to see its usual rate.
     pub fn lacks_usual_rate(&self) -> bool {
         self.first_usual_review > 0 && self.reviews <= self.first_usual_review
     }
@@ -321,7 +316,7 @@ impl Audience {
         lapsed.iter().for_each(|&peer| self.release(peer));
 
         let kbit = (self.streamed * 8 / span.as_millis() as usize) as u32;
-        let is_catching_up = self.is_catching_up();
+        let is_catching_up = self.reviews < self.first_usual_review;
         // A mean that began at zero would make the relays that a new coordinator inherits look needless.
         let mean = if self.reviews == self.first_usual_review && self.has_relays() { kbit } else { self.stream_kbit };
         self.stream_kbit = (mean * 3 + kbit).div_ceil(4);

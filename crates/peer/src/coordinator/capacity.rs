@@ -183,9 +183,8 @@ impl Coordinator {
         );
         let wished = match (capacity.is_heavy, capacity.is_very_heavy) {
             (_, true) => LEAST_COPIES,
-            // What has piled up in a failover drains only as fast as the uplink has room to spare.
-            (false, _) if !self.audience.is_catching_up() => followers,
-            _ => majority.max(LEAST_COPIES),
+            (true, _) => majority.max(LEAST_COPIES),
+            _ => followers,
         };
         self.cascade.review(net, desk.group, wished, capacity.log_kbit as u32);
         let copies = self.cascade.copies(desk.group);
