@@ -36,6 +36,22 @@ A datagram that arrives alone wakes the process, and so does the end of a sync. 
 Together, for each datagram sent or received: 0.79 wakes and 104 µs before, and 0.56 and 89 after. Busier peers pay a little less for each, and the second set was busier by a fifth, so some of that gain is not the change's.
 Only Linux has the deputy. Elsewhere the log's thread syncs, as before.
 
+## Against `aef3d4e`
+
+`f04a1dd7`, which also has [fewer ticks and pings](peer-cost.md#fewer-ticks-and-pings), ran alternately with `aef3d4e` on an idle machine of 32 cores. That was live `evening` at 200 peers and 200 KB for 60 s, with 10 s of settling,
+the folders in memory, seeds 8310 to 8312, and the same preloaded library for both. No run had a violation. **Every target is missed.**
+
+| the mean peer | `aef3d4e` | `f04a1dd7` | target |
+| --- | --- | --- | --- |
+| percent of a core | 1.00, 0.96, 0.98 | 0.98, 1.07, 1.03 | 0.49 |
+| wakes a second | 113, 111, 114 | 82, 88, 88 | 55 |
+| packets a second | 53, 50, 57 | 60, 66, 71 | 40 |
+| syncs a second | 11.6, 11.4, 11.5 | 9.8, 10.1, 10.1 | 8 |
+| MB | 6.4, 6.3, 6.4 | 6.8, 6.8, 6.8 | 4.7 |
+| `seen_ms.p99` | 178, 172, 184 | 113, 115, 112 | |
+
+At 66 packets and 10 syncs the floor is itself 63 wakes.
+
 ## What was not
 
 | tried | result |
