@@ -6,7 +6,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Once;
 use std::time::Duration;
 
-use api::Outcome;
+use api::{Outcome, Role};
 use judge::{Mode, Report, Violation};
 use peer::genesis::GROUP_SIZE;
 use peer::{Rare, stored};
@@ -203,7 +203,8 @@ fn has_recovered(sim: &mut Sim, lost: &[CellId], players: &[PeerNo]) -> Result<(
 fn are_led(sim: &mut Sim, lost: &[CellId]) -> Result<(), String> {
     let mut unled = Vec::from_iter(cells(sim).filter(|cell| !lost.contains(cell)));
     _ = sim.run_until(ANSWER, |sim| {
-        unled.retain(|cell| sim.coordinator(*cell).is_none());
+        let hosted = welcome(sim).filter_map(|peer| sim.peer(peer)).flat_map(|peer| peer.status().hosted);
+        hosted.filter(|it| it.role == Role::Coordinator).for_each(|led| unled.retain(|cell| *cell != led.cell));
         unled.is_empty()
     });
     unled.first().map_or(Ok(()), |&cell| Err(format!("cell {cell} has no coordinator among {:?}", sim.voters(cell))))
