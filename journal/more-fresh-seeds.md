@@ -63,9 +63,25 @@ No later partner becomes a witness while a queue is thought to stand, so nothing
 
 Test: `homes::one_partners_racing_clock_…`.
 
+## An outsider was passed over nine times
+
+**Seed 50002388.** A wiped peer came back by the founder's invite, and so outside the branch that had most of the world. A group of five voters saw in each slow round that it would gain by that peer, looked up the key, and did not ask it until 96 s had passed.
+By reading, outsiders far from the key were added only to a lookup that had found a full twenty. They now are to any, in a world larger than a lookup. The seed passes, but its history has shifted, and this has no story.
+
+## The runs
+
+The seeds ran on six successive builds, as the fixes came. So no one build has passed all 3,000.
+
+| seeds | how many | failed |
+| --- | --- | --- |
+| large, from 50002000 | 400 | 50002025, 50002388 |
+| small, from 1050002000 | 2,500 | 1050002558, and three for the judge's mistakes: 1050002068, 1050002748, 1050003366 |
+| thaws, from 2050002000 | 100 | none |
+
 ## The judge
 
 - **Stricter:** every cell that is not excused must have a coordinator. Running voters were enough, so 880022-39 was caught only because a traveller had been under way.
+  The peers are asked. The judge's own record missed, in **seed 1050002068**, a lone voter that was elected for epoch 5 on a full disk, and again after its restart.
 - **Stricter:** the DHT that a hermit is given helps only hermits. The others write the record, and dial nobody by it.
 - **Looser:** in **seed 1050002748** three voters became two while both of those had full disks. Only the demoted one wrote that down. Then it and one of the pair were wiped. The judge demanded that the pair's seat be taken back. But the last disk has three voters, of whom two
   may have gone on without it, so to resume could lose what was saved. That is now a lost majority, if blows took both other disks and neither has a replica.

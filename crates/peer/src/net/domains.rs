@@ -60,6 +60,9 @@ impl Net {
             let reach = (edge.0 / overlay::CLOSEST as u64).saturating_mul(FARTHEST_RANK);
             let known = known.filter(|known| distance(known).0 <= reach);
             peers.extend(known.filter(|known| distance(known) > edge && found.iter().all(|it| it.id != known.id)));
+        }
+        // A lookup that comes back short has not gone round the whole world, if that is larger than any lookup.
+        if peers.len() >= fewest || self.overlay.len() > overlay::CLOSEST {
             peers.extend(self.outsiders_beside(&peers));
             peers.sort_by_cached_key(distance);
         }
