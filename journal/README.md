@@ -11,6 +11,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Certificates, in place of hearsay](certificates.md)
 - [One lying voter, and the lead](mandates.md)
 - [Certified deliveries](certified-deliveries.md)
+- [What a lying coordinator can put into its log](forged-entries.md)
 - [Three trips: voters answer the watchers](three-trips.md)
 - [Two trips: measured, and not kept](two-trips.md)
 - [Fault tests that were changed](changed-tests.md)

@@ -11,5 +11,5 @@ has called the very seat that Ann calls, her roster is later, and a search has f
 
 **Test.** `lost_seats::so_it_does_though_former_fellows_come_back_…` fails without the fix.
 
-**Cost.** What a former member could do to a replica in a group without a coordinator, it can now also do to a peer that has lost that replica ([SECURITY.md](../docs/SECURITY.md#who-speaks-for-a-cell), the third exception).
+**Cost.** What a former member could do to a replica in a group without a coordinator, it can now also do to a peer that has lost that replica ([DEFENCES.md](../docs/DEFENCES.md#who-speaks-for-a-cell), the third exception).
 Hosts who knew neither of the two are bug [203](bug-203-stale-hosts-who-knew-neither.md).

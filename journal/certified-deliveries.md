@@ -48,7 +48,7 @@ With [the other savings](shorter-crossings.md#the-slowest-tenth), on one fresh s
 
 ## What is left
 
-[SECURITY.md](../docs/SECURITY.md#what-is-not-defended) lists it. The largest part is that a follower cannot tell whether a certificate's signers are the other cell's voters, since it has no route there. If it refused an entry that it could not
+[SECURITY.md](../docs/SECURITY.md) lists it. The largest part is that a follower cannot tell whether a certificate's signers are the other cell's voters, since it has no route there. If it refused an entry that it could not
 check, a source that had died meanwhile would freeze the destination for good. Its word would have to be gathered before the entry is proposed.
 
 By reading, a liar who gets former voters to take seats in a false group has their signatures too, for as long as a receiver still knows them as signers.

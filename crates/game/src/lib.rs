@@ -315,7 +315,9 @@ pub struct Arrival<'a> {
 /// What the platform must know of an action in order to carry it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Intent {
-    /// The player signs it, and each replica checks that, so that no coordinator can forge it. Not for crossings.
+    /// A player loses nothing if it is forged. Every action is signed, but a crowd's log leaves these signatures out.
+    pub trivial: bool,
+    /// In a log of the first release it counts only with a signature. A new game has no use for this.
     pub signed: bool,
     /// It is a crossing. The way only lets the player's peer prepare: [`Cell::destination`] decides.
     pub way: Option<Way>,

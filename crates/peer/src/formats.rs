@@ -102,16 +102,16 @@ fn random_command(
     let key = RequestKey::new(id, None, &sail);
     let crossings = rng.u64(..step / 100 + 1);
     Some(match rng.u8(..20) {
-        0 => Command::Register {
+        0 => Command::OldRegister {
             player: contact,
             login,
             start: Start { name: "Ada".into(), cell: other.id(), beside: None },
         },
-        1 => Command::Login { player: contact, login, asked: 1 },
+        1 => Command::OldLogin { player: contact, login, asked: 1 },
         2 => Command::Logout(token?),
         3 => Command::Reserve { player, from: other.id(), id },
-        4 => Command::Depart { token: token?, key, action: sail },
-        5 => Command::Abort { token: token?, key, why: Refusal::DestinationFull },
+        4 => Command::OldDepart { token: token?, key, action: sail },
+        5 => Command::OldAbort { token: token?, key, why: Refusal::DestinationFull },
         6..=8 => {
             let (&number, _) = other.border.outbound.iter().find(|(_, (to, _))| *to == here.id())?;
             Command::Arrive(other.id(), Box::new(Delivery { floor: number, ..other.border.delivery(number)?.1 }))
@@ -129,7 +129,7 @@ fn random_command(
             let item = private.satchel.items.first().map(|item| item.id).filter(|_| rng.bool());
             let action = encode(&item.map_or(Action::Gather { node: None }, |item| Action::Drop { item }));
             let signature = rng.bool().then(|| who.sign(SIGNED_ACTION, &signed_form(world, id, &action)));
-            Command::Act { token: token?, key: RequestKey::new(id, None, &action), action, signature }
+            Command::OldAct { token: token?, key: RequestKey::new(id, None, &action), action, signature }
         }
     })
 }

@@ -183,7 +183,12 @@ pub enum Action {
 }
 
 impl Action {
-    /// Whether it must be signed: the player may have lost an item afterwards, or anything else of their own.
+    /// Whether a crowd may do without its signature. Three actions in four are one of these.
+    pub fn is_trivial(&self) -> bool {
+        matches!(self, Self::Walk { .. } | Self::Gather { .. })
+    }
+
+    /// Whether the first release signed it.
     pub fn is_signed(&self) -> bool {
         use Action::*;
         match self {

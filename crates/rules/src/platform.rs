@@ -93,7 +93,14 @@ impl Game for Driftmoor {
             Action::Settle { .. } => Some(PATCH_BYTES),
             _ => None,
         };
-        Ok(Intent { signed: action.is_signed(), way: action.way(), bulk, stores, since: 0 })
+        Ok(Intent {
+            trivial: action.is_trivial(),
+            signed: action.is_signed(),
+            way: action.way(),
+            bulk,
+            stores,
+            since: 0,
+        })
     }
 
     fn check_length(&self, action: &[u8], is_posted: bool) -> Result<(), game::Breach> {

@@ -202,8 +202,8 @@ impl Game for Marbles {
 
     fn inspect(&self, action: &[u8]) -> Result<Intent, Malformed> {
         Ok(match decode(action)? {
-            Action::Take(_) => Intent::default(),
-            Action::Drop(_) => Intent { signed: true, ..Intent::default() },
+            Action::Take(_) => Intent { trivial: true, ..Intent::default() },
+            Action::Drop(_) => Intent::default(),
             Action::Write(text) => Intent { stores: Some(text.len()), ..Intent::default() },
             Action::Go(side) => Intent { way: Some(Way::Across(side)), ..Intent::default() },
         })

@@ -13,7 +13,7 @@
 //! Those from [`THAWS`] on have them in a larger world, beside outages that are long enough for its cells to be thawed.
 //!
 //! In each of the three ranges, the seeds from [`HABITS`] on also draw what people do that is no fault, and those from [`PATCHES`] on
-//! patches of the catalog too.
+//! patches of the catalog too. From [`LIARS`] on, one peer also runs altered code.
 //!
 //! Changing a draw here changes what seeds mean, so the failures that the tests keep are scenarios.
 
@@ -33,6 +33,7 @@ pub const THAWS: u64 = 2_000_000_000;
 /// Counted from the start of a range.
 pub const HABITS: u64 = 1_000;
 pub const PATCHES: u64 = 50_000_000;
+pub const LIARS: u64 = 700_000_000;
 /// A goodbye may take twenty seconds, while a group needs its vote.
 const LONGEST_GOODBYE: Duration = Duration::from_secs(22);
 const MAX_LOST: u32 = GROUP_SIZE as u32 / 2;
@@ -108,6 +109,9 @@ pub fn draw(seed: u64) -> Scenario {
     }
     if seed % SMALL_WORLDS >= PATCHES {
         Dice(dice::rng(seed, "swarm patches", &[])).add_patches(&mut scenario);
+    }
+    if seed % SMALL_WORLDS >= LIARS {
+        Dice(dice::rng(seed, "swarm liars", &[])).add_liar(&mut scenario);
     }
     Dice(dice::rng(seed, "swarm routers", &[])).install_routers(&mut scenario);
     scenario.events.sort_by_key(|event| event.at);
@@ -289,6 +293,16 @@ impl Dice {
             let at = Span(self.one_of(&others).saturating_sub(self.span(10..=3_000).0));
             scenario.events.push(Event { at, lasts: None, every: None, until: None, kind: Kind::Patch });
         }
+    }
+
+    /// One peer begins to lie shortly before another event. In a world this small, two would leave no cell to judge.
+    fn add_liar(&mut self, scenario: &mut Scenario) {
+        let others = Vec::from_iter(scenario.events.iter().map(|event| event.at.0));
+        let at = Span(self.one_of(&others).saturating_sub(self.span(10..=20_000).0));
+        let of = self.one_of(&[Pool::Coordinators, Pool::Coordinators, Pool::Followers]);
+        let who = Who { of, cell: self.0.bool().then_some(CellChoice::Popular(1)), amount: Amount::Count(1) };
+        let (lasts, kind) = (Some(self.span(5_000..=90_000)), Kind::Lie { who, only: None });
+        scenario.events.push(Event { at, lasts, every: None, until: None, kind });
     }
 
     /// Up to two thirds say goodbye within a second or two. Half of the time the faults wait until they have gone, since a

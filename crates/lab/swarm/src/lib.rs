@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-pub use draw::{HABITS, PATCHES, SMALL_WORLDS, THAWS, draw};
+pub use draw::{HABITS, LIARS, PATCHES, SMALL_WORLDS, THAWS, draw};
 use peer::Rare;
 pub use shrink::shrink;
 pub use successor::Verdict;

@@ -106,9 +106,9 @@ impl History {
         let command = match rng.u8(..12) {
             0 if !here.homed.contains_key(&who.id()) && tree::home_of(world, who.id()) == here.id() => {
                 let start = Start { name: "Ada".into(), cell: other.id(), beside: None };
-                Command::Register { player: Contact::new(who.id(), NOWHERE), login: Login::default(), start }
+                Command::OldRegister { player: Contact::new(who.id(), NOWHERE), login: Login::default(), start }
             }
-            1 => Command::Depart { token: token?, key, action: encode(&Action::Sail { cell: other.id() }) },
+            1 => Command::OldDepart { token: token?, key, action: encode(&Action::Sail { cell: other.id() }) },
             2..=5 => {
                 let (&number, _) = rng.choice(&other.border.outbound).filter(|(_, (to, _))| *to == here.id())?;
                 Command::Arrive(other.id(), Box::new(other.border.delivery(number)?.1))
@@ -124,7 +124,7 @@ impl History {
             _ => {
                 let (token, action) = (token?, encode(&some_action(here, rng)?));
                 let signature = Some(who.sign(SIGNED_ACTION, &signed_form(world, id, &action)));
-                Command::Act { token, key, action, signature }
+                Command::OldAct { token, key, action, signature }
             }
         };
         let data = encode(&Proposal { tick: Tick(*step * 10), commands: vec![command] });

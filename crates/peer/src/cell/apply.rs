@@ -3,7 +3,7 @@
 use game::{Arrival, Effects};
 use group::Era;
 use protocol::{Committed, Outcome, Refusal};
-use wire::{ActionId, Bug, CellId, Contact, Malformed, Planted, PlayerId, Signature, World};
+use wire::{ActionId, Bug, CellId, Contact, Malformed, Planted, PlayerId, World};
 
 use super::{
     Applied, Child, Command, Delivery, Departure, Fact, FencingToken, Instance, Landing, Login, Proposal, Recall,
@@ -36,25 +36,38 @@ impl State {
     }
 
     pub(super) fn obey(&mut self, setting: &mut Setting, command: Command) {
+        if let Err(fact) = self.check_consent(setting.world, &command) {
+            return setting.out.facts.push(*fact);
+        }
         match command {
-            Command::Act { token, key, mut action, signature } => {
+            Command::Act { token, key, mut action, .. } => {
                 if setting.planted.has(Bug::MisapplyEntries) {
                     action = action.to_ascii_uppercase().into();
                 }
+                self.decide(setting, token, key, |cell, setting, player| cell.act(setting, player, key.id, &action))
+            }
+            Command::OldAct { token, key, action, signature } => {
                 self.decide(setting, token, key, |cell, setting, player| {
-                    cell.act(setting, player, key.id, &action, signature)
+                    let signed = |it| player.signed(SIGNED_ACTION, &signed_form(setting.world, key.id, &action), &it);
+                    let counts = !cell.game.rules().inspect(&action).ok()?.signed || signature.is_some_and(signed);
+                    counts.then(|| cell.act(setting, player, key.id, &action))?
                 })
             }
-            Command::Depart { token, key, action } => {
+            Command::Depart { token, key, action, .. } | Command::OldDepart { token, key, action } => {
                 self.decide(setting, token, key, |cell, setting, player| cell.depart(setting, player, key, &action));
             }
-            Command::Abort { token, key, why } => {
+            Command::Abort { token, key, why, .. } | Command::OldAbort { token, key, why } => {
                 self.decide(setting, token, key, |_, setting, _| {
                     setting.out.facts.extend((why != Refusal::LeftTheCell).then_some(Fact::Aborted));
                     Some(Outcome::Refused { why })
                 });
             }
-            Command::Login { player, login, asked } => {
+            Command::Login { player, login, asked, .. }
+                if self.session(player.id).is_some_and(|(_, session)| session.login.bars(login)) =>
+            {
+                setting.out.facts.push(Fact::SessionOpened { player, login, asked })
+            }
+            Command::Login { player, login, asked, .. } | Command::OldLogin { player, login, asked } => {
                 self.login(setting, player, login);
                 setting.out.facts.push(Fact::SessionOpened { player, login, asked });
             }
@@ -63,7 +76,12 @@ impl State {
                     self.play(setting, None, |game, effects| game.set_present(player, false, effects));
                 }
             }
-            Command::Register { player, login, start } => {
+            Command::Register { player, login, start, .. } => {
+                let first = Some(login).filter(|&it| !Login::default().bars(it)).unwrap_or_default();
+                self.register(setting, player, first, start);
+                setting.out.facts.push(Fact::SessionOpened { player, login, asked: 0 });
+            }
+            Command::OldRegister { player, login, start } => {
                 self.register(setting, player, login, start);
                 setting.out.facts.push(Fact::SessionOpened { player, login, asked: 0 });
             }
@@ -188,17 +206,9 @@ impl State {
         setting.out.facts.push(Fact::Acted { token, player, key, outcome, evident });
     }
 
-    fn act(
-        &mut self,
-        setting: &mut Setting,
-        player: PlayerId,
-        id: ActionId,
-        action: &[u8],
-        signature: Option<Signature>,
-    ) -> Option<Outcome> {
-        let signed = |signature| player.signed(SIGNED_ACTION, &signed_form(setting.world, id, action), &signature);
+    fn act(&mut self, setting: &mut Setting, player: PlayerId, id: ActionId, action: &[u8]) -> Option<Outcome> {
         let intent = self.game.rules().inspect(action).ok()?;
-        if intent.since > self.ordered_rules() || intent.signed && !signature.is_some_and(signed) {
+        if intent.since > self.ordered_rules() {
             return None;
         }
         let result = match intent.way {

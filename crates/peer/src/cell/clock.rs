@@ -8,6 +8,11 @@ use wire::{CellId, Tick, Time};
 const TICK: Duration = Duration::from_millis(1000 / Tick::PER_SECOND);
 /// A wall clock that says that a peer was away for longer is taken to be wrong.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(30 * 24 * 3600);
+/// How far an entry's tick may be ahead of a follower's clock. Two ordinary clocks drift that far apart in a week of sleep.
+const LEEWAY: Duration = Duration::from_secs(30);
+/// Each entry that sets the clock forward uses up leeway, which takes this many times as long to come back. So a coordinator can
+/// make its cell run a quarter faster, and no more.
+const RECOVERY: u32 = 4;
 
 /// One replica's idea of its cell's tick, in case it has to stamp an entry. It runs on while the cell sleeps, and,
 /// by way of [`Clocks`], while the peer is not running. Only the game's pace depends on it.
@@ -15,11 +20,13 @@ const LONGEST_ABSENCE: Duration = Duration::from_secs(30 * 24 * 3600);
 pub(crate) struct Clock {
     tick: Tick,
     at: Time,
+    /// When all of the leeway will be back.
+    recovered_at: Time,
 }
 
 impl Clock {
     pub fn new(now: Time) -> Self {
-        Self { tick: Tick(0), at: now }
+        Self { tick: Tick(0), at: now, recovered_at: now }
     }
 
     /// The cell had reached `tick` by `time`.
@@ -27,6 +34,35 @@ impl Clock {
         if tick > self.tick_at(time) {
             (self.tick, self.at) = (tick, time);
         }
+    }
+
+    /// An entry with this tick has just been committed.
+    pub fn follow(&mut self, tick: Tick, now: Time) {
+        let owed = (self.recovered_at - now) + self.lead_of(tick, now).min(LEEWAY) * RECOVERY;
+        self.recovered_at = now + owed.min(LEEWAY * RECOVERY);
+        self.observe(tick, now);
+    }
+
+    /// Whether a coordinator with a sound clock may have stamped this.
+    pub fn admits(&self, tick: Tick, now: Time) -> bool {
+        self.lead_of(tick, now) <= LEEWAY.saturating_sub((self.recovered_at - now) / RECOVERY)
+    }
+
+    /// The same for one whose clock is as wrong as an honest peer's can be.
+    pub fn tolerates(&self, tick: Tick, now: Time) -> bool {
+        self.lead_of(tick, now) <= 2 * LONGEST_ABSENCE
+    }
+
+    /// Sets it back, if it is well ahead of `tick`.
+    pub fn yield_to(&mut self, tick: Tick, now: Time) {
+        let other = Self { tick, at: now, ..*self };
+        if other.lead_of(self.tick_at(now), now) > LEEWAY / 2 {
+            *self = other;
+        }
+    }
+
+    fn lead_of(&self, tick: Tick, now: Time) -> Duration {
+        TICK * u32::try_from(tick.0.saturating_sub(self.tick_at(now).0)).unwrap_or(u32::MAX)
     }
 
     pub fn tick_at(&self, time: Time) -> Tick {

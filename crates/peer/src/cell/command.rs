@@ -4,7 +4,7 @@ use game::Game;
 use group::Era;
 use protocol::{Committed, Outcome, Refusal};
 use serde::{Deserialize, Serialize};
-use wire::{ActionId, Bytes, CellId, ChunkRef, Contact, Malformed, MemberId, PlayerId, Signature, Tick, decode};
+use wire::{ActionId, Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, PlayerId, Signature, Tick, decode};
 
 use super::{
     Delivery, Departure, FencingToken, Finding, Import, InviteChange, Login, Mail, Post, Receipt, RequestKey,
@@ -20,13 +20,17 @@ pub(crate) struct Proposal {
 
 impl Proposal {
     /// `None` for the group's own entries. A coordinator proposes no action that its game cannot read.
-    pub(super) fn of(rules: &dyn Game, entry: &group::Entry) -> Result<Option<Self>, Malformed> {
+    pub fn of(rules: &dyn Game, entry: &group::Entry) -> Result<Option<Self>, Malformed> {
         let proposal: Self = match &entry.payload {
             group::Payload::Data(data) if !data.is_empty() => decode(data)?,
             _ => return Ok(None),
         };
         for command in &proposal.commands {
-            if let Command::Act { action, .. } | Command::Depart { action, .. } = command {
+            if let Command::Act { action, .. }
+            | Command::Depart { action, .. }
+            | Command::OldAct { action, .. }
+            | Command::OldDepart { action, .. } = command
+            {
                 rules.inspect(action)?;
             }
         }
@@ -34,22 +38,22 @@ impl Proposal {
     }
 }
 
+/// Those that are [obsolete](Self::is_obsolete) are applied as they always were, but no follower takes a new entry that has one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    Act {
+    OldAct {
         token: FencingToken,
         key: RequestKey,
         action: Bytes,
         signature: Option<Signature>,
     },
-    Login {
+    OldLogin {
         player: Contact,
         login: Login,
         asked: u32,
     },
     Logout(FencingToken),
-    /// At its home: make this player's avatar, unless it was ever made.
-    Register {
+    OldRegister {
         player: Contact,
         login: Login,
         start: Start,
@@ -61,13 +65,12 @@ pub(crate) enum Command {
         from: CellId,
         id: ActionId,
     },
-    /// At the source. Of this and `Abort`, only the first for an action has any effect.
-    Depart {
+    OldDepart {
         token: FencingToken,
         key: RequestKey,
         action: Bytes,
     },
-    Abort {
+    OldAbort {
         token: FencingToken,
         key: RequestKey,
         why: Refusal,
@@ -123,6 +126,57 @@ pub(crate) enum Command {
         name: String,
         date: u32,
     },
+
+    /// This and the rest count only with their player's signature: see `consent`.
+    Act {
+        token: FencingToken,
+        key: RequestKey,
+        action: Bytes,
+        signature: Option<Signature>,
+    },
+    /// At the source. Of this and `Abort`, only the first for an action has any effect.
+    Depart {
+        token: FencingToken,
+        key: RequestKey,
+        action: Bytes,
+        signature: Signature,
+    },
+    Abort {
+        token: FencingToken,
+        key: RequestKey,
+        why: Refusal,
+        action: Hash,
+        signature: Signature,
+    },
+    Login {
+        player: Contact,
+        login: Login,
+        asked: u32,
+        signature: Box<Signature>,
+    },
+    /// At its home: make this player's avatar, unless it was ever made.
+    Register {
+        player: Contact,
+        login: Login,
+        start: Start,
+        signature: Box<Signature>,
+    },
+}
+
+impl Command {
+    /// Only an earlier release proposed it. It counts on its coordinator's word alone.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    pub fn is_obsolete(&self) -> bool {
+        use Command::*;
+        match self {
+            OldAct { .. } | OldLogin { .. } | OldRegister { .. } | OldDepart { .. } | OldAbort { .. } => true,
+            Arrive(..) | Forget(_) | Moved { .. } | Untrail(..) => true,
+            InvitesOfFormat16(_) | EndSearch(_) | Adopt(_) | Date(..) => true,
+            Act { .. } | Depart { .. } | Abort { .. } | Login { .. } | Register { .. } | Logout(_) => false,
+            Reserve { .. } | Import(_) | CreateChild(..) | Settle(_) | Crew(_) | Mail(..) | Thaw(..) => false,
+            Upgrade(_) | Invites(_) | Switch(_) | Moderate { .. } | ListNewcomer { .. } => false,
+        }
+    }
 }
 
 /// How a new avatar begins.
@@ -148,6 +202,11 @@ pub(crate) enum Fact {
     SessionOpened {
         player: Contact,
         login: Login,
+        asked: u32,
+    },
+    /// Its signature was not the player's.
+    LoginIgnored {
+        player: PlayerId,
         asked: u32,
     },
     Reserved {

@@ -28,9 +28,10 @@ impl DeferredApply {
         self.tick = self.tick.max(tick);
         for command in commands {
             match command {
-                Command::Login { .. } | Command::Register { .. } | Command::Arrive(..) => self.crowd += 1,
+                Command::Login { .. } | Command::Register { .. } => self.crowd += 1,
+                Command::OldLogin { .. } | Command::OldRegister { .. } | Command::Arrive(..) => self.crowd += 1,
                 Command::Import(import) if matches!(import.export, Export::Delivery(_)) => self.crowd += 1,
-                Command::Act { action, .. } => {
+                Command::Act { action, .. } | Command::OldAct { action, .. } => {
                     let Intent { bulk, stores, .. } = rules.inspect(&action).unwrap_or_default();
                     self.room = self.room.and_then(|room| room.checked_sub(bulk)).filter(|_| stores.is_none());
                 }

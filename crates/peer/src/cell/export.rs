@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use wire::{CellId, Hash, PlayerId, World, encode};
 
 use super::{
-    Command, Delivery, Departure, Fact, Past, Proposal, Receipt, Setting, State, TransferNumber, Whereabouts, tree,
+    Command, Delivery, Departure, Endorsement, Fact, Past, Proposal, Receipt, Setting, State, TransferNumber,
+    Whereabouts, tree,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +38,8 @@ pub(crate) struct Import {
     pub from: CellId,
     pub export: Export,
     pub certificate: ExportCertificate,
+    /// Followers check it before they take the entry. Applying ignores it.
+    pub endorsement: Option<Endorsement>,
 }
 
 impl Export {
@@ -78,7 +81,7 @@ impl Import {
         let mut certificate = ExportCertificate::unsigned(vec![voter.id()]);
         let subject = export.summary().subject(world, from, to);
         certificate.add(subject, voter.id(), certificate.attest(voter, subject, None));
-        Self { from, export, certificate }
+        Self { from, export, certificate, endorsement: None }
     }
 }
 
@@ -192,7 +195,7 @@ mod tests {
             state
         });
         let start = Start { name: "Ada".into(), cell: destination.id(), beside: None };
-        apply(&mut source, Command::Register { player, login: Login::default(), start });
+        apply(&mut source, Command::OldRegister { player, login: Login::default(), start });
         let (_, delivery) = source.border.delivery(TransferNumber::FIRST).unwrap();
         (source, destination, Box::new(delivery))
     }

@@ -64,7 +64,7 @@ mod tests {
 
     fn register(state: &mut State, player: PlayerId) {
         let start = Start { name: "a".repeat(MAX_NAME), cell: HERE, beside: None };
-        obey(state, Command::Register { player: Contact::new(player, NOWHERE), login: Login::default(), start });
+        obey(state, Command::OldRegister { player: Contact::new(player, NOWHERE), login: Login::default(), start });
     }
 
     /// As big as an avatar and its session record get.
@@ -105,7 +105,10 @@ mod tests {
         let guests: Vec<_> = players(false).take(MAX_LODGED + 1).collect();
         let (playing, oldest, newcomer) = (guests[0], guests[1], guests[MAX_LODGED]);
         guests[..MAX_LODGED].iter().for_each(|&guest| _ = lodge(&mut state, &mut elsewhere, guest));
-        obey(&mut state, Command::Login { player: Contact::new(playing, NOWHERE), login: Login::default(), asked: 1 });
+        obey(
+            &mut state,
+            Command::OldLogin { player: Contact::new(playing, NOWHERE), login: Login::default(), asked: 1 },
+        );
         assert!(state.border.outbound.is_empty());
 
         let facts = lodge(&mut state, &mut elsewhere, newcomer);

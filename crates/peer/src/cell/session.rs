@@ -11,7 +11,11 @@ use super::{Fingerprint, RequestKey};
 /// How many outcomes an avatar remembers. They cross every border with it, at about two dozen bytes each.
 pub(crate) const RECORDED_ACTIONS: usize = 40;
 
-/// The purpose under which a player signs the actions that the game wants signed.
+/// By how much one login's number may exceed the last. A player takes its number from a coordinator, and one that was talked into the
+/// highest could never log in again.
+const MAX_LOGIN_STEP: u32 = 1 << 10;
+
+/// The purpose under which an earlier release signed some actions.
 pub(crate) const SIGNED_ACTION: &str = "driftmoor action";
 
 pub(crate) fn signed_form(world: &World, id: ActionId, action: &[u8]) -> Bytes {
@@ -40,6 +44,11 @@ pub(crate) struct Login {
 impl Login {
     pub fn fences(self, other: Self) -> bool {
         self.number >= other.number && self != other
+    }
+
+    /// Whether `other` cannot follow it.
+    pub fn bars(self, other: Self) -> bool {
+        self.fences(other) || other.number.saturating_sub(self.number) > MAX_LOGIN_STEP
     }
 }
 

@@ -218,11 +218,11 @@ mod tests {
         let [mut source, mut destination] = [home, CellId(1 - home.0)].map(|id| cell(&next::Next, id));
         let start = Start { name: "Ada".into(), cell: home, beside: None };
         apply(&mut source, switch_by(&key(1))).unwrap();
-        apply(&mut source, Command::Register { player, login: Login::default(), start }).unwrap();
+        apply(&mut source, Command::OldRegister { player, login: Login::default(), start }).unwrap();
         let (action, (token, _)) =
             (encode(&rules::Action::Sail { cell: destination.id() }), source.session(player.id).unwrap());
         let request = RequestKey::new(wire::ActionId(1), None, &action);
-        apply(&mut source, Command::Depart { token, key: request, action }).unwrap();
+        apply(&mut source, Command::OldDepart { token, key: request, action }).unwrap();
 
         let export = Export::Delivery(Box::new(source.border.delivery(TransferNumber::FIRST).unwrap().1));
         let arrival =

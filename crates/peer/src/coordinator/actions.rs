@@ -1,11 +1,11 @@
 //! A player's action: answered from the record, refused for want of room, or submitted to the log.
 
 use protocol::Refusal;
-use wire::{Bytes, Contact, Signature};
+use wire::{Bytes, Contact, Hash, Signature};
 
 use super::{CROWDED_QUEUE, Coordinator, Desk, FULL_QUEUE};
 use crate::Rare;
-use crate::cell::{Command, RECORDED_ACTIONS, Recall, RequestKey};
+use crate::cell::{Command, Consent, RECORDED_ACTIONS, Recall, RequestKey};
 use crate::message::{Answer, Load};
 
 impl Coordinator {
@@ -17,7 +17,7 @@ impl Coordinator {
         login: u32,
         key: RequestKey,
         action: Option<Bytes>,
-        signature: Option<Signature>,
+        signature: Signature,
     ) {
         let (net, cell) = (&mut desk.env.net, self.cell);
         let Some((token, session)) = desk.state.session(player.id).filter(|(_, session)| session.login.number == login)
@@ -50,20 +50,22 @@ impl Coordinator {
         if !self.capacity.admits(net.now, player.id, undecided.len() < allowance) {
             return net.answer(&player, cell, Answer::Overloaded(key));
         }
-        let why = if action.is_some() { Refusal::TooNew } else { Refusal::LeftTheCell };
-        let Some(action) = action.filter(|action| desk.state.has_rules_for(action)) else {
+        let Some(action) = action.clone().filter(|action| desk.state.has_rules_for(action)) else {
+            let (why, action) =
+                action.map_or((Refusal::LeftTheCell, Consent::ASTRAY), |it| (Refusal::TooNew, Hash::of(&it)));
             // Another copy may be on its way, so only the log can say that none will be saved.
             self.undecided.entry(token).or_default().push(key);
-            return self.submit(net.now, Command::Abort { token, key, why });
+            return self.submit(net.now, Command::Abort { token, key, why, action, signature });
         };
         if let Some(Ok(to)) = desk.state.game.destination(player.id, &action) {
-            return self.begin_crossing(desk, player, token, key, action, to);
+            return self.begin_crossing(desk, player, token, key, (action, signature), to);
         }
         let members = desk.group.config().members.len() - 1;
         if self.audience.len() > 1 && !self.budget.admits(net, player.id, action.len(), members) {
             return net.answer(&player, cell, Answer::NotYet(key));
         }
         self.undecided.entry(token).or_default().push(key);
+        let signature = Some(signature).filter(|_| !desk.state.can_spare_signature(player.id, key, &action));
         self.submit(net.now, Command::Act { token, key, action, signature });
     }
 }

@@ -91,6 +91,9 @@ impl Coordinator {
             Fact::SessionOpened { player, login, asked } => {
                 self.send_session_reply(desk, player, login, asked, Index(0))
             }
+            Fact::LoginIgnored { player, asked } => {
+                _ = self.under_way.remove(&Repeatable::SessionRequest(player, asked))
+            }
             Fact::Arrived(player) => {
                 if let Some((contact, (_, session))) = desk.state.contact(player).zip(desk.state.session(player)) {
                     self.send_session_reply(desk, contact, session.login, 0, Index(0));

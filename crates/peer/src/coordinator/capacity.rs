@@ -34,7 +34,9 @@ const LEAST_SPACING: Duration = Duration::from_millis(15);
 const SEALS_KBIT: f32 = 50.0;
 const PACKETS: f32 = 1.08;
 /// With one, a follower's death would stop all commits.
-const LEAST_COPIES: usize = 2;
+pub(super) const LEAST_COPIES: usize = 2;
+/// The share of its rate that a cell keeps while a learner catches up, however much of its log is signatures.
+const BESIDE_A_LEARNER: f32 = 0.74;
 /// With fewer children to the root, or to a relay, the tree would be too deep to show an action within half a second.
 const LEAST_FAN_OUT: f32 = 4.0;
 /// A cell is full after so many windows in a row, which the actions that pile up in a stall do not last. A far overfilled one counts twice.
@@ -137,7 +139,7 @@ impl Capacity {
 
 impl Coordinator {
     pub fn is_heavily_loaded(&self) -> bool {
-        self.capacity.is_heavy
+        self.capacity.is_heavy || self.cascade.is_heavy_among_few
     }
 
     /// It needs no timer, since a cell with any load is tended many times in a window.
@@ -152,11 +154,11 @@ impl Coordinator {
         let span_ms = (net.now - capacity.began).as_millis() as f32;
         capacity.count_haste(span_ms, is_pouring_in);
         if self.audience.len() < CROWD || uplink_kbit == 0.0 {
+            let undecided = self.undecided.values().map(Vec::len).sum();
+            self.cascade.review_among_few(net, desk.group, capacity.actions, net.now - capacity.began, undecided);
             *capacity = Capacity { began: net.now, hasty: capacity.hasty, ..Capacity::default() };
             capacity.make_room_for_arrivals();
-            self.cascade = Default::default();
             self.audience.offered = Offered::default();
-            desk.group.set_thrifty(true);
             return;
         }
         let taken = (capacity.actions - capacity.turned_away + CROWD) as f32 / (capacity.actions + CROWD) as f32;
@@ -195,8 +197,10 @@ impl Coordinator {
         let lags = |it: &Member| {
             !it.voter && net.standing(it.contact.id) == Standing::Up && !desk.group.keeps_up(net.now, it.id)
         };
-        let kept_copies = if desk.group.config().members.iter().any(lags) { GROUP_SIZE / 2 } else { 0 };
-        let mut fill = log_kbit * at_root(copies.max(kept_copies)).max(at_relays);
+        let lagging = desk.group.config().members.iter().filter(|it| lags(it)).count();
+        let kept_copies = if lagging > 0 { GROUP_SIZE / 2 } else { 0 };
+        let at_most = at_root(copies.saturating_sub(lagging)) / BESIDE_A_LEARNER;
+        let mut fill = log_kbit * at_root(copies.max(kept_copies)).min(at_most).max(at_relays);
         // Whatever the arithmetic has missed shows as a queue. Behind slow disks there is always one, and it does no harm.
         let queue_s = self.queue.len() as f32 / (capacity.actions + CROWD) as f32 / taken * span_ms / 1000.0;
         let is_held_by_uplink = capacity.is_heavy && desk.group.backlog() < MAX_BACKLOG - MAX_BACKLOG / 4;

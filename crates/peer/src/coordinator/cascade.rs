@@ -9,8 +9,10 @@ use std::time::Duration;
 use group::{Group, Output, Standing};
 use wire::{CellId, PeerId, Time};
 
+use super::capacity::LEAST_COPIES;
 use crate::message::{AppendTalk, Message, SIGNED_APPEND};
 use crate::net::Net;
+use crate::sizes::GROUP_SIZE;
 
 /// The share of a follower's uplink that passing entries on may take, in percent: when a hop is chosen, and before it is given up.
 const FOLLOWER_SHARE: (u32, u32) = (52, 65);
@@ -18,6 +20,14 @@ const FOLLOWER_SHARE: (u32, u32) = (52, 65);
 const SHUNNED_FOR: Duration = Duration::from_secs(20);
 /// A change of way makes appends overtake each other once, and Raft mends that within fewer reviews than this.
 const REVIEWS_BEHIND: usize = 3;
+/// A cell without a crowd cascades once the copies of its players' signatures would take the second share of the uplink, and until
+/// they would take only the first. That happens only on the thinnest lines.
+const SIGNATURES_SHARE: (f32, f32) = (0.04, 0.1);
+/// With this many actions undecided no cascade will help, and a learner who waits for what is left over would starve.
+/// None is tried again until the group is whole.
+const OVERRUN: usize = 45;
+const SIGNATURE_KBIT: f32 = 0.512;
+const SMOOTHED_OVER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct Cascade {
@@ -27,6 +37,9 @@ pub(crate) struct Cascade {
     /// Each member who is behind, once for each review since it last kept up.
     behind: Vec<PeerId>,
     shunned: Vec<(Hop, Time)>,
+    signatures_kbit: f32,
+    is_overrun: bool,
+    pub(super) is_heavy_among_few: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -83,6 +96,31 @@ impl Cascade {
         }
         group.set_thrifty(self.hops.is_empty());
         tracing::debug!(direct = direct.len(), hops = self.hops.len(), shunned = self.shunned.len(), "cascade");
+    }
+
+    /// For a cell without a crowd, which has taken so many `actions` in the last `span`.
+    pub(super) fn review_among_few(
+        &mut self,
+        net: &Net,
+        group: &mut Group,
+        actions: usize,
+        span: Duration,
+        undecided: usize,
+    ) {
+        let kbit = actions as f32 * SIGNATURE_KBIT / span.as_secs_f32();
+        self.signatures_kbit += (kbit - self.signatures_kbit) * span.div_duration_f32(SMOOTHED_OVER).min(1.0);
+        let (uplink_kbit, followers) = (net.links.own_vitals().uplink_kbit as f32, group.config().members.len() - 1);
+        let share = if self.is_heavy_among_few { SIGNATURES_SHARE.0 } else { SIGNATURES_SHARE.1 };
+        self.is_overrun =
+            undecided >= OVERRUN || self.is_overrun && (undecided > 0 || group.config().voters().count() < GROUP_SIZE);
+        self.is_heavy_among_few =
+            !self.is_overrun && uplink_kbit > 0.0 && self.signatures_kbit * followers as f32 > share * uplink_kbit;
+        if self.is_heavy_among_few {
+            self.review(net, group, LEAST_COPIES, 2 * self.signatures_kbit as u32);
+        } else {
+            *self = Self { signatures_kbit: self.signatures_kbit, is_overrun: self.is_overrun, ..Self::default() };
+            group.set_thrifty(true);
+        }
     }
 
     fn fit_members(&mut self, net: &Net, group: &Group) -> Vec<PeerId> {

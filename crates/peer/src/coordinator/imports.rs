@@ -11,10 +11,13 @@ use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
 use crate::cell::{Command, Departure, Export, Import, Receipt, TransferNotice};
 use crate::message::{CellMessage, CellRequest, Hint, Message};
+use crate::sizes::CROWD;
 
 /// Whatever is dropped for want of room costs only a trip.
 const MAX_AHEAD: usize = 4;
 const MAX_EARLY: usize = 16;
+/// A few seconds of the fastest crowd. Their sources repeat the rest.
+const MAX_UNENDORSED: usize = 64;
 
 /// Deliveries and signatures that have come ahead of their certificates.
 #[derive(Default)]
@@ -23,6 +26,7 @@ pub(super) struct Imports {
     early: VecDeque<(PeerId, Subject, Attestation)>,
     /// Their whole certificates follow, and need no answer of their own.
     taken: VecDeque<Subject>,
+    unendorsed: VecDeque<Import>,
 }
 
 fn push_within<T>(list: &mut VecDeque<T>, most: usize, item: T) {
@@ -31,7 +35,7 @@ fn push_within<T>(list: &mut VecDeque<T>, most: usize, item: T) {
 }
 
 impl Coordinator {
-    pub(super) fn on_import(&mut self, desk: &mut Desk, teller: Contact, import: Import) {
+    pub fn on_import(&mut self, desk: &mut Desk, teller: Contact, import: Import) {
         let (subject, imports) = (import.subject(&desk.env.net.world, self.cell), &mut self.imports);
         if !import.certificate.names_a_majority() {
             push_within(&mut imports.ahead, MAX_AHEAD, (subject, import));
@@ -44,7 +48,7 @@ impl Coordinator {
             if desk.env.routes.knows_signers(import.from, &import.certificate) {
                 return self.take_import(desk, import);
             }
-            let Import { from, export, certificate } = import;
+            let Import { from, export, certificate, .. } = import;
             let again =
                 CellRequest::FromCell { from, hint: Hint::default(), body: CellMessage::of(export, certificate) };
             desk.env.routes.seek_signers(&mut desk.env.net, from, Some((teller, Message::Request(self.cell, again))));
@@ -57,7 +61,7 @@ impl Coordinator {
     }
 
     fn complete(&mut self, desk: &mut Desk, subject: Subject) {
-        let Imports { ahead, early, taken } = &mut self.imports;
+        let Imports { ahead, early, taken, .. } = &mut self.imports;
         let Some(at) = ahead.iter().position(|it| it.0 == subject) else { return };
         let Import { from, certificate, .. } = &mut ahead[at].1;
         early.iter().filter(|it| it.1 == subject).for_each(|&(voter, _, it)| _ = certificate.add(subject, voter, it));
@@ -71,8 +75,35 @@ impl Coordinator {
         }
     }
 
-    fn take_import(&mut self, desk: &mut Desk, import: Import) {
+    /// A certificate may soon come from `source`, and is not to wait for a follower's endorsement.
+    pub(super) fn seek_endorsement(&self, Desk { env, group, .. }: &mut Desk, source: CellId) {
+        if env.routes.lacks_endorsement(&env.net, group.config(), source) {
+            // A crowd's would be too many for the nearest follower.
+            let in_haste = self.audience.len() < CROWD;
+            env.routes.seek_endorsement(&mut env.net, (self.cell, group.config()), source, Vec::new(), in_haste);
+        }
+    }
+
+    pub fn on_endorsed(&mut self, desk: &mut Desk, source: CellId) {
+        let ready;
+        (ready, self.imports.unendorsed) = self.imports.unendorsed.drain(..).partition(|it| it.from == source);
+        ready.into_iter().rev().for_each(|import| self.take_import(desk, import));
+    }
+
+    fn await_endorsement(&mut self, Desk { env, group, .. }: &mut Desk, import: Import) {
+        let in_haste = matches!(import.export, Export::Delivery(_)) && self.audience.len() < CROWD;
+        let signers = import.certificate.signers().collect();
+        env.routes.seek_endorsement(&mut env.net, (self.cell, group.config()), import.from, signers, in_haste);
+        self.imports.unendorsed.retain(|it| it.from != import.from || !it.export.repeats(&import.export));
+        push_within(&mut self.imports.unendorsed, MAX_UNENDORSED, import);
+    }
+
+    fn take_import(&mut self, desk: &mut Desk, mut import: Import) {
         let (now, from) = (desk.env.net.now, import.from);
+        match desk.env.routes.endorsement(&desk.env.net, desk.group.config(), from, &import.certificate) {
+            Some(endorsement) => import.endorsement = endorsement,
+            None => return self.await_endorsement(desk, import),
+        }
         let command = |import| Command::Import(Box::new(import));
         match import.export {
             Export::Delivery(ref delivery) => {

@@ -306,6 +306,8 @@ impl Coordinator {
     }
 
     fn send_to_cell(&self, desk: &mut Desk, to: CellId, body: CellMessage) -> bool {
+        let mut is_sent = true;
+        desk.env.alter(|lie, env| is_sent &= lie.tells_cell(env, self.cell, &body));
         let net = &desk.env.net;
         let hint = match &body {
             CellMessage::Offer { .. } | CellMessage::Moved(..) | CellMessage::Hello => net.hint_of(desk.group),
@@ -313,7 +315,7 @@ impl Coordinator {
             CellMessage::Deliver(delivery, _) if delivery.traveller.session.crossings == 0 => net.hint_of(desk.group),
             _ => Hint::of_coordinator(self.epoch, net.me),
         };
-        desk.env.request(to, CellRequest::FromCell { from: self.cell, hint, body })
+        is_sent && desk.env.request(to, CellRequest::FromCell { from: self.cell, hint, body })
     }
 
     /// Does what is due, and returns when more will be.

@@ -25,13 +25,13 @@ impl Coordinator {
 
     pub(super) fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
         let (now, stays_put) = (desk.env.net.now, self.costs_nothing(desk, player, &entrance));
-        let Entrance { login, asked, vitals, perch, config, start, seen, fresh_at } = entrance;
+        let Entrance { login, signature, asked, vitals, perch, config, start, seen, fresh_at } = entrance;
         if seen.is_some_and(|seen| desk.group.lacks(&seen)) {
             desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
             return desk.env.net.answer(&player, self.cell, Answer::Forked);
         }
         if let Some(session) = desk.state.sought_session(player.id, login) {
-            if session.login.fences(login) {
+            if session.login.bars(login) {
                 return desk.env.net.answer(&player, self.cell, Answer::Fenced(session.login));
             }
             if !self.under_way.insert(Repeatable::SessionRequest(player.id, asked)) {
@@ -47,18 +47,18 @@ impl Coordinator {
             }
             return match is_in(desk.state, player, login) {
                 true => self.ask(now, player, Question::SessionRequest { login, asked, config, fresh_at }),
-                false => self.submit(now, Command::Login { player, login, asked }),
+                false => self.submit(now, Command::Login { player, login, asked, signature: Box::new(signature) }),
             };
         }
         let is_home = family::home_of(&desk.env.net.world, player.id) == self.cell;
         let lead = desk.state.lead_to(player.id);
         match start.filter(|start| is_home && desk.env.net.world.contains(start.0.cell)).map(|start| *start) {
-            Some((start, hint)) if lead.is_none() => {
+            Some((start, hint, signature)) if lead.is_none() => {
                 desk.env.routes.follow(&mut desk.env.net, start.cell, player, hint);
-                self.submit(now, Command::Register { player, login, start });
+                self.submit(now, Command::Register { player, login, start, signature: Box::new(signature) });
             }
             // The avatar has been made, and waits for a way that its player has found meanwhile.
-            Some((start, hint))
+            Some((start, hint, _))
                 if lead.is_some_and(|it| it.cell == start.cell && it.crossings == 0)
                     && desk.env.routes.coordinator(start.cell).is_none() =>
             {
@@ -85,6 +85,7 @@ impl Coordinator {
         if has_room && !self.audience.is_swamped(net) && !self.audience.is_enrolled(player.id) {
             self.enrol(desk, player, vitals, None);
         }
+        self.seek_endorsement(desk, home);
     }
 
     /// The handshake with the newcomer's home, and its witnesses, then overlap the newcomer's admission.

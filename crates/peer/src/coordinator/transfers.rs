@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use protocol::Refusal;
-use wire::{Bytes, CellId, Contact, Epoch, PeerId, PlayerId, Time};
+use wire::{Bytes, CellId, Contact, Epoch, Hash, PeerId, PlayerId, Signature, Time};
 
 use super::{Coordinator, Desk};
 use crate::cell::{Command, Export, FencingToken, Import, RequestKey, TransferNotice};
@@ -25,6 +25,7 @@ pub(super) struct Crossing {
     token: FencingToken,
     key: RequestKey,
     action: Bytes,
+    signature: Signature,
     to: CellId,
     /// Its voters were not known at first, so the player may not have been told them.
     was_unknown: bool,
@@ -62,7 +63,7 @@ impl Coordinator {
         player: Contact,
         token: FencingToken,
         key: RequestKey,
-        action: Bytes,
+        (action, signature): (Bytes, Signature),
         to: CellId,
     ) {
         let (now, slowness) = (desk.env.net.now, desk.env.net.slowness());
@@ -73,6 +74,7 @@ impl Coordinator {
                 token,
                 key,
                 action,
+                signature,
                 to,
                 was_unknown: desk.env.routes.vouched(now, to).is_none(),
                 offer_at: now + OFFER_AGAIN,
@@ -123,13 +125,13 @@ impl Coordinator {
 
     /// Commits how a crossing ends, which is the only way in which it does.
     fn conclude(&mut self, now: Time, player: PlayerId, refusal: Option<Refusal>) {
-        let Some(Crossing { token, key, action, .. }) = self.crossings.remove(&player) else { return };
+        let Some(Crossing { token, key, action, signature, .. }) = self.crossings.remove(&player) else { return };
         self.undecided.entry(token).or_default().push(key);
         self.submit(
             now,
             match refusal {
-                None => Command::Depart { token, key, action },
-                Some(why) => Command::Abort { token, key, why },
+                None => Command::Depart { token, key, action, signature },
+                Some(why) => Command::Abort { token, key, why, action: Hash::of(&action), signature },
             },
         );
     }
@@ -174,7 +176,8 @@ impl Coordinator {
         body: CellMessage,
     ) {
         let now = desk.env.net.now;
-        let import = |export, certificate: Box<_>| Import { from, export, certificate: *certificate };
+        let import =
+            |export, certificate: Box<_>| Import { from, export, certificate: *certificate, endorsement: None };
         let notice = |notice, certificate| import(Export::Notice(notice), certificate);
         match body {
             CellMessage::Later { player, wait_ms, successor } => {
@@ -200,6 +203,7 @@ impl Coordinator {
                 }
                 self.reserve(desk, player, from, id, rules);
                 desk.env.routes.expect_certificate(&mut desk.env.net, from);
+                self.seek_endorsement(desk, from);
             }
             CellMessage::Hello => {}
             CellMessage::Reserved { rules, .. } if rules < desk.state.ordered_rules() => {}

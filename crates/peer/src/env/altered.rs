@@ -8,7 +8,7 @@ use wire::{CellId, Contact};
 
 use super::Env;
 use crate::cell::{Proposal, State};
-use crate::message::Message;
+use crate::message::{CellMessage, Message};
 use crate::{Falsehood, Falsehoods, Note};
 
 /// One family of lies. Each method is a place where the honest code lets it step in.
@@ -20,6 +20,11 @@ pub(crate) trait Altered: Send + Sync {
 
     /// As a coordinator, it is about to propose this. `State` is the committed one.
     fn proposes(&mut self, _: &mut Env, _: &Group, _: &State, _: &mut Proposal) {}
+
+    /// As a coordinator, it is about to tell another cell this. Returns whether it does.
+    fn tells_cell(&mut self, _: &mut Env, _from: CellId, _: &CellMessage) -> bool {
+        true
+    }
 
     /// A replica is about to be driven, in any role. It has a state while it is awake.
     fn drives(&mut self, _: &mut Env, _: CellId, _: &mut Group, _: Option<&State>) {}

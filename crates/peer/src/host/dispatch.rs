@@ -8,9 +8,11 @@ use super::Host;
 use super::membership::seats::Seat;
 use super::recovery::sleeping::Objection;
 use super::replica::Replica;
-use crate::cell::Clock;
+use crate::cell::{Clock, Export, Import};
 use crate::env::Env;
-use crate::message::{Answer, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk};
+use crate::message::{
+    Answer, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk, VettingTalk,
+};
 use crate::net::Net;
 
 impl Host {
@@ -128,6 +130,18 @@ impl Host {
         }
     }
 
+    pub fn on_vetting(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: VettingTalk) {
+        let is_led = |source| self.replicas.get(source).is_some_and(|it| it.group.coordinator().is_some());
+        if let VettingTalk::Endorse { source, .. } = &talk
+            && let Some(own) = self.hint(&env.net, *source).filter(|_| is_led(source))
+        {
+            env.routes.prefer_own_signers(&env.net, *source, &own);
+        }
+        if let Some((sender, message)) = self.touch(cell).and_then(|replica| replica.on_vetting(env, from, talk)) {
+            self.on_group(env, sender, cell, message);
+        }
+    }
+
     pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, request: CellRequest) {
         if let CellRequest::Act { key, .. } = request
             && self.has_no_room_for_request(env, cell, &request)
@@ -150,6 +164,12 @@ impl Host {
         // It is no reason to wake the cell.
         if let CellRequest::FromCell { from: neighbour, hint, body: CellMessage::Hello } = request {
             env.routes.learn(&mut env.net, neighbour, from, hint);
+            if let Some(group) =
+                self.replicas.get(&cell).map(|it| &it.group).filter(|it| it.role() == Role::Coordinator)
+                && env.routes.lacks_endorsement(&env.net, group.config(), neighbour)
+            {
+                env.routes.seek_endorsement(&mut env.net, (cell, group.config()), neighbour, Vec::new(), false);
+            }
             return env.routes.expect_certificate(&mut env.net, neighbour);
         }
         if let CellRequest::Approach { from: source, id, tell: Some(asker) } = request
@@ -163,6 +183,12 @@ impl Host {
         {
             let relayed = CellRequest::Relayed { from: source, hint: hint.clone(), player, id };
             env.net.send(&coordinator, Message::Request(cell, relayed));
+        }
+        if let CellRequest::FromCell { from: source, body: CellMessage::Deliver(delivery, certificate), .. } = &request
+            && let Some(replica) = self.touch(cell).filter(|it| it.group.role() == Role::Follower)
+        {
+            let (export, certificate) = (Export::Delivery(delivery.clone()), (**certificate).clone());
+            replica.on_stray_delivery(env, from, Import { from: *source, export, certificate, endorsement: None });
         }
         let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
         if replica

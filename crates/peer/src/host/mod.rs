@@ -106,7 +106,7 @@ impl Host {
             Group::fill(env.net.now, member, snapshot, proven, env.net.signer(cell), env.net.rng.fork(), env.planted)
         {
             seat.doubt.into_iter().for_each(|doubt| group.doubt_disk(doubt));
-            self.insert(env, cell, group, seat.clock);
+            self.insert(env, cell, group, seat.clock).check_inherited_clock(env);
             self.seats.vacate(env, cell);
         }
     }

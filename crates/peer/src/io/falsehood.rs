@@ -13,6 +13,31 @@ pub enum Falsehood {
     SendFalseReceipt,
     /// To a player's home: the avatar is here, for good.
     SendFalseNews,
+    /// These four put the same into its own cell's log, as the coordinator.
+    LogInvented,
+    LogLast,
+    LogFalseReceipt,
+    LogFalseNews,
+    /// An action or a crossing in a resident's name.
+    ActAsAnother,
+    /// Refusals of actions with the highest ids, after which a resident's own would count as too old.
+    UseUpIds,
+    /// A resident's login that no later one could follow.
+    ForgeLogin,
+    /// To a player who is logging in: your last login had nearly the highest number.
+    InflateLogin,
+    /// A command of the first release, which needed no signature.
+    LogObsolete,
+    /// An entry at which every replica would halt.
+    LogGarbage,
+    /// By a day.
+    JumpClock,
+    /// By a second with every entry.
+    HurryClock,
+    /// As the source's coordinator, it delivers nobody.
+    KeepTraveller,
+    /// As the destination's, it lets players depart and then takes nobody in.
+    StrandTraveller,
 }
 
 /// A set of them.

@@ -2,13 +2,15 @@
 //!
 //! To add a lie, name it in [`Falsehood`](crate::Falsehood), and tell it only if `Env::tells` says so.
 
+mod entries;
 mod exports;
+mod travellers;
 
 use crate::env::{Alterations, Altered};
 use crate::{Falsehoods, Peer};
 
 fn families() -> Vec<Box<dyn Altered>> {
-    vec![Box::new(exports::Exports::default())]
+    vec![Box::new(entries::Entries::default()), Box::new(exports::Exports::default()), Box::new(travellers::Travellers)]
 }
 
 impl Peer {

@@ -21,6 +21,7 @@ mod seat;
 mod signing;
 mod successor;
 mod thaw;
+mod vetting;
 
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Hash};
@@ -47,6 +48,7 @@ pub(crate) use self::seat::{OfferTalk, SeatTalk};
 pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
+pub(crate) use self::vetting::VettingTalk;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -85,6 +87,7 @@ pub(crate) enum Message {
     Append(CellId, AppendTalk),
     Signing(CellId, SigningTalk),
     Overview(OverviewTalk),
+    Vetting(CellId, VettingTalk),
 }
 
 /// What a sender must have shown for its message to count.
@@ -118,8 +121,8 @@ impl Message {
             Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
             Self::Group(..) | Self::Append(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
-            Self::Signing(..) => Needs::Seat,
             Self::Overview(_) => Needs::Admission,
+            Self::Signing(..) | Self::Vetting(..) => Needs::Seat,
             Self::Request(_, request) => request.needs(),
             Self::Route(_, talk) => match talk {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou { .. } => {
@@ -221,7 +224,12 @@ impl Message {
             | Self::Admission(_)
             | Self::Overview(_)
             | Self::Bans(_) => None,
-            Self::Copies(_) | Self::Successor(_) | Self::Order(_) | Self::Append(..) | Self::Signing(..) => None,
+            Self::Copies(_)
+            | Self::Successor(_)
+            | Self::Order(_)
+            | Self::Append(..)
+            | Self::Signing(..)
+            | Self::Vetting(..) => None,
             Self::Overlay(_) | Self::Group(..) | Self::Route(..) | Self::Feed(..) | Self::Chunk(..) => None,
         }
     }

@@ -28,6 +28,7 @@ pub(crate) fn kinds(message: &Message) -> Vec<String> {
         Message::Admission(it) => vec![of(it)],
         Message::Append(_, it) => vec![of(it)],
         Message::Signing(_, it) => vec![of(it)],
+        Message::Vetting(_, it) => vec![of(it)],
         Message::Order(it) => vec![of(it)],
         Message::Overview(it) => vec![of(it)],
         Message::Bans(it) => vec![of(it)],

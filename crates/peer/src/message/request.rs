@@ -26,7 +26,7 @@ pub(crate) enum CellRequest {
         action: Bytes,
         /// The action is meant for another cell, so it is to be refused unless it has an outcome.
         is_astray: bool,
-        signature: Option<Signature>,
+        signature: Signature,
         /// Since the client asked, perhaps through earlier coordinators.
         waited_ms: u16,
         /// To where a far crossing leads, if the player has looked.
@@ -113,13 +113,15 @@ impl CellRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Entrance {
     pub login: Login,
+    /// Of the login.
+    pub signature: Signature,
     pub asked: u32,
     pub vitals: Vitals,
     /// The parent that feeds this player already. A new coordinator leaves it there.
     pub perch: Option<PeerId>,
     /// The voters of this configuration need not be repeated.
     pub config: Index,
-    pub start: Option<Box<(Start, Hint)>>,
+    pub start: Option<Box<(Start, Hint, Signature)>>,
     /// That of this cell's latest session reply to the player.
     pub seen: Option<Position>,
     /// In a crowd, how far the player's view has got, if that is fresh. Then only a cell that has not got so far need reply.

@@ -44,7 +44,11 @@ impl<'a> Costs<'a> {
     }
 
     pub fn of(&self, peer: PeerId) -> u32 {
-        if self.net.is_unfit(peer) { UNFIT_COST } else { self.of_site(&self.net.site(peer)) }
+        if self.net.is_unfit(peer) || self.net.distrusts(peer) {
+            UNFIT_COST
+        } else {
+            self.of_site(&self.net.site(peer))
+        }
     }
 
     /// Milliseconds that an action would lose to this coordinator: to distance, and to its uplink.

@@ -3,6 +3,7 @@
 mod backlog;
 mod census;
 mod costs;
+mod distrust;
 mod domains;
 mod goodbye;
 mod orders;
@@ -101,6 +102,7 @@ pub(crate) struct Net {
     pub providers: Providers,
     pub backlog: Backlog,
     pub census: Census,
+    pub distrusted: Vec<(PeerId, Time)>,
     pub lineages: Lineages,
     pub orders: Orders,
     /// See [`game::Game::later_fields`].
@@ -383,9 +385,9 @@ fn class_of(message: &Message) -> Class {
         // A peer that can bear nothing else can still play.
         Message::Request(_, CellRequest::Act { .. } | CellRequest::Enter(_) | CellRequest::Stay) => Class::Vote,
         Message::Group(..) | Message::Append(..) | Message::Request(_, CellRequest::FromCell { .. }) => Class::Commit,
-        Message::Signing(..) => Class::Commit,
         Message::Copies(_) | Message::Successor(_) | Message::Order(_) | Message::Overview(_) => Class::Lookup,
         Message::Answer(_, crate::message::Answer::Moderation(..)) => Class::Lookup,
+        Message::Signing(..) | Message::Vetting(..) => Class::Commit,
         Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,
@@ -474,6 +476,7 @@ impl Net {
             providers: Providers::default(),
             backlog: Backlog::default(),
             census: Census::default(),
+            distrusted: Vec::new(),
             goodbye: None,
             expects_copying_until: Time(0),
             receipts_sent_by: Time(0),

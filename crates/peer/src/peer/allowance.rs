@@ -48,7 +48,7 @@ impl Allowances {
             Message::Request(_, CellRequest::Thaw(_, ThawTalk::Promise(_) | ThawTalk::Cede(..))) => MAX_PROMISE,
             Message::Request(_, CellRequest::Moderation(..)) => game::MAX_INTERVENTION + MAX_WRAPPING,
             Message::Admission(AdmissionTalk::Have { .. }) => 2 * MAX_REQUEST,
-            Message::Request(..) | Message::Admission(_) | Message::Signing(..) => MAX_REQUEST,
+            Message::Request(..) | Message::Admission(_) | Message::Signing(..) | Message::Vetting(..) => MAX_REQUEST,
             Message::Bans(_) => 2 * MAX_REQUEST,
             Message::Overview(_) => 4 * MAX_REQUEST,
             Message::Successor(_) => crate::message::Notice::MAX_LEN,

@@ -83,6 +83,7 @@ impl Peer {
             rng: rng.fork(),
             backlog: Default::default(),
             census: Default::default(),
+            distrusted: Vec::new(),
             goodbye: None,
             expects_copying_until: Time(0),
             receipts_sent_by: Time(0),

@@ -175,6 +175,7 @@ impl Peer {
                 }
             }
             Message::Signing(cell, talk) => host.on_signing(env, from, cell, talk),
+            Message::Vetting(cell, talk) => host.on_vetting(env, from, cell, talk),
             Message::Compare(cell, comparison) => host.on_comparison(env, from, cell, comparison),
             Message::Request(cell, request) => host.on_request(env, from, cell, request),
             Message::Seat(cell, talk) => host.on_seat(env, from, cell, talk),

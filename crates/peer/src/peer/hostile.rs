@@ -7,7 +7,7 @@ pub use link::is_ping;
 
 pub use crate::cell::RequestKey;
 use crate::cell::{
-    Contents, Delivery, Departure, Export, Founding, Import, Instance, Login, Report, SessionRecord, State,
+    Consent, Contents, Delivery, Departure, Export, Founding, Import, Instance, Login, Report, SessionRecord, State,
     TransferNotice, TransferNumber, Traveller, Whereabouts, tree,
 };
 use crate::feed::EventBatch;
@@ -471,17 +471,20 @@ impl Peer {
         let message = match demand {
             Demand::Act { login, id, action } => {
                 let (key, is_astray) = (RequestKey::new(id, None, &action), false);
+                let signature =
+                    Consent::Action(cell, login, key, wire::Hash::of(&action)).sign(&net.world, &net.identity);
                 Message::Request(
                     cell,
-                    CellRequest::Act { login, key, action, is_astray, signature: None, waited_ms: 0, way: None },
+                    CellRequest::Act { login, key, action, is_astray, signature, waited_ms: 0, way: None },
                 )
             }
             Demand::SessionRequest(asked) => {
-                let login = Login { number: 1 << 20, nonce: [0; 8] };
+                let login = Login { number: 1 << 10, nonce: [0; 8] };
                 Message::Request(
                     cell,
                     CellRequest::Enter(Box::new(Entrance {
                         login,
+                        signature: Consent::Login(login).sign(&net.world, &net.identity),
                         asked,
                         vitals: net.links.own_vitals(),
                         perch: None,

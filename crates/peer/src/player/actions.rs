@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use game::{Game, Grid, Way};
 use protocol::{ID_LIMIT, Outcome, Refusal, Reply};
-use wire::{ActionId, Bytes, CellId, Signature, Time, World};
+use wire::{ActionId, Bytes, CellId, Hash, Time, World};
 
 use super::crossing::Surroundings;
 use super::ids::Ids;
@@ -17,7 +17,7 @@ use super::pace::Pace;
 use super::recent::Recent;
 use super::standby::Standby;
 use crate::ClientId;
-use crate::cell::{RECORDED_ACTIONS, RequestKey, SIGNED_ACTION, signed_form};
+use crate::cell::{Consent, RECORDED_ACTIONS, RequestKey};
 use crate::env::Env;
 use crate::message::{CellRequest, Hint, Message};
 use crate::net::Net;
@@ -75,7 +75,6 @@ struct Open {
     is_local: bool,
     /// The only cell in which it may be applied.
     meant_for: Option<CellId>,
-    signature: Option<Signature>,
     askers: Vec<ClientId>,
     number: usize,
     taken: Time,
@@ -107,15 +106,17 @@ impl Open {
 
     fn request(
         &self,
-        now: Time,
+        net: &Net,
         (cell, login): (CellId, u32),
         key: RequestKey,
         deadline: Time,
         way: Option<Box<Hint>>,
     ) -> CellRequest {
-        let waited_ms = (DEADLINE - (deadline - now)).as_millis() as u16;
+        let waited_ms = (DEADLINE - (deadline - net.now)).as_millis() as u16;
         let (action, is_astray) = (self.action.clone(), self.meant_for.is_some_and(|it| it != cell));
-        CellRequest::Act { login, key, action, is_astray, signature: self.signature, waited_ms, way }
+        let hash = if is_astray { Consent::ASTRAY } else { Hash::of(&action) };
+        let signature = Consent::Action(cell, login, key, hash).sign(&net.world, &net.identity);
+        CellRequest::Act { login, key, action, is_astray, signature, waited_ms, way }
     }
 
     /// Where it leads, if the player is to find the way there.
@@ -220,9 +221,7 @@ impl Actions {
                 // If this retries a request that is still open, neither can now be sure that nothing was sent.
                 let twin = self.open.get_mut(&RequestKey { is_any_sender: !key.is_any_sender, ..key });
                 twin.into_iter().for_each(|twin| twin.has_a_past = true);
-                let sign = || net.identity.sign(SIGNED_ACTION, &signed_form(&net.world, id, &asked.action));
                 let open = Open {
-                    signature: intent.signed.then(sign),
                     is_local: env.game.is_local(&asked.action),
                     action: asked.action,
                     way: intent.way,
@@ -397,7 +396,7 @@ impl Actions {
                     .filter(|_| open.put_to[0] == Some(cell))
                     .and_then(|it| it.end(Grid::of(&env.net.world), cell));
                 let way = far.or(again).and_then(|far| env.routes.hint(far)).cloned().map(Box::new);
-                let act = open.request(now, (cell, login), key, deadline, way);
+                let act = open.request(&env.net, (cell, login), key, deadline, way);
                 let is_once = self.pace.is_heavy && !crossing && open.put_to[0].is_none();
                 let left =
                     if is_once { env.routes.request_once(&mut env.net, cell, act) } else { env.request(cell, act) };
@@ -428,7 +427,7 @@ impl Actions {
             if let Some(standby) = self.standby.as_ref().filter(|it| !open.is_hedged && (is_late || it.is_needed(env)))
                 && open.action.len() <= MAX_HEDGED_BYTES
             {
-                let act = open.request(now, (cell, login), key, deadline, None);
+                let act = open.request(&env.net, (cell, login), key, deadline, None);
                 env.net.send(&standby.contact, Message::Request(cell, act));
                 (open.is_hedged, open.at_large) = (true, open.at_large + 1);
             }

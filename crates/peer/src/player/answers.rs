@@ -113,7 +113,7 @@ impl Player {
                     (Place::Out(Refusal::PlayingElsewhere, Wait::PlayingElsewhere), None);
                 self.interrupt(now, true);
             }
-            Answer::Fenced(login) if concerned && login.fences(self.login) => {
+            Answer::Fenced(login) if concerned && login.bars(self.login) && !self.logged_in => {
                 self.login.number = login.number.saturating_add(1);
                 self.request_session_at(now);
             }

@@ -7,7 +7,7 @@ use wire::{CellId, Index, Time, encode};
 
 use super::visit::{Visit, has_attachment};
 use super::{LastSeen, Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
-use crate::cell::Whereabouts;
+use crate::cell::{Consent, Whereabouts};
 use crate::disk::Record;
 use crate::env::Env;
 use crate::message::{CellRequest, Entrance, Message, RouteTalk, SessionReply};
@@ -154,7 +154,7 @@ impl Player {
     }
 
     pub(super) fn enter(&mut self, env: &mut Env, cell: CellId) {
-        let start = (!self.logged_in && cell == self.home(env)).then(|| self.beginning.order(env));
+        let start = (!self.logged_in && cell == self.home(env)).then(|| self.beginning.order(env, self.login));
         let vitals = env.net.links.own_vitals();
         let (perch, config) =
             (env.feeds.perch(cell), env.routes.vouched(env.net.now, cell).map_or(Index(0), |hint| hint.config));
@@ -165,7 +165,9 @@ impl Player {
         // Only a call or an assignment tells the feed whose batches to believe.
         let is_called = env.routes.hint(cell).is_some_and(|hint| env.feeds.believes_coordinator_of(cell, hint));
         let fresh_at = shown.filter(is_fresh).filter(|_| env.routes.is_in_a_crowd() && is_called).map(|it| it.version);
-        let entrance = Entrance { login: self.login, asked: self.asked, vitals, perch, config, start, seen, fresh_at };
+        let signature = Consent::Login(self.login).sign(&env.net.world, &env.net.identity);
+        let entrance =
+            Entrance { login: self.login, signature, asked: self.asked, vitals, perch, config, start, seen, fresh_at };
         if env.request(cell, CellRequest::Enter(Box::new(entrance)))
             && let Some(coordinator) = env.routes.coordinator(cell)
         {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use protocol::Admission;
 use wire::{CellId, Contact, Invite, PeerId, Time};
 
-use crate::cell::{Start, tree};
+use crate::cell::{Consent, Login, Start, tree};
 use crate::env::Env;
 use crate::lineages::INTRODUCED;
 use crate::message::{CellRequest, Greeting, Hint, Message, RouteTalk};
@@ -183,7 +183,8 @@ impl Beginning {
     }
 
     /// What the home needs to make the avatar, and to send it on.
-    pub fn order(&self, env: &Env) -> Box<(Start, Hint)> {
-        Box::new((self.start.clone(), env.routes.hint(self.start.cell).cloned().unwrap_or_default()))
+    pub fn order(&self, env: &Env, login: Login) -> Box<(Start, Hint, wire::Signature)> {
+        let signature = Consent::Start(login, &self.start).sign(&env.net.world, &env.net.identity);
+        Box::new((self.start.clone(), env.routes.hint(self.start.cell).cloned().unwrap_or_default(), signature))
     }
 }

@@ -12,6 +12,7 @@
 mod claims;
 mod crowd;
 mod directions;
+mod endorsing;
 mod eras;
 mod parents;
 mod search;
@@ -29,11 +30,12 @@ use wire::{CellId, Contact, Epoch, Index, Map, PeerId, Time};
 use self::claims::Claims;
 pub(crate) use self::crowd::Company;
 use self::crowd::Crowd;
+use self::endorsing::{Endorsements, Owed};
 use self::eras::Eras;
-use self::signers::Signers;
 use self::tellers::Tellers;
 use self::witnesses::Witnesses;
 pub(crate) use self::witnesses::{is_near, may_second};
+use crate::cell::Signers;
 use crate::message::{CellRequest, Hint, InviteRequest, Message, RouteTalk, Stall};
 use crate::net::{Net, Signal};
 
@@ -56,6 +58,7 @@ pub(crate) struct Routes {
     routes: Map<CellId, Route>,
     searching: Vec<CellId>,
     claims: Claims,
+    owed: Vec<Owed>,
     pub(super) tellers: Tellers,
     pub eras: Eras,
     wake: Option<Time>,
@@ -76,6 +79,7 @@ struct Route {
     renew_at: Time,
     signers: Signers,
     seek_signers_at: Time,
+    endorsements: Option<Box<Endorsements>>,
     witnesses: Option<Box<Witnesses>>,
     /// One who has been expelled and seems to be all that hosts the cell. Until then it may invite us, and nothing else.
     expelled_host: Option<Box<(PeerId, Time)>>,

@@ -9,33 +9,15 @@ use group::ExportCertificate;
 use wire::{CellId, Contact, PeerId};
 
 use super::Routes;
+use crate::cell::Signers;
 use crate::message::{Hint, Message};
 use crate::net::Net;
 use crate::sizes::SHED_FLOOR;
 
-/// A majority of five voters. A majority of nine still has so many known signers after two have been replaced.
-const MOST_NEEDED: usize = 3;
 /// Each time costs two witnesses a question, and holds up the cell's messages.
 const SEEK_AGAIN: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-pub(super) struct Signers {
-    /// The start of each key.
-    known: Box<[[u8; 16]]>,
-    /// Somebody has said that the group has five voters or more, so no one signer is enough.
-    is_large: bool,
-}
-
-fn start_of(peer: PeerId) -> [u8; 16] {
-    peer.0.as_chunks().0[0]
-}
-
 impl Signers {
-    fn new(voters: impl Iterator<Item = PeerId>) -> Self {
-        let known = Box::<[_]>::from_iter(std::collections::BTreeSet::from_iter(voters.map(start_of)));
-        Self { is_large: known.len() >= SHED_FLOOR, known }
-    }
-
     /// The voters whom two of these accounts name, or those of the only one.
     pub fn agreed_by(accounts: &[&Hint]) -> Self {
         let is_agreed = |&it: &PeerId| accounts.iter().filter(|hint| hint.names(it)).count() >= accounts.len().min(2);
@@ -48,12 +30,10 @@ impl Signers {
         self.is_large |= hint.voters.len() >= SHED_FLOOR;
     }
 
-    fn count(&self, peers: impl Iterator<Item = PeerId>) -> usize {
-        peers.filter(|&peer| self.known.contains(&start_of(peer))).count()
-    }
-
-    fn needed(&self) -> usize {
-        (self.known.len() / 2 + 1).clamp(1 + usize::from(self.is_large), MOST_NEEDED)
+    /// Whether they would cover a certificate by any majority of these voters.
+    pub(super) fn are_current(&self, hint: &Hint) -> bool {
+        let unknown = hint.voters.len() - self.count(hint.voters.iter().map(|it| it.id));
+        hint.majority() >= self.needed() + unknown
     }
 }
 
@@ -61,12 +41,17 @@ impl Routes {
     /// For a certificate that has been checked. If it is the cell's, its voters are the signers from now on.
     pub fn knows_signers(&mut self, cell: CellId, certificate: &ExportCertificate) -> bool {
         let Some(route) = self.routes.get_mut(&cell) else { return false };
-        let is_known = route.signers.count(certificate.signers()) >= route.signers.needed();
+        let is_known = route.signers.cover(certificate);
         // It may be an old one that a liar shows again, from when the group was small.
         if is_known && (certificate.voters().len() >= SHED_FLOOR || !route.signers.is_large) {
             route.signers = Signers::new(certificate.voters().iter().copied());
         }
         is_known
+    }
+
+    /// The same for one that has not been checked, and so teaches nothing.
+    pub fn has_signers_of(&self, cell: CellId, certificate: &ExportCertificate) -> bool {
+        self.routes.get(&cell).is_some_and(|route| route.signers.cover(certificate))
     }
 
     /// Among a few friends one witness is believed, but all have replicas.
@@ -79,8 +64,7 @@ impl Routes {
     /// A certificate may soon come from this cell, and is not to wait for witnesses.
     pub fn expect_certificate(&mut self, net: &mut Net, cell: CellId) {
         let Some(route) = self.routes.get(&cell).filter(|it| net.now < it.vouched_until) else { return };
-        let unknown = route.hint.voters.len() - route.signers.count(route.hint.voters.iter().map(|it| it.id));
-        if route.hint.majority() < route.signers.needed() + unknown {
+        if !route.signers.are_current(&route.hint) {
             self.seek_signers(net, cell, None);
         }
     }

@@ -6,10 +6,9 @@ use group::Standing;
 use wire::{CellId, Contact, Epoch, Index, PeerId, Time};
 
 use super::search::{ASKED_A_ROUND, ROUND};
-use super::signers::Signers;
 use super::witnesses::{self, Testimony};
 use super::{INTEREST, Routes, claims};
-use crate::cell::tree;
+use crate::cell::{Signers, tree};
 use crate::message::{CellMessage, CellRequest, Hint, Message, RouteTalk, SeatTalk};
 use crate::net::{Net, Signal};
 
@@ -167,6 +166,7 @@ impl Routes {
         let is_behind = self.vouched(net.now, cell).is_some_and(|known| known.config > hint.config);
         if own && hint.coordinator.is_some() && !hint.voters.is_empty() && !is_behind {
             self.route(net, cell).signers = Signers::agreed_by(&[&hint]);
+            self.send_endorsements(net, cell);
         }
         let known = self.vouched(net.now, cell);
         if own && hint.coordinator.is_some() || known.is_some_and(|known| known.names(teller.id)) {
@@ -245,6 +245,7 @@ impl Routes {
     fn believe(&mut self, net: &mut Net, cell: CellId, sound: Vec<Testimony>) {
         let route = self.route(net, cell);
         route.signers = route.witnesses.take().unwrap_or_default().signers;
+        self.send_endorsements(net, cell);
         for Testimony { teller, hint, .. } in sound {
             self.yield_to_a_later_era(net.now, cell, &hint);
             if self.vouched(net.now, cell).is_none_or(|known| hint.config >= known.config) {

@@ -3,14 +3,14 @@
 //! Anybody can say "I host this cell, and these are its voters". Such *testimony* is believed when a second witness
 //! names the first. They must be at two addresses, and lie near the cell's key, where its hosts are, and the second
 //! must have shown that it is admitted. If either is honest, the first is a voter or has lately been one. `journal/strangers.md` has the alternatives, and
-//! `docs/SECURITY.md` the limits.
+//! `docs/DEFENCES.md` the limits.
 
 use std::time::Duration;
 
 use overlay::Key;
 use wire::{CellId, Contact, PeerId, Time};
 
-use super::signers::Signers;
+use crate::cell::Signers;
 use crate::message::Hint;
 use crate::net::Net;
 

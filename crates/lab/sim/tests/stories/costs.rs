@@ -75,7 +75,7 @@ fn an_action_that_is_too_long_for_any_cell_is_answered_at_once_and_reaches_no_lo
     let (victim, action) = (sim.contact(coordinator), wire::encode(&say(100_000)));
     sim.tamper(player, |peer| peer.demand(victim, CELL, Demand::SessionRequest(1)));
     sim.run_for(secs(1));
-    sim.tamper(player, |peer| peer.demand(victim, CELL, Demand::Act { login: 1 << 20, id: ActionId(1000), action }));
+    sim.tamper(player, |peer| peer.demand(victim, CELL, Demand::Act { login: 1 << 10, id: ActionId(1000), action }));
     for _ in 0..1000 {
         sim.run_for(Duration::from_millis(2));
         assert!(log_bytes(&sim, coordinator) < 100_000, "it was proposed");

@@ -12,7 +12,7 @@ use crate::telling::{Telling, secs};
 
 const PROMPT: Duration = Duration::from_millis(300);
 /// The number of the login that [`Demand::SessionRequest`] makes.
-const LOGIN: u32 = 1 << 20;
+const LOGIN: u32 = 1 << 10;
 
 /// For ten seconds, a player makes `a_second` demands of its cell's coordinator, while another there speaks to a third.
 /// Returns how long each line took to be heard.

@@ -102,7 +102,7 @@ impl Play {
                 let number = self.logins.get_mut(&me).unwrap();
                 *number += self.rng.u32(..2);
                 let login = Login { number: *number, nonce: [0; 8] };
-                (at, vec![Command::Login { player: contact, login, asked: 1 }])
+                (at, vec![Command::OldLogin { player: contact, login, asked: 1 }])
             }
             (75..110, _) => {
                 let all = self.players();
@@ -132,7 +132,10 @@ impl Play {
         self.logins.entry(player.id).or_insert(1);
         let cell = CellId(if self.rng.bool() { 0 } else { 3 });
         let start = Start { name: draw::text(&mut self.rng), cell, beside: Some(self.keys[0].id()) };
-        (self.home_of(player.id), vec![Command::Register { player, login: Login { number: 1, nonce: [0; 8] }, start }])
+        (
+            self.home_of(player.id),
+            vec![Command::OldRegister { player, login: Login { number: 1, nonce: [0; 8] }, start }],
+        )
     }
 
     /// Takes some transfer a step further, or repeats its delivery.
@@ -191,11 +194,11 @@ impl Play {
         let (id, action) = (ActionId(self.serial), Bytes::from(action));
         let (token, key) = (cell.state.session(identity.id())?.0, RequestKey::new(id, None, &action));
         Some(match cell.state.game.destination(identity.id(), &action) {
-            Some(Ok(_)) if rng.u8(..4) == 0 => Command::Abort { token, key, why: Refusal::DestinationFull },
-            Some(Ok(_)) => Command::Depart { token, key, action },
+            Some(Ok(_)) if rng.u8(..4) == 0 => Command::OldAbort { token, key, why: Refusal::DestinationFull },
+            Some(Ok(_)) => Command::OldDepart { token, key, action },
             _ => {
                 let signature = is_signed.then(|| identity.sign(SIGNED_ACTION, &signed_form(&self.world, id, &action)));
-                Command::Act { token, key, action, signature }
+                Command::OldAct { token, key, action, signature }
             }
         })
     }
@@ -204,7 +207,9 @@ impl Play {
     fn retry(&mut self, at: usize, player: PlayerId) -> Option<Command> {
         let recent = self.cells[self.rng.usize(..CELLS)].commands.iter().rev().take(80);
         let mut command = pick(recent, &mut self.rng)?.clone();
-        let (Command::Act { token, key, .. } | Command::Depart { token, key, .. }) = &mut command else { return None };
+        let (Command::OldAct { token, key, .. } | Command::OldDepart { token, key, .. }) = &mut command else {
+            return None;
+        };
         *token = self.cells[at].state.session(player)?.0;
         self.applied.contains(&(player, key.id)).then_some(command)
     }

@@ -77,6 +77,8 @@ const FAR: Duration = Duration::from_millis(400);
 /// A cell may overrun each voter's line in turn, and each handover begins its repair again. If it is still short of voters
 /// this long after it first overran ours, we keep it. But not for ever, since there may be nobody to recruit.
 const HOLD_FOR_REPAIR: Range<Duration> = Duration::from_secs(45)..Duration::from_secs(360);
+/// A thinner line takes seconds over a busy cell's handover.
+const THIN_KBIT: u32 = 1000;
 
 pub(in crate::host) struct MembershipController {
     cell: CellId,
@@ -414,6 +416,9 @@ impl MembershipController {
 
     /// Hands over if somebody's cost is well under `to_beat`.
     fn seek_relief(&mut self, net: &mut Net, group: &mut Group, (watchers, crowd): (usize, usize), to_beat: u32) {
+        if watchers > SMALL_CELL && crowd < CROWD && are_all_thin(net, group) {
+            return;
+        }
         self.overrun_at.take_if(|at| net.now - *at >= HOLD_FOR_REPAIR.end);
         let is_due = self.overrun_at.is_some_and(|at| HOLD_FOR_REPAIR.contains(&(net.now - at)));
         let sets_back = watchers > SMALL_CELL && would_set_back_a_repair(net, group);
@@ -545,4 +550,12 @@ fn strong_seats(crowd: usize) -> usize {
 /// What a handover must save, with so many players watching.
 fn margin(watchers: usize) -> u32 {
     WORTH_A_HANDOVER.0 + watchers as u32 / WORTH_A_HANDOVER.1
+}
+
+/// Calling the players and taking what has piled up would overrun the next coordinator too, who would hand the cell on in its turn.
+fn are_all_thin(net: &Net, group: &Group) -> bool {
+    let ours = net.links.own_vitals().uplink_kbit;
+    ours < THIN_KBIT
+        && !net.links.is_uplink_shared()
+        && group.config().voters().all(|voter| net.vitals(voter.contact.id).uplink_kbit < ours * 3 / 2)
 }

@@ -8,6 +8,8 @@ mod signing;
 mod sleep;
 mod stale_read;
 mod stalls;
+mod travellers;
+mod vetting;
 
 use std::time::Duration;
 
@@ -75,6 +77,8 @@ pub(super) struct Replica {
     called_in: Epoch,
     signing: Option<Box<signing::Signing>>,
     ousting: Ousting,
+    vetting: vetting::Vetting,
+    travellers: travellers::Travellers,
     pub held: HeldRequests,
     /// When it is to be driven again, as the host has noted it.
     pub wake: Time,
@@ -129,6 +133,8 @@ impl Replica {
             partners: Vec::new(),
             pinned: ChunkList::default(),
             ousting: Ousting::default(),
+            vetting: Default::default(),
+            travellers: Default::default(),
             held: HeldRequests::default(),
             probe_at: now + PROBE_EVERY + PROBE_EVERY * env.net.rng.u32(..100) / 100,
             called_in: Epoch(0),
@@ -221,6 +227,7 @@ impl Replica {
         if self.ousting.ignores(env.net.now, &self.group, from.id) {
             return;
         }
+        let Some(message) = self.vet(env, from, message) else { return };
         self.probe_at = self.probe_at.max(env.net.now + PROBE_EVERY);
         self.group.step(env.net.now, from, message, &Peers { net: &env.net, crowd: self.crowd() });
         self.pulse.is_in_touch |= self.group.coordinator().is_some();
@@ -342,6 +349,7 @@ impl Replica {
             let vigil =
                 self.awake.as_mut().map_or(Time::NEVER, |it| it.standby.keep_vigil(&mut env.net, &mut self.group));
             let ousting = self.ousting.tend(&mut env.net, &mut self.group);
+            let ousting = ousting.min(self.tend_doubts(env)).min(self.tend_travellers(env));
             let silence = if self.is_awake() { mind_silence(&env.net, &mut self.group) } else { Time::NEVER };
             self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
             self.call_players_ahead(env);
@@ -393,6 +401,7 @@ impl Replica {
     }
 
     fn hold_partners(&mut self, env: &mut Env) {
+        self.vetting.note_voters(self.group.config());
         self.members().for_each(|member| env.net.hold(member));
         let partners = self.members().map(|member| member.id).collect();
         std::mem::replace(&mut self.partners, partners).into_iter().for_each(|former| env.net.release(former));

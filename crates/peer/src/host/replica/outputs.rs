@@ -124,7 +124,7 @@ impl Replica {
             if deferring.deferred.crowd < FIRST_GAUGE && !deferring.deferred.may_have_sealed() {
                 if stirring {
                     deferring.active = env.net.now;
-                    self.clock.observe(deferring.deferred.tick, env.net.now);
+                    self.clock.follow(deferring.deferred.tick, env.net.now);
                 }
                 return;
             }
@@ -153,7 +153,7 @@ impl Replica {
         }
         if stirring {
             awake.active = env.net.now;
-            self.clock.observe(awake.state.game.tick(), env.net.now);
+            self.clock.follow(awake.state.game.tick(), env.net.now);
             if self.group.role() == Role::Coordinator {
                 self.coordinate(env, |coordinator, desk| coordinator.on_applied(desk, version, applied));
             } else {

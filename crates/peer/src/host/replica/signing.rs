@@ -42,7 +42,10 @@ impl Replica {
                     env.net.check(peer);
                 }
             }
-            SigningTalk::Signed(..) | SigningTalk::Dial(_) => {}
+            SigningTalk::Signed(subject, attestation) => {
+                self.on_signed_for_courier(env, from.id, subject, *attestation)
+            }
+            SigningTalk::Dial(_) => {}
         }
     }
 

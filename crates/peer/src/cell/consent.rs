@@ -1,0 +1,156 @@
+//! What a player signs, so that no coordinator can act or log in for it. Every voter checks that as it applies the command.
+//!
+//! A signature is twice as long as the rest of an action, and would nearly halve what a crowd can do. So in a crowd an action
+//! that the game calls [trivial](game::Intent::trivial) goes into the log without one. See `journal/forged-entries.md`.
+
+use wire::{CellId, Hash, Identity, PlayerId, Signature, World, encode};
+
+use super::{Command, Fact, FencingToken, Login, RECORDED_ACTIONS, RequestKey, Start, State};
+use crate::sizes::CROWD;
+
+const PURPOSE: &str = "driftmoor consent";
+/// Players who may leave a crowd while an action waits for its entry. If more do, it is sent again.
+const LEAVERS: usize = 4;
+
+#[derive(serde::Serialize)]
+pub(crate) enum Consent<'a> {
+    /// To the action with this hash, in this cell and under the login with this number.
+    Action(CellId, u32, RequestKey, Hash),
+    Login(Login),
+    Start(Login, &'a Start),
+}
+
+impl Consent<'_> {
+    /// In place of the hash of an action that is meant for another cell, and so may only be refused.
+    pub const ASTRAY: Hash = Hash([0; 32]);
+
+    pub fn sign(&self, world: &World, player: &Identity) -> Signature {
+        player.sign(PURPOSE, &encode(&(world, self)))
+    }
+
+    fn is_given(&self, world: &World, player: PlayerId, signature: &Signature) -> bool {
+        player.signed(PURPOSE, &encode(&(world, self)), signature)
+    }
+}
+
+impl State {
+    /// Whether a coordinator should leave this action's signature out of the log.
+    pub fn can_spare_signature(&self, player: PlayerId, key: RequestKey, action: &[u8]) -> bool {
+        self.game.present_count() >= CROWD + LEAVERS && self.takes_unsigned(player, key, action)
+    }
+
+    /// The id is bounded, since a few huge ones would make all of the player's own count as too old.
+    fn takes_unsigned(&self, player: PlayerId, key: RequestKey, action: &[u8]) -> bool {
+        let is_in_reach = |last: u64| key.id.0.saturating_sub(last) <= RECORDED_ACTIONS as u64;
+        self.game.present_count() >= CROWD
+            && self.game.is_present(player)
+            && self.session(player).is_some_and(|(_, session)| is_in_reach(session.last_action().0))
+            && self.game.rules().inspect(action).is_ok_and(|intent| intent.trivial)
+    }
+
+    /// `Err` if the command is in a player's name without its consent. It has what the coordinator needs in order to forget the request.
+    pub(super) fn check_consent(&self, world: &World, command: &Command) -> Result<(), Box<Fact>> {
+        let of_action = |token: FencingToken, key, is_given: &dyn Fn(PlayerId) -> bool| {
+            let unconsidered = || Box::new(Fact::Acted { token, player: None, key, outcome: None, evident: false });
+            self.tokens.get(&token).is_some_and(|&player| is_given(player)).then_some(()).ok_or_else(unconsidered)
+        };
+        let signed = |token, key, action: Hash, signature| {
+            of_action(token, key, &|player| {
+                let login = self.sessions[&player].1.login.number;
+                Consent::Action(self.id(), login, key, action).is_given(world, player, signature)
+            })
+        };
+        let of_session = |consent: Consent, player: wire::Contact, asked, signature| {
+            let ignored = || Box::new(Fact::LoginIgnored { player: player.id, asked });
+            consent.is_given(world, player.id, signature).then_some(()).ok_or_else(ignored)
+        };
+        match command {
+            Command::Act { token, key, action, signature: None } => {
+                of_action(*token, *key, &|player| self.takes_unsigned(player, *key, action))
+            }
+            Command::Act { token, key, action, signature: Some(signature) }
+            | Command::Depart { token, key, action, signature } => signed(*token, *key, Hash::of(action), signature),
+            Command::Abort { token, key, action, signature, .. } => signed(*token, *key, *action, signature),
+            Command::Login { player, login, asked, signature } => {
+                of_session(Consent::Login(*login), *player, *asked, signature)
+            }
+            Command::Register { player, login, start, signature } => {
+                of_session(Consent::Start(*login, start), *player, 0, signature)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rules::Action;
+    use wire::{ActionId, Contact, Epoch, Planted};
+
+    use super::super::{Applied, Instance, NOWHERE, Setting};
+    use super::*;
+
+    const HERE: CellId = CellId(0);
+    const LOGIN: Login = Login { number: 1, nonce: [0; 8] };
+
+    fn world() -> World {
+        World { admission: wire::Admission::Relaxed, ..World::new([1; 32], 1, 1) }
+    }
+
+    fn key(number: usize) -> Identity {
+        Identity::from_secret([number as u8; 32])
+    }
+
+    fn register(state: &mut State, player: usize, signer: usize) {
+        let start = Start { name: "Ada".into(), cell: HERE, beside: None };
+        let signature = Box::new(Consent::Start(LOGIN, &start).sign(&world(), &key(signer)));
+        let (player, out) = (Contact::new(key(player).id(), NOWHERE), &mut Applied::default());
+        let setting = &mut Setting { world: &world(), planted: Planted::default(), epoch: Epoch(1), out };
+        state.obey(setting, Command::Register { player, login: LOGIN, start, signature });
+    }
+
+    fn cell_of(players: usize) -> State {
+        let mut state = State::new(Instance::create(&rules::Driftmoor, &world(), HERE));
+        (0..players).for_each(|player| register(&mut state, player, player));
+        state
+    }
+
+    fn counts(state: &State, id: u64, action: &Action, sign: impl Fn(RequestKey, Hash) -> Option<Signature>) -> bool {
+        let (token, action) = (state.session(key(0).id()).unwrap().0, encode(action));
+        let key = RequestKey::new(ActionId(id), None, &action);
+        let signature = sign(key, Hash::of(&action));
+        state.check_consent(&world(), &Command::Act { token, key, action, signature }).is_ok()
+    }
+
+    #[test]
+    fn nobody_can_make_anothers_avatar() {
+        let mut state = cell_of(1);
+        register(&mut state, 1, 0);
+        assert_eq!(Vec::from_iter(state.homed.into_keys()), [key(0).id()]);
+    }
+
+    #[test]
+    fn a_signature_is_good_for_one_cell_one_login_and_one_action() {
+        let (state, action) = (cell_of(1), Action::Gather { node: None });
+        let counts_for = |cell, login, other: Option<Hash>| {
+            counts(&state, 1, &action, |it, hash| {
+                Some(Consent::Action(cell, login, it, other.unwrap_or(hash)).sign(&world(), &key(0)))
+            })
+        };
+        assert!(counts_for(HERE, 1, None));
+        assert!(
+            !counts_for(CellId(1), 1, None)
+                && !counts_for(HERE, 0, None)
+                && !counts_for(HERE, 1, Some(Consent::ASTRAY))
+        );
+    }
+
+    #[test]
+    fn only_a_trivial_action_in_a_crowd_counts_unsigned_and_not_with_a_huge_id() {
+        let (gather, say) = (Action::Gather { node: None }, Action::Say { text: "I am a fool".into() });
+        let (crowd, fewer) = (cell_of(CROWD), cell_of(CROWD - 1));
+        let unsigned = |state, id, action| counts(state, id, action, |_, _| None);
+        assert!(unsigned(&crowd, 1, &gather));
+        assert!(!unsigned(&fewer, 1, &gather) && !unsigned(&crowd, 1, &say) && !unsigned(&crowd, 1000, &gather));
+    }
+}

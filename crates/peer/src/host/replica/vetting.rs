@@ -1,0 +1,334 @@
+//! What a follower checks before it takes an entry: whatever cannot be judged from the state when the entry is applied.
+//!
+//! An entry is *doubted* if it cannot be read, has an obsolete command, is stamped too far ahead of our clock, or imports something
+//! that no fellow voter has signed or endorsed. The follower then holds the message back, and asks the other voters.
+//!
+//! * If one of them has the entry, it is taken. Either that voter or the sender is honest, and an honest log has only what some honest
+//!   voter found sound. So a wrong clock or an old release costs a member a round trip, and no more.
+//! * If a majority doubts the same sender, each of them ignores it for a spell, and they elect another.
+//!
+//! To the group all this looks like lost messages, so it can cost time and nothing else.
+
+use std::time::Duration;
+
+use group::{Configuration, Entry, Role, Standing};
+use wire::{Contact, Hash, Index, PeerId, Tick, Time, encode};
+
+use super::Replica;
+use crate::cell::{Clock, Command, Import, Proposal};
+use crate::env::Env;
+use crate::message::{Message, VettingTalk};
+use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
+
+const ASK_AGAIN: Duration = Duration::from_millis(400);
+/// A sender that still cares repeats its message sooner.
+const HELD_FOR: Duration = Duration::from_secs(3);
+/// Time for an election.
+const IGNORED_FOR: Duration = Duration::from_secs(6);
+/// In one question.
+const MAX_DOUBTED: usize = 48;
+/// More than a message has entries.
+const MAX_SECONDED: usize = 1 << 14;
+/// The present ones, and a few who may have signed or endorsed something just before they left.
+const MAX_VOTERS: usize = GROUP_SIZE + 4;
+
+#[derive(Default)]
+pub(super) struct Vetting {
+    /// The starts of their keys, the latest last.
+    voters: Vec<[u8; 16]>,
+    case: Option<Box<Case>>,
+    ignored: Option<Box<(PeerId, Time)>>,
+    clock_check: Option<Box<ClockCheck>>,
+}
+
+/// Our own clock is in question.
+struct ClockCheck {
+    asked: Time,
+    first_answer: Option<(PeerId, Tick)>,
+}
+
+/// A message that is held back.
+struct Case {
+    sender: Contact,
+    message: Option<group::Message>,
+    doubted: Vec<(Index, Hash)>,
+    seconded: Vec<(Index, Hash)>,
+    /// The latest in the message.
+    tick: Tick,
+    fellow_doubters: Vec<PeerId>,
+    since: Time,
+    ask_at: Time,
+    until: Time,
+}
+
+impl Vetting {
+    pub fn note_voters(&mut self, config: &Configuration) {
+        let present = Vec::from_iter(config.voters().map(|it| it.contact.id.0.as_chunks().0[0]));
+        self.voters.retain(|it| !present.contains(it));
+        let former = self.voters.len().saturating_sub(MAX_VOTERS.saturating_sub(present.len()));
+        self.voters = [&self.voters[former..], &present].concat();
+    }
+
+    fn has_voted(&self, peer: PeerId) -> bool {
+        self.voters.contains(&peer.0.as_chunks().0[0])
+    }
+}
+
+fn name_of(index: Index, entry: &Entry) -> (Index, Hash) {
+    (index, Hash::of(&encode(entry)))
+}
+
+impl Replica {
+    /// Gives the message back if the group may have it.
+    pub(super) fn vet(&mut self, env: &mut Env, sender: Contact, message: group::Message) -> Option<group::Message> {
+        let now = env.net.now;
+        self.vetting.ignored.take_if(|it| now >= it.1 || self.group.role() == Role::Coordinator);
+        if self.vetting.ignored.as_ref().is_some_and(|it| it.0 == sender.id) {
+            return None;
+        }
+        if self.group.config().voters().count() < SHED_FLOOR || self.group.is_halted() {
+            return Some(message);
+        }
+        let (mut doubted, mut tick) = (Vec::new(), Tick(0));
+        let in_snapshot = message
+            .snapshot()
+            .into_iter()
+            .flat_map(|it| (1..).map(|nth| Index(it.checkpoint.index.0.saturating_add(nth))).zip(&it.entries));
+        for (index, entry) in message.numbered_entries().chain(in_snapshot) {
+            if doubted.len() < MAX_DOUBTED
+                && index > self.group.applied()
+                && self.entry_at(index) != Some(entry)
+                && !self.is_sound(env, sender.id, (index, entry), &mut tick)
+            {
+                let name = name_of(index, entry);
+                doubted
+                    .extend(self.vetting.case.as_ref().is_none_or(|it| !it.seconded.contains(&name)).then_some(name));
+            }
+        }
+        if doubted.is_empty() {
+            // This is the one that was held.
+            self.vetting.case.iter_mut().filter(|it| it.message.is_none()).for_each(|it| it.doubted.clear());
+            return Some(message);
+        }
+        self.hold_back(now, sender, message, doubted, tick);
+        None
+    }
+
+    fn hold_back(
+        &mut self,
+        now: Time,
+        sender: Contact,
+        message: group::Message,
+        doubted: Vec<(Index, Hash)>,
+        tick: Tick,
+    ) {
+        tracing::debug!(cell = %self.cell, from = ?sender.id, first = ?doubted[0].0, "doubts entries");
+        // Another's message must not push out the coordinator's.
+        let coordinator = self.group.coordinator().map(|it| it.id);
+        self.vetting.case.take_if(|it| it.sender.id != sender.id && Some(it.sender.id) != coordinator);
+        let case = self.vetting.case.get_or_insert_with(|| {
+            let (doubted, seconded, fellow_doubters) = Default::default();
+            Box::new(Case {
+                sender,
+                message: None,
+                doubted,
+                seconded,
+                tick,
+                fellow_doubters,
+                since: now,
+                ask_at: now,
+                until: now,
+            })
+        });
+        if case.sender.id == sender.id {
+            if case.doubted.is_empty() {
+                (case.since, case.ask_at, case.fellow_doubters) = (now, now, Vec::new());
+            }
+            (case.message, case.doubted, case.tick, case.until) = (Some(message), doubted, tick, now + HELD_FOR);
+        }
+    }
+
+    fn entry_at(&self, index: Index) -> Option<&Entry> {
+        let (found, entry) = self.group.entries_after(Index(index.0.checked_sub(1)?)).next()?;
+        (found == index).then_some(entry)
+    }
+
+    fn is_sound(&mut self, env: &mut Env, sender: PeerId, (index, entry): (Index, &Entry), latest: &mut Tick) -> bool {
+        let Ok(proposal) = Proposal::of(env.game, entry) else { return false };
+        let Some(Proposal { tick, commands }) = proposal else { return true };
+        *latest = tick.max(*latest);
+        commands.iter().for_each(|command| self.note_traveller(env.net.now, index, command));
+        if !self.clock.admits(tick, env.net.now) && self.loaded.is_some() {
+            // The clock has yet to be set by the stored state.
+            self.rouse(env, self.group.applied());
+        }
+        let is_timely = self.clock.admits(tick, env.net.now)
+            || self.clock.tolerates(tick, env.net.now) && self.depends_on(env, sender);
+        is_timely
+            && commands.iter().all(|command| match command {
+                Command::Import(import) => self.is_well_signed(env, sender, import),
+                _ => !command.is_obsolete() || self.group.predates_certificates() && self.depends_on(env, sender),
+            })
+    }
+
+    /// Whether the group may be unable to go on but with this peer's log. One that an honest peer could have must then be taken.
+    pub(super) fn depends_on(&self, env: &Env, peer: PeerId) -> bool {
+        let others = self.group.config().voters().filter(|it| it.contact.id != peer && !self.group.is_vacant(it.id));
+        self.group.role() == Role::Unconfirmed
+            || others.filter(|it| env.net.standing(it.contact.id) != Standing::Down).count()
+                < self.group.config().majority()
+    }
+
+    /// An honest signer signs only for a cell that it hosts, and only beside that cell's true voters.
+    fn is_well_signed(&self, Env { net, routes, .. }: &mut Env, sender: PeerId, import: &Import) -> bool {
+        let Import { from, certificate, endorsement, .. } = import;
+        let is_second = |peer| peer != sender && self.vetting.has_voted(peer);
+        let is_known = certificate.signers().any(is_second)
+            || endorsement.as_ref().is_some_and(|it| {
+                is_second(it.by) && it.signers.cover(certificate) && it.is_genuine(&net.world, *from)
+            });
+        if is_known {
+            return true;
+        }
+        // The endorser may be the very one who has inherited the entry, and nobody else may have it.
+        let is_known = routes.has_signers_of(*from, certificate);
+        if !is_known
+            && net.world.contains(*from)
+            && self.vetting.case.as_ref().is_some_and(|it| it.sender.id == sender && net.now >= it.since + ASK_AGAIN)
+        {
+            routes.seek_signers(net, *from, None);
+        }
+        is_known
+    }
+
+    /// Returns when to look again.
+    pub(super) fn tend_doubts(&mut self, env: &mut Env) -> Time {
+        let now = env.net.now;
+        // A recruit's first question may come before the others know of it.
+        if self
+            .vetting
+            .clock_check
+            .take_if(|it| now >= it.asked + ASK_AGAIN && it.first_answer.is_none() || now >= it.asked + HELD_FOR)
+            .is_some()
+        {
+            self.check_clock(env);
+        }
+        self.vetting.case.take_if(|it| now >= it.until);
+        let Some(case) = &self.vetting.case else { return Time::NEVER };
+        if case.doubted.is_empty() {
+            return case.until;
+        }
+        let sender = case.sender.id;
+        let is_shared = case.fellow_doubters.len() + 1 >= self.group.config().majority();
+        if is_shared && now >= case.since + ASK_AGAIN && !self.depends_on(env, sender) {
+            tracing::warn!(cell = %self.cell, peer = ?sender, "a majority refuses this peer's entries");
+            self.vetting.case = None;
+            self.stop_backing(env, sender);
+            return Time::NEVER;
+        }
+        if now < case.ask_at {
+            return case.ask_at;
+        }
+        self.tell_voters(env, usize::MAX, VettingTalk::Doubt(sender, case.doubted.clone()));
+        self.vetting.case.iter_mut().for_each(|it| it.ask_at = now + ASK_AGAIN);
+        now + ASK_AGAIN
+    }
+
+    /// It is deposed only if a majority does the same.
+    pub(super) fn stop_backing(&mut self, env: &mut Env, peer: PeerId) {
+        self.vetting.ignored = Some(Box::new((peer, env.net.now + IGNORED_FOR)));
+        env.net.distrust(peer);
+        self.group.shun(peer);
+    }
+
+    fn tell_voters(&self, Env { net, .. }: &mut Env, most: usize, talk: VettingTalk) {
+        let is_there = |it: &Contact| it.id != net.me.id && net.standing(it.id) != Standing::Down;
+        for voter in Vec::from_iter(self.group.config().voters().map(|it| it.contact).filter(is_there).take(most)) {
+            net.send(&voter, Message::Vetting(self.cell, talk.clone()));
+        }
+    }
+
+    /// A recruit has its clock from whoever invited it. One that was set far ahead would later second any jump.
+    pub fn check_inherited_clock(&mut self, env: &mut Env) {
+        if !Clock::new(env.net.now).admits(self.clock.tick_at(env.net.now), env.net.now) {
+            self.check_clock(env);
+        }
+    }
+
+    /// Ours is set back to the later of two followers' clocks, of which one is honest.
+    fn check_clock(&mut self, env: &mut Env) {
+        if self.group.config().voters().count() >= SHED_FLOOR {
+            self.vetting.clock_check = Some(Box::new(ClockCheck { asked: env.net.now, first_answer: None }));
+            self.tell_voters(env, SHED_FLOOR - 1, VettingTalk::Doubt(env.net.me.id, Vec::new()));
+        }
+    }
+
+    /// Returns a message that was held back, and is to be looked at again.
+    pub fn on_vetting(&mut self, env: &mut Env, from: Contact, talk: VettingTalk) -> Option<(Contact, group::Message)> {
+        let is_coordinator = self.group.coordinator().is_some_and(|it| it.id == from.id);
+        let is_voter = self.group.config().on_peer(from.id).is_some_and(|it| it.voter);
+        match talk {
+            VettingTalk::Endorse { source, hint, signers } if is_voter && env.net.world.contains(source) => {
+                env.routes.on_endorse(&mut env.net, (self.cell, from), source, *hint, &signers)
+            }
+            VettingTalk::Endorsed(source, endorsement) if is_voter => {
+                env.routes.on_endorsed(&env.net, from.id, source, *endorsement);
+                if self.is_coordinating_awake() {
+                    self.coordinate(env, |coordinator, desk| coordinator.on_endorsed(desk, source));
+                }
+            }
+            VettingTalk::Overdue(import) if is_voter && env.net.world.contains(import.from) => {
+                self.coordinate(env, |coordinator, desk| coordinator.on_import(desk, from, *import));
+            }
+            VettingTalk::Doubt(sender, entries) if self.group.config().on_peer(from.id).is_some() => {
+                self.on_doubt(env, (from, is_voter), sender, entries)
+            }
+            VettingTalk::Opinion(held, tick) if is_voter => {
+                if !is_coordinator {
+                    self.compare_clocks(env.net.now, from.id, tick);
+                }
+                let case = self.vetting.case.as_mut().filter(|it| it.sender.id != from.id)?;
+                self.clock.observe(tick.min(case.tick), env.net.now);
+                case.seconded.extend(case.doubted.extract_if(.., |it| held.contains(it)));
+                case.seconded.truncate(MAX_SECONDED);
+                return case.message.take().map(|message| (case.sender, message));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn on_doubt(
+        &mut self,
+        env: &mut Env,
+        (from, is_voter): (Contact, bool),
+        sender: PeerId,
+        mut entries: Vec<(Index, Hash)>,
+    ) {
+        if let Some(case) =
+            self.vetting.case.as_mut().filter(|it| is_voter && it.sender.id == sender && sender != from.id)
+            && !case.fellow_doubters.contains(&from.id)
+        {
+            case.fellow_doubters.push(from.id);
+        }
+        if is_voter
+            && sender == env.net.me.id
+            && self.vetting.clock_check.as_ref().is_none_or(|it| env.net.now >= it.asked + HELD_FOR)
+        {
+            self.check_clock(env);
+        }
+        entries.truncate(MAX_DOUBTED);
+        entries.retain(|&name| self.entry_at(name.0).is_some_and(|entry| name_of(name.0, entry) == name));
+        let opinion = VettingTalk::Opinion(entries, self.clock.tick_at(env.net.now));
+        env.net.send(&from, Message::Vetting(self.cell, opinion));
+    }
+
+    fn compare_clocks(&mut self, now: Time, voter: PeerId, tick: Tick) {
+        let Some(check) = self.vetting.clock_check.as_mut().filter(|it| now < it.asked + HELD_FOR) else { return };
+        let &mut (first, its_tick) = check.first_answer.get_or_insert((voter, tick));
+        if first != voter {
+            self.vetting.clock_check = None;
+            self.clock.yield_to(tick.max(its_tick), now);
+        }
+    }
+}

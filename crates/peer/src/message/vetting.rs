@@ -1,0 +1,24 @@
+//! Within a group: a second voter's word on what a follower cannot check by itself.
+
+use serde::{Deserialize, Serialize};
+use wire::{CellId, Hash, Index, PeerId, Tick};
+
+use super::Hint;
+use crate::cell::{Endorsement, Import};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum VettingTalk {
+    /// From the coordinator: find out who signs for this cell. It has the `signers` of a certificate that is waiting, if any is.
+    Endorse {
+        source: CellId,
+        hint: Box<Hint>,
+        signers: Vec<PeerId>,
+    },
+    Endorsed(CellId, Box<Endorsement>),
+    /// This peer has sent me these entries, and I do not take them on its word.
+    Doubt(PeerId, Vec<(Index, Hash)>),
+    /// My log has these of them, and my clock says this.
+    Opinion(Vec<(Index, Hash)>, Tick),
+    /// To the coordinator: the source of this delivery has had no answer from you.
+    Overdue(Box<Import>),
+}

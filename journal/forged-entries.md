@@ -1,0 +1,69 @@
+# What a lying coordinator can put into its log
+
+**The problem.** Followers took whatever their coordinator proposed. By reading, it could act as any resident, lock one out with an unsigned login, jump the clock,
+and import anything under a certificate of its own keys. Listing every command showed four more: the first release's commands, which need no certificate; one unreadable entry, at which
+every replica halts; 41 refusals with huge ids, after which a player's own are too old; and telling a player that its last login had the highest number but one.
+
+Each guard below was switched off in turn, and its story in `stories/forged_entries.rs` failed. The exceptions are under "Not tested".
+
+## Actions: a signature each, but for a crowd's steps
+
+| option | cost | |
+| --- | --- | --- |
+| A signature on every action | An action of 40 bytes becomes 96. By [the floor](overload.md) a root then sends 272 for 160, and at 4,500 a second each voter spends 22% of a core. | Not in a crowd. |
+| One signature for a run of actions | The run is applied before it is signed. And a mismatch may be the player's lie, so any player could depose a coordinator. | No. |
+| A one-byte MAC for each follower, as in PBFT | 8 bytes and no processor time, and it would close the hole. But a player can spoil its own tags, and new voters have none. So it needs a fall-back to signatures, also for a successor that never got them. | Not built. It is the next thing to try. |
+| **A signature, left out for walks and gathers among 32 or more** | Those are three actions in four, and a forged one takes nothing away. | Chosen. |
+
+Only the last was built, so the other rows are arithmetic. The signature names the cell, the login and the request, so one that a liar has kept is no good elsewhere or later.
+
+## What the state cannot show: a second voter's word
+
+The first idea was that a follower refuses what fails its check. But an honest follower's check fails too: its laptop has slept, or it is catching up on an old release's log. With at most one liar there is a
+simple rule: **take a doubted entry if any other voter has it.** Only when a majority doubts the same sender do they elect another. That needs no mark in the state for "old", which a newborn cell's liar could have left unset.
+
+A fixed limit on a tick's lead is useless, since the follower's clock follows each entry: the story gained 117 s in under a minute. So the leeway is a budget.
+
+## Whose signatures: an endorsement, not nearness
+
+The plan was to accept signers who lie near the source's key. That protects nothing. In a world of 1,000, one key in eight is near. Among 40,000 it is one in 312, but a traveller may come from *any* cell,
+so the liar draws keys until a few lie near each other, and names the cell after them. That is minutes of work, and the keys need never be online.
+
+All eight followers could hear the source's witnesses, at sixteen handshakes for each of a crossing's four imports. Instead **one** does, and signs what it found. It is asked at the offer or a neighbour's greeting, and the
+coordinator proposes nothing until it has the answer, so no other action waits for it.
+
+## Measured
+
+A signature takes 23 µs to make and 50 µs to check, in three runs of 10,000 on a busy machine.
+ At an action a second and nine voters that is 0.04% of a core more than before. Endorsements and their packets come on top, so the whole is probably over 0.05%.
+
+Simulated, with one run of each:
+
+| | before | after |
+| --- | --- | --- |
+| `evening`, 400 peers: `seen_ms` p50 / p99 | 78 / 121 | 79 / 124 |
+| `cross_ms` p50 / p99 | 212 / 378 | 215 / 381 |
+| packets a second, and share of the uplink (means) | 79.1, 1.47% | 81.6, 1.60% |
+| `frenzy`: `crowd_seen_ms.p99`, at most 300 | 282, as the gate kept it | **446** |
+
+`frenzy` misses mostly in its first twenty seconds, with 467 and 594. Later slices have 255 to 313. `own/liars` at 500 peers told 876 lies of 13 kinds, and broke no promise, even in the 46 cells that had two liars.
+
+**The thinnest lines.** Twenty players on 400 kbit/s no longer fitted, and their cell was handed round for ever. It took three changes, and the stories failed without any one: such a cell cascades its entries, its learners catch up
+behind the events, and it is not handed to a line as thin. A cell that is overrun even so must do neither of the first two, or its learners starve. The threshold for that was found by trying: it is 45 undecided actions. At 70 one story passed or failed by luck, and at 100 it failed.
+
+## What the swarm found
+
+Of 100 seeds from 700000101 on, **nine failed.** The one ending in 190 raised the alarm `forked`. 115, 123, 135, 140, 166, 167, 182 and 194 did not recover.
+In 123 the former liar still held its forged entry, and won every election. 115, 135 and 140 pass without their lies, and their causes are not known. In 115 a traveller never arrives. The rest were not traced.
+
+## Wrong guesses
+
+- **That signatures would only lower a full cell's rate.** They also lowered the share that it keeps while two learners catch up, from about 74% to 65%, since copies of the log now outweigh the events. A story failed on that.
+  The first mend capped the reserve for learners and changed nothing: they were already counted among the copies.
+
+## Not tested
+
+- A follower takes a tick of up to 60 days ahead from a peer that the majority needs. A story that was meant to show that passed without it, since its group had shrunk below five.
+- A recruit compares the clock that it was given with two followers'. No lie sets it wrong.
+
+[SECURITY.md](../docs/SECURITY.md) lists what a liar can still do.
