@@ -53,8 +53,15 @@ behind the events, and it is not handed to a line as thin. A cell that is overru
 
 ## What the swarm found
 
-Of 100 seeds from 700000101 on, **nine failed.** The one ending in 190 raised the alarm `forked`. 115, 123, 135, 140, 166, 167, 182 and 194 did not recover.
-In 123 the former liar still held its forged entry, and won every election. 115, 135 and 140 pass without their lies, and their causes are not known. In 115 a traveller never arrives. The rest were not traced.
+Of 100 seeds from 700000101 on, **nine failed.** The swarm demands recovery even of a cell that the judge has excused, and the judge does not excuse the neighbour of one.
+
+| seed ends in | what is known |
+| --- | --- |
+| 115 | A forged last number closed a border, and a traveller never arrived. Six followers had doubted the entry, and then five peers rebooted. The judge excused all twelve cells, for having had under five voters. Whether the entry got in that way, or through a rebooted member, is not known. |
+| 190 | The same lie, doubted by nobody, in a world where nine groups were under five. The alarm `forked` names the neighbour, so it is not excused. |
+| 123 | After three disks were wiped, the former liar still held its forged entry, and won every election. |
+| 135, 140 | They do not recover, and pass without their lies. |
+| 166, 167, 182, 194 | They do not recover, and were not traced. |
 
 ## Wrong guesses
 
