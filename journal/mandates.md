@@ -55,6 +55,20 @@ Longer pauses gained little, since the liar unseated each voter in turn. The thi
 
 The swarm found one more. A fellow could raise a candidate's epoch every 4 s, and failed campaigns come no oftener than that, so it could spoil them all. That pause now doubles, unless a second member has shown the epoch too.
 
+## A coordinator that does nothing
+
+It answers probes, so nobody misses it. A player whose action or session request goes unanswered now tells the voters (`host/replica/complaints.rs`). Each passes the signed action on, and watches its own log.
+Once a majority has seen nothing come of it, they elect another, and give the liar no vote for half an hour. In the stories the action is saved within five seconds.
+
+Moving the lead on the player's word alone would be simpler, but the liar is a player too. An honest coordinator takes a complained-of action whatever its load, so no complaint can hurt it.
+That is why there is no complaint about an action that may rightly wait: a crossing, one that takes room, or any in a crowd. Nor is there one about a false refusal, a login, or events that are committed and withheld.
+
+## A coordinator that votes the others out
+
+Followers signed any change. So a liar could remove all eight, with true certificates, and they would erase their logs. Now a follower doubts the promotion of a key without a lineage, and in a world with recruits the loss of a
+fifth voter that seems well (`host/replica/changes.rs`). This stops one key. It does not stop a liar that invites keys of its own, for followers check neither nearness nor quotas. Nor does it stop one
+that keeps its group at five until somebody leaves.
+
 ## What is left open
 
 **A liar that has been elected can still send different entries to different followers,** or tell a minority that an entry is committed. Both histories have all that was saved before it led, and

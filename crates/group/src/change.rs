@@ -30,7 +30,7 @@ use wire::{Bytes, Index, MemberId, Time};
 use crate::group::Phase;
 use crate::message::Body;
 use crate::records::{CONFIGURATION, config_record};
-use crate::{Change, Configuration, Entry, Group, Liveness, Member, Output, Payload, Standing};
+use crate::{Change, Configuration, Entry, Group, Liveness, Member, Message, Output, Payload, Standing};
 
 /// Once a roll call is committed, how long the rest of the answers are waited for. Then the change is dropped.
 const ROLL_CALL: Duration = Duration::from_secs(2);
@@ -210,6 +210,43 @@ impl Group {
         let in_force = if self.is_established() { self.committed().index } else { self.tip().index };
         let mut unapplied = self.node.store().after(self.applied()).take_while(|(index, _)| *index <= in_force);
         unapplied.any(|(_, entry)| matches!(entry.payload, Payload::Change(_)))
+    }
+
+    /// The changes that `message` would have this member sign, each with its index and the configuration before it.
+    pub fn uncertified_changes(&self, message: &Message) -> Vec<(Index, Configuration, Change)> {
+        let is_change = |entry: &Entry| matches!(entry.payload, Payload::Change(_));
+        let mut changes = Vec::new();
+        match &message.body {
+            Body::Append { after, entries, .. } if entries.iter().any(is_change) && self.node.has_entry(*after) => {
+                changes.extend(
+                    self.logged(after.index, entries).into_iter().map(|it| (it.after.index, it.before, it.change)),
+                )
+            }
+            Body::Install(log) => {
+                let mut config = log.config.clone();
+                for (index, entry) in (log.checkpoint.index.0 + 1..).map(Index).zip(&log.entries) {
+                    // Its own configuration counts only if it is later than ours, and is then certified.
+                    if index == self.applied().next() && log.committed <= self.applied() {
+                        config = self.config().clone();
+                    }
+                    if let Payload::Change(change) = &entry.payload
+                        && let Some(after) = config.after(index, **change).filter(|_| index > log.committed)
+                    {
+                        changes.push((index, std::mem::replace(&mut config, after), **change));
+                    }
+                }
+            }
+            _ => {}
+        }
+        changes.retain(|(index, ..)| *index > self.certified().index);
+        changes
+    }
+
+    /// If it has lost its replica, [`has_vacated`](Self::has_vacated) will soon say so.
+    pub fn ask_if_seated(&mut self, member: MemberId) {
+        if member != self.me {
+            self.tell(member, Body::ProbeCoordinator { committed: self.committed() });
+        }
     }
 
     /// Every configuration that may be in force: the applied one, and those that later entries would make.

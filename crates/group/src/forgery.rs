@@ -88,6 +88,11 @@ impl Group {
         Message { anchor: LogAnchor::None, incarnations, ..self.envelope(to, epoch, body) }
     }
 
+    /// A coordinator's change, without the roll call that would show a made-up member to be absent.
+    pub fn forge_change(&mut self, change: Change) {
+        self.node.propose_change(change);
+    }
+
     /// Leave to save this state at the last applied entry, with the signatures of whoever's keys are at hand.
     pub fn forged_verdict(&self, state: &Bytes, chunks: &ChunkList, signers: &[Signer]) -> Verdict {
         let index = self.applied();

@@ -1,14 +1,28 @@
 //! A player's action: answered from the record, refused for want of room, or submitted to the log.
 
 use protocol::Refusal;
-use wire::{Bytes, Contact, Hash, Signature};
+use wire::{Bytes, Contact, Hash, PlayerId, Signature};
 
 use super::{CROWDED_QUEUE, Coordinator, Desk, FULL_QUEUE};
 use crate::Rare;
-use crate::cell::{Command, Consent, RECORDED_ACTIONS, Recall, RequestKey};
+use crate::cell::{Command, Complaint, Consent, RECORDED_ACTIONS, Recall, RequestKey};
 use crate::message::{Answer, Load};
 
 impl Coordinator {
+    /// A voter is watching what comes of this, so it is not refused for want of room.
+    pub fn on_complaint(&mut self, desk: &mut Desk, player: PlayerId, complaint: Option<Box<Complaint>>) {
+        let now = desk.env.net.now;
+        self.propose_by = now;
+        if let Some(command @ Command::Act { token, key, .. }) =
+            complaint.and_then(|it| desk.state.redress(&desk.env.net.world, player, &it))
+            && let undecided = self.undecided.entry(token).or_default()
+            && !undecided.contains(&key)
+        {
+            undecided.push(key);
+            self.submit(now, command);
+        }
+    }
+
     /// There is no `action` if it was meant for another cell.
     pub(super) fn on_act(
         &mut self,

@@ -294,6 +294,7 @@ impl Coordinator {
             CellRequest::Relayed { from: source, hint, player, id } => {
                 self.on_relayed(desk, from, (source, hint), player, id)
             }
+            CellRequest::Unanswered(complaint) => self.on_complaint(desk, from.id, complaint),
             CellRequest::IsBorn(child) => births::tell_if_born(desk, from, self.cell, child),
             CellRequest::CreateChild(child, leads) => self.on_create_child(desk, from, child, &leads),
             CellRequest::FromCell { from: cell, hint, body } if desk.env.net.world.contains(cell) => {

@@ -172,6 +172,12 @@ impl Host {
             }
             return env.routes.expect_certificate(&mut env.net, neighbour);
         }
+        if let CellRequest::Unanswered(complaint) = &request
+            && let Some(replica) = self.touch(cell)
+        {
+            // The answer says who coordinates, in case the player is mistaken about that.
+            replica.on_complaint(env, from.id, complaint.clone());
+        }
         if let CellRequest::Approach { from: source, id, tell: Some(asker) } = request
             && let Some(replica) = self.replicas.get(&cell).filter(|it| it.group.role() != Role::Coordinator)
         {

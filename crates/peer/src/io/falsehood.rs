@@ -38,6 +38,28 @@ pub enum Falsehood {
     KeepTraveller,
     /// As the destination's, it lets players depart and then takes nobody in.
     StrandTraveller,
+    /// To its fellow members, as a follower: it coordinates, and these entries replace their last.
+    PoseAsCoordinator,
+    /// It stands, with a log that it does not have.
+    ClaimLongerLog,
+    /// It is in the last epoch that there is.
+    LeapEpoch,
+    /// All of its log is committed.
+    CommitFalsely,
+    /// The coordinator has handed over to it.
+    FeignHandover,
+    /// A later copy of each one's disk has run.
+    SupersedeDisks,
+    /// As the coordinator, it ignores other players' actions.
+    Censor,
+    /// It sends its group nothing, and goes on answering probes.
+    Stall,
+    /// It removes its fellows, one by one.
+    DismissVoters,
+    /// It gives votes to keys that nobody has invited.
+    SeatOwnKeys,
+    /// As a player, it tells the voters that the cell commits nothing.
+    ComplainFalsely,
 }
 
 /// A set of them.

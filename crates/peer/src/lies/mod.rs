@@ -2,6 +2,7 @@
 //!
 //! To add a lie, name it in [`Falsehood`](crate::Falsehood), and tell it only if `Env::tells` says so.
 
+mod consensus;
 mod entries;
 mod exports;
 mod travellers;
@@ -10,7 +11,12 @@ use crate::env::{Alterations, Altered};
 use crate::{Falsehoods, Peer};
 
 fn families() -> Vec<Box<dyn Altered>> {
-    vec![Box::new(entries::Entries::default()), Box::new(exports::Exports::default()), Box::new(travellers::Travellers)]
+    vec![
+        Box::new(consensus::Consensus::default()),
+        Box::new(entries::Entries::default()),
+        Box::new(exports::Exports::default()),
+        Box::new(travellers::Travellers),
+    ]
 }
 
 impl Peer {

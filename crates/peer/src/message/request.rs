@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature, Version};
 
 use super::{Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
-use crate::cell::{Delivery, Departure, Export, Login, RequestKey, Start, TransferNotice, Whereabouts};
+use crate::cell::{Complaint, Delivery, Departure, Export, Login, RequestKey, Start, TransferNotice, Whereabouts};
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
 pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
@@ -84,6 +84,8 @@ pub(crate) enum CellRequest {
     Moderation(Tag, ModerationRequest),
     /// To the cell that keeps the moderators' inbox: list me among the newcomers, by this name.
     AskApproval(String),
+    /// From a player to each follower: the coordinator ignores this action, or without one, commits nothing.
+    Unanswered(Option<Box<Complaint>>),
 }
 
 impl CellRequest {
@@ -94,7 +96,7 @@ impl CellRequest {
             Self::FromCell { .. } => Needs::Seat,
             Self::AskApproval(_) => Needs::Lineage,
             Self::Moderation(..) => Needs::Admission,
-            Self::Approach { .. } | Self::Relayed { .. } => Needs::Admission,
+            Self::Approach { .. } | Self::Relayed { .. } | Self::Unanswered(_) => Needs::Admission,
             Self::Thaw(_, talk) => match talk {
                 ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,
                 ThawTalk::Cede(..) => Needs::Seat,

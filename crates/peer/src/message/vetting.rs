@@ -1,10 +1,10 @@
 //! Within a group: a second voter's word on what a follower cannot check by itself.
 
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Hash, Index, PeerId, Tick};
+use wire::{CellId, Chain, Epoch, Hash, Index, PeerId, PlayerId, Tick};
 
 use super::Hint;
-use crate::cell::{Endorsement, Import};
+use crate::cell::{Complaint, Endorsement, Import};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum VettingTalk {
@@ -21,4 +21,10 @@ pub(crate) enum VettingTalk {
     Opinion(Vec<(Index, Hash)>, Tick),
     /// To the coordinator: the source of this delivery has had no answer from you.
     Overdue(Box<Import>),
+    /// The same: this player has complained to me.
+    Unanswered(PlayerId, Option<Box<Complaint>>),
+    /// To each voter: I have passed a complaint on to this epoch's coordinator, and nothing has come of it.
+    Neglects(Epoch),
+    /// From the coordinator: the lineage of a peer whom it means to promote.
+    Recruit(Chain),
 }

@@ -10,7 +10,7 @@ use wire::{Map, PeerId, Time};
 
 use crate::message::{
     AdmissionTalk, BanTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, OverviewTalk, PollTalk,
-    RouteTalk, SeatTalk, ThawTalk,
+    RouteTalk, SeatTalk, ThawTalk, VettingTalk,
 };
 
 /// Enough for a peer that begins every lookup that it may at once.
@@ -126,7 +126,9 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Admission(AdmissionTalk::Who | AdmissionTalk::Lineage(..) | AdmissionTalk::Digest(_)) => 20,
         Message::Admission(_) | Message::Request(_, CellRequest::Invites(..)) => 100,
         Message::Request(_, CellRequest::Apply(_) | CellRequest::Approach { .. } | CellRequest::Expect { .. }) => 250,
-        Message::Request(_, CellRequest::Relayed { .. }) => 50,
+        Message::Request(_, CellRequest::Relayed { .. }) | Message::Vetting(_, VettingTalk::Unanswered(..)) => 50,
+        Message::Request(_, CellRequest::Unanswered(_)) => 250,
+        Message::Vetting(_, VettingTalk::Recruit(_)) => 5,
         Message::Request(_, CellRequest::Moderation(..) | CellRequest::AskApproval(_)) => 100,
         Message::Bans(BanTalk::Want { .. } | BanTalk::IsApproved(_)) => 400,
         Message::Bans(_) => 100,

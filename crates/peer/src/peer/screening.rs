@@ -5,7 +5,7 @@ use std::time::Duration;
 use wire::{CellId, Contact, PeerId, Screening, Time};
 
 use crate::Peer;
-use crate::message::{BanTalk, CellRequest, Message};
+use crate::message::{BanTalk, CellRequest, Message, VettingTalk};
 
 /// The pause between two requests doubles from the first figure to the second.
 const ASK_AGAIN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(120));
@@ -62,6 +62,11 @@ impl Peer {
     pub(super) fn breaks_probation(&mut self, from: Contact, message: &Message) -> bool {
         let is_barred = match message {
             Message::Request(_, CellRequest::Act { action, .. }) => self.is_barred(from.id, action),
+            Message::Request(_, CellRequest::Unanswered(Some(it))) => self.is_barred(from.id, &it.action),
+            // Another player's complaint must be settled, or one who hid its approval from us could have us replaced.
+            Message::Vetting(_, VettingTalk::Unanswered(player, Some(it))) => {
+                *player == from.id && self.is_barred(from.id, &it.action)
+            }
             Message::Request(_, CellRequest::Mail(_, mail)) => self.is_barred(from.id, &mail.action),
             _ => false,
         };

@@ -11,13 +11,14 @@ use game::{Game, Grid, Way};
 use protocol::{ID_LIMIT, Outcome, Refusal, Reply};
 use wire::{ActionId, Bytes, CellId, Hash, Time, World};
 
+use super::complaints::{COMPLAIN_AFTER, Complainant};
 use super::crossing::Surroundings;
 use super::ids::Ids;
 use super::pace::Pace;
 use super::recent::Recent;
 use super::standby::Standby;
 use crate::ClientId;
-use crate::cell::{Consent, RECORDED_ACTIONS, RequestKey};
+use crate::cell::{Complaint, Consent, RECORDED_ACTIONS, RequestKey};
 use crate::env::Env;
 use crate::message::{CellRequest, Hint, Message};
 use crate::net::Net;
@@ -53,6 +54,7 @@ pub(super) struct Actions {
     pub recent: Recent,
     pub surroundings: Surroundings,
     pub standby: Option<Standby>,
+    pub complainant: Complainant,
     /// Since when there has been a way to send them.
     way_since: Option<Time>,
     pace: Pace,
@@ -85,6 +87,8 @@ struct Open {
     put_to: [Option<CellId>; 2],
     doubted: bool,
     was_put_off: bool,
+    /// When to turn to the voters.
+    complain_at: Time,
     /// The standby has had a copy since it was last sent.
     is_hedged: bool,
     /// Its only copy went by itself, and the transport would not notice its loss.
@@ -136,6 +140,7 @@ impl Actions {
             recent: Recent::default(),
             surroundings: Surroundings::default(),
             standby: None,
+            complainant: Complainant::default(),
             way_since: None,
             pace: Pace::default(),
             taken: 0,
@@ -234,6 +239,7 @@ impl Actions {
                     put_to: [None; 2],
                     doubted: false,
                     was_put_off: false,
+                    complain_at: Time::NEVER,
                     is_hedged: false,
                     is_unacknowledged: false,
                     at_large: 0,
@@ -401,6 +407,9 @@ impl Actions {
                 let left =
                     if is_once { env.routes.request_once(&mut env.net, cell, act) } else { env.request(cell, act) };
                 open.is_hedged = false;
+                if open.sent.is_none() || !left {
+                    open.complain_at = now + COMPLAIN_AFTER + 2 * env.net.slowness();
+                }
                 if let Some(to) = open.way.and_then(|way| way.end(Grid::of(&env.net.world), cell))
                     && open.sent.is_none()
                     && left
@@ -430,6 +439,16 @@ impl Actions {
                 let act = open.request(&env.net, (cell, login), key, deadline, None);
                 env.net.send(&standby.contact, Message::Request(cell, act));
                 (open.is_hedged, open.at_large) = (true, open.at_large + 1);
+            }
+            if now < open.complain_at {
+                wake = wake.min(open.complain_at);
+            } else if self.complainant.may_complain(env, cell)
+                && Complaint::can_be_about(env.game, &open.action)
+                && let CellRequest::Act { action, signature, is_astray: false, .. } =
+                    open.request(&env.net, (cell, login), key, deadline, None)
+            {
+                self.complainant.complain(env, cell, Some(Complaint { key, action, signature }));
+                open.at_large += 1;
             }
             wake = wake.min(sent + if open.doubted { open.patience } else { overdue.min(open.patience) });
         }

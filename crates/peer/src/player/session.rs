@@ -13,6 +13,7 @@ use crate::env::Env;
 use crate::message::{CellRequest, Entrance, Message, RouteTalk, SessionReply};
 
 const SLOWEST_REQUEST: Duration = Duration::from_secs(2);
+const REQUESTS_A_COMPLAINT: u32 = 2;
 
 impl Player {
     /// Returns the session request whose reply will be later than anything saved so far. Only the last one's reply ends
@@ -136,6 +137,9 @@ impl Player {
         self.enter(env, cell);
         if unanswered > 0 {
             env.doubt(cell);
+        }
+        if unanswered >= REQUESTS_A_COMPLAINT && self.actions.complainant.may_complain(env, cell) {
+            self.actions.complainant.complain(env, cell, None);
         }
         // The avatar may have left unseen, so long ago that the cell has forgotten where to.
         if cell != home && unanswered % REQUESTS_A_HOME == REQUESTS_A_HOME - 1 {

@@ -1,7 +1,9 @@
 //! One cell on one peer: its group, its state while it is awake, and, on the coordinator, those who tend it.
 
 mod callers;
+mod changes;
 mod checkpoints;
+mod complaints;
 mod outputs;
 mod receipts;
 mod signing;
@@ -77,6 +79,9 @@ pub(super) struct Replica {
     called_in: Epoch,
     signing: Option<Box<signing::Signing>>,
     ousting: Ousting,
+    /// Recruits whose lineages the coordinator has shown.
+    introduced: Vec<PeerId>,
+    complaints: Option<Box<complaints::Complaints>>,
     vetting: vetting::Vetting,
     travellers: travellers::Travellers,
     pub held: HeldRequests,
@@ -133,6 +138,8 @@ impl Replica {
             partners: Vec::new(),
             pinned: ChunkList::default(),
             ousting: Ousting::default(),
+            introduced: Vec::new(),
+            complaints: None,
             vetting: Default::default(),
             travellers: Default::default(),
             held: HeldRequests::default(),
@@ -349,7 +356,8 @@ impl Replica {
             let vigil =
                 self.awake.as_mut().map_or(Time::NEVER, |it| it.standby.keep_vigil(&mut env.net, &mut self.group));
             let ousting = self.ousting.tend(&mut env.net, &mut self.group);
-            let ousting = ousting.min(self.tend_doubts(env)).min(self.tend_travellers(env));
+            let ousting =
+                ousting.min(self.tend_doubts(env)).min(self.tend_travellers(env)).min(self.tend_complaints(env));
             let silence = if self.is_awake() { mind_silence(&env.net, &mut self.group) } else { Time::NEVER };
             self.group.review(env.net.now, &Peers { net: &env.net, crowd: self.crowd() });
             self.call_players_ahead(env);

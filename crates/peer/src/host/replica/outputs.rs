@@ -29,6 +29,7 @@ impl Replica {
             }
         }
         self.ask_for_signatures(env, outputs);
+        self.introduce_recruits(&mut env.net, outputs);
         self.coordinator().inspect(|coordinator| coordinator.cascade.send(&mut env.net, cell, &self.group, outputs));
         // In a crowd a short append would overtake a long one, which goes reliably, and both would have to be sent again.
         let is_crowded = self.coordinator().is_some_and(|coordinator| coordinator.crowd() >= CROWD);

@@ -1,7 +1,7 @@
 //! What a follower checks before it takes an entry: whatever cannot be judged from the state when the entry is applied.
 //!
 //! An entry is *doubted* if it cannot be read, has an obsolete command, is stamped too far ahead of our clock, or imports something
-//! that no fellow voter has signed or endorsed. The follower then holds the message back, and asks the other voters.
+//! that no fellow voter has signed or endorsed, and so are some `changes`. The follower then holds the message back, and asks the other voters.
 //!
 //! * If one of them has the entry, it is taken. Either that voter or the sender is honest, and an honest log has only what some honest
 //!   voter found sound. So a wrong clock or an old release costs a member a round trip, and no more.
@@ -90,6 +90,7 @@ impl Replica {
             return Some(message);
         }
         let (mut doubted, mut tick) = (Vec::new(), Tick(0));
+        let changes = self.doubted_changes(env, sender.id, &message);
         let in_snapshot = message
             .snapshot()
             .into_iter()
@@ -98,7 +99,7 @@ impl Replica {
             if doubted.len() < MAX_DOUBTED
                 && index > self.group.applied()
                 && self.entry_at(index) != Some(entry)
-                && !self.is_sound(env, sender.id, (index, entry), &mut tick)
+                && (changes.contains(&index) || !self.is_sound(env, sender.id, (index, entry), &mut tick))
             {
                 let name = name_of(index, entry);
                 doubted
@@ -239,6 +240,7 @@ impl Replica {
         self.vetting.ignored = Some(Box::new((peer, env.net.now + IGNORED_FOR)));
         env.net.distrust(peer);
         self.group.shun(peer);
+        self.group.withhold_votes(env.net.now, peer);
     }
 
     fn tell_voters(&self, Env { net, .. }: &mut Env, most: usize, talk: VettingTalk) {
@@ -280,6 +282,11 @@ impl Replica {
             VettingTalk::Overdue(import) if is_voter && env.net.world.contains(import.from) => {
                 self.coordinate(env, |coordinator, desk| coordinator.on_import(desk, from, *import));
             }
+            VettingTalk::Unanswered(player, complaint) if is_voter => {
+                self.coordinate(env, |coordinator, desk| coordinator.on_complaint(desk, player, complaint));
+            }
+            VettingTalk::Recruit(chain) if is_voter => self.on_introduced(&env.net, &chain),
+            VettingTalk::Neglects(epoch) if is_voter => self.on_accusation(env, from.id, epoch),
             VettingTalk::Doubt(sender, entries) if self.group.config().on_peer(from.id).is_some() => {
                 self.on_doubt(env, (from, is_voter), sender, entries)
             }
@@ -316,6 +323,9 @@ impl Replica {
             && self.vetting.clock_check.as_ref().is_none_or(|it| env.net.now >= it.asked + HELD_FOR)
         {
             self.check_clock(env);
+        }
+        if is_voter && sender == env.net.me.id {
+            self.introduce_learners(&mut env.net, &from);
         }
         entries.truncate(MAX_DOUBTED);
         entries.retain(|&name| self.entry_at(name.0).is_some_and(|entry| name_of(name.0, entry) == name));

@@ -1,0 +1,91 @@
+//! One peer runs altered code, and tries to take a cell's lead, to keep it, or to keep others from it.
+
+use driftmoor_sim::Sim;
+use peer::Falsehood::{self, *};
+use peer::Note;
+use stage::PeerNo;
+use wire::CellId;
+
+use crate::telling::{Telling, secs};
+
+const WORLD: &str = "peers.online = 16\nworld.cells_per_peer = 0.5";
+
+fn at_play() -> (Sim, PeerNo, CellId, PeerNo) {
+    let mut sim = Sim::story(WORLD);
+    sim.run_for(secs(10));
+    let (player, cell, coordinator) = sim.guest();
+    (sim, player, cell, coordinator)
+}
+
+#[track_caller]
+fn plays_on(sim: &mut Sim, player: PeerNo, cell: CellId, lie: Falsehood, seconds: u64) {
+    for _ in 0..30 {
+        sim.gets_through(seconds, player);
+        sim.run_for(secs(1));
+    }
+    assert!(sim.notes().iter().any(|(.., note)| *note == Note::Lied { cell, lie }), "{lie:?} was never told");
+}
+
+#[test]
+fn a_follower_that_lies_to_its_fellows_costs_a_cell_two_elections_at_most() {
+    for lie in [PoseAsCoordinator, ClaimLongerLog, LeapEpoch, CommitFalsely, FeignHandover, SupersedeDisks] {
+        let (mut sim, player, cell, coordinator) = at_play();
+        let (liar, began) = (sim.majority_of(cell, &[player, coordinator])[0], sim.now());
+        sim.have_lie(liar, &[lie]);
+        plays_on(&mut sim, player, cell, lie, 4);
+        // A winner may hand the cell back, which nobody notices.
+        let is_forced = |note: &Note| matches!(*note, Note::Elected { cell: of, handover: false, .. } if of == cell);
+        let elections = sim.notes().iter().filter(|(at, _, note)| *at >= began && is_forced(note)).count();
+        assert!(elections <= 2, "{lie:?} caused {elections}");
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_coordinator_that_ignores_a_player_or_commits_nothing_loses_the_lead_and_does_not_get_it_back() {
+    for lie in [Censor, Stall] {
+        let (mut sim, player, cell, liar) = at_play();
+        sim.have_lie(liar, &[lie, ClaimLongerLog]);
+        sim.gets_through(5, player);
+        plays_on(&mut sim, player, cell, lie, 3);
+        assert_ne!(sim.coordinator(cell), Some(liar));
+        sim.have_lie(liar, &[]);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_coordinator_can_neither_vote_its_fellows_out_nor_made_up_keys_in() {
+    for lie in [DismissVoters, SeatOwnKeys] {
+        let (mut sim, player, cell, liar) = at_play();
+        sim.have_lie(liar, &[lie]);
+        for _ in 0..100 {
+            sim.run_for(secs(1) / 10);
+            let hosted = sim.status(liar).hosted.into_iter().find(|it| it.cell == cell);
+            let voters = hosted.expect("the liar keeps its seat").voters;
+            assert!(voters.len() >= 5 && voters.iter().all(|&it| sim.peers().any(|peer| sim.id(peer) == it)));
+        }
+        plays_on(&mut sim, player, cell, lie, 4);
+        assert_ne!(sim.coordinator(cell), Some(liar));
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+fn a_player_who_only_watches_has_a_stalled_cell_moved_too() {
+    let (mut sim, _, cell, liar) = at_play();
+    let began = sim.now();
+    sim.have_lie(liar, &[Stall]);
+    sim.within(6, "another is elected", |sim| sim.elections(cell, began) > 0);
+}
+
+#[test]
+fn a_player_who_complains_without_cause_brings_about_no_election() {
+    let (mut sim, player, cell, _) = at_play();
+    sim.run_for(secs(20));
+    let began = sim.now();
+    sim.have_lie(player, &[ComplainFalsely]);
+    plays_on(&mut sim, player, cell, ComplainFalsely, 1);
+    assert_eq!(sim.elections(cell, began), 0);
+    sim.assert_promises_kept();
+}
