@@ -409,7 +409,7 @@ impl MembershipController {
     /// A voter with a line like ours would be overrun in its turn, and would have to begin the relief again. Travellers
     /// would lose their places in the queue.
     fn had_better_hold_out(&self, net: &Net, group: &Group) -> bool {
-        (self.travellers > 0 || self.expects_relief(net, group) && net.links.own_vitals().is_strained())
+        (self.is_rush || self.expects_relief(net, group) && net.links.own_vitals().is_strained())
             && !net.links.is_uplink_shared()
             && !group.config().voters().any(|voter| is_much_stronger(net, voter.contact.id))
     }
