@@ -79,3 +79,6 @@ In `own/week` a returning friend was sent each cell's certificates three times, 
 
 In the release profile, before the changes above and on a very busy machine, 200 real peers saved 93% of their actions, but only 13% within a second. Each sent 200 packets a second, and together they used 3.3 cores.
 All 1,000 cells answered the audit. One transfer outlasted the settling.
+
+With [fewer wake-ups](wake-ups.md), but before the fewer ticks and pings, one more run on four shared cores saved 64% of its actions, and 5% within a second. Only 224 cells answered the audit. The emulator ran 184 ms late at the median,
+and the machine dropped one datagram for each two that it carried. Each peer sent 179 a second, and the event loops had 85% of the cores, with no function above 4%. At rest these peers need two cores of an idle machine, and three of a busy one.
