@@ -229,12 +229,12 @@ impl Disk {
         self.waiters.retain(|(_, waiter)| {
             let Waiter::Reply(client, reply) = waiter else { return true };
             let tag = match **reply {
-                Reply::Invitations { tag, .. } => Some(tag),
+                Reply::Invitations { tag, .. } | Reply::Bans { tag, .. } | Reply::Ordered { tag, .. } => Some(tag),
                 Reply::Error { tag, .. } => tag,
                 _ => return true,
             };
-            let message = "this peer's disk is full or stalled, so it cannot keep what it knows of invites and \
-                           expulsions. Make room, and try again";
+            let message = "this peer's disk is full or stalled, so it cannot keep what it knows of invites, \
+                           expulsions, bans and orders. Make room, and try again";
             net.reply(*client, Reply::Error { tag, message: message.into() });
             false
         });
