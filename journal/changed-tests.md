@@ -818,3 +818,16 @@ Eleven tests failed when five lines of work met. A second reader checked each ch
 | Swarm scenario 880022-39, which failed after those mends | The system, untraced. A source had not forgotten a traveller who had arrived. A suspect is the certificate that is now kept for 30 s. | **Not mended.** It is an expected failure, and has had no second reader. |
 
 The reader also found `swarm/src/hermits.rs` wider than its cause: one such peer turns the DHT on for all. It has [since been narrowed](more-fresh-seeds.md#the-judge), and both scenarios are mended.
+
+## With mandates, signed actions and moderation
+
+A second reader went through each of these.
+
+| change | verdict, and what was done |
+| --- | --- |
+| The swarm judges a pair as three if only wiped disks knew of the change (`excuse_as_three`) | The old demand was wrong, since resuming could lose what was saved. The excuse took a reboot at any time, and now only one around the wipe. |
+| `seeds::a_transfer_to_a_cell_whose_…` no longer demands that only the root is excused | Pinning the cells was wrong, but the test is **weaker and not replaced.** Two scripted tests that already existed make the same demand. |
+| The breakdown's crowd has 1.8 Mbit/s for 2.3 | Stricter assertions on a moved workload. It is no fault test. |
+| `floods` and `costs` log in with 1,024 for 2^20, which is now barred | As strict. Neither asserts that the login took. |
+| Two stories of certificates speak in the true epoch | As strict. None now forges a snapshot in a later epoch with real votes. |
+| Seventeen of the gate's runs are smaller or shorter, most by a half | **Weaker, and the old runs were not wrong.** They were cut before any had been run on this code, to bring the gate from half an hour to a quarter. The two that were failing keep their size. `d07ecc7a` has the old list. |

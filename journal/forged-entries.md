@@ -68,9 +68,14 @@ Of 100 seeds from 700000101 on, **nine failed.** The swarm demands recovery even
 - **That signatures would only lower a full cell's rate.** They also lowered the share that it keeps while two learners catch up, from about 74% to 65%, since copies of the log now outweigh the events. A story failed on that.
   The first mend capped the reserve for learners and changed nothing: they were already counted among the copies.
 
+## What a second reader found
+
+- Whether the majority needs the sender was judged by probes, which a wiped, halted or full voter still answers. A bare majority could then neither take an entry nor depose its holder. It is now judged by who answers the doubt.
+- An inherited import has no such escape. If only its endorser holds it, and the source's voters have all changed, a bare majority waits for one more voter. We left that, since the escape would let a liar invent avatars.
+
 ## Not tested
 
-- A follower takes a tick of up to 60 days ahead from a peer that the majority needs. A story that was meant to show that passed without it, since its group had shrunk below five.
+- A follower takes a tick of up to five years ahead from a peer that the majority needs. A story that was meant to show that passed without it, since its group had shrunk below five.
 - A recruit compares the clock that it was given with two followers'. No lie sets it wrong.
 
 [SECURITY.md](../docs/SECURITY.md) lists what a liar can still do.

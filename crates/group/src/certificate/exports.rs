@@ -112,9 +112,9 @@ impl ExportCertificate {
 }
 
 impl Group {
-    /// Whether an earlier release stored this log, and no majority has signed anything of it yet.
+    /// Whether an earlier release stored this log.
     pub fn predates_certificates(&self) -> bool {
-        self.chain.is_yet_to_begin()
+        self.chain.predates_certificates()
     }
 
     /// The entries that follow `index`, committed or not, as far as they follow the checkpoint.

@@ -19,6 +19,9 @@ use wire::{CellId, Index, MemberId, PeerId, Time};
 use crate::hermits::Hermits;
 use crate::shut_out::ShutOut;
 
+/// From a crash until its peer is back and its fellows have spoken for it.
+const TIME_TO_BE_CONFIRMED: std::time::Duration = std::time::Duration::from_secs(30);
+
 /// Nobody can know at once that a peer has gone, so a vote that it is given within this long counts as one that it had.
 pub(crate) const UNNOTICED: Duration = Duration::from_millis(1500);
 /// How often the disks are read in that time.
@@ -203,8 +206,11 @@ impl Blows {
         }
     }
 
-    pub fn rebooted(&self, peer: PeerNo) -> bool {
-        self.blows.iter().any(|it| it.peer == peer && it.disk != DiskFate::Kept)
+    /// Whether `peer` was rebooted too late for `wiped` to have confirmed it.
+    pub fn rebooted_around_wipe_of(&self, peer: PeerNo, wiped: PeerNo) -> bool {
+        let wipes = || self.blows.iter().filter(|it| it.peer == wiped && it.takes_disk());
+        let mut reboots = self.blows.iter().filter(|it| it.peer == peer && it.disk != DiskFate::Kept);
+        reboots.any(|reboot| wipes().any(|wipe| wipe.at - reboot.at < TIME_TO_BE_CONFIRMED))
     }
 
     /// Whether the second of them lost its disk before the first had been made good in this cell.

@@ -180,7 +180,7 @@ fn excuse_as_three(sim: &mut Sim, blows: &Blows, cell: CellId, last: PeerNo) -> 
     match (&wiped[..], &kept[..]) {
         (&[one, other], []) => blows.took_both_disks(cell, [one, other]).then_some(Excuse::MajorityLost),
         (&[wiped], &[third]) if blows.took_disk_of(wiped) && group_of(third) == Some(three) => {
-            let waits = |voter| blows.rebooted(voter) && unconfirmed(sim, voter, cell).is_some();
+            let waits = |voter| blows.rebooted_around_wipe_of(voter, wiped) && unconfirmed(sim, voter, cell).is_some();
             [last, third].into_iter().any(waits).then_some(Excuse::Rebooted)
         }
         _ => None,

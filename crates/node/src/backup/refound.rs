@@ -138,6 +138,7 @@ impl Refounding {
     ) -> Result<String> {
         // No cell depends on the founder's key, which was not known until now.
         self.new.world = profile.world;
+        let order = self.new.order(identity);
         let (mut records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&random::<32>()));
         let (store, unwritable) = (Chunks::of(folder), || unwritable(folder));
         store.create_dir().with_context(unwritable)?;
@@ -148,7 +149,7 @@ impl Refounding {
             store.seed(chunk.hash, &contents).with_context(unwritable)?;
         }
         os::sync_tree(folder).with_context(unwritable)?;
-        records.extend(self.new.order(identity).as_ref().map(peer::genesis::order_record));
+        records.extend(order.as_ref().map(peer::genesis::order_record));
         records.extend(self.inherited.iter().flatten().cloned());
         write_log(folder, identity, profile, records, marks)?;
 

@@ -326,14 +326,17 @@ impl NewWorld {
     }
 
     /// The old world's last order. It holds by itself where that world's lineages do, and is otherwise signed anew.
-    pub fn order(&self, founder: &wire::Identity) -> Option<Order> {
+    /// The cells then take that in its place, or it might outrank all that the new founder can sign. So this comes before `records`.
+    pub fn order(&mut self, founder: &wire::Identity) -> Option<Order> {
         let mut order = self.order.clone()?;
         if order.is_genuine(&self.world) {
             return Some(order);
         }
         let charter = &mut order.terms.charter;
         (charter.deputies, charter.moderators, charter.recovery) = Default::default();
-        Order::sign(founder, &self.world, None, order.terms)
+        self.order = Order::sign(founder, &self.world, None, order.terms);
+        self.cells.values_mut().for_each(|state| state.inherit_order(self.order.clone()));
+        self.order.clone()
     }
 
     /// The records of a founder who is the one voter of every cell, and the chunks that go with them.

@@ -416,3 +416,22 @@ fn a_copy_of_another_history_continues_no_older_one_however_many_elections_lie_b
     late.checkpoint.openings = vec![(Index(400), LogHash::default())];
     assert_eq!([1, 2].map(|drawn| late.continues(&elected(drawn))), [true, false]);
 }
+
+#[test]
+fn a_new_founders_orders_outrank_the_old_worlds_though_that_had_a_recovery_key() {
+    let history = History::new(1, true).play(STEPS);
+    let [old, new, spare, _] = &history.players;
+    let (world, mut terms) = (history.world.founded_by(old.id()), wire::OrderTerms::first(game::Game::id(&Driftmoor)));
+    terms.charter.name_recovery_key(&world, old, spare.id());
+    let mut root = history.cells[0].latest.clone();
+    let mut state = Survey::of(&Driftmoor, history.world, [&root]).unwrap().cells.pop_first().unwrap().1.committed;
+    state.inherit_order(wire::Order::sign(old, &world, None, terms));
+    let (state, chunks) = state.checkpoint();
+    root.checkpoint = Checkpoint { index: root.end(), state, chunks, ..root.checkpoint.clone() };
+    (root.entries, root.committed) = (Vec::new(), 0);
+
+    let survey = Survey::of(&Driftmoor, world, [&root]).unwrap();
+    let mut heir = survey.refound(history.world.succeeded_by([0; 32]).founded_by(new.id()), |_| true);
+    let order = heir.order(new).expect("the copy has an order");
+    assert!(heir.cells.values().all(|cell| cell.rank() == order.rank()));
+}

@@ -8,6 +8,8 @@ use wire::{CellId, Tick, Time};
 const TICK: Duration = Duration::from_millis(1000 / Tick::PER_SECOND);
 /// A wall clock that says that a peer was away for longer is taken to be wrong.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(30 * 24 * 3600);
+/// A peer that has run on is ahead of those who were away by all the rest of their absence.
+const LONGEST_LEAD: Duration = Duration::from_secs(5 * 365 * 24 * 3600);
 /// How far an entry's tick may be ahead of a follower's clock. Two ordinary clocks drift that far apart in a week of sleep.
 const LEEWAY: Duration = Duration::from_secs(30);
 /// Each entry that sets the clock forward uses up leeway, which takes this many times as long to come back. So a coordinator can
@@ -50,7 +52,7 @@ impl Clock {
 
     /// The same for one whose clock is as wrong as an honest peer's can be.
     pub fn tolerates(&self, tick: Tick, now: Time) -> bool {
-        self.lead_of(tick, now) <= 2 * LONGEST_ABSENCE
+        self.lead_of(tick, now) <= LONGEST_LEAD
     }
 
     /// Sets it back, if it is well ahead of `tick`.

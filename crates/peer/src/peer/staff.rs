@@ -63,6 +63,10 @@ impl Peer {
             return Err(
                 "you are the founder already. To replace your key, join with a new one, and take over there".into()
             );
+        } else if !self.host.is_in_touch(net) && !is_stolen {
+            return Err("this peer is not in touch with the world, and would undo the orders that it has missed. \
+                        Try again once it plays"
+                .into());
         } else if self.ban_sync.is_fetching() && !is_stolen {
             return Err(
                 "this peer is still fetching the bans, and the rest would be lost. Try again in a minute".into()

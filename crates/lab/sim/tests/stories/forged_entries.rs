@@ -166,3 +166,24 @@ fn nor_do_voters_who_come_back_with_dates_that_are_hours_apart() {
     sim.peers().for_each(|player| sim.gets_through(10, player));
     sim.assert_promises_kept();
 }
+
+#[test]
+fn a_bare_majority_beside_a_wiped_voter_follows_the_one_whose_clock_has_run_ahead() {
+    let mut sim = Sim::story(WORLD);
+    sim.run_for(secs(10));
+    let (player, cell, coordinator) = sim.guest();
+    let mut followers = Vec::from_iter(sim.voters(cell).into_iter().filter(|&voter| voter != coordinator));
+    followers.sort_by_key(|&voter| voter != player);
+    let wiped = followers.pop().unwrap();
+    sim.crash(wiped, DiskFate::Empty);
+    followers.iter().for_each(|&voter| sim.crash(voter, DiskFate::Kept));
+    // So that its log is the longest, and only it can be elected.
+    sim.send(player, rules::Action::Say { text: "hello".into() });
+    sim.run_for(secs(1));
+    sim.condition(coordinator, |it| it.clock_rate = 20.0);
+    sim.run_for(secs(15));
+    sim.condition(coordinator, |it| it.clock_rate = 1.0);
+    followers[..4].iter().chain([&wiped]).for_each(|&voter| sim.restart(voter));
+    sim.gets_through(30, player);
+    sim.assert_promises_kept();
+}

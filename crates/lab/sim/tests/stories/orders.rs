@@ -78,7 +78,7 @@ fn a_cell_that_has_a_patch_in_its_checkpoint_can_be_backed_up() {
     let Reply::Read { data, .. } = reply else { panic!("{reply:?}") };
     let (world, founder) = (*sim.population().world(), sim.population().identity(FOUNDER));
     let survey = peer::backup::Survey::of(&rules::Driftmoor, world, &[wire::decode(&data.0).unwrap()]).unwrap();
-    let heir = survey.refound(world.succeeded_by([0; 32]).founded_by(founder.id()), |_| true);
+    let mut heir = survey.refound(world.succeeded_by([0; 32]).founded_by(founder.id()), |_| true);
     assert!(heir.order(&founder).is_some(), "the copy has lost the patch");
 }
 

@@ -12,6 +12,7 @@
 use std::time::Duration;
 
 use group::{Configuration, Entry, Role, Standing};
+use link::Condition;
 use wire::{Contact, Hash, Index, PeerId, Tick, Time, encode};
 
 use super::Replica;
@@ -23,6 +24,8 @@ use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 const ASK_AGAIN: Duration = Duration::from_millis(400);
 /// A sender that still cares repeats its message sooner.
 const HELD_FOR: Duration = Duration::from_secs(3);
+/// A voter that has answered none of so many questions takes no part in the group.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(2);
 /// Time for an election.
 const IGNORED_FOR: Duration = Duration::from_secs(6);
 /// In one question.
@@ -56,6 +59,7 @@ struct Case {
     /// The latest in the message.
     tick: Tick,
     fellow_doubters: Vec<PeerId>,
+    answerers: Vec<PeerId>,
     since: Time,
     ask_at: Time,
     until: Time,
@@ -128,7 +132,7 @@ impl Replica {
         let coordinator = self.group.coordinator().map(|it| it.id);
         self.vetting.case.take_if(|it| it.sender.id != sender.id && Some(it.sender.id) != coordinator);
         let case = self.vetting.case.get_or_insert_with(|| {
-            let (doubted, seconded, fellow_doubters) = Default::default();
+            let (doubted, seconded, fellow_doubters, answerers) = Default::default();
             Box::new(Case {
                 sender,
                 message: None,
@@ -136,6 +140,7 @@ impl Replica {
                 seconded,
                 tick,
                 fellow_doubters,
+                answerers,
                 since: now,
                 ask_at: now,
                 until: now,
@@ -144,6 +149,7 @@ impl Replica {
         if case.sender.id == sender.id {
             if case.doubted.is_empty() {
                 (case.since, case.ask_at, case.fellow_doubters) = (now, now, Vec::new());
+                case.answerers.clear();
             }
             (case.message, case.doubted, case.tick, case.until) = (Some(message), doubted, tick, now + HELD_FOR);
         }
@@ -174,9 +180,14 @@ impl Replica {
 
     /// Whether the group may be unable to go on but with this peer's log. One that an honest peer could have must then be taken.
     pub(super) fn depends_on(&self, env: &Env, peer: PeerId) -> bool {
-        let others = self.group.config().voters().filter(|it| it.contact.id != peer && !self.group.is_vacant(it.id));
+        // One that is wiped, halted or out of disk still answers probes.
+        let case = self.vetting.case.as_ref();
+        let case = case
+            .filter(|it| it.sender.id == peer && !it.doubted.is_empty() && env.net.now >= it.since + ANSWERED_WITHIN);
+        let is_silent = |voter| voter != env.net.me.id && case.is_some_and(|it| !it.answerers.contains(&voter));
+        let is_able = |&voter: &PeerId| voter != peer && env.net.standing(voter) != Standing::Down && !is_silent(voter);
         self.group.role() == Role::Unconfirmed
-            || others.filter(|it| env.net.standing(it.contact.id) != Standing::Down).count()
+            || self.group.config().voters().map(|it| it.contact.id).filter(is_able).count()
                 < self.group.config().majority()
     }
 
@@ -295,6 +306,9 @@ impl Replica {
                     self.compare_clocks(env.net.now, from.id, tick);
                 }
                 let case = self.vetting.case.as_mut().filter(|it| it.sender.id != from.id)?;
+                if !case.answerers.contains(&from.id) {
+                    case.answerers.push(from.id);
+                }
                 self.clock.observe(tick.min(case.tick), env.net.now);
                 case.seconded.extend(case.doubted.extract_if(.., |it| held.contains(it)));
                 case.seconded.truncate(MAX_SECONDED);
@@ -329,6 +343,10 @@ impl Replica {
         }
         entries.truncate(MAX_DOUBTED);
         entries.retain(|&name| self.entry_at(name.0).is_some_and(|entry| name_of(name.0, entry) == name));
+        let is_able = !self.group.is_halted() && env.net.condition() != Condition::Sick;
+        if entries.is_empty() && !is_able {
+            return;
+        }
         let opinion = VettingTalk::Opinion(entries, self.clock.tick_at(env.net.now));
         env.net.send(&from, Message::Vetting(self.cell, opinion));
     }
