@@ -5,11 +5,10 @@
 One machine cannot answer it. It has no tunnels between machines, which cost processor time, and it cannot lose power. Beside it: how long does one such
 machine take to write its share of the full world, which is 14 GB?
 
-**Half of it is answered.** The cost was measured, with the programs of `d07ecc7`. The lab for failing machines was built and tried on one machine only.
-**No real power cut has been run.**
+A second run asked: is anything lost that was acknowledged, and does every cell now answer a stranger? A world that fits one machine hides that, since too few in it are strangers.
 
-**The next run** is the same world on the same 20 machines, the fewest that carried it. One machine is cut off, one paused and one loses power. Then all lose power, and then one is lost for good.
-Is anything lost that was acknowledged? And does every cell now answer a stranger? A world that fits one machine hides that, since too few in it are strangers.
+**The answer.** A peer costs 2.2% of a core, and 5.8% as seen from outside with all that the lab adds. **Nothing was lost, and nothing diverged,** though every machine lost power at once.
+All 10,000 cells then answered their first audit. But the machines did not keep up during the faults, and that run missed most of its lines for time. Each is one run.
 
 ## A lab that outlasts its machine
 
@@ -58,6 +57,37 @@ Of the 20, two ran links 8 ms late at p99, and the rest under 5. None dropped a 
   Those 33 count as frozen, and nothing in them was held to an audit. `join_ms.p99` was 43 s and `stalled_players` 7%, and 274 transfers were aborted.
 - `removed_member_returned` was counted 224,048 times, beside 37,002 handovers. It is no rare path.
 
+## The run with faults
+
+The same world on 20 such machines, the fewest that carried it, with the programs of `9a4bb4d` ([report](../results/worldwide-live-2000-on-failing-machines.json)).
+The power cuts dropped what had not been synced. Times are from the end of the warm-up, and each figure is that of its worst 10 s.
+
+| at | fault | saved within 1 s | `ack_ms` p50 | packets a second, for each peer | 99% within 1 s again |
+| --- | --- | --- | --- | --- | --- |
+| 0 s | None | 99.9% | 160 | 118 | |
+| 30 s | One machine is cut off for 25 s | 64% | 768 | 497 | Not before the next fault |
+| 75 s | One is paused for 20 s | 87% | 384 | 371 | From 100 s |
+| 115 s | One loses power for 24 s | 88% | 416 | 353 | From 130 s |
+| 170 s | **All lose power,** for 17 to 22 s | 12% | | 455 | From 220 s |
+| 300 s | One is lost for good | 77% | 576 | 464 | From 320 s |
+
+- **597,050 actions were saved, with no violation.** No cell stayed frozen, no peer died, and all 22 outages were found. 84,136 restarted replicas were confirmed, and a better log was fetched 15,575 times.
+- **No audit failed,** where 963 had. In the 30 s before the faults no action failed, against 64, and the steps' `cross_ms.p99` was 960 to 1,152, against 2,560 to 3,328. The programs differ by more than [that fix](hidden-peers-that-seemed-open.md).
+- **It missed 13 of its 15 lines,** three of them for want of a figure: failovers and repairs need every machine's part. `seen_ms.p50` was 174, `join_ms.p99` 33 s and `saved_within_1s` 93.8%. The lines were not written for such faults.
+- **The timings during faults are as much the machines' as the peers'.** From outside, the median machine was 64 to 67% busy before them and 75 to 86% during them, and the busiest 93%.
+  After the general power cut, links ran 19 to 362 ms late at p99, and the machines dropped packets.
+- The 12,366 unanswered actions all fell in the 40 s after power came back, but for one. In the one transcript that we read, such actions fell due before their player was back in play, and were never sent.
+  Coming back took about 18 s at the median.
+
+**What it does not show.** The lost machine's part went with it, so what its 100 players were told was not checked. The checks on many machines are [partly sampled](../docs/CHECKER.md).
+These disks tear no block, and any sync saves all renames. And no bug was planted, so we have not seen this run catch a missing sync.
+
+**Seen, and not traced:**
+
+- Losing a twentieth of the peers makes the rest send four times their packets for ten seconds. They take about a minute to calm down.
+- After the cut had healed, that machine's players were refused for `no_majority` for another 25 s: 422, 323, 155, 82 and 21 times in each 5 s.
+- One of that machine's 49,746 timed requests, sent 14 s after the healing, never got a final outcome, though its player stayed for eight more minutes.
+
 ## The lab's own cost
 
 In a profile the emulator's threads took 85% of the lab's time, and sleeping and waking alone 29%. Each of seven threads woke every 80 to 250 µs, mostly for one datagram or none.
@@ -88,4 +118,4 @@ older code, against 97 here, so it may well cost more.
     driftmoor-lab live scenarios/peak.toml --peers 28000 --out out --data-dir LARGE_DISK --hosts HOSTS --machine N --start-at NOW_PLUS_120
     driftmoor-lab check out     # with every part-N.bin, and nothing else, fetched
 
-The part is now written before the folders are removed, which saves 50 core-hours. Trace the unanswered audits first: they alone would miss `frozen.cells_ever`.
+The part is now written before the folders are removed, which saves 50 core-hours. This leaves no room for faults: at 100 peers a machine, the loss of one machine in 20 overloaded the rest.

@@ -24,6 +24,9 @@ The simulator has 50,000 ports, and none gets in. So the lab makes it common. Bu
 | Cones that had let a symmetric peer in at some trial | not logged | 40 |
 | Open peers that know it, of 31 | not logged | 31 |
 
+On 20 machines, with 2,000 peers and after all their faults, **none of 10,000 audits failed.** Before the faults, none of 1,057 cones took itself for open, and all 462 open peers knew what they were.
+At the audit one of 1,047 did. That counts the 19 machines that lasted.
+
 Test: `reach::tests::a_hidden_peer_that_keeps_most_symmetric_peers_out_…`.
 
 ## Wrong guesses
@@ -35,4 +38,6 @@ Test: `reach::tests::a_hidden_peer_that_keeps_most_symmetric_peers_out_…`.
 
 ## Not done
 
-A router that filters by address and not by port lets in every symmetric peer that it has sent to. By our reading, its peer still takes itself for open. Neither lab has such a router.
+- A peer that has just started may have met only the lucky one. After all had lost power, 66 cones took themselves for open, mostly with one let in and none kept out.
+  Later trials put 66 of them right, after 17 s at the median and 298 at most. A peer that was hidden in its last run could distrust the rule for as long as it distrusts old holes.
+- A router that filters by address and not by port lets in every symmetric peer that it has sent to. By our reading, its peer still takes itself for open. Neither lab has such a router.
