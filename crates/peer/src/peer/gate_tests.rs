@@ -30,7 +30,8 @@ const OPEN: [(&str, &str); 6] = [
     (
         "only from a member of the configuration",
         "Group, Append Share, Append Shared, Offer Retiring, Offer Room, Feed Watchers, Feed Notify, Feed Receipt, \
-        Signing Sign, Signing Signed, Signing Dial, Vetting Endorse, Vetting Endorsed, Vetting Doubt, Vetting Opinion, Vetting Overdue",
+        Signing Sign, Signing Signed, Signing Dial, Vetting Endorse, Vetting Endorsed, Vetting Doubt, Vetting Opinion, Vetting Overdue, \
+        Vetting Unanswered, Vetting Recruit, Vetting Neglects",
     ),
     ("silence would mislead", "Poll Ask"),
     ("only from a founder", "Offer Woken"),
