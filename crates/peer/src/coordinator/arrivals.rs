@@ -48,6 +48,10 @@ pub(super) struct Arrivals {
     admitted: VecDeque<(Time, PlayerId, PeerId)>,
     /// The bytes that the share had yet to carry, and when.
     debt: (usize, Time),
+    /// What the uplink was thought to carry at the last look.
+    uplink_kbit: u32,
+    /// A little after it was found to have sagged.
+    surprised_until: Time,
     rush_until: Time,
     pub is_rush: bool,
 }
@@ -76,6 +80,11 @@ impl Coordinator {
     /// Whether a rush may be beginning.
     pub fn is_filling(&self) -> bool {
         self.arrivals.admitted.len() + 1 >= FEW
+    }
+
+    /// Whether these arrivals have only just shown that the line has sagged. The other voters may know no better of theirs.
+    pub fn is_surprised(&self, now: Time) -> bool {
+        now < self.arrivals.surprised_until
     }
 
     /// Those whose offers wait. The strongest of a crowd that is forming is most likely among them.
@@ -130,6 +139,7 @@ impl Coordinator {
         while arrivals.admitted.pop_front_if(|it| now - it.0 >= LATELY).is_some() {}
         arrivals.waiting.retain(|it| now < it.until && now - it.since < GIVE_UP - OFFER_AGAIN);
         arrivals.is_rush = now < arrivals.rush_until;
+        self.mind_a_sag(desk);
         while !self.arrivals.is_idle() && self.has_room(&desk.env.net) {
             let Arrivals { waiting, admitted, .. } = &mut self.arrivals;
             // Sources take turns, so that one who invents travellers holds up nobody else's.
@@ -141,6 +151,24 @@ impl Coordinator {
             desk.env.net.signals.extend(proven.map(|offer| Signal::Proven(teller, Box::new(offer))));
         }
         if self.arrivals.is_idle() { Time::NEVER } else { now + LOOK_AGAIN }
+    }
+
+    /// The latest arrivals were paid for at a rate that the line no longer had, so most of their bytes have yet to leave.
+    fn mind_a_sag(&mut self, desk: &Desk) {
+        let (net, kbit) = (&desk.env.net, desk.env.net.links.cautious_kbit());
+        if kbit < std::mem::replace(&mut self.arrivals.uplink_kbit, kbit) / 2
+            && self.is_filling()
+            && let Some(&(first, ..)) = self.arrivals.admitted.front()
+        {
+            let charged = self.arrivals.admitted.len() * self.arrival_bytes(desk);
+            let owed = charged.saturating_sub(self.share_in(net, (net.now - first).saturating_sub(BURST)));
+            self.arrivals.debt.0 = owed.max(self.arrivals.debt.0);
+            self.arrivals.surprised_until = net.now + LATELY;
+        }
+    }
+
+    fn arrival_bytes(&self, desk: &Desk) -> usize {
+        ARRIVAL_BYTES + IMPORT_BYTES * self.cascade.copies(desk.group)
     }
 
     fn has_room(&self, net: &Net) -> bool {
@@ -160,7 +188,7 @@ impl Coordinator {
         if arrivals.admitted.len() + 1 == FEW && self.audience.len() < CROWD && !arrivals.is_rush {
             net.links.doubt_uplink(net.now);
         }
-        self.charge_arrival(ARRIVAL_BYTES + IMPORT_BYTES * self.cascade.copies(desk.group));
+        self.charge_arrival(self.arrival_bytes(desk));
     }
 
     pub(super) fn charge_arrival(&mut self, bytes: usize) {

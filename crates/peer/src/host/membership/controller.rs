@@ -269,8 +269,9 @@ impl MembershipController {
         let own_cost = |costs: &Costs, me| costs.of(me) + BUSY_COST * u32::from(is_busy);
         // A strained line is a reason not to wait, but sleeping cells go only as fast as the uplink allows. A crowd strains
         // any line when it moves, and is reviewed every second anyway.
+        let may_be_crowd = crowd >= CROWD || coordinator.is_some_and(|it| it.is_surprised(net.now));
         let is_strained =
-            net.links.own_vitals().is_strained() && crowd < CROWD && (watchers > 0 || !net.is_backed_up());
+            net.links.own_vitals().is_strained() && !may_be_crowd && (watchers > 0 || !net.is_backed_up());
         // A pair first settles who votes, or the one who is to give up its vote would hand the cell straight back.
         let is_pair = group.config().voters().count() == 2;
         // And leavers are shed while the group needs them, since they will not wait for a coordinator that is at ease.

@@ -32,7 +32,8 @@ impl Replica {
         self.introduce_recruits(&mut env.net, outputs);
         self.coordinator().inspect(|coordinator| coordinator.cascade.send(&mut env.net, cell, &self.group, outputs));
         // In a crowd a short append would overtake a long one, which goes reliably, and both would have to be sent again.
-        let is_crowded = self.coordinator().is_some_and(|coordinator| coordinator.crowd() >= CROWD);
+        // And a rush waits for one member, its relief, while no next entry comes to mend a loss.
+        let is_crowded = self.coordinator().is_some_and(|it| it.crowd() >= CROWD || it.relief.is_some());
         let is_busy = self.coordinator().is_some_and(|it| it.is_heavily_loaded() && !it.awaits_relief);
         for output in outputs.drain(..) {
             if let Output::Send(to, message) = &output {

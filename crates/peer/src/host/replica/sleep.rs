@@ -73,7 +73,8 @@ impl Replica {
                 awake.active = now;
             }
             let last = self.group.checkpoint();
-            let awaits_relief = awake.coordinator.as_ref().is_some_and(|coordinator| coordinator.awaits_relief);
+            // Early in a rush, one round of signatures costs more than all the entries that it would spare the recruit.
+            let awaits_relief = awake.coordinator.as_ref().is_some_and(|it| it.awaits_relief && it.relief.is_none());
             let most = MIN_LOG_BYTES.max(last.state.len() + last.epoch_history.size())
                 / if awaits_relief { SOONER_FOR_RELIEF } else { 1 };
             let is_long = awake.log_bytes >= most || awake.sealed.want_a_checkpoint(now);
