@@ -53,6 +53,10 @@ pub struct Probing {
     blind: (Time, Time),
     /// The bursts that are yet to be paid for, as of that time, and how long each takes.
     debt: (u32, Time, Duration),
+    /// The next burst waits until that allows it.
+    lacks_credit: bool,
+    /// When some of it may next be written off.
+    write_off_at: Time,
 }
 
 struct Burst {
@@ -79,6 +83,8 @@ impl Probing {
             concluded_at: Time(0),
             blind: (Time(0), Time(0)),
             debt: (0, Time(0), SOON),
+            lacks_credit: false,
+            write_off_at: Time(0),
         }
     }
 
@@ -86,7 +92,8 @@ impl Probing {
     fn afford(&mut self, now: Time) -> Result<(), Time> {
         let (owed, since, each) = self.debt;
         let paid = owed.min((now - since).div_duration_f32(each) as u32);
-        if owed - paid == CREDIT {
+        self.lacks_credit = owed - paid == CREDIT;
+        if self.lacks_credit {
             return Err(since + each + SOON);
         }
         self.debt = (owed - paid + 1, if paid == owed { now } else { since + each * paid }, each);
@@ -122,8 +129,24 @@ impl Links {
         }
     }
 
+    /// A wrong estimate would now cost far more than probes do. So the line may be measured once more, whatever has been spent.
+    pub fn allow_more_probes(&mut self, now: Time) {
+        let probing = &mut self.probing;
+        if now >= probing.write_off_at {
+            (probing.debt.0, probing.write_off_at) = (probing.debt.0.min(CREDIT / 2), now + LONGEST_GAP);
+            if probing.lacks_credit {
+                probing.wake = now;
+            }
+        }
+    }
+
     pub fn is_uplink_in_doubt(&self, now: Time) -> bool {
         self.uplink.is_in_doubt(now)
+    }
+
+    /// Whether the first probe since a queue began is still on its way.
+    pub fn is_probing_a_new_queue(&self) -> bool {
+        self.probing.burst.is_some() && self.probing.concluded_at <= self.uplink.clear_at() && !self.probing.was_lost
     }
 
     /// The least that the uplink is thought or suspected to carry. It follows a sag sooner than the vitals do.

@@ -194,6 +194,11 @@ impl Uplink {
         self.queue == Queue::None || self.samples.back().is_none_or(|last| now - last.answered > SAMPLE_LIFE)
     }
 
+    /// When the last datagram that met no queue was sent.
+    pub fn clear_at(&self) -> Time {
+        self.clear_at
+    }
+
     pub fn clear_since(&self, now: Time) -> Option<Time> {
         self.is_clear(now).then_some(self.queued_at)
     }

@@ -19,6 +19,8 @@ use crate::sizes::CROWD;
 
 /// An avatar with its session record and its certificate, in one copy of the log.
 const IMPORT_BYTES: usize = 1800;
+/// All that an arrival costs, with its view.
+const WHOLE_BYTES: usize = 40 << 10;
 /// The share of the uplink that arrivals may take, in percent. While a stronger coordinator is on its way they leave so many kbit/s
 /// more, for it and for the handshakes of those who wait.
 const SHARE: u32 = 80;
@@ -160,15 +162,11 @@ impl Coordinator {
             && self.is_filling()
             && let Some(&(first, ..)) = self.arrivals.admitted.front()
         {
-            let charged = self.arrivals.admitted.len() * self.arrival_bytes(desk);
+            let charged = self.arrivals.admitted.len() * WHOLE_BYTES;
             let owed = charged.saturating_sub(self.share_in(net, (net.now - first).saturating_sub(BURST)));
             self.arrivals.debt.0 = owed.max(self.arrivals.debt.0);
             self.arrivals.surprised_until = net.now + LATELY;
         }
-    }
-
-    fn arrival_bytes(&self, desk: &Desk) -> usize {
-        ARRIVAL_BYTES + IMPORT_BYTES * self.cascade.copies(desk.group)
     }
 
     fn has_room(&self, net: &Net) -> bool {
@@ -188,7 +186,7 @@ impl Coordinator {
         if arrivals.admitted.len() + 1 == FEW && self.audience.len() < CROWD && !arrivals.is_rush {
             net.links.doubt_uplink(net.now);
         }
-        self.charge_arrival(self.arrival_bytes(desk));
+        self.charge_arrival(ARRIVAL_BYTES + IMPORT_BYTES * self.cascade.copies(desk.group));
     }
 
     pub(super) fn charge_arrival(&mut self, bytes: usize) {

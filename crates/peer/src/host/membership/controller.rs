@@ -349,11 +349,13 @@ impl MembershipController {
         }
     }
 
-    /// Hands a crowd over for a queue that our own traffic does not explain, without waiting for a probe to get through it.
+    /// Hands a crowd over for a queue that our own traffic does not explain, without waiting for more probes to get through it.
     fn flee_an_upload(&self, net: &mut Net, group: &mut Group, crowd: usize) {
         let ours = net.links.own_vitals();
         let has_served = group.reigning_since().is_some_and(|since| net.now - since >= SERVED);
-        if ours.is_overrun() && ours.is_slowed_by_others() && has_served && !group.is_handing_over() {
+        // A sag overruns the line before the first probe is back, and may have struck the other voters too.
+        let may_be_sag = net.links.is_probing_a_new_queue() || net.now < self.handover_at;
+        if ours.is_overrun() && ours.is_slowed_by_others() && has_served && !may_be_sag && !group.is_handing_over() {
             let own_cost = self.costs(net, group, crowd).of(net.me.id) + u32::from(ours.load_ms);
             self.hand_over(net, group, crowd, |cost| cost < own_cost);
         }

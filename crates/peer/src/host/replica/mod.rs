@@ -376,6 +376,11 @@ impl Replica {
     /// Opens sessions to the players while the election runs, and not after it. A crowd's standby has them open already.
     fn call_players_ahead(&mut self, env: &mut Env) {
         let (crowd, epoch) = (self.crowd(), self.group.epoch());
+        // It is about to choose a successor by our figures.
+        let is_in_trouble = |it: Contact| it.id != env.net.me.id && env.net.vitals(it.id).is_overrun();
+        if crowd >= CROWD && self.group.coordinator().is_some_and(is_in_trouble) {
+            env.net.links.allow_more_probes(env.net.now);
+        }
         if crowd > 0 && self.called_in < epoch && self.group.may_soon_take_over(&Peers { net: &env.net, crowd }) {
             self.called_in = epoch;
             if crowd >= CROWD {
