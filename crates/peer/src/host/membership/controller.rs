@@ -355,7 +355,9 @@ impl MembershipController {
         let has_served = group.reigning_since().is_some_and(|since| net.now - since >= SERVED);
         // A sag overruns the line before the first probe is back, and may have struck the other voters too.
         let may_be_sag = net.links.is_probing_a_new_queue() || net.now < self.handover_at;
-        if ours.is_overrun() && ours.is_slowed_by_others() && has_served && !may_be_sag && !group.is_handing_over() {
+        // A recruit's snapshot counts as spare capacity, so the queue behind it only seems unexplained.
+        let is_ours = may_be_sag || self.expects_relief(net, group) && !net.links.is_uplink_shared();
+        if ours.is_overrun() && ours.is_slowed_by_others() && has_served && !is_ours && !group.is_handing_over() {
             let own_cost = self.costs(net, group, crowd).of(net.me.id) + u32::from(ours.load_ms);
             self.hand_over(net, group, crowd, |cost| cost < own_cost);
         }
