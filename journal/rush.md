@@ -36,17 +36,44 @@ So the cell has to move, and all that counts is how soon. That took 8 to 12 s.
 | Holders race for the last chunks, and 10 Mbit/s waits for no relief | | 1 / 36 | 0 / 15 | | 0 / 9 |
 
 In the last row a strong peer coordinated after 1.9, 2.2 and 3.0 s. Seed 2 lost a second by handing over to a host that had yet to measure itself, and a run with 930 peers lost two by a relief with 5 Mbit/s.
-Each now has a guard, but the first needs three arrivals and so still happens.
+Each now has a guard.
 Two fresh seeds, with all of it: `stalled_players` fell from 0.114 to 0.025 on one. On the other, which had that handover, it fell only from 0.171 to 0.125, and six sails were refused.
 
 **Wrong guess:** that overlapping the steps would be the large gain. It gained nothing while the router was full.
 
 **Not built:** smaller certificates, for the reason above. And a longer wait in place of a refusal, since a player is promised to be back in play within five seconds.
 
+## The first second
+
+The story in `rushes` has sixty sailors on such hosts. On five seeds of sixteen somebody waited over 2 s. Traces showed four causes.
+
+- **The first arrivals were paid for at the old rate.** So the reading let three more in, and the line was full for a second. They are now charged again when the sag is found.
+- **The queue came before the rush was noticed,** and the cell went to a voter that had yet to measure itself. A coordinator that arrivals have just shown a sag now keeps the cell for a second.
+- **Nearly every entry brought a checkpoint,** to keep the recruit's snapshot short. A rush's snapshot is short anyway.
+- **A roll call was sent only once,** and no next entry mended its loss. That cost one seed 0.8 s. Entries now go reliably while a relief is awaited.
+
+| sixteen seeds, parts not measured apart | a strong peer coordinates | the longest sail |
+| --- | --- | --- |
+| Before | 1.6 to 3.1 s | 1.5 to 3.0 s |
+| After, twelve of them fresh | 1.4 to 1.9 s | 1.3 to 1.9 s |
+
+**Wrong guess:** that the recruit was slow to vet its entries. They were waiting for the coordinator's line.
+
 ## An upload at a crowd's coordinator
 
 [Handing over at once](crowd-failover.md#on-household-lines) had failed when all nine hosts sagged together, since the successor believed in its old line. It now doubts that as a rush's coordinator does, so the rule is back.
 Four seeds hand over within 2 s, without an election. With nine sagged hosts the successor then handed on to a voter that was overrun and still claimed 10 Mbit/s, which lost four seconds. Such a claim no longer counts.
+
+That was luck: the story of nine sagged hosts then failed on three seeds of five. Each row is on top of the last, and gives the seconds until a strong peer coordinates for good.
+
+| | the story's seed | seed 4 | seed 5 |
+| --- | --- | --- | --- |
+| Before | 16.4 | over 19 | 7.2, and failed |
+| The first probe is awaited. A sag overruns the line before that is back, and an upload did so on no seed of twelve | over 19 | 7.6 | |
+| The voters of an overrun coordinator may probe beyond their credit, once a minute. Without any, the successor had gone on claiming 10 Mbit/s | 11.1, and failed | | 10.2 |
+| No such handover while a much stronger recruit is coming. Its snapshot counts as spare capacity, so the queue had seemed unexplained | 8.6 | 7.3 | 8.6 |
+
+A coordinator that has no probe under way, as when it lacks the credit, still takes a sag for an upload.
 
 ## While a hasty crowd pours in
 
