@@ -82,3 +82,11 @@ All 1,000 cells answered the audit. One transfer outlasted the settling.
 
 With [fewer wake-ups](wake-ups.md), but before the fewer ticks and pings, one more run on four shared cores saved 64% of its actions, and 5% within a second. Only 224 cells answered the audit. The emulator ran 184 ms late at the median,
 and the machine dropped one datagram for each two that it carried. Each peer sent 179 a second, and the event loops had 85% of the cores, with no function above 4%. At rest these peers need two cores of an idle machine, and three of a busy one.
+
+## Absent friends held up a search
+
+A search skips its rounds while dials wait, for up to nine seconds. In a week of ten friends (seed 1), a player whose cell had just come back asked nobody for that long,
+though it had a connection to the only voter. It came into play 6 s after the election, and 11.8 s after the voter's return.
+
+In a small world, a round that somebody waits for is now held for only two seconds if all the cell's known members are connected. Such a round begins no lookup.
+Large worlds are as they were. `weeks::without_one_a_visit_waits_only_while_its_voters_are_away` fails without it.

@@ -93,7 +93,14 @@ impl Routes {
         }
         // The questions would only wait, and each would be a handshake more.
         let is_unsent = net.now - search.asked < net.links.lookup_delay(net.now);
-        if net.now >= search.next && search.round > 0 && (net.is_backed_up() || is_unsent) {
+        // Among friends it is dials to the absent that wait, and a question to those who are here needs none.
+        let needs_no_dial = || {
+            let mut members = hint.coordinator.iter().chain(&hint.voters);
+            net.is_small_world() && !hint.voters.is_empty() && members.all(|it| net.round_trips_to(it) == 1)
+        };
+        let is_overdue = search.needed && net.now - search.asked > SLOWEST_ROUND;
+        let is_held = is_unsent && !(is_overdue && needs_no_dial());
+        if net.now >= search.next && search.round > 0 && (net.is_backed_up() || is_held) {
             search.next = net.now + ROUND;
         }
         let due = net.now >= search.next;
@@ -121,7 +128,7 @@ impl Routes {
             }
 
             let lost = hint.voters.is_empty() && (hint.coordinator.is_none() || search.round > 0);
-            let hopeless = search.round >= search.answered + 3 || search.round % 8 == 7;
+            let hopeless = !is_unsent && (search.round >= search.answered + 3 || search.round % 8 == 7);
             if (lost || hopeless) && matches!(search.lookup, Lookup::NotBefore(time) if net.now >= time) {
                 search.lookup = Lookup::Running(net.look_up(Quest::Route(cell)));
             }
