@@ -108,14 +108,22 @@ fn thaw_hundreds(lines: &str, between: u64, least_staying: usize) -> Vec<CellId>
     let (mut stay, coordinator) = (sim.voters(ROOT), sim.coordinator(ROOT).unwrap());
     stay.sort_by_key(|voter| *voter != coordinator);
     stay.truncate(6);
-    let others = sim.all_but(&stay);
-    let (first, second) = (&others[..4], &others[4..8]);
-    let is_due = |&cell: &CellId| {
-        let among = |peers: &[PeerNo]| sim.voters(cell).iter().filter(|it| peers.contains(it)).count();
-        let (stay, first, second) = (among(&stay), among(first), among(second));
-        stay >= least_staying && stay + first.max(second) < 5 && stay + first + second >= 6
+    let due_among = |others: &[PeerNo]| {
+        let is_due = |&cell: &CellId| {
+            let among = |peers: &[PeerNo]| sim.voters(cell).iter().filter(|it| peers.contains(it)).count();
+            let (stay, first, second) = (among(&stay), among(&others[..4]), among(&others[4..8]));
+            stay >= least_staying && stay + first.max(second) < 5 && stay + first + second >= 6
+        };
+        Vec::from_iter((1..300).map(CellId).filter(is_due))
     };
-    let mut due = Vec::from_iter((1..300).map(CellId).filter(is_due));
+    // Who stays depends on who coordinates the root, so not every eight of the others share enough cells.
+    let mut others = sim.all_but(&stay);
+    for _ in 0..others.len() {
+        if due_among(&others).len() < 20 {
+            others.rotate_left(1);
+        }
+    }
+    let (first, second, mut due) = (&others[..4], &others[4..8], due_among(&others));
     assert!(due.len() >= 20, "the scene is not set: {}", due.len());
 
     kill(&mut sim, &others[4..]);
