@@ -178,6 +178,14 @@ impl Chunks {
             let stays_direct = copy.holders.iter().any(|holder| is_good(net, holder) && !has_failed(holder));
             let good = copy.holders.iter().filter(|holder| is_good(net, holder) && !is_shunned(holder)).count();
             let is_choosy = good > copy.holders.len() / 3;
+            // The thinner of only two holders is most likely still giving the other its first copies of further cells.
+            let kbit = |holder: &Contact| net.vitals(holder.id).uplink_kbit;
+            let outclasses = |one: &Contact, other: &Contact| (1..kbit(one) / 2).contains(&kbit(other));
+            let outclassed = match copy.holders[..] {
+                [one, other] if good == 2 && outclasses(&one, &other) => Some(other),
+                [one, other] if good == 2 && outclasses(&other, &one) => Some(one),
+                _ => None,
+            };
             // Holders are taken in turn, so that one who lacks a chunk is not always asked for the same.
             copy.turn += 1;
             for holder in
@@ -194,8 +202,9 @@ impl Chunks {
                 if is_full && copy.ahead != AWAITED || self.asked.len() >= MAX_ASKED || engaged || !answers {
                     continue;
                 }
-                let is_second_best =
-                    is_choosy && !is_good(net, holder) || stays_direct && !net.links.seems_direct(holder);
+                let is_second_best = outclassed.is_some_and(|it| it.id == holder.id)
+                    || is_choosy && !is_good(net, holder)
+                    || stays_direct && !net.links.seems_direct(holder);
                 if is_second_best && copy.lacks.is_empty() {
                     continue;
                 }
