@@ -164,7 +164,13 @@ impl Chunks {
             !copy.missing.is_empty()
         });
 
-        for copy in self.copies.iter_mut().filter(|_| net.condition() == Condition::Well).collect::<Vec<_>>() {
+        // A holder serves endangered cells first, so any other ask would only fill our window while those queue here.
+        let rescues = self.copies.iter().take_while(|copy| copy.ahead < ENDANGERED);
+        let is_under_way = |copy: &Copy| self.asked.iter().any(|ask| copy.missing.contains(&ask.chunk));
+        let only_rescues = rescues.clone().count() > 2 && rescues.clone().any(is_under_way);
+        let is_due =
+            |copy: &&mut Copy| net.condition() == Condition::Well && (copy.ahead < ENDANGERED || !only_rescues);
+        for copy in self.copies.iter_mut().filter(is_due).collect::<Vec<_>>() {
             // A copy through a forwarder costs a third peer as much as it costs the holder.
             let is_good = |net: &Net, holder: &Contact| {
                 net.links.seems_direct(holder)

@@ -22,7 +22,7 @@ use crate::host::leadership::standby::time_to_dial;
 use crate::message::OfferTalk;
 use crate::net::{Costs, Net, Peers, UNFIT_COST};
 use crate::placement::nearness::Site;
-use crate::sizes::{CROWD, GROUP_SIZE, LARGE_CROWD};
+use crate::sizes::{CROWD, ENDANGERED, GROUP_SIZE, LARGE_CROWD};
 
 /// A better placed voter takes over if it would save this many milliseconds, which is more than its figures waver by,
 /// and one more for every so many players who would have to find it.
@@ -422,6 +422,11 @@ impl MembershipController {
     /// Hands over if somebody's cost is well under `to_beat`.
     fn seek_relief(&mut self, net: &mut Net, group: &mut Group, (watchers, crowd): (usize, usize), to_beat: u32) {
         if watchers > SMALL_CELL && crowd < CROWD && are_all_thin(net, group) {
+            return;
+        }
+        // Nobody would gain, and the next coordinator would begin the copies again with other recruits.
+        let is_endangered = group.config().voters().count() <= ENDANGERED;
+        if crowd == 0 && is_endangered && !net.is_small_world() && self.recruiter.coming(net, group).next().is_some() {
             return;
         }
         self.overrun_at.take_if(|at| net.now - *at >= HOLD_FOR_REPAIR.end);

@@ -17,6 +17,8 @@ use crate::sizes::{AWAITED, ENDANGERED};
 const COPYING_WEIGHT: u32 = 5;
 /// A group in danger goes where it will be copied soonest, however many seats are there.
 const URGENT_WEIGHT: u32 = 100;
+/// So many endangered cells take a recruit a quarter of a minute or more.
+const LONG_QUEUE: usize = 8;
 /// A candidate that already holds the chunks wins over any that does not.
 pub(super) const WITHOUT_CHUNKS: u32 = 100_000;
 
@@ -36,6 +38,14 @@ impl Host {
             }
             SeatTalk::PollCandidate { ahead, .. } | SeatTalk::Invite { ahead, .. }
                 if willing && !self.seats.has_room_for(env, cell, ahead) =>
+            {
+                env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
+            }
+            // We were chosen while it could wait. Now that it cannot, another recruit may have a shorter queue.
+            SeatTalk::Invite { ahead, .. }
+                if ahead == ENDANGERED - 1
+                    && env.chunks.ahead_of_copy(cell).is_some_and(|before| before >= ENDANGERED)
+                    && env.chunks.copies_before(ahead) >= LONG_QUEUE =>
             {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
             }
