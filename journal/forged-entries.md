@@ -63,6 +63,17 @@ Of 100 seeds from 700000101 on, **nine failed.** The swarm demands recovery even
 | 135, 140 | They do not recover, and pass without their lies. |
 | 166, 167, 182, 194 | They do not recover, and were not traced. |
 
+## An honest founder was refused
+
+On real processes, a young world of 14 that filled up at once deposed its founder in five runs of six. The refused entry had an import that the founder alone had signed. It was queued while the group had under five voters,
+and so needed no endorsement. But a notice waits up to a second for an entry to ride on, and by then the group had eight.
+
+So a coordinator looks again, when it proposes, at imports that it queued in a small group. One that now needs an endorsement is taken afresh. The same six runs then refused nothing.
+Followers could have been lenient for a while after growing instead, but that would weaken a guard.
+
+The first guess was a promotion whose lineage came late. Waiting 1.6 s for it was built, and the real runs still failed, so it was taken out. A story did show that a lineage which reaches no follower
+for 500 ms deposes an honest coordinator. That is left open.
+
 ## Wrong guesses
 
 - **That signatures would only lower a full cell's rate.** They also lowered the share that it keeps while two learners catch up, from about 74% to 65%, since copies of the log now outweigh the events. A story failed on that.

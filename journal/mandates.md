@@ -63,6 +63,9 @@ Once a majority has seen nothing come of it, they elect another, and give the li
 Moving the lead on the player's word alone would be simpler, but the liar is a player too. An honest coordinator takes a complained-of action whatever its load, so no complaint can hurt it.
 That is why there is no complaint about an action that may rightly wait: a crossing, one that takes room, or any in a crowd. Nor is there one about a false refusal, a login, or events that are committed and withheld.
 
+A commit also waits for the followers' disks. On real processes, followers whose syncs hung accused a sound coordinator. So a follower drops a complaint if, since hearing it, one of its own syncs has taken 500 ms more than its median.
+If disks hold up a commit, the other followers are too few to depose anybody. A disk that is always slow still accuses, since the patience allows for that. The player complains again.
+
 ## A coordinator that votes the others out
 
 Followers signed any change. So a liar could remove all eight, with true certificates, and they would erase their logs. Now a follower doubts the promotion of a key without a lineage, and in a world with recruits the loss of a

@@ -18,6 +18,8 @@ const CLIENTS_PATIENCE: Duration = Duration::from_secs(4);
 
 /// The disk is judged by the median of so many syncs. One slow sync, or two, say nothing.
 const TIMED_SYNCS: usize = 5;
+/// A sync that takes so much longer than the median is more than the timeouts allow for.
+const HITCH: Duration = Duration::from_millis(500);
 
 /// The slots of the peer's own shelf.
 #[derive(Clone, Copy)]
@@ -117,6 +119,8 @@ pub(crate) struct Disk {
     waiters: VecDeque<(u64, Waiter)>,
     /// How long the last few syncs took, the latest last.
     took: Option<[Duration; TIMED_SYNCS]>,
+    /// When the last sync with a [`HITCH`] ended.
+    hitched_at: Time,
 }
 
 struct Write {
@@ -139,6 +143,7 @@ impl Disk {
             durable_before: Time(0),
             waiters: VecDeque::new(),
             took: Default::default(),
+            hitched_at: Time(0),
         }
     }
 
@@ -196,6 +201,9 @@ impl Disk {
         if let Some(write) = self.unfinished.iter().find(|write| write.seq == seq) {
             self.durable_before = write.began;
             let sync = now - self.unfinished[0].timed_from;
+            if self.is_in_a_hitch(now) {
+                self.hitched_at = now;
+            }
             let took = self.took.get_or_insert([sync; TIMED_SYNCS]);
             took[0] = sync;
             took.rotate_left(1);
@@ -209,6 +217,15 @@ impl Disk {
         let median = self.took.map(|mut took| *took.select_nth_unstable(TIMED_SYNCS / 2).1);
         let so_far = self.unfinished.front().map(|write| now - write.timed_from);
         median.or(so_far).unwrap_or_default()
+    }
+
+    fn is_in_a_hitch(&self, now: Time) -> bool {
+        self.unfinished.front().is_some_and(|write| now - write.timed_from >= STALL.min(self.sync_time(now) + HITCH))
+    }
+
+    /// Whether a sync has taken much longer than usual since then, or is doing so now.
+    pub fn has_hitched_since(&self, since: Time, now: Time) -> bool {
+        self.hitched_at > since || self.is_in_a_hitch(now)
     }
 
     /// The last batch that is durable.

@@ -11,7 +11,7 @@ use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
 use crate::cell::{Command, Departure, Export, Import, Receipt, TransferNotice};
 use crate::message::{CellMessage, CellRequest, Hint, Message};
-use crate::sizes::CROWD;
+use crate::sizes::{CROWD, SHED_FLOOR};
 
 /// Whatever is dropped for want of room costs only a trip.
 const MAX_AHEAD: usize = 4;
@@ -27,6 +27,8 @@ pub(super) struct Imports {
     /// Their whole certificates follow, and need no answer of their own.
     taken: VecDeque<Subject>,
     unendorsed: VecDeque<Import>,
+    /// The queue may have one that was taken while the group was too small to ask for endorsements.
+    is_any_unvouched: bool,
 }
 
 fn push_within<T>(list: &mut VecDeque<T>, most: usize, item: T) {
@@ -98,12 +100,43 @@ impl Coordinator {
         push_within(&mut self.imports.unendorsed, MAX_UNENDORSED, import);
     }
 
+    /// The group may have grown while an import was queued, and its followers would now refuse it, and us with it.
+    pub(super) fn withhold_unvouched(&mut self, desk: &Desk, commands: &mut Vec<Command>) -> Vec<Import> {
+        let mut withheld = Vec::new();
+        if self.imports.is_any_unvouched {
+            let (env, config) = (&desk.env, desk.group.config());
+            let needs_none =
+                |it: &Import| matches!(env.routes.endorsement(&env.net, config, it.from, &it.certificate), Some(None));
+            for command in std::mem::take(commands) {
+                match command {
+                    Command::Import(it) if it.endorsement.is_none() && !needs_none(&it) => withheld.push(*it),
+                    _ => commands.push(command),
+                }
+            }
+            self.imports.is_any_unvouched = !self.queue.is_empty();
+        }
+        withheld
+    }
+
+    /// Undoes the queueing of an import, and takes it afresh.
+    pub(super) fn retake_import(&mut self, desk: &mut Desk, import: Import) {
+        let now = desk.env.net.now;
+        match import.export {
+            Export::Delivery(ref it) => _ = self.under_way.remove(&Repeatable::Arrival(import.from, it.number)),
+            Export::Notice(TransferNotice::Delivered(it, _)) => self.outbox.add(now, OutboxItem::Deliver(it.number)),
+            Export::Notice(TransferNotice::Noted(player, _)) => self.outbox.add(now, OutboxItem::TellHome(player)),
+            Export::Notice(TransferNotice::Moved(..)) => {}
+        }
+        self.take_import(desk, import);
+    }
+
     fn take_import(&mut self, desk: &mut Desk, mut import: Import) {
         let (now, from) = (desk.env.net.now, import.from);
         match desk.env.routes.endorsement(&desk.env.net, desk.group.config(), from, &import.certificate) {
             Some(endorsement) => import.endorsement = endorsement,
             None => return self.await_endorsement(desk, import),
         }
+        self.imports.is_any_unvouched |= desk.group.config().voters().count() < SHED_FLOOR;
         let command = |import| Command::Import(Box::new(import));
         match import.export {
             Export::Delivery(ref delivery) => {

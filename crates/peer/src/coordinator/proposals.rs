@@ -87,7 +87,8 @@ impl Coordinator {
             fits
         };
         let count = self.queue.iter().take_while(fits).count();
-        let commands = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
+        let mut commands = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
+        let withheld = self.withhold_unvouched(desk, &mut commands);
         let mut proposal = Proposal { tick: desk.clock.tick_at(now), commands };
         desk.env.alter(|lie, env| lie.proposes(env, desk.group, desk.state, &mut proposal));
         let data = encode(&proposal);
@@ -111,6 +112,9 @@ impl Coordinator {
                 *awaited = index.filter(|_| left == 0).map_or(Awaited::Commands(left), Awaited::Entry);
             }
         }
-        self.next_proposal(desk)
+        // The outbox may have an item again.
+        let wake = if withheld.is_empty() { self.next_proposal(desk) } else { now };
+        withheld.into_iter().for_each(|import| self.retake_import(desk, import));
+        wake
     }
 }

@@ -191,4 +191,9 @@ impl Peer {
     pub fn knows_of_expulsion(&self, lineage: &wire::Lineage) -> bool {
         self.env.net.lineages.expulsions.expeller(lineage).is_some()
     }
+
+    /// Whether this peer has lately stopped backing that one as a coordinator.
+    pub fn distrusts(&self, peer: wire::PeerId) -> bool {
+        self.env.net.distrusts(peer)
+    }
 }

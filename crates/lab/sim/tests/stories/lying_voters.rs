@@ -3,7 +3,7 @@
 use driftmoor_sim::Sim;
 use peer::Falsehood::{self, *};
 use peer::Note;
-use stage::PeerNo;
+use stage::{FOUNDER, PeerNo};
 use wire::CellId;
 
 use crate::telling::{Telling, secs};
@@ -15,6 +15,10 @@ fn at_play() -> (Sim, PeerNo, CellId, PeerNo) {
     sim.run_for(secs(10));
     let (player, cell, coordinator) = sim.guest();
     (sim, player, cell, coordinator)
+}
+
+fn is_distrusted(sim: &Sim, peer: PeerNo) -> bool {
+    sim.peers().filter_map(|it| sim.peer(it)).any(|it| it.distrusts(sim.id(peer)))
 }
 
 #[track_caller]
@@ -88,4 +92,41 @@ fn a_player_who_complains_without_cause_brings_about_no_election() {
     plays_on(&mut sim, player, cell, ComplainFalsely, 1);
     assert_eq!(sim.elections(cell, began), 0);
     sim.assert_promises_kept();
+}
+
+#[test]
+fn a_founder_who_has_just_sailed_is_not_taken_for_a_liar_when_the_world_fills_up_at_once() {
+    let mut sim = Sim::story(
+        "world.start = 'founded'\nworld.cells_per_peer = 4\n\
+         peers.online = 1\npeers.fsync_ms = [[1.0, 1]]\npeers.uplink_mbit = [[1.0, 1000]]\n\
+         network = { regions = [{ radius_ms = 0 }], last_mile_ms = [1, 1], jitter_ms = 0, loss = 0 }",
+    );
+    sim.gets_through(5, FOUNDER);
+    let home = sim.cell_of(FOUNDER).unwrap();
+    // The last notices of these crossings have one signer, and are queued for a second, in which the groups grow.
+    (1..=3).for_each(|nth| sim.travel(FOUNDER, CellId((home.0 + nth) % 4)));
+    let friends = Vec::from_iter((0..13).map(|_| sim.join(FOUNDER)));
+    sim.within(5, "the groups grow", |sim| sim.voters(CellId((home.0 + 2) % 4)).len() >= 5);
+    friends.iter().for_each(|&it| sim.gets_through(20, it));
+    sim.run_for(secs(3));
+    assert!(!is_distrusted(&sim, FOUNDER));
+    sim.travel(FOUNDER, home);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn followers_whose_own_disks_hold_up_a_commit_do_not_blame_the_coordinator() {
+    for sync in [secs(9) / 5, secs(5) / 2, secs(20)] {
+        let (mut sim, player, cell, coordinator) = at_play();
+        let patients = sim.majority_of(cell, &[player, coordinator]);
+        patients.iter().for_each(|&it| sim.condition(it, |disk| disk.fsync = sync));
+        for _ in 0..20 {
+            sim.send(player, rules::Action::Say { text: "is anybody there?".into() });
+            sim.run_for(secs(1) / 2);
+        }
+        patients.iter().for_each(|&it| sim.condition(it, |_| ()));
+        sim.gets_through(30, player);
+        assert!(!is_distrusted(&sim, coordinator), "with syncs of {sync:?}");
+        sim.assert_promises_kept();
+    }
 }

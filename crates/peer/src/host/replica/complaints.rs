@@ -34,6 +34,7 @@ struct Open {
     /// Without one, any entry will do that is applied after `since`.
     complaint: Option<Box<Complaint>>,
     since: Index,
+    heard: Time,
     due: Time,
 }
 
@@ -48,7 +49,7 @@ impl Replica {
         let peers = Peers { net: &env.net, crowd: 0 };
         let due = env.net.now + PATIENCE + 3 * self.group.slowness(&peers) + 4 * self.group.lateness(&peers);
         let since = self.group.applied();
-        self.complaints().open.push(Open { player, complaint, since, due });
+        self.complaints().open.push(Open { player, complaint, since, heard: env.net.now, due });
     }
 
     fn complaints(&mut self) -> &mut Complaints {
@@ -72,7 +73,9 @@ impl Replica {
         if self.complaints.is_none() {
             return Time::NEVER;
         }
-        let due = Vec::from_iter(self.complaints().open.extract_if(.., |it| now >= it.due));
+        let mut due = Vec::from_iter(self.complaints().open.extract_if(.., |it| now >= it.due));
+        // The coordinator may have been waiting for our disk. If disks hold up a commit, the other voters are no majority.
+        due.retain(|it| !env.disk.has_hitched_since(it.heard, now));
         let is_neglected = due.iter().any(|it| match it.complaint {
             Some(_) => self.has_ground(env, it.player, &it.complaint),
             None => self.group.applied() == it.since,

@@ -204,6 +204,7 @@ impl Replica {
         }
         // The endorser may be the very one who has inherited the entry, and nobody else may have it.
         let is_known = routes.has_signers_of(*from, certificate);
+        tracing::debug!(cell = %self.cell, %from, is_known, "no fellow vouches for an import");
         if !is_known
             && net.world.contains(*from)
             && self.vetting.case.as_ref().is_some_and(|it| it.sender.id == sender && net.now >= it.since + ASK_AGAIN)
