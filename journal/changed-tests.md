@@ -831,3 +831,9 @@ A second reader went through each of these.
 | `floods` and `costs` log in with 1,024 for 2^20, which is now barred | As strict. Neither asserts that the login took. |
 | Two stories of certificates speak in the true epoch | As strict. None now forges a snapshot in a later epoch with real votes. |
 | Seventeen of the gate's runs are smaller or shorter, most by a half | **Weaker, and the old runs were not wrong.** They were cut before any had been run on this code, to bring the gate from half an hour to a quarter. The two that were failing keep their size. `d07ecc7a` has the old list. |
+| `custodians::a_recruit_is_heard_though_it_comes_first_…` | The test. The root's coordinator had a seat in its cell. `world_apart` takes a cell whose voters and three nearest others include neither that peer nor the root's majority. Same seed, faults and limits. No second reader yet. |
+| `custodians::a_recruit_is_heard_though_shed_voters_…` | The same cause and change. No second reader yet. |
+| `custodians::a_stranger_does_not_pass_for_a_cell_that_has_gone_silent_…` | The test. It killed the peer that it then lied to. It uses `world_apart`. No second reader yet. |
+| `custodians::a_log_that_only_its_own_…` | It was passing, and its earlier failure was not traced. The voter whose chunks it drops was the root's coordinator, which `world_apart` rules out. Same assertions. No second reader yet. |
+| `custodians::…under_way` | The test. It raced the followers' disks. Now one removal ends before the next begins, and the coordinator's packets that tell of the second are dropped, as are those that would recruit or hand over. Stricter: the four must not have logged it. Cutting off only those four failed, since followers pass entries on, and with all cut off nothing was proposed. The scene is set in seven of eight other seeds. In 103 it is not: the coordinator begins a handover there. No second reader yet. |
+| `custodians::founders_that_vanish_…` | The test. In another cell its five founders were five of the root's nine voters, so it destroyed the custodian that six had promised to: [bug 21](bug-21-waiting-for-a-custodian.md). With two of them back the cell resumed in time; one is too few, since it has rebooted. It now passes over a founder that the root's majority needs, demands that the root runs, and is told of both cells. Still five founders and 90 s. No second reader yet. |

@@ -9,25 +9,13 @@ use stage::PeerNo;
 use stage::scenario::DiskFate;
 use wire::{CellId, Lane, MemberId, Time};
 
+pub use crate::custody::world;
+use crate::custody::{withhold_removal, world_apart, world_with};
 use crate::telling::{Telling, secs};
 use crate::thaws::{MIDDLE, ROOT, power_cut, shared, visit, wards_of_root};
 
 /// The slot in which a founder keeps its seat.
 const PREPARED_SEAT: u64 = 8;
-
-/// Nine cells, and the child of the root that has the fewest voters in common with its custodians.
-pub fn world() -> (Sim, CellId) {
-    world_with("")
-}
-
-fn world_with(keys: &str) -> (Sim, CellId) {
-    let shape = "duration = '1500s'\npeers.online = 45\nworld.cells_per_peer = 0.2\nworld.thaws = true";
-    let mut sim = Sim::story(&format!("{keys}\n{shape}\nplayers.zipf = 0\nplayers.actions_per_s = 0.2"));
-    sim.run_for(secs(10));
-    let children = (1..9).map(CellId).filter(|&cell| cell != MIDDLE);
-    let cell = children.min_by_key(|&cell| shared(&sim, cell, ROOT) + shared(&sim, cell, MIDDLE)).unwrap();
-    (sim, cell)
-}
 
 pub fn runs(sim: &mut Sim, cell: CellId) -> bool {
     sim.coordinator(cell).is_some_and(|coordinator| sim.is_running(coordinator))
@@ -220,22 +208,22 @@ fn so_it_does_if_that_one_has_a_change_of_voters_under_way() {
     let coordinator = sim.coordinator(cell).unwrap();
     let mut followers = voters_at(&sim, coordinator, cell);
     followers.retain(|voter| *voter != coordinator);
-    kill(&mut sim, &followers[..2]);
-    // So that the coordinator's disk has each change well before theirs.
-    sim.condition(coordinator, |line| line.delay = secs(1) / 20);
+    let (gone, free, rest) = (&followers[..2], &followers[2..6], &followers[6..]);
     let sizes = |sim: &Sim, peer| {
         (voters_at(sim, peer, cell).len(), stored::logged_group(&sim.shelf(peer, cell)).unwrap().voters.len())
     };
+    withhold_removal(&mut sim, cell, coordinator, gone[1]);
+    kill(&mut sim, &gone[..1]);
+    sim.within(10, "all know of the first removal", |sim| followers[1..].iter().all(|it| sizes(sim, *it) == (8, 8)));
+    kill(&mut sim, &gone[1..]);
     sim.within(10, "the second removal is proposed", |sim| sizes(sim, coordinator) == (8, 7));
-    followers.drain(..2);
-    followers.sort_by_key(|it| sizes(&sim, *it) != (8, 8));
-    let (free, rest) = followers.split_at(4);
     kill(&mut sim, free);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
     sim.within(60, "it has promised", |sim| is_bound(sim, coordinator, cell));
     lose_custodians(&mut sim, cell);
     kill(&mut sim, rest);
     assert!(
-        sizes(&sim, coordinator) == (8, 7) && free.iter().all(|it| sizes(&sim, *it).0 == 8),
+        sizes(&sim, coordinator) == (8, 7) && free.iter().all(|it| sizes(&sim, *it) == (8, 8)),
         "the scene is not set"
     );
     restart(&mut sim, free);
@@ -317,12 +305,20 @@ fn founders_are_woken_however_late_they_come_back() {
 
 #[test]
 fn founders_that_vanish_after_offering_their_seats_are_not_counted_on() {
-    let (mut sim, cell) = world();
+    lose_five_founders(world());
+    lose_five_founders(world_apart());
+}
+
+fn lose_five_founders((mut sim, cell): (Sim, CellId)) {
     let old = begin_thaw(&mut sim, cell);
     let (mut offered, mut lost) = (Vec::<(PeerNo, Time)>::new(), Vec::new());
     sim.within(60, "five founders offer their seats", |sim| {
         for peer in sim.peers().filter(|peer| sim.shelf(*peer, cell).iter().any(|(key, _)| key.slot == PREPARED_SEAT)) {
-            if offered.len() < 5 && offered.iter().all(|(known, _)| *known != peer) {
+            // Founders may vote in the root too, and nothing ends a thaw whose custodian is gone for good.
+            let mut keepers = sim.voters(ROOT);
+            let majority = keepers.len() / 2 + 1;
+            keepers.retain(|&it| it != peer && sim.is_running(it) && offered.iter().all(|(known, _)| *known != it));
+            if offered.len() < 5 && keepers.len() >= majority && offered.iter().all(|(known, _)| *known != peer) {
                 offered.push((peer, sim.now()));
             }
         }
@@ -336,6 +332,7 @@ fn founders_that_vanish_after_offering_their_seats_are_not_counted_on() {
     });
     sim.run_for(secs(30));
     let back: Vec<_> = old.into_iter().filter(|voter| !sim.is_running(*voter) && !lost.contains(voter)).collect();
+    assert!(runs(&mut sim, ROOT), "the scene is not set");
     restart(&mut sim, &back);
     sim.within(90, "the cell resumes", |sim| runs(sim, cell));
     sim.assert_promises_kept();
@@ -463,7 +460,7 @@ fn a_lesser_log_serves_if_the_best_is_lost_and_enough_voters_had_no_more() {
 
 #[test]
 fn a_log_that_only_its_own_voter_holds_does_not_count() {
-    let (mut sim, cell) = world();
+    let (mut sim, cell) = world_apart();
     let mut voters = sim.voters(cell);
     voters.sort_by_key(|voter| sim.voters(ROOT).contains(voter));
     let last = voters.pop().unwrap();
@@ -577,7 +574,7 @@ fn a_recruit_is_heard_though_shed_voters_have_begun_the_thaw() {
 }
 
 fn thaws_with_a_recruit_first(do_the_shed_return: bool, is_the_shedding_known: bool, do_the_shed_begin: bool) -> bool {
-    let (mut sim, cell) = world();
+    let (mut sim, cell) = world_apart();
     let (custodian, coordinator) = (sim.coordinator(ROOT).unwrap(), sim.coordinator(cell).unwrap());
     let before = sim.voters(cell);
     assert!(!before.contains(&custodian), "the scene is not set");
@@ -672,7 +669,7 @@ fn recruits_that_come_one_by_one_bear_each_other_out() {
 /// The root knows the configuration, and hears from none of it.
 #[test]
 fn a_stranger_does_not_pass_for_a_cell_that_has_gone_silent_by_asking_for_its_thaw() {
-    let (mut sim, cell) = world();
+    let (mut sim, cell) = world_apart();
     let (voters, custodian) = (sim.voters(cell), sim.coordinator(ROOT).unwrap());
     let liar = sim.peers().find(|it| !voters.contains(it) && !sim.voters(ROOT).contains(it)).unwrap();
     let (victim, player) = (sim.contact(custodian), wire::PeerId([7; 32]));
