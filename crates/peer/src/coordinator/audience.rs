@@ -81,6 +81,8 @@ pub(super) struct Offered {
     pub log_kbit: u32,
     pub stream_kbit: u32,
     pub is_heavy: bool,
+    /// Heavy, but well short of full, and with no newcomers to keep room for.
+    pub is_steady: bool,
 }
 
 struct Watcher {
@@ -334,10 +336,11 @@ impl Audience {
             // One quiet second moves nobody.
             let stream_kbit = self.stream_kbit.max(mean).max(least_stream_kbit(self.len()));
             // A cell that has been slowed down looks cheap, and a tree that was built for that would keep it slow.
-            let Offered { log_kbit, stream_kbit: offered_kbit, is_heavy } = self.offered;
+            let Offered { log_kbit, stream_kbit: offered_kbit, is_heavy, is_steady } = self.offered;
             let coming = self.growth.1.max(0) as u32 * TREE_FORESIGHT / 16;
             let stream_kbit = stream_kbit.max(offered_kbit + offered_kbit * coming / self.len().max(1) as u32);
             (self.tree.other_kbit, self.tree.is_heavy) = (self.other_kbit.max(log_kbit), is_heavy);
+            self.tree.is_steady = is_steady;
             self.relay_kbit = self.tree.relay_kbit();
             self.tree.root = net.links.own_vitals();
             self.tree.rebalance(net.now, net.links.own_vitals().uplink_kbit, stream_kbit);

@@ -14,7 +14,7 @@ use super::proposals::MAX_BACKLOG;
 use super::{Coordinator, Desk};
 use crate::cell::RECORDED_ACTIONS;
 use crate::message::{Load, RateLimit};
-use crate::sizes::{CROWD, GROUP_SIZE};
+use crate::sizes::{CROWD, GROUP_SIZE, LARGE_CROWD};
 
 /// About as long as it takes until an announced rate shows in what arrives.
 const WINDOW: Duration = Duration::from_millis(250);
@@ -27,6 +27,8 @@ const HEADERS_KBIT: f32 = 700.0;
 const HEAVY: (f32, f32) = (0.35, 0.55);
 /// And likewise not even a majority. That costs each commit a hop.
 const VERY_HEAVY: (f32, f32) = (0.78, 0.92);
+/// A large crowd is *settled* while it takes in neither travellers nor members. It should not keep a hop that only those called for.
+const VERY_HEAVY_SETTLED: (f32, f32) = (0.87, 0.95);
 /// An entry of this size is worth its headers, and a larger one would only take longer to gather, and to pass each hop.
 const ENTRY_KBIT: f32 = 18.0;
 const LEAST_SPACING: Duration = Duration::from_millis(15);
@@ -159,6 +161,7 @@ impl Coordinator {
             *capacity = Capacity { began: net.now, hasty: capacity.hasty, ..Capacity::default() };
             capacity.make_room_for_arrivals();
             self.audience.offered = Offered::default();
+            desk.group.expect_log_kbit(0);
             return;
         }
         let taken = (capacity.actions - capacity.turned_away + CROWD) as f32 / (capacity.actions + CROWD) as f32;
@@ -177,9 +180,12 @@ impl Coordinator {
         let at_root = |copies: usize| (copies as f32 + LEAST_FAN_OUT * event_ratio) / usable_kbit;
         let exceeds =
             |copies, (low, high), did: bool| capacity.log_kbit * at_root(copies) > if did { low } else { high };
+        let is_settled = self.audience.len() >= LARGE_CROWD
+            && !is_pouring_in
+            && desk.group.config().members.iter().all(|it| it.voter);
         (capacity.is_heavy, capacity.is_very_heavy) = (
             exceeds(followers, HEAVY, capacity.is_heavy) || capacity.interval_ms.is_some(),
-            exceeds(majority, VERY_HEAVY, capacity.is_very_heavy)
+            exceeds(majority, if is_settled { VERY_HEAVY_SETTLED } else { VERY_HEAVY }, capacity.is_very_heavy)
                 || capacity.overfilled > 1
                 || capacity.interval_ms.is_some(),
         );
@@ -189,6 +195,7 @@ impl Coordinator {
             _ => followers,
         };
         self.cascade.review(net, desk.group, wished, capacity.log_kbit as u32);
+        desk.group.expect_log_kbit(capacity.log_kbit as u32);
         let copies = self.cascade.copies(desk.group);
 
         let unrelayed_kbit = usable_kbit / (self.audience.len() as f32 + 2.0 * copies as f32);
@@ -224,6 +231,7 @@ impl Coordinator {
             log_kbit: (capacity.log_kbit * copies as f32) as u32,
             stream_kbit: (events_kbit + (SEALS_KBIT * haste).min(4.0 * events_kbit)) as u32,
             is_heavy: capacity.is_heavy,
+            is_steady: is_settled && capacity.is_heavy && !capacity.is_very_heavy,
         };
         let (queue, load) = (self.queue.len(), capacity.load());
         tracing::debug!(cell = self.cell.0, uplink_kbit, log_kbit, event_ratio, copies, fill, queue, ?load);

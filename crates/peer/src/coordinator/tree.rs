@@ -18,6 +18,8 @@ use wire::{Map, PeerId, Time};
 /// The share of an uplink that one cell's events may take, in percent. The rest is for bursts and for other cells.
 const RELAY_SHARE: u32 = 55;
 const ROOT_SHARE: u32 = 70;
+/// Under a heavy load the root has so few children that two more spare most of the crowd a hop.
+const STEADY_ROOT_SHARE: u32 = 79;
 /// And the share that newcomers' views and attachments may take.
 const NEWCOMER_SHARE: u64 = 25;
 const TRICKLE_SHARE: u64 = 8;
@@ -64,6 +66,7 @@ pub(super) struct Tree {
     /// What the root sends beside these events. Unless the load is heavy, room is kept for more.
     pub other_kbit: u32,
     pub is_heavy: bool,
+    pub is_steady: bool,
     /// Nodes whose parent or duty has changed since this was last emptied.
     pub changed: Vec<PeerId>,
 }
@@ -109,6 +112,7 @@ impl Tree {
             stream_kbit: 1,
             other_kbit: 0,
             is_heavy: false,
+            is_steady: false,
             changed: Vec::new(),
         }
     }
@@ -474,7 +478,8 @@ impl Tree {
         match parent {
             Some(relay) => self.nodes.get(&relay).map_or(0, |node| self.relay_slots(node).max(2)),
             None => {
-                let streams = self.streams_in(self.root_kbit, ROOT_SHARE);
+                let streams =
+                    self.streams_in(self.root_kbit, if self.is_steady { STEADY_ROOT_SHARE } else { ROOT_SHARE });
                 let others =
                     (self.other_kbit / self.stream_kbit).max(if self.is_heavy { 0 } else { MEMBERS_AS_CHILDREN });
                 // In a crowd that needs relays anyway, more children of the root would only hold those up.
