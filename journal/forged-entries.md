@@ -51,6 +51,24 @@ Simulated, with one run of each:
 **The thinnest lines.** Twenty players on 400 kbit/s no longer fitted, and their cell was handed round for ever. It took three changes, and the stories failed without any one: such a cell cascades its entries, its learners catch up
 behind the events, and it is not handed to a line as thin. A cell that is overrun even so must do neither of the first two, or its learners starve. The threshold for that was found by trying: it is 45 undecided actions. At 70 one story passed or failed by luck, and at 100 it failed.
 
+## Bringing `frenzy` back
+
+The 446 above was run with real QUIC, and before [rushes](rush.md) were met. With the light model, as the gate runs it, and with both, it was 305. The miss then lay in the steady crowd, whose log is some 1.5 Mbit/s.
+
+- **A learner never caught up.** One that is far behind had two messages of 8 KB on their way. An entry is now over 4 KB, so that was two entries a round trip, which is the log's own pace. It now has a message for every 350 kbit/s of log.
+- **The cell stayed at two copies,** where the last arrivals had pushed it, and paid a hop for each commit. A crowd of 200 that takes in neither travellers nor members now goes back to four sooner.
+- **Four copies left the root five children,** which lost most of that gain. Such a root may now fill 79% of its line, for 70%, and has six to eight.
+
+| seed 1, one run each | `crowd_seen_ms` p50 / p99 | its last ten seconds |
+| --- | --- | --- |
+| Before | 208 / 305 | 220 / 305 |
+| The first two, with the new thresholds for every crowd | 205 / 303 | 214 / 290 |
+| And heavy sooner while arrivals swamp the line, which was dropped | 206 / 299 | 218 / 296 |
+| **The three above** | 194 / **291** | 198 / 279 |
+
+In the second row the cell went to and fro between two copies and four while players still came. No other seed was run. The first ten seconds still have 572, where they had 227 before signatures and rushes:
+the rush goes to a line of 10 Mbit/s, and to one of 17 only four seconds later.
+
 ## What the swarm found
 
 Of 100 seeds from 700000101 on, **nine failed.** The swarm demands recovery even of a cell that the judge has excused, and the judge does not excuse the neighbour of one.
