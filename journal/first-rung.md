@@ -36,6 +36,7 @@ The labs reported that, and the coordinators' resignations bear them out. We did
 ## What a peer costs
 
 `worldwide` at 2,000 peers with cells of 200 KB, on 20 virtual machines of 8 cores, once ([report](../results/worldwide-live-2000-on-20-machines.json)).
+The report names the lab's commit. **The peers' program was most likely older,** of about `f36eb094`: the copy at hand that evening turned out not to have been built again. The run with faults had a fresh one.
 Such machines differ by up to a factor of two, and their traffic goes through tunnels that use their own cores.
 
 | for each peer | % of a core |
