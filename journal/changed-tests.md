@@ -837,3 +837,6 @@ A second reader went through each of these.
 | `custodians::a_log_that_only_its_own_…` | It was passing, and its earlier failure was not traced. The voter whose chunks it drops was the root's coordinator, which `world_apart` rules out. Same assertions. No second reader yet. |
 | `custodians::…under_way` | The test. It raced the followers' disks. Now one removal ends before the next begins, and the coordinator's packets that tell of the second are dropped, as are those that would recruit or hand over. Stricter: the four must not have logged it. Cutting off only those four failed, since followers pass entries on, and with all cut off nothing was proposed. The scene is set in seven of eight other seeds. In 103 it is not: the coordinator begins a handover there. No second reader yet. |
 | `custodians::founders_that_vanish_…` | The test. In another cell its five founders were five of the root's nine voters, so it destroyed the custodian that six had promised to: [bug 21](bug-21-waiting-for-a-custodian.md). With two of them back the cell resumed in time; one is too few, since it has rebooted. It now passes over a founder that the root's majority needs, demands that the root runs, and is told of both cells. Still five founders and 90 s. No second reader yet. |
+
+Another reader found the rows for `custodians`, and the change of visitors in `wards`, as strict or stricter, but for two. `a_log_that_only_its_own_…` is **weaker:** it no longer covers a sole holder who coordinates the root.
+`founders_that_vanish_…` is narrower, with reason. The excuse around a wipe still takes any reboot after it.

@@ -158,5 +158,6 @@ Each row is one run of that story's seed, on top of the rows kept before it.
 | A recruit with 6, 8 or 10 such cells in its queue gives back one that has just become endangered | 30, 28, 29 | at 8 |
 
 The last gain is no larger than the noise, and 8 was picked on that one seed. Before these changes four other seeds needed 39 to over 49 s, so the story's limit describes its seed, and is no promise.
+A reader found two flaws, which stand. A recruit that has given a cell back can be picked again, and refuse again, for up to 20 s. And asks for endangered cells hold up all others even if no holder answers them, which a lying inviter could keep up.
 
 Among friends the like was true of `always_on::friends_whom_the_groups_dropped_…`. The one voter, on 3 Mbit/s, sent six of 25 chunks twice. A recruit now copies from the stronger of only two holders, and the last chunk comes after 9.0 s of the 9.5 allowed.

@@ -101,6 +101,8 @@ for 500 ms deposes an honest coordinator. That is left open.
 
 - Whether the majority needs the sender was judged by probes, which a wiped, halted or full voter still answers. A bare majority could then neither take an entry nor depose its holder. It is now judged by who answers the doubt.
 - An inherited import has no such escape. If only its endorser holds it, and the source's voters have all changed, a bare majority waits for one more voter. We left that, since the escape would let a liar invent avatars.
+- A third reader then showed that a liar could make that silence, by keeping a voter's removal from it. Former voters are now answered too, which has no test. It would be better never to infer inability from silence.
+- We widened the escape for the first release's commands to any log that it had stored, and took that back: it would have lasted for life. So a follower that has seen a certificate but lacks such entries needs two holders of them.
 
 ## Not tested
 

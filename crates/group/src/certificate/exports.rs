@@ -112,9 +112,9 @@ impl ExportCertificate {
 }
 
 impl Group {
-    /// Whether an earlier release stored this log.
+    /// Whether an earlier release stored this log, and no majority has signed anything of it yet.
     pub fn predates_certificates(&self) -> bool {
-        self.chain.predates_certificates()
+        self.chain.is_yet_to_begin()
     }
 
     /// The entries that follow `index`, committed or not, as far as they follow the checkpoint.

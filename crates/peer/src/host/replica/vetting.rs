@@ -299,7 +299,10 @@ impl Replica {
             }
             VettingTalk::Recruit(chain) if is_voter => self.on_introduced(&env.net, &chain),
             VettingTalk::Neglects(epoch) if is_voter => self.on_accusation(env, from.id, epoch),
-            VettingTalk::Doubt(sender, entries) if self.group.config().on_peer(from.id).is_some() => {
+            // One whose removal is being kept from it would take our silence for absence, and then believe the sender alone.
+            VettingTalk::Doubt(sender, entries)
+                if self.group.config().on_peer(from.id).is_some() || self.vetting.has_voted(from.id) =>
+            {
                 self.on_doubt(env, (from, is_voter), sender, entries)
             }
             VettingTalk::Opinion(held, tick) if is_voter => {
