@@ -22,3 +22,8 @@ A caller dials its own family first, and adds the other when it repeats itself. 
 **What is left.** Two friends with no family in common need a third peer that has both. A cell's record of a player has only one address, beside the rendezvous peer's two.
 
 The tests are `link/tests/stories/families.rs` and `node/tests/routers/addresses.rs`.
+
+## Within the second
+
+A friend's new address was saved with the next second's chores. `marbles`' story of three friends who each restart on a new port takes about a second in all, and hung in 32 of 300 runs: the last was killed
+before he had saved the others' ports. It is now saved in the turn in which it is learnt, and none of 300 hung.

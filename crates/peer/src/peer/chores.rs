@@ -66,9 +66,7 @@ impl Peer {
         }
         self.habit.count_round();
         let contacts = net.overlay.len();
-        // After a crash, a friend's new address may be the only way back into a small world.
-        if net.overlay.take_news_of_a_move()
-            || self.rounds.is_multiple_of(ROUNDS_A_SAVE)
+        if self.rounds.is_multiple_of(ROUNDS_A_SAVE)
             || contacts > self.saved_contacts && self.saved_contacts < FEW_CONTACTS
             || net.overlay.address_book().len() > 2 * self.saved_addresses
         {

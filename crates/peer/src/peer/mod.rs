@@ -284,6 +284,10 @@ impl Peer {
             self.overviews.tend(net);
         }
         self.tend_application();
+        // After a crash, a friend's new address may be the only way back into a small world.
+        if self.env.net.overlay.take_news_of_a_move() {
+            self.save_contacts_and_clocks();
+        }
         if now >= self.chores_at {
             self.chores_at = now + CHORES;
             self.do_chores();
