@@ -4,6 +4,7 @@ use group::Group;
 use wire::{Epoch, Index, Planted, World};
 
 use super::{Applied, Fact, State};
+use crate::sizes::CROWD;
 
 #[derive(Default)]
 pub(crate) struct StateAhead(Option<Box<(State, Epoch, Index)>>);
@@ -29,6 +30,15 @@ impl StateAhead {
             ahead.0.apply(world, planted, entry, &mut applied).ok()?;
         }
         (ahead.2 == index).then(|| (&self.0.insert(ahead).0, applied.facts))
+    }
+
+    /// Lets a crowd's state follow the applied entries. Thousands of actions may pass between two departures, and to apply them
+    /// all in one turn would stall the cell.
+    pub fn keep_up(&mut self, setting: (&'static dyn game::Game, &World, Planted), group: &Group) {
+        self.0.take_if(|it| it.1 != group.epoch());
+        if self.0.as_ref().is_some_and(|it| it.0.game.present_count() >= CROWD && it.2 < group.applied()) {
+            self.at(setting, group, group.applied());
+        }
     }
 
     /// A small state is quick to load again, and most cells export only now and then.

@@ -99,6 +99,7 @@ impl Coordinator {
         if group.epoch() != self.epoch || group.config().voters().count() == 1 {
             return;
         }
+        ahead.keep_up((env.game, &env.net.world, env.planted), group);
         for (index, entry) in group.entries_after(group.applied().max(*foreseen)) {
             *foreseen = index;
             if may_export(env.game, entry)

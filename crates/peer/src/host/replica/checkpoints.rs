@@ -7,7 +7,7 @@ use protocol::Trouble;
 use wire::{Index, Time};
 
 use super::sleep::DOZE;
-use super::{Replica, log_bytes};
+use super::{Awake, Replica, log_bytes};
 use crate::cell::{Applied, State, orders_in};
 use crate::env::Env;
 
@@ -16,6 +16,18 @@ use crate::env::Env;
 const ENTRIES_KEPT: u64 = 24;
 /// More than a round trip.
 const VERDICT: Duration = Duration::from_secs(1);
+
+impl Awake {
+    /// A checkpoint has been called for here, and the next entry is about to be applied. To come back would take a replay
+    /// of the whole log, in which a crowd's follower would answer nobody.
+    pub(super) fn draft_in_passing(&mut self, env: &mut Env, applied: &mut Applied) {
+        let is_free = self.sealed.draft().is_none_or(|it| it.verdict.is_none() && it.index != self.index);
+        if is_free && env.net.condition() != Condition::Sick {
+            self.sealed.take_from(env, applied);
+            self.sealed.begin_draft(env, self.index, self.state.checkpoint(), 0);
+        }
+    }
+}
 
 impl Replica {
     pub(super) fn tend_checkpoint(&mut self, env: &mut Env) {

@@ -139,7 +139,11 @@ impl Replica {
         }
         let Some(awake) = &mut self.awake else { return };
         let (version, mut applied) = (awake.state.version, Applied::default());
+        let called_at = self.group.checkpoint_due().filter(|_| awake.coordinator.is_none());
         for (index, entry) in entries {
+            if called_at == Some(awake.index) {
+                awake.draft_in_passing(env, &mut applied);
+            }
             if awake.state.apply(&env.net.world, env.planted, entry, &mut applied).is_err() {
                 return self.halt(env, Trouble::Unreadable);
             }

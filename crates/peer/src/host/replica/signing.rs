@@ -81,6 +81,7 @@ impl Replica {
     pub(super) fn sign_applied(&mut self, env: &mut Env) {
         let (applied, is_awake) = (self.group.applied(), self.awake.is_some());
         let Some(signing) = &mut self.signing else { return };
+        signing.ahead.keep_up((env.game, &env.net.world, env.planted), &self.group);
         for (asker, request) in Vec::from_iter(signing.requests.extract_if(.., |(_, it)| it.index <= applied)) {
             if self.rouse(env, applied).is_some_and(|it| it.state.bears_out(request.to, &request.summary)) {
                 self.sign(env, &asker, &request, None);
