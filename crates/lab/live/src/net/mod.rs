@@ -19,6 +19,7 @@ mod shard;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod trunk;
 mod watch;
 
 use std::io;
@@ -98,7 +99,8 @@ impl Network {
     pub fn start(ports: Ports, population: &Population, clock: Clock) -> Self {
         let Ports { plan, trunk, public } = ports;
         let handed = public.iter().map(|_| Mutex::default()).collect();
-        let exchange = Arc::new(Exchange { plan, population: population.clone(), clock, trunk, handed });
+        let outbox = Mutex::new(trunk::Outbox::new(&plan));
+        let exchange = Arc::new(Exchange { plan, population: population.clone(), clock, trunk, outbox, handed });
         let shards: Arc<[_]> = (public.into_iter().enumerate())
             .map(|(index, socket)| Mutex::new(Shard::new(index, socket, exchange.clone())))
             .collect();

@@ -14,6 +14,7 @@ use super::Plan;
 use super::datagram::{Datagram, Leg};
 use super::home::Home;
 use super::socket::{Inbox, Parcel, Socket};
+use super::trunk::{self, Bundle, Outbox};
 use super::watch::Watch;
 use crate::Clock;
 
@@ -26,6 +27,7 @@ pub struct Exchange {
     pub population: Population,
     pub clock: Clock,
     pub trunk: Socket,
+    pub outbox: Mutex<Outbox>,
     /// For each shard, what the others have handed to it. The links' own queues bound these.
     pub handed: Vec<Mutex<Vec<(Time, Datagram)>>>,
 }
@@ -97,22 +99,26 @@ impl Shard {
             watch.run(exchange.clock.now());
             (0..BATCHES_A_ROUND).all(|_| {
                 inbox.receive(&exchange.trunk, exchange.clock, |arrival| {
-                    let datagram =
-                        Datagram::unwrap(arrival.bytes, plan).filter(|datagram| plan.is_here(datagram.keeper()));
-                    if let Some(datagram) = datagram.as_ref().filter(|datagram| !plan.is_here(datagram.from.peer)) {
-                        watch.hear(arrival.at, plan.machine_of(datagram.from.peer));
+                    for (wait, datagram) in
+                        trunk::unwrap(arrival.bytes, plan).filter(|(_, it)| plan.is_here(it.keeper()))
+                    {
+                        if !plan.is_here(datagram.from.peer) {
+                            watch.hear(arrival.at, plan.machine_of(datagram.from.peer));
+                        }
+                        came.push((arrival.at + wait, datagram));
                     }
-                    came.extend(datagram.map(|datagram| (arrival.at, datagram)));
                 })
             });
         }
         came
     }
 
-    /// A datagram for another machine waits out its path here, so the machines' clocks need not agree.
     fn route(&mut self, due: Time, datagram: Datagram) {
         let (plan, keeper) = (&self.exchange.plan, datagram.keeper());
-        if plan.is_here(keeper) && plan.shard(keeper) != self.index {
+        // One that has yet to meet its uplink is in the wrong place only if several "machines" share a kernel.
+        if !plan.is_here(keeper) {
+            self.exchange.outbox.lock().add(plan, due, datagram);
+        } else if plan.shard(keeper) != self.index {
             self.handing[plan.shard(keeper)].push((due, datagram));
         } else {
             self.count += 1;
@@ -133,13 +139,6 @@ impl Shard {
         while let Some(entry) = self.waiting.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((due, _), mut datagram) = entry.remove_entry();
             let keeper = datagram.keeper();
-            // One that has yet to meet its uplink is in the wrong place only if several "machines" share a kernel.
-            if !plan.is_here(keeper) {
-                let to = plan.trunk(plan.machine_of(keeper));
-                forwarded.push(Parcel { from: Ipv4Addr::UNSPECIFIED, to, bytes: datagram.wrap(plan) });
-                dues.push(due);
-                continue;
-            }
             let Some(home) = self.homes.get_mut(&keeper) else { continue };
             match datagram.leg {
                 Leg::Uplink => {
@@ -161,7 +160,15 @@ impl Shard {
                 }
             }
         }
-        self.refused += exchange.trunk.send(&forwarded) + self.socket.send(&delivered);
+        self.refused += self.socket.send(&delivered);
+        // The lock is kept while they are sent, or another thread's bundles could overtake them.
+        if let Some(mut outbox) = exchange.outbox.try_lock() {
+            for Bundle { machine, due, bytes } in outbox.take_due(plan, exchange.clock.now()) {
+                forwarded.push(Parcel { from: Ipv4Addr::UNSPECIFIED, to: plan.trunk(machine), bytes });
+                dues.push(due);
+            }
+            self.refused += exchange.trunk.send(&forwarded);
+        }
         let now = exchange.clock.now();
         dues.into_iter().for_each(|due| self.lateness_us.saturating_record((now - due).as_micros() as u64));
     }
