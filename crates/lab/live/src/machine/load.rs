@@ -58,6 +58,14 @@ pub fn wake_promptly() {
     let _ = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const turns, 0) };
 }
 
+/// Gives this thread a real-time priority, if that is allowed.
+pub fn run_first() {
+    let lowest = libc::sched_param { sched_priority: 1 };
+    #[allow(unsafe_code, reason = "rustix has no wrapper for this call")]
+    // SAFETY: the kernel reads one structure.
+    let _ = unsafe { libc::sched_setscheduler(0, libc::SCHED_FIFO, &lowest) };
+}
+
 /// A process's proportional set size.
 pub fn memory_bytes(pid: u32) -> Option<u64> {
     kilobytes(&fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?, "Pss:")

@@ -185,6 +185,8 @@ impl Drop for Network {
 /// a helper rests again as soon as it keeps up.
 fn carry(shards: &[Mutex<Shard>], is_helper: bool, helper: Option<Thread>, stop: &AtomicBool) {
     load::wake_promptly();
+    // With fifty busy peers to a core it would get a sixth of one, and lose half their packets. No real network does that.
+    load::run_first();
     let mut inbox = Inbox::new();
     while !stop.load(Ordering::Relaxed) {
         let next = Instant::now() + ROUND_EVERY;
