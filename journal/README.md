@@ -18,6 +18,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Stored worlds keep opening](stored-worlds.md)
 - [The checker: strict with evidence, silent without](checker.md)
 - [Congestion beyond our own line: loss must make a peer send less](congestion.md)
+- [What trouble makes a peer send](storms.md)
 - [A crowd among strangers](crowd-among-strangers.md)
 - [When a crowd loses its coordinator](crowd-failover.md)
 - [A rush on weak hosts](rush.md)
