@@ -203,10 +203,14 @@ impl Group {
 
     /// Somebody tells of an entry beyond this log. Returns whether the disk is old if that is true. If not, the others may
     /// have committed it by themselves, and only this replica has to hear from them.
+    ///
+    /// A replica that is already known to be old says nothing of the others on its disk. It may be a seat that was taken back
+    /// from a stale member, or be left over from a copy whose other replicas have been confirmed since.
     pub fn on_later_entry(&mut self, now: Time) -> bool {
         if self.overrules_hearsay() {
             return false;
         }
+        let is_news = self.doubt() < Some(Doubt::Copied);
         let is_catching_up = matches!(&self.phase, Phase::Unconfirmed(it) if it.mark.is_some() && !it.needs_poll);
         let has_yet_to_hear = self.awaits_poll || is_catching_up;
         let is_old = self.configs().iter().all(|it| it.depends_on(self.me) && !(it.unsettled && has_yet_to_hear));
@@ -225,7 +229,7 @@ impl Group {
             self.discount_mark(now);
         }
         self.seek_proof_of_age(None);
-        is_old
+        is_old && is_news
     }
 
     /// A later copy of the disk may have run, so a replica that has yet to take part must be confirmed first.

@@ -548,6 +548,22 @@ fn a_later_entry_does_not_show_a_disk_to_be_old_if_a_logged_third_voter_could_ha
     }
 }
 
+/// Seeds 1050010442 and 1050010769.
+#[test]
+fn nor_if_the_replica_is_known_to_be_older_than_the_rest_of_its_disk() {
+    for (doubt, shows) in [(Doubt::Contested, true), (Doubt::Copied, false), (Doubt::Outdated, false)] {
+        let mut crew = Crew::of("ABC");
+        crew.change('A', Change::Demote(seat('C')));
+        crew.rest();
+        crew.crash("ABC");
+        crew.reboot("B");
+        let now = crew.now;
+        crew.with_group('B', |group| group.doubt_disk(doubt));
+        assert_eq!(crew.with_group('B', |group| group.on_later_entry(now)), shows);
+        assert_eq!(crew.group('B').doubt(), Some(doubt));
+    }
+}
+
 /// A lone voter would open before [`restore_a_known_copy`] could cast its doubt.
 fn restore_alone(crew: &mut Crew, name: char, disk: Disk, doubt: Doubt) {
     let (now, rng, home) = (crew.now, crew.rng.fork(), crew.home(name));
