@@ -90,6 +90,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The swarm: routers, crowds, and what a lost cell excuses](swarm.md)
 - [What fresh seeds found once releases and certificates were in](fresh-seeds.md)
 - [Two frozen cells, and what more fresh seeds found](more-fresh-seeds.md)
+- [Three seeds that did not recover](three-seeds.md)
 - [Tests that failed now and then](rare-failures.md)
 - [Thawing a cell whose voters are never online together](thaw.md)
 - [A large world thaws by default](thaws-by-default.md)

@@ -113,6 +113,38 @@ fn a_coordinator_that_takes_no_traveller_in_is_replaced_and_its_receipt_is_not_b
     arrives_despite(&[StrandTraveller, SendFalseReceipt], false, 20);
 }
 
+/// Seed 50010143.
+#[test]
+fn members_who_are_behind_take_an_arrival_that_no_voter_of_their_time_can_vouch_for() {
+    let mut sim = Sim::story("peers.online = 5\nworld.cells_per_peer = 0.4\nworld.cell_kb = 10");
+    sim.run_for(secs(10));
+    let behind = [PeerNo(3), PeerNo(4)];
+    let seats = |sim: &Sim| [CellId(0), CellId(1)].map(|cell| behind.map(|peer| sim.seat(cell, peer)));
+    let seats_before = seats(&sim);
+    behind.into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.run_for(secs(5));
+    let traveller = sim.join(PeerNo(0));
+    sim.gets_through(15, traveller);
+    for peer in (0..3).map(PeerNo) {
+        sim.run_for(secs(3));
+        sim.leave(peer);
+    }
+    sim.gets_through(15, traveller);
+    let destination = CellId(sim.cell_of(traveller).unwrap().0 ^ 1);
+    sim.travel(traveller, destination);
+    let heir = sim.join(traveller);
+    sim.run_for(secs(10));
+    sim.leave(traveller);
+    sim.within(10, "the heir votes alone", |sim| sim.voters(destination) == [heir]);
+    for peer in behind {
+        let invite = sim.invite(heir);
+        sim.restart_with(peer, invite);
+    }
+    sim.within(15, "all three vote", |sim| sim.voters(destination).len() == 3);
+    assert_eq!(seats(&sim), seats_before);
+    sim.assert_promises_kept();
+}
+
 fn seconds_ahead(sim: &mut Sim, player: PeerNo, scene: impl FnOnce(&mut Sim)) -> i64 {
     let (tick, began) = (sim.look(player).tick, sim.now());
     scene(sim);

@@ -7,6 +7,8 @@
 //!   voter found sound. So a wrong clock or an old release costs a member a round trip, and no more.
 //! * If a majority doubts the same sender, each of them ignores it for a spell, and they elect another.
 //!
+//! The voters are those of the latest certified configuration. Those in the log of a member that is behind may all have left.
+//!
 //! To the group all this looks like lost messages, so it can cost time and nothing else.
 
 use std::time::Duration;
@@ -90,7 +92,8 @@ impl Replica {
         if self.vetting.ignored.as_ref().is_some_and(|it| it.0 == sender.id) {
             return None;
         }
-        if self.group.config().voters().count() < SHED_FLOOR || self.group.is_halted() {
+        let is_small = |config: &Configuration| config.voters().count() < SHED_FLOOR;
+        if is_small(self.group.config()) || is_small(self.group.certified()) || self.group.is_halted() {
             return Some(message);
         }
         let (mut doubted, mut tick) = (Vec::new(), Tick(0));
@@ -187,14 +190,18 @@ impl Replica {
         let is_silent = |voter| voter != env.net.me.id && case.is_some_and(|it| !it.answerers.contains(&voter));
         let is_able = |&voter: &PeerId| voter != peer && env.net.standing(voter) != Standing::Down && !is_silent(voter);
         self.group.role() == Role::Unconfirmed
-            || self.group.config().voters().map(|it| it.contact.id).filter(is_able).count()
-                < self.group.config().majority()
+            || self.group.certified().voters().map(|it| it.contact.id).filter(is_able).count()
+                < self.group.certified().majority()
+    }
+
+    fn is_fellow_voter(&self, peer: PeerId) -> bool {
+        [self.group.config(), self.group.certified()].iter().any(|it| it.on_peer(peer).is_some_and(|it| it.voter))
     }
 
     /// An honest signer signs only for a cell that it hosts, and only beside that cell's true voters.
     fn is_well_signed(&self, Env { net, routes, .. }: &mut Env, sender: PeerId, import: &Import) -> bool {
         let Import { from, certificate, endorsement, .. } = import;
-        let is_second = |peer| peer != sender && self.vetting.has_voted(peer);
+        let is_second = |peer| peer != sender && (self.vetting.has_voted(peer) || self.is_fellow_voter(peer));
         let is_known = certificate.signers().any(is_second)
             || endorsement.as_ref().is_some_and(|it| {
                 is_second(it.by) && it.signers.cover(certificate) && it.is_genuine(&net.world, *from)
@@ -257,7 +264,7 @@ impl Replica {
 
     fn tell_voters(&self, Env { net, .. }: &mut Env, most: usize, talk: VettingTalk) {
         let is_there = |it: &Contact| it.id != net.me.id && net.standing(it.id) != Standing::Down;
-        for voter in Vec::from_iter(self.group.config().voters().map(|it| it.contact).filter(is_there).take(most)) {
+        for voter in Vec::from_iter(self.group.certified().voters().map(|it| it.contact).filter(is_there).take(most)) {
             net.send(&voter, Message::Vetting(self.cell, talk.clone()));
         }
     }
@@ -280,7 +287,7 @@ impl Replica {
     /// Returns a message that was held back, and is to be looked at again.
     pub fn on_vetting(&mut self, env: &mut Env, from: Contact, talk: VettingTalk) -> Option<(Contact, group::Message)> {
         let is_coordinator = self.group.coordinator().is_some_and(|it| it.id == from.id);
-        let is_voter = self.group.config().on_peer(from.id).is_some_and(|it| it.voter);
+        let is_voter = self.is_fellow_voter(from.id);
         match talk {
             VettingTalk::Endorse { source, hint, signers } if is_voter && env.net.world.contains(source) => {
                 env.routes.on_endorse(&mut env.net, (self.cell, from), source, *hint, &signers)
