@@ -49,6 +49,23 @@ Partners are neighbours by key, and agree on a frame of their own. So strangers 
 - **Clipping each pull did not stop liars.** One in five moved a peer by 140 ms, since the limit grew with the error. Weights that fall with the miss hold it within 15.
 - **`Vitals` was stored,** in a cell's list of relays. A new field would have made old cells unreadable, so logs now hold a copy that does not change.
 
+### Real peers measured round trips too short
+
+Live at 400 peers, `evening` had a `copied_per_lost_byte` of 1.8 to 2.6. The simulator had 1.35 on the worst of those seeds, with the same sizes and the same 30 s of warm-up, and 1.22 as the scenario stands.
+
+The event loop read the clock once a turn, and dated by it every datagram that it then read. On a busy machine some had come long after, so their round trips seemed shorter than any true one.
+The least is kept for a minute or two, and a world that starts at once is busy. Locations were then wrong by more than the 8 ms for which a group moves. The loop now reads the clock for each datagram.
+
+These are 60 peers for 90 s on a crowded machine, with the rule of a large world forced on. Nobody left in the timed part. It is one run of each, and there is no test.
+
+| | a location's own error, p50 / p90 in ms | decisions to move | recruits |
+| --- | --- | --- | --- |
+| simulated | 0 or 1 in those that we read | 9 | 20 |
+| live, before | 6 / 13 | 25 | 49 |
+| live, after | 1 / 2 | 11 | 25 |
+
+The first guesses were wavering disks, and the estimate of the world's size.
+
 ## Choosing
 
 | how the players' round trips are averaged, modelled | `worldwide` | affinity 0 |

@@ -79,11 +79,16 @@ impl EventLoop {
 
     /// Says when the next turn is due, unless the peer has left.
     fn turn(&mut self, has_datagrams: bool, mail: &mut Vec<Mail>) -> Option<Time> {
-        let (due, now) = (self.wake?, self.now());
+        let (due, mut now) = (self.wake?, self.now());
         self.peer.set_wall_clock(now, UNIX_EPOCH.elapsed().unwrap_or_default());
         // Input comes before timers, or a peer that wakes from a pause would give up on those who have answered.
         if has_datagrams || self.is_flooded || now - due > PUNCTUAL {
-            let take = |from, datagram: &[u8]| self.peer.receive(now, from, datagram);
+            // One that is dated before it came would shorten a round trip, and the least of those is kept for minutes.
+            let take = |from, datagram: &[u8]| {
+                let read_at = self.clock.now();
+                now = self.clock.at(read_at);
+                self.peer.receive(now, from, datagram)
+            };
             self.is_flooded = self.udp.receive(MAX_TURN, take) >= MAX_TURN;
         }
         mail.drain(..).for_each(|mail| self.open(now, mail));
