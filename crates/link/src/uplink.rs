@@ -271,6 +271,11 @@ impl Uplink {
     /// A probe was too short to time, which shows that the line carries at least this much.
     pub fn take_lower_bound(&mut self, kbit: u32) {
         let kbit = kbit.min(self.cap_kbit);
+        // Two probes in a row refute the readings. To outvote those would take long bursts, and minutes to pay for them.
+        let shown_twice = kbit.min(self.suspected_kbit);
+        if shown_twice / 2 > self.kbit && self.readings.len() > 1 {
+            self.readings = vec![shown_twice];
+        }
         (self.suspected_kbit, self.in_doubt.1) = (self.suspected_kbit.max(kbit), Time(0));
         // One reading may be a cut that was made blindly.
         if self.readings.len() <= 1 {

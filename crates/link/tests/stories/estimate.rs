@@ -97,6 +97,30 @@ fn a_sag_is_found_and_told_to_partners_within_five_seconds() {
 }
 
 #[test]
+fn a_line_that_is_back_from_a_deep_sag_is_used_again_within_seconds() {
+    for seed in 0..4 {
+        let mut net = home(seed, 20_000, ms(5), ms(500));
+        let carry = |net: &mut Net, seconds| {
+            for _ in 0..seconds * 20 {
+                (1..9).for_each(|n| net.send(0, n, Class::Event, "event", stand_in(420)));
+                net.run(ms(50));
+            }
+        };
+        net.nodes[0].kbit = 500;
+        // A busy host asks for probes so often that it runs out of credit for them.
+        for _ in 0..30 {
+            let now = net.now;
+            net.nodes[0].links.probe_soon(now);
+            carry(&mut net, 1);
+        }
+        assert!(estimate(&net) < 1000);
+        net.nodes[0].kbit = 20_000;
+        carry(&mut net, 15);
+        assert!(estimate(&net) > 3000, "{seed}: {}", estimate(&net));
+    }
+}
+
+#[test]
 fn beside_somebody_elses_upload_copies_trickle_and_afterwards_they_flow() {
     for queue in [200, 1000] {
         let mut net = home(queue, KBIT, ms(2), ms(queue));
