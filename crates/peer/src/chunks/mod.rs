@@ -175,6 +175,11 @@ impl Chunks {
         self.copies.partition_point(|copy| copy.ahead <= ahead)
     }
 
+    /// How many chunks the copies of such cells have yet to put on disk, fetched or not.
+    pub fn unwritten(&self, counts: impl Fn(CellId) -> bool) -> usize {
+        self.copies.iter().filter(|copy| counts(copy.cell)).map(|copy| copy.missing.len()).sum()
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.stored_bytes
     }

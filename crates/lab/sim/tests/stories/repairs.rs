@@ -42,6 +42,20 @@ fn cells_that_are_short_of_several_voters_are_repaired_ahead_of_the_backlog() {
 }
 
 #[test]
+fn a_newcomer_with_a_slow_disk_leaves_to_others_what_it_could_not_write_soon() {
+    let mut sim = Sim::story("peers.online = 20\nworld.cells_per_peer = 2\nworld.cell_kb = 2000");
+    let cells = Vec::from_iter((0..sim.population().world().cells).map(CellId));
+    let newcomer = sim.join(PeerNo(0));
+    sim.condition(newcomer, |it| it.fsync = secs(1) / 8);
+    sim.run_for(secs(25));
+    sim.crash(PeerNo(1), DiskFate::Kept);
+    sim.run_for(secs(3));
+    sim.within(27, "all groups are whole", |sim| cells.iter().all(|cell| sim.voters(*cell).len() == 9));
+    assert!(cells.iter().any(|cell| sim.voters(*cell).contains(&newcomer)));
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn a_peer_whose_fellows_have_all_gone_finds_out_within_70_seconds_that_each_of_its_groups_has_gone_on() {
     let mut sim = Sim::story("peers.online = 2\nworld.cells_per_peer = 10\nworld.cell_kb = 10");
     let (ann, bo) = (PeerNo(0), PeerNo(1));
