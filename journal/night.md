@@ -33,6 +33,21 @@ But `repair_s.p99` was 804 s, `seen_ms.p99` 354, and there were 186 needless ele
 
 What is left: in the short run, about 2,400 of 8,200 members that were shed were still running. Most were on lines that had sagged to 0.5 Mbit/s. With 400 replicas, such a peer is taken for dead.
 
+## A slow disk took on more than it could write
+
+In `own/reshaping` a cell has some 150 small chunks, and each takes a sync. That is four seconds a cell on a disk of 25 ms. A newcomer has no seats, so a dozen groups chose it at once.
+It had their chunks in seconds, and was writing them for over a minute. The first suspects, from reading, were a busy recruit that is asked again, and rescues that block other copies. The slowest repairs showed neither.
+
+A peer now says that it is busy once its open invitations would keep its disk syncing for ten seconds. To add that time to its load in a poll would not do, since all the polls come before the first invitation.
+To sync many chunks together would be better still, and is not built.
+
+| 300 peers for four minutes, one seed | before | after |
+| --- | --- | --- |
+| `repair_s` p50 / p99 / max | 6.6 / 47.1 / 87.8 | 6.5 / 25.1 / 29.4 |
+| `copied_per_lost_byte` | 1.14 | 1.15 |
+
+The second run also had the [quicker end of a sag](uplink.md#a-sag-that-outlasted-itself), though no line sags here. Test: `repairs::a_newcomer_with_a_slow_disk_…`.
+
 ## Nine full copies, or five
 
 We built the other design (`498f52b`, measured on top of `262b3fa`). Five *holders* keep a cell's chunks. Four *witnesses* keep the log and the mural, and are replaced in a second or two.

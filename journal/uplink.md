@@ -43,6 +43,21 @@ Both losers hold the game back under a foreign upload, which is just when its ha
 
 ![Median repair against jitter and against the router's queue](uplink.svg)
 
+## A sag that outlasted itself
+
+`own/small-hours` at 50 peers ended with three players cut off. They were behind symmetric routers, and by the trace one open peer was left. Its line had fallen from 20 Mbit/s to 0.5 for 30 s.
+Its estimate was still 516 kbit/s 87 s after the line was back, so it forwarded next to nothing.
+
+A probe that is too short to time gave only a lower bound, which left the estimate alone. It took two full readings to outvote the old ones. Those need long bursts, and the sag had used up the credit for them.
+Now two probes in a row that show over twice the estimate replace the readings. One alone might be jitter.
+
+| one seed | before | after |
+| --- | --- | --- |
+| `final_seen_ms.p99` (320) | infinite | 233 |
+| actions refused | 44 | 4 |
+
+The three are still cut off while the sag lasts. Test: the link's `estimate::a_line_that_is_back_from_a_deep_sag_…`.
+
 ## Wrong guesses
 
 - **That noise could be learnt from each sample.** A sag brings many samples quickly, so the queue was learnt as noise before it was noticed. The median now
