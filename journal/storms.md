@@ -41,6 +41,13 @@ The minute that real machines took to calm down did not show in the simulator, w
 
 Each peer behind the cut dialled all its 34 partners without a pause, and a dial that gets no answer is eight datagrams or more. Beyond twelve lost partners they now take turns, and the first to answer hurries the rest.
 
+With 300 peers and a cut of 20 s, the mean peer sent 272, 183, 165 and 104 packets a second in four steps of 10 s. With all the changes here it sent 218, 193, 148 and 108.
+
+## A fifth leave in half a minute
+
+Among 250 peers, 60% of them silently: 143, 252, 285 and 230 packets a second before, and 125, 206, 268 and 230 after. Spreading gains nothing where the deaths are spread already.
+`repair_s.p99` went from 6.0 to 13.5, and the median failover from 438 ms to 425. No cell froze, and lookups found them all.
+
 ## Four cores
 
 200 real peers in the dev profile, on four cores that other work shared. They sent 130 to 170 packets a second.
@@ -63,4 +70,11 @@ To a peer that is a lossy network, and over a quarter of what it sends there is 
 ## `mayhem`
 
 We found no storm. Before any fault the mean peer sends 240 packets a second, since each player acts twice a second and crosses with every fifth action: 53 receipts, 47 appends and answers, and 20 messages for certificates.
-The profile is flat, but for a fifth in signatures. A simulated second took no longer during the faults than in the warm-up.
+The profile is flat, but for a fifth in signatures.
+
+| the whole of it, at 200 peers | packets a second: at rest, worst 10 s | `final_seen_ms.p99` | `seen_ms.p99` | `failover_ms` p50 / p99 |
+| --- | --- | --- | --- | --- |
+| Before | 220, 533 | 137 | 2,096 | 664 / 2,304 |
+| After | 220, 535 | 134 | **2,704** | 646 / **3,872** |
+
+Both meet its lines. The tails are worse, and one seed cannot say whether by chance: two of the four partitions went worse, and two better. In the release profile the run takes 23 minutes of one busy core.
