@@ -2,4 +2,5 @@
 
 pub(super) mod held;
 pub(super) mod ousting;
+pub(super) mod quorum;
 pub(super) mod standby;

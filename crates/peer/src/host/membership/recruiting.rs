@@ -358,12 +358,13 @@ impl Recruiter {
         recruit.seat.map(|seat| Change::Admit(seat, recruit.contact))
     }
 
-    /// Which of these voters a group that has one too many should drop.
+    /// Which of these voters a group that has one too many should drop. The `favourite` goes only for a quota.
     pub fn least_needed<'a>(
         &self,
         net: &Net,
         group: &Group,
         among: impl Iterator<Item = &'a Member>,
+        favourite: Option<MemberId>,
     ) -> Option<MemberId> {
         let spread = self.spread(net, group);
         let aim = self.moving.standing_aim(net, self.cell, group);
@@ -371,10 +372,11 @@ impl Recruiter {
         // Lookups need these few, wherever the players are.
         let edge = known_edge.into_iter().chain(self.edge).min();
         let kept_within = edge.filter(|&edge| self.members_within(net, group, edge) <= MEMBERS_NEAR_KEY);
-        let need = |Member { contact, .. }: &&Member| {
+        let need = |Member { id, contact, .. }: &&Member| {
             let distance = self.distance(net, contact.id);
             let by_key = (net.is_outlying(self.cell, contact.id), Some(distance) > kept_within);
-            (spread.excess_of(&net.domains(*contact)), by_key, aim.handicap(&net.site(contact.id)), distance)
+            let excess = spread.excess_of(&net.domains(*contact));
+            (excess, Some(*id) != favourite, by_key, aim.handicap(&net.site(contact.id)), distance)
         };
         among.max_by_key(need).map(|voter| voter.id)
     }
@@ -383,7 +385,7 @@ impl Recruiter {
     pub fn drop_bystander(&self, net: &Net, group: &Group) -> Option<Change> {
         let is_too_large = group.config().members.len() > GROUP_SIZE && serving(net, group) > GROUP_SIZE;
         let bystanders = is_too_large.then(|| electorate(net, group).bystanders())?;
-        self.least_needed(net, group, bystanders.into_iter()).map(Change::Remove)
+        self.least_needed(net, group, bystanders.into_iter(), None).map(Change::Remove)
     }
 
     /// The least excess that a busy candidate would cause. A group that is only one short waits a few seconds for it, rather
