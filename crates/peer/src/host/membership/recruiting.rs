@@ -497,8 +497,9 @@ impl Recruiter {
     }
 
     pub fn recruit_for_crowd(&mut self, net: &mut Net, group: &Group, contact: Contact, is_awaited: bool) {
-        // Those who were to bring a whole group nearer its earlier players would only be in the way.
-        if serving(net, group) >= GROUP_SIZE {
+        // Those who were to bring a whole group nearer its earlier players would only be in the way. So would one for the
+        // last empty seat, whose snapshot would share the uplink with this one's.
+        if serving(net, group) + 1 >= GROUP_SIZE {
             self.recruits.drain(..).for_each(|recruit| net.release(recruit.contact.id));
         }
         self.recruit(net, contact);
