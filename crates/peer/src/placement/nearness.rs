@@ -22,7 +22,7 @@ pub struct Site {
 }
 
 impl Site {
-    pub fn round_trip_ms(&self, other: &Self) -> u32 {
+    pub(super) fn round_trip_ms(&self, other: &Self) -> u32 {
         if self.id == other.id { 0 } else { self.vitals.round_trip_ms(&other.vitals).unwrap_or(UNKNOWN_MS) }
     }
 

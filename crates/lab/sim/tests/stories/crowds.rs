@@ -267,35 +267,6 @@ fn a_throng_on_weak_hosts_keeps_several_strong_voters() {
     sim.assert_promises_kept();
 }
 
-fn large_crowd(fsync_ms: &str) -> Sim {
-    Sim::story(&format!("peers.online = 210\npeers.fsync_ms = {fsync_ms}\nworld.cells_per_peer = 0.004"))
-}
-
-#[test]
-fn a_large_crowd_among_slow_disks_gets_a_majority_of_quick_ones() {
-    let mut sim = large_crowd("[[0.125, 3], [0.875, 60]]");
-    sim.run_for(secs(45));
-    let (coordinator, mut quick) = (sim.coordinator(SQUARE), 0);
-    for follower in sim.voters(SQUARE).into_iter().filter(|&it| Some(it) != coordinator) {
-        sim.condition(follower, |disk| quick += u32::from(disk.fsync < Duration::from_millis(10)));
-    }
-    assert!(quick >= 4, "{quick} followers have quick disks");
-    sim.assert_promises_kept();
-}
-
-#[test]
-fn a_large_crowd_soon_stops_recruiting_players_whose_disks_only_seem_quick() {
-    let mut sim = large_crowd("[[1.0, 3]]");
-    sim.peers().for_each(|peer| sim.condition(peer, |disk| disk.fsync = Duration::from_millis(60)));
-    sim.run_for(secs(25));
-    let mut voters = sim.voters(SQUARE);
-    for _ in 0..20 {
-        sim.run_for(secs(1));
-        voters.extend(Vec::from_iter(sim.voters(SQUARE).into_iter().filter(|it| !voters.contains(it))));
-    }
-    assert!(voters.len() <= 9 + 2, "{} have voted", voters.len());
-}
-
 #[test]
 fn nobody_is_fed_by_a_coordinator_or_a_relay_that_they_were_not_assigned_to() {
     // The tree may move a watcher in that very second, so the measure is the same world without the demands.

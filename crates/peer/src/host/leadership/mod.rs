@@ -2,5 +2,4 @@
 
 pub(super) mod held;
 pub(super) mod ousting;
-pub(super) mod quorum;
 pub(super) mod standby;

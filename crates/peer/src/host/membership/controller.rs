@@ -18,7 +18,6 @@ use super::visitors::Visitors;
 use super::votes::{self, loss};
 use crate::coordinator::Coordinator;
 use crate::env::Env;
-use crate::host::leadership::quorum;
 use crate::host::leadership::standby::time_to_dial;
 use crate::message::OfferTalk;
 use crate::net::{Costs, Net, Peers, UNFIT_COST};
@@ -91,7 +90,6 @@ pub(in crate::host) struct MembershipController {
     compare: bool,
     handover_at: Time,
     crowd_round: Time,
-    quickening: quorum::Tries,
     /// The last entry applied, while a later one is committed and waits for our own disk, and since when.
     disk_lag: Option<(Index, Time)>,
     /// Whom we have recruited in a rush, until it votes.
@@ -120,7 +118,6 @@ impl MembershipController {
             compare: false,
             handover_at,
             crowd_round,
-            quickening: quorum::Tries::new(now),
             disk_lag: None,
             relief: None,
             is_rush: false,
@@ -189,24 +186,22 @@ impl MembershipController {
             return;
         }
         let costs = self.costs(net, group, coordinator.forecast());
-        let seat_cost = seat_costs(net, &costs, (coordinator.crowd(), coordinator.forecast()));
         let voters = group.config().voters().map(|voter| voter.contact.id);
         let trusted = voters.filter(|&voter| voter == net.me.id || net.now >= self.handover_at);
         let mut rivals: Vec<_> = trusted
             .chain(self.recruiter.coming(net, group).filter(|_| !is_urgent))
             .map(|peer| match net.site(peer) {
                 Site { id, vitals } if id == net.me.id && is_urgent => {
-                    let cost = costs.of_site(&Site { id, vitals: Vitals { uplink_kbit: own_kbit, ..vitals } });
-                    (cost, own_kbit, cost)
+                    (costs.of_site(&Site { id, vitals: Vitals { uplink_kbit: own_kbit, ..vitals } }), own_kbit)
                 }
-                site => (seat_cost(costs.of(peer), &site), site.vitals.uplink_kbit, costs.of(peer)),
+                site => (costs.of(peer), site.vitals.uplink_kbit),
             })
             .collect();
         rivals.sort_unstable();
         // Finding a standby is for whoever will stay.
-        let stays = rivals.first().is_some_and(|(best, ..)| costs.of(net.me.id) <= best + margin(coordinator.crowd()));
+        let stays = rivals.first().is_some_and(|(best, _)| costs.of(net.me.id) <= best + margin(coordinator.crowd()));
         rivals.truncate(if stays { strong_seats(coordinator.forecast()) } else { 1 });
-        let (to_beat, rivals_kbit, as_successor) = rivals.last().copied().unwrap_or_default();
+        let (to_beat, rivals_kbit) = rivals.last().copied().unwrap_or_default();
         let outsiders = coordinator
             .candidates()
             .chain(coordinator.travellers())
@@ -221,26 +216,12 @@ impl MembershipController {
         };
         let costed = measured
             .filter(|(vitals, _)| vitals.uplink_kbit > least_kbit)
-            .map(|(vitals, it)| (Site { id: it.id, vitals }, it))
-            .map(|(site, it)| (costs.of_site(&site), site, it));
-        let best = costed.min_by_key(|(cost, site, _)| (seat_cost(*cost, site), site.id));
+            .map(|(vitals, it)| (costs.of_site(&Site { id: it.id, vitals }), it, vitals.uplink_kbit));
+        let best = costed.min_by_key(|(cost, contact, _)| (*cost, contact.id));
         // A stronger standby costs the players no handover. Distances waver, and would have us copy the cell again and again.
         let is_cheap = |kbit: u32| stays && !coordinator.is_heavily_loaded() && kbit / 3 >= rivals_kbit / 2;
         let worth = |kbit| WORTH_A_SEAT + margin(if is_cheap(kbit) { 0 } else { coordinator.crowd() });
-        let better = best.and_then(|(cost, site, contact)| {
-            let worth = worth(site.vitals.uplink_kbit);
-            (seat_cost(cost, &site) + worth < to_beat).then_some((contact, cost + worth >= as_successor))
-        });
-        let may_quicken = self.quickening.is_due(net.now);
-        let quicker = || {
-            (may_quicken && stays && coordinator.crowd() >= LARGE_CROWD).then_some(())?;
-            let players = coordinator.candidates().map(|(it, _)| it);
-            let eligible = players.filter(|&it| self.recruiter.is_eligible(net, group, it));
-            Some((quorum::recruit(net, group.config(), eligible, coordinator.is_heavily_loaded())?, true))
-        };
-        if let Some((contact, is_only_quicker)) = better.or_else(quicker)
-            && (!is_only_quicker || self.quickening.take(net.now))
-        {
+        if let Some((_, contact, _)) = best.filter(|&(cost, _, kbit)| cost + worth(kbit) < to_beat) {
             self.relief = is_urgent.then_some(contact.id);
             self.recruiter.recruit_for_crowd(net, group, contact, is_urgent);
         }
@@ -533,16 +514,13 @@ impl MembershipController {
         if voters > GROUP_SIZE {
             let costs = self.costs(net, group, crowd);
             let mut voters: Vec<_> = config.voters().collect();
-            let seat_cost = seat_costs(net, &costs, (self.watchers, crowd));
-            voters.sort_by_key(|voter| seat_cost(costs.of(voter.contact.id), &net.site(voter.contact.id)));
+            voters.sort_by_key(|voter| costs.of(voter.contact.id));
             // A successor would not know whom a move is for.
             // And we may just have been handed the cell for a crowd whose offers have yet to find us.
             let is_new = crowd > 0 && group.reigning_since().is_some_and(|since| net.now - since < CROWD_ROUND);
             let may_go = crowd < CROWD && !self.recruiter.moving.is_under_way && !is_new;
             let spare = voters.drain(strong_seats(crowd)..).filter(|voter| may_go || voter.id != group.me());
-            let spare = Vec::from_iter(spare);
-            let quickest = quorum::quickest(net, &spare).filter(|_| crowd >= LARGE_CROWD).map(|it| it.id);
-            return self.recruiter.least_needed(net, group, spare.into_iter(), quickest).map(Change::Remove);
+            return self.recruiter.least_needed(net, group, spare).map(Change::Remove);
         }
         if let Some(change) = self.recruiter.drop_bystander(net, group) {
             return Some(change);
@@ -577,16 +555,6 @@ fn is_much_stronger(net: &Net, peer: PeerId) -> bool {
 /// How many seats go by strength and place, not by distance from the key: a crowd's coordinator's, and its standbys'.
 fn strong_seats(crowd: usize) -> usize {
     if crowd >= LARGE_CROWD { LARGE_CROWDS_SEATS } else { 2 * usize::from(crowd >= CROWD) }
-}
-
-/// Turns a peer's cost as a coordinator into its cost in a strong seat. Unless it would take over, a large crowd waits for its answers.
-fn seat_costs(net: &Net, costs: &Costs, (watchers, crowd): (usize, usize)) -> impl Fn(u32, &Site) -> u32 + use<> {
-    let (own, own_cost) = (net.site(net.me.id), costs.of(net.me.id));
-    move |cost, site| {
-        let follows = crowd >= LARGE_CROWD && cost.saturating_add(margin(watchers)) >= own_cost;
-        // A large crowd's costs count every trip by half.
-        cost.saturating_add(if follows { quorum::answer_ms(&own, site) / 2 } else { 0 })
-    }
 }
 
 /// What a handover must save, with so many players watching.

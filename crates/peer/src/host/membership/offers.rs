@@ -11,7 +11,7 @@ use crate::env::Env;
 use crate::host::recovery::orphans::{ask_about_history, is_needed_at_once};
 use crate::host::{Host, newborn};
 use crate::message::{Message, OfferTalk, RouteTalk, SeatTalk};
-use crate::sizes::{AWAITED, ENDANGERED, LARGE_CROWD};
+use crate::sizes::{AWAITED, ENDANGERED};
 
 /// A cell being copied counts as this many more seats, so that one dead peer's cells go to many recruits.
 const COPYING_WEIGHT: u32 = 5;
@@ -40,10 +40,6 @@ impl Host {
                 if willing && !self.seats.has_room_for(env, cell, ahead) =>
             {
                 env.net.send(&from, Message::Offer(cell, OfferTalk::Busy { ahead }))
-            }
-            // The first chunks of a copy can fill a thin downlink for half a second, and a crowd's standby would take over.
-            SeatTalk::PollCandidate { ahead, .. } if willing && ahead >= ENDANGERED && self.leads_a_large_crowd() => {
-                env.net.send(&from, Message::Offer(cell, OfferTalk::Unwilling))
             }
             // We were chosen while it could wait. Now that it cannot, another recruit may have a shorter queue.
             SeatTalk::Invite { ahead, .. }
@@ -119,10 +115,6 @@ impl Host {
             }
             SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } => {}
         }
-    }
-
-    fn leads_a_large_crowd(&self) -> bool {
-        self.replicas.values().filter_map(|it| it.coordinator()).any(|it| it.crowd() >= LARGE_CROWD)
     }
 
     pub fn on_offer(&mut self, env: &mut Env, from: Contact, cell: CellId, offer: OfferTalk) {

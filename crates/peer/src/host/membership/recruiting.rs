@@ -358,13 +358,12 @@ impl Recruiter {
         recruit.seat.map(|seat| Change::Admit(seat, recruit.contact))
     }
 
-    /// Which of these voters a group that has one too many should drop. The `favourite` goes only for a quota.
+    /// Which of these voters a group that has one too many should drop.
     pub fn least_needed<'a>(
         &self,
         net: &Net,
         group: &Group,
         among: impl Iterator<Item = &'a Member>,
-        favourite: Option<MemberId>,
     ) -> Option<MemberId> {
         let spread = self.spread(net, group);
         let aim = self.moving.standing_aim(net, self.cell, group);
@@ -372,11 +371,10 @@ impl Recruiter {
         // Lookups need these few, wherever the players are.
         let edge = known_edge.into_iter().chain(self.edge).min();
         let kept_within = edge.filter(|&edge| self.members_within(net, group, edge) <= MEMBERS_NEAR_KEY);
-        let need = |Member { id, contact, .. }: &&Member| {
+        let need = |Member { contact, .. }: &&Member| {
             let distance = self.distance(net, contact.id);
             let by_key = (net.is_outlying(self.cell, contact.id), Some(distance) > kept_within);
-            let excess = spread.excess_of(&net.domains(*contact));
-            (excess, Some(*id) != favourite, by_key, aim.handicap(&net.site(contact.id)), distance)
+            (spread.excess_of(&net.domains(*contact)), by_key, aim.handicap(&net.site(contact.id)), distance)
         };
         among.max_by_key(need).map(|voter| voter.id)
     }
@@ -385,7 +383,7 @@ impl Recruiter {
     pub fn drop_bystander(&self, net: &Net, group: &Group) -> Option<Change> {
         let is_too_large = group.config().members.len() > GROUP_SIZE && serving(net, group) > GROUP_SIZE;
         let bystanders = is_too_large.then(|| electorate(net, group).bystanders())?;
-        self.least_needed(net, group, bystanders.into_iter(), None).map(Change::Remove)
+        self.least_needed(net, group, bystanders.into_iter()).map(Change::Remove)
     }
 
     /// The least excess that a busy candidate would cause. A group that is only one short waits a few seconds for it, rather
@@ -497,9 +495,8 @@ impl Recruiter {
     }
 
     pub fn recruit_for_crowd(&mut self, net: &mut Net, group: &Group, contact: Contact, is_awaited: bool) {
-        // Those who were to bring a whole group nearer its earlier players would only be in the way. So would one for the
-        // last empty seat, whose snapshot would share the uplink with this one's.
-        if serving(net, group) + 1 >= GROUP_SIZE {
+        // Those who were to bring a whole group nearer its earlier players would only be in the way.
+        if serving(net, group) >= GROUP_SIZE {
             self.recruits.drain(..).for_each(|recruit| net.release(recruit.contact.id));
         }
         self.recruit(net, contact);
