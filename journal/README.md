@@ -22,6 +22,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [A crowd among strangers](crowd-among-strangers.md)
 - [When a crowd loses its coordinator](crowd-failover.md)
 - [A rush on weak hosts](rush.md)
+- [A crowd's processor, and its majority](crowd-quorum.md)
 - [Overload in one cell](overload.md)
 - [The world's figures, from any peer](overview.md)
 - [Crowds: 900 players on hosts with 2 Mbit/s](crowds.md)
