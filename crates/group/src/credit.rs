@@ -3,14 +3,15 @@
 //! Raft lets any member end an epoch, put off a campaign, or say what is committed. Here:
 //!
 //! * A follower whose coordinator is well leaves its epoch only for a [mandate](crate::mandate), or for that coordinator's signed handover.
-//! * A coordinator does give way to one member in a later epoch, who could not follow it otherwise. But it does so ever more seldom.
+//! * A coordinator does leave its epoch for one member in a later one, who could not follow it otherwise. But it does so ever more seldom.
+//!   And it first commits an entry, which shows that the rest are still with it, so that it can stand again at once.
 //! * A member without a coordinator lets each fellow raise its epoch, or put off its campaign, about as often as an honest one needs to.
-//! * No one word raises an epoch by much, since epochs could be used up.
+//! * No word raises an epoch by much, however many say it, since epochs could be used up.
 //! * Only the coordinator and certificates show what is committed.
 
 use std::time::Duration;
 
-use wire::{Contact, Epoch, MemberId, PeerId, Time};
+use wire::{Bytes, Contact, Epoch, Index, MemberId, PeerId, Time};
 
 use crate::log::Tip;
 use crate::message::Body;
@@ -18,6 +19,8 @@ use crate::{Era, Group, Liveness, Message, Standing};
 
 /// More elections than a member misses before it is replaced. One that has missed more needs a few words to catch up.
 const MAX_LEAP: u64 = 32;
+/// The same in a small group, whose members may be away for months.
+const MAX_LEAP_AMONG_FEW: u64 = 1024;
 /// A fellow may disturb an election twice in a row, and then once in this long. That leaves time for a whole campaign.
 const DISTURBANCE: Duration = Duration::from_secs(4);
 /// Campaigns grow rarer as they fail, so the disturbances must too.
@@ -25,6 +28,8 @@ const MAX_DOUBLINGS: u32 = 3;
 /// After a member has unseated this coordinator, it cannot for this long. That grows eightfold each time, up to 21 minutes.
 const UNSEATING: Duration = Duration::from_secs(20);
 const MAX_UNSEATINGS: u32 = 2;
+/// Time for the coordinator to be elected again. Whoever has unseated it meanwhile raises only its own voters' epochs.
+const RENEWAL: Duration = Duration::from_secs(2);
 /// No one word unseats a coordinator that has only just won.
 const LEAST_REIGN: Duration = Duration::from_secs(5);
 /// How long a fellow's past counts against it.
@@ -38,6 +43,16 @@ pub(crate) struct Credit {
     accounts: Vec<Account>,
     /// The last pre-vote that this member has granted. The vote itself must follow, whatever the coordinator has done since.
     pub promised: Option<(MemberId, Epoch)>,
+    renewal: Option<Box<Renewal>>,
+}
+
+/// The coordinator of `from` is to stand in `to`, once the entry at `after` is applied.
+struct Renewal {
+    from: Epoch,
+    to: Epoch,
+    after: Index,
+    /// A candidate's, which is answered if the rest turn out to have joined it.
+    request: Option<Message>,
 }
 
 /// The times are those at which each debt is paid.
@@ -47,6 +62,7 @@ struct Account {
     put_off: Time,
     unseated: Time,
     unseatings: u32,
+    renewed: Time,
     barred: Time,
     /// The latest epoch that it has told us of, and how often its word alone has raised ours since we last had a coordinator.
     shown: Epoch,
@@ -70,6 +86,7 @@ impl Account {
         let may = now >= self.unseated;
         if may {
             (self.unseated, self.unseatings) = (now + self.pause(), MAX_UNSEATINGS.min(self.unseatings + 1));
+            self.renewed = now + RENEWAL;
         }
         may
     }
@@ -90,9 +107,19 @@ impl Account {
 impl Credit {
     fn of(&mut self, member: MemberId) -> &mut Account {
         let place = self.accounts.iter().position(|it| it.member == member).unwrap_or_else(|| {
-            let (raised, put_off, unseated, unseatings, barred, shown, raises) = Default::default();
+            let (raised, put_off, unseated, unseatings, renewed, barred, shown, raises) = Default::default();
             self.accounts.reserve_exact(1);
-            self.accounts.push(Account { member, raised, put_off, unseated, unseatings, barred, shown, raises });
+            self.accounts.push(Account {
+                member,
+                raised,
+                put_off,
+                unseated,
+                unseatings,
+                renewed,
+                barred,
+                shown,
+                raises,
+            });
             self.accounts.len() - 1
         });
         &mut self.accounts[place]
@@ -138,7 +165,7 @@ impl Group {
             Body::Ballot { pre_vote: false, granted: true, .. } if !self.collect_vote(&message) => false,
             // The usual case, which needs no look at the configuration.
             Body::Appended { .. } if message.epoch <= self.epoch() => return Some(message),
-            _ if !self.is_wary() => true,
+            _ if !self.is_wary() => self.is_within_reach(now, &message),
             // Anybody could have sent it, so it is only for one who needs its checkpoint.
             Body::Install(snapshot) => snapshot.checkpoint.index > self.last_index(),
             &Body::HandOver { successor, .. } => {
@@ -159,6 +186,27 @@ impl Group {
         counts.then_some(message)
     }
 
+    /// The one guard of a small group. Any group may be small for a moment, and one that has used up its epochs never elects again.
+    fn is_within_reach(&mut self, now: Time, message: &Message) -> bool {
+        use Body::*;
+        let limit = Epoch(self.epoch().0 + MAX_LEAP_AMONG_FEW);
+        let is_a_fellows_word = matches!(
+            message.body,
+            RequestVote { pre_vote: false, .. }
+                | Ballot { .. }
+                | Appended { .. }
+                | Mismatch { .. }
+                | HeartbeatReply { .. }
+        );
+        if message.epoch <= limit || !is_a_fellows_word || !self.takes_part() {
+            return true;
+        }
+        if self.credit.of(message.from).may_raise(now, true) {
+            self.enter_epoch(now, limit);
+        }
+        false
+    }
+
     /// Whether it votes and acknowledges.
     pub(crate) fn takes_part(&self) -> bool {
         self.doubt().is_none() && !self.is_suspended && !self.is_halted()
@@ -170,7 +218,11 @@ impl Group {
     }
 
     pub(crate) fn can_do_without(&self, member: MemberId, peers: &impl Liveness) -> bool {
-        let others = self.config().voters().filter(|it| it.id != member && !self.has_vacated(it.id));
+        self.can_do_without_all(|it| it == member, peers)
+    }
+
+    fn can_do_without_all(&self, is_left_out: impl Fn(MemberId) -> bool, peers: &impl Liveness) -> bool {
+        let others = self.config().voters().filter(|it| !is_left_out(it.id) && !self.has_vacated(it.id));
         others.filter(|it| peers.standing(it.contact.id) != Standing::Down).count() >= self.config().majority()
     }
 
@@ -206,8 +258,8 @@ impl Group {
             return true;
         }
         if self.has_coordinator_up(peers) && !self.node.is_leader() {
-            let is_promised = self.credit.promised == Some((candidate, epoch));
-            if !is_promised && !self.is_ordered(candidate, Epoch(epoch.0 - 1), message) {
+            let is_expected = self.credit.promised == Some((candidate, epoch)) || self.node.leader() == Some(candidate);
+            if !is_expected && !self.is_ordered(candidate, Epoch(epoch.0 - 1), message) {
                 self.probe_coordinator();
                 if epoch.0 <= self.epoch().0 + MAX_LEAP && self.reconcile_incarnations(now, message) {
                     self.discount_commit(message);
@@ -225,10 +277,12 @@ impl Group {
             return true;
         }
         let is_barred = self.is_barred(now, message.from, peers);
-        self.credit.of(message.from).shown = message.epoch;
-        let is_seconded = self.credit.accounts.iter().any(|it| it.member != message.from && it.shown >= message.epoch);
-        if is_seconded && !is_barred {
-            return true;
+        let limit = Epoch(self.epoch().0 + MAX_LEAP);
+        if message.epoch <= limit {
+            self.credit.of(message.from).shown = message.epoch;
+            if !is_barred && self.is_widely_shown(message.epoch, peers) {
+                return true;
+            }
         }
         let is_needed = !self.can_do_without(message.from, peers);
         let may = match self.has_coordinator_up(peers) {
@@ -238,23 +292,56 @@ impl Group {
                 self.reigning_since().is_some_and(|since| now - since >= LEAST_REIGN)
                     && self.credit.of(message.from).may_unseat(now)
             }
+            false if !is_needed && self.vote() != Some(message.from) && now < self.credit.of(message.from).renewed => {
+                false
+            }
             false => self.credit.of(message.from).may_raise(now, is_needed),
         };
         if may && self.is_staying() {
             self.others().into_iter().for_each(|member| self.tell(member, Body::UnseatedBy(message.from)));
+            if !is_needed && let Some(after) = self.propose(Bytes::new()) {
+                let earlier = self.credit.renewal.take().filter(|it| it.from == self.epoch());
+                let to = message.epoch.min(limit).max(earlier.map_or(Epoch(0), |it| it.to));
+                let request = matches!(message.body, Body::RequestVote { .. }).then(|| message.clone());
+                self.node.heartbeat_all();
+                self.credit.renewal = Some(Box::new(Renewal { from: self.epoch(), to, after, request }));
+                return false;
+            }
+            self.others().into_iter().for_each(|member| self.tell(member, Body::NotCoordinating));
         }
-        let limit = Epoch(self.epoch().0 + MAX_LEAP);
         if may && message.epoch > limit {
             self.enter_epoch(now, limit);
         }
         may && message.epoch <= limit
     }
 
+    /// Hands the group over to this same coordinator, in the epoch of a member that is ahead. That takes one round trip.
+    pub(crate) fn renew_reign(&mut self, now: Time, peers: &impl Liveness) {
+        let Some(&Renewal { from, to, after, .. }) = self.credit.renewal.as_deref() else { return };
+        if from != self.epoch() || !self.is_staying() {
+            let request = self.credit.renewal.take().and_then(|it| it.request).filter(|it| it.epoch == self.epoch());
+            if let Some((sender, request)) = request.and_then(|it| Some((self.contact(it.from)?, it))) {
+                self.step(now, sender, request, peers);
+            }
+        } else if self.applied() >= after && self.can_change() {
+            self.credit.renewal = None;
+            self.enter_epoch(now, Epoch(to.0 - 1));
+            self.node.campaign_at_once();
+        }
+    }
+
+    /// Whether a third of the voters have shown this epoch, or two that the rest cannot do without. Any two would not do:
+    /// a large world has groups with two liars.
+    fn is_widely_shown(&self, epoch: Epoch, peers: &impl Liveness) -> bool {
+        let has_shown = |member| self.credit.accounts.iter().any(|it| it.member == member && it.shown >= epoch);
+        let ahead = self.certified().voters().filter(|it| has_shown(it.id)).count();
+        ahead >= 2 && (3 * ahead >= self.certified().voters().count() || !self.can_do_without_all(has_shown, peers))
+    }
+
     /// Or a liar could unseat each voter in turn.
     pub(crate) fn on_unseated(&mut self, now: Time, coordinator: MemberId, by: MemberId) {
         if self.follows(coordinator, self.epoch()) && self.config().get(by).is_some() {
             self.credit.of(by).may_unseat(now);
-            self.on_disclaimer(coordinator, self.epoch());
         }
     }
 

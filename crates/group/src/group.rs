@@ -276,6 +276,7 @@ impl Group {
     /// anything else that happened to the group or its peers.
     pub fn review(&mut self, now: Time, peers: &impl Liveness) {
         self.track_role(now);
+        self.renew_reign(now, peers);
         self.mind_claims(now, peers);
         match self.phase {
             _ if self.is_halted() => self.await_removal(now),

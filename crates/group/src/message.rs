@@ -136,7 +136,7 @@ pub(crate) enum Body {
         backing: Backing,
         end: Tip,
     },
-    /// This member's word has ended my epoch.
+    /// This member's word is ending my epoch.
     UnseatedBy(MemberId),
 }
 

@@ -104,10 +104,11 @@ impl Group {
     /// Whether no disk of ours can have begun it. Believing a liar who told every voter of one would leave none to confirm the others.
     fn is_made_up(&self, incarnation: Incarnation) -> bool {
         // Only a liar leads us to the last count. Our own incarnations are in no order there, so an earlier may seem the later.
-        let is_last = incarnation.0 == u32::MAX;
-        self.is_wary()
-            && !self.chain.predates_certificates()
-            && (is_last || incarnation != incarnation.tagged_by(&self.signer, self.me))
+        // That lasts as long as the seat, however small the group becomes.
+        incarnation.0 == u32::MAX
+            || self.is_wary()
+                && !self.chain.predates_certificates()
+                && incarnation != incarnation.tagged_by(&self.signer, self.me)
     }
 
     /// The incarnations that a message is to carry.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftmoor_group::{Entry, Lie, LogSnapshot, Message, Payload, Role};
+use driftmoor_group::{Change, Entry, Lie, LogSnapshot, Message, Payload, Role};
 use wire::{Epoch, Index};
 
 use crate::crew::{Crew, Letter, contact, seat};
@@ -222,8 +222,9 @@ fn entries_that_stop_short_of_the_floor_do_not_make_the_next_floor() {
 #[test]
 fn nor_do_they_overwrite_anything() {
     let (mut crew, end) = saved_by_a_bare_majority();
-    let (ballots, saved) = (win_votes(&mut crew, HONEST, 3), crew.group('A').end());
+    let (ballots, saved) = (win_votes(&mut crew, "BACD", 3), crew.group('B').end());
     tell_with(&mut crew, "A", 3, append(saved, &[3, 3]), |it| it.forged_on(&ballots));
+    assert_eq!(crew.group('A').end().0, Epoch(3));
     crew.with_group('A', |it| it.disown_coordinator());
     let ballots = win_votes(&mut crew, HONEST, 4);
     tell_with(&mut crew, "B", 4, append(end, &[3]), |it| it.forged_on(&ballots));
@@ -301,6 +302,18 @@ fn a_liar_cannot_keep_deposing_coordinators() {
 }
 
 #[test]
+fn a_coordinator_that_is_shown_a_later_epoch_is_elected_again_at_once() {
+    for (epoch, lie) in [(3, Lie::Stand { end: (Epoch(2), Index(1000)), pre_vote: false }), (999_999, Lie::Reply)] {
+        let mut crew = with_a_liar();
+        let began = crew.now;
+        tell(&mut crew, HONEST, epoch, lie);
+        crew.until("another election", |crew| crew.elected.len() == 2);
+        assert!(crew.now - began < Duration::from_millis(300), "it took {:?}", crew.now - began);
+        assert_eq!(crew.coordinator_among(HONEST), 'A');
+    }
+}
+
+#[test]
 fn a_liar_cannot_keep_the_others_from_electing() {
     let mut crew = with_a_liar();
     crew.crash("A");
@@ -333,6 +346,33 @@ fn no_word_uses_up_the_epochs() {
     tell(&mut crew, "BCD", 999_999, Lie::Stand { end: (Epoch(2), Index(1000)), pre_vote: false });
     crew.assert_agreed("BCD");
     assert!(crew.group('B').epoch() < Epoch(100));
+}
+
+#[test]
+fn nor_does_one_in_a_group_of_four() {
+    let mut crew = Crew::of("ABCE");
+    crew.assert_agreed("ABCE");
+    tell(&mut crew, "ABC", 999_999, Lie::Reply);
+    crew.save("ABC", "afterwards");
+}
+
+/// Little is promised with two liars, but a large world has such groups.
+#[test]
+fn two_liars_of_nine_can_neither_use_up_the_epochs_nor_keep_deposing_coordinators() {
+    for leap in [1, 999_999] {
+        let (mut crew, honest) = (Crew::of("ABCDEFGHI"), "ABCDEFG");
+        crew.assert_agreed("ABCDEFGHI");
+        crew.hold(|it| "HI".contains(it.from) || "HI".contains(it.to));
+        for _ in 0..60 {
+            for (from, to) in "HI".chars().flat_map(|from| honest.chars().map(move |to| (from, to))) {
+                let epoch = Epoch((crew.group(to).epoch().0 + leap).min(999_999));
+                crew.deliver(Letter { from, to, message: crew.group(from).forge(seat(to), epoch, Lie::Reply) });
+            }
+            crew.run_for(Duration::from_secs(2));
+        }
+        crew.save(honest, "afterwards");
+        assert!(crew.elected.len() <= 5 && crew.group('A').epoch() < Epoch(1000), "{:?}", crew.elected);
+    }
 }
 
 /// It waits for each campaign, and answers that from a far later epoch.
@@ -373,6 +413,23 @@ fn tales_of_later_disks_leave_the_voters_confirmed() {
     crew.crash("B");
     crew.reboot("B");
     crew.assert_agreed(HONEST);
+}
+
+#[test]
+fn nor_do_they_keep_anybody_unconfirmed_once_the_liar_has_gone_and_the_group_is_small() {
+    let mut crew = with_a_liar();
+    tell(&mut crew, HONEST, 2, Lie::Superseded);
+    crew.assert_agreed(HONEST);
+    crew.crash("E");
+    let coordinator = crew.coordinator_among(HONEST);
+    crew.change(coordinator, Change::Remove(seat('E')));
+    crew.assert_agreed(HONEST);
+    crew.crash("B");
+    crew.reboot("B");
+    // Counted, since a member that begins anew at each answer would ask ever faster.
+    let end = crew.now + A_WHILE;
+    (0..2000).for_each(|_| _ = crew.step(end));
+    assert_ne!(crew.role('B'), Role::Unconfirmed);
 }
 
 #[test]
