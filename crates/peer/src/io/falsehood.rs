@@ -60,6 +60,12 @@ pub enum Falsehood {
     SeatOwnKeys,
     /// As a player, it tells the voters that the cell commits nothing.
     ComplainFalsely,
+    /// To a player who is logging in: your avatar has made nearly all the crossings that there can be.
+    InflateCrossings,
+    /// To a player: your action is saved. It is not even proposed.
+    FeignSaved,
+    /// It commits the births of its cell's unborn children, with a founder who does not exist.
+    ForgeFounders,
 }
 
 /// A set of them.
@@ -68,7 +74,12 @@ pub struct Falsehoods(u64);
 
 impl Falsehoods {
     pub const NONE: Self = Self(0);
-    pub const ALL: Self = Self(u64::MAX);
+    /// But for those that no guard stops yet, which are told only when they are named.
+    pub const ALL: Self = Self(
+        !(1 << Falsehood::InflateCrossings as u8
+            | 1 << Falsehood::FeignSaved as u8
+            | 1 << Falsehood::ForgeFounders as u8),
+    );
 
     pub fn of(lies: &[Falsehood]) -> Self {
         Self(lies.iter().fold(0, |set, &lie| set | 1 << lie as u8))

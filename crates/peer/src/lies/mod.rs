@@ -6,6 +6,7 @@ mod consensus;
 mod entries;
 mod exports;
 mod travellers;
+mod unguarded;
 
 use crate::env::{Alterations, Altered};
 use crate::{Falsehoods, Peer};
@@ -16,6 +17,7 @@ fn families() -> Vec<Box<dyn Altered>> {
         Box::new(entries::Entries::default()),
         Box::new(exports::Exports::default()),
         Box::new(travellers::Travellers),
+        Box::new(unguarded::Unguarded),
     ]
 }
 

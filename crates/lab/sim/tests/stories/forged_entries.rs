@@ -56,6 +56,21 @@ fn a_player_who_is_talked_into_the_last_login_number_can_still_log_in_next_time(
 }
 
 #[test]
+fn so_can_one_who_was_told_of_more_crossings_than_its_avatar_has_made() {
+    let mut sim = Sim::story(WORLD);
+    sim.run_for(secs(10));
+    let (player, cell, liar) = sim.guest();
+    sim.have_lie(liar, &[InflateCrossings]);
+    sim.crash(player, DiskFate::Kept);
+    sim.restart(player);
+    sim.run_for(secs(20));
+    assert!(times_told(&sim, InflateCrossings, cell) > 0);
+    sim.have_lie(liar, &[]);
+    logs_in_again(&mut sim, player, DiskFate::Kept);
+    sim.travel(player, CellId(cell.0 ^ 1));
+}
+
+#[test]
 fn a_coordinator_that_logs_an_obsolete_command_or_garbage_is_replaced() {
     for lie in [LogObsolete, LogGarbage] {
         let (mut sim, _, cell, liar) = under_a_liar(WORLD, lie);

@@ -1,12 +1,15 @@
 //! One peer runs altered code, and tries to take a cell's lead, to keep it, or to keep others from it.
 
-use driftmoor_sim::Sim;
+use driftmoor_sim::{Sim, Verdict};
 use peer::Falsehood::{self, *};
 use peer::Note;
+use peer::hostile::{self, Lie};
+use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
 use wire::CellId;
 
-use crate::telling::{Telling, secs};
+use crate::pretenders::tell;
+use crate::telling::{Telling, is_saved, secs};
 
 const WORLD: &str = "peers.online = 16\nworld.cells_per_peer = 0.5";
 
@@ -115,6 +118,29 @@ fn a_founder_who_has_just_sailed_is_not_taken_for_a_liar_when_the_world_fills_up
 }
 
 #[test]
+fn a_coordinator_is_not_blamed_for_shedding_a_fifth_voter_that_said_goodbye_and_came_straight_back() {
+    let (mut sim, player, cell, coordinator) = at_play();
+    sim.intercept(|_, _, _, packet| {
+        let is_offer = hostile::kinds_of(&packet.head[1..]).is_some_and(|it| it.0[0] == "Message Seat");
+        if is_offer { Verdict::Drop } else { Verdict::Pass }
+    });
+    let leavers = sim.majority_of(cell, &[player, coordinator]);
+    leavers[1..].iter().for_each(|&it| sim.crash(it, DiskFate::Kept));
+    sim.within(20, "five are left", |sim| sim.voters(cell).len() == 5);
+    sim.run_for(secs(3));
+    let coordinator = sim.coordinator(cell).unwrap();
+    // The roll call before the change outlasts the restart.
+    sim.voters(cell).into_iter().for_each(|it| sim.condition(it, |disk| disk.fsync = secs(4) / 5));
+    sim.condition(leavers[0], |_| ());
+    sim.terminate_after(leavers[0], Vec::new());
+    sim.run_for(secs(1) / 10);
+    sim.crash(leavers[0], DiskFate::Kept);
+    sim.restart(leavers[0]);
+    sim.run_for(secs(8));
+    assert!(!is_distrusted(&sim, coordinator));
+}
+
+#[test]
 fn followers_whose_own_disks_hold_up_a_commit_do_not_blame_the_coordinator() {
     for sync in [secs(9) / 5, secs(5) / 2, secs(20)] {
         let (mut sim, player, cell, coordinator) = at_play();
@@ -129,4 +155,45 @@ fn followers_whose_own_disks_hold_up_a_commit_do_not_blame_the_coordinator() {
         assert!(!is_distrusted(&sim, coordinator), "with syncs of {sync:?}");
         sim.assert_promises_kept();
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue 46: a coordinator's word is taken")]
+fn no_client_is_told_saved_for_what_nobody_holds() {
+    let (mut sim, player, _, liar) = at_play();
+    sim.have_lie(liar, &[FeignSaved]);
+    let id = sim.send(player, rules::Action::Say { text: "is this kept?".into() });
+    sim.run_for(secs(1));
+    assert!(!sim.outcome(player, id).is_some_and(is_saved), "known issue 46: a coordinator's word is taken");
+}
+
+#[test]
+#[should_panic(expected = "known issue 46: a voter's word is taken")]
+fn no_voter_can_end_a_players_session() {
+    let (mut sim, player, cell, coordinator) = at_play();
+    let liar = sim.majority_of(cell, &[player, coordinator])[0];
+    let began = sim.now();
+    tell(&mut sim, liar, player, cell, [Lie::Forked]);
+    sim.run_for(secs(15));
+    let is_out = sim.was_told(player, began, |it| *it == api::Reply::Waiting { why: api::Wait::TwoHistories });
+    assert!(!is_out, "known issue 46: a voter's word is taken");
+}
+
+#[test]
+#[should_panic(expected = "known issue 46: nobody checks the founders")]
+fn a_coordinator_cannot_leave_an_unborn_cell_dead() {
+    let mut sim = Sim::story("world.start = 'founded'\npeers.online = 6\nworld.cells_per_peer = 20");
+    sim.within(30, "the root has five voters", |sim| sim.voters(CellId(0)).len() >= 5);
+    let liar = sim.coordinator(CellId(0)).unwrap();
+    let player = sim.all_but(&[liar])[0];
+    sim.travel(player, CellId(0));
+    sim.run_for(secs(10));
+    let liar = sim.coordinator(CellId(0)).unwrap();
+    let unborn = (1..120).map(CellId).find(|&it| sim.voters(it).is_empty()).unwrap();
+    sim.have_lie(liar, &[ForgeFounders]);
+    sim.run_for(secs(3));
+    sim.have_lie(liar, &[]);
+    sim.send(player, rules::Action::Sail { cell: unborn });
+    sim.run_for(secs(20));
+    assert!(sim.coordinator(unborn).is_some(), "known issue 46: nobody checks the founders");
 }

@@ -5,6 +5,8 @@
 //! * the promotion of a peer whose lineage it has not seen, and
 //! * where there are recruits, the loss of the fifth voter while that one seems well.
 
+use std::time::Duration;
+
 use group::{Change, Output, Payload, Standing};
 use wire::{Chain, Contact, Index, PeerId};
 
@@ -13,6 +15,9 @@ use crate::env::Env;
 use crate::message::{Message, VettingTalk};
 use crate::net::Net;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
+
+/// A voter that has run for less may rightly be shed for having gone. It takes that change, and so seconds it to the others.
+const JUST_BACK: Duration = Duration::from_secs(5);
 
 impl Replica {
     pub(super) fn doubted_changes(&mut self, env: &mut Env, sender: PeerId, message: &group::Message) -> Vec<Index> {
@@ -30,6 +35,7 @@ impl Replica {
                 && before.voters().count() == SHED_FLOOR
                 && !net.is_small_world()
                 && net.standing(peer) == Standing::Up
+                && (peer != net.me.id || net.now - net.booted >= JUST_BACK)
                 && !net.is_unfit(peer)
                 && !self.group.has_vacated(id)
             {
