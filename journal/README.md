@@ -12,6 +12,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [One lying voter, and the lead](mandates.md)
 - [Certified deliveries](certified-deliveries.md)
 - [What a lying coordinator can put into its log](forged-entries.md)
+- [Epochs that liars used up, and what a player still believes](used-up-epochs.md)
 - [Three trips: voters answer the watchers](three-trips.md)
 - [Two trips: measured, and not kept](two-trips.md)
 - [Fault tests that were changed](changed-tests.md)

@@ -81,6 +81,8 @@ Of 100 seeds from 700000101 on, **nine failed.** The swarm demands recovery even
 | 135, 140 | They do not recover, and pass without their lies. |
 | 166, 167, 182, 194 | They do not recover, and were not traced. |
 
+[Later work](used-up-epochs.md) found the main cause.
+
 ## An honest founder was refused
 
 On real processes, a young world of 14 that filled up at once deposed its founder in five runs of six. The refused entry had an import that the founder alone had signed. It was queued while the group had under five voters,
