@@ -60,6 +60,8 @@ Followers could check an unborn child's founders only if each had signed its sea
 ## What is left
 
 - Of 60 fresh liar seeds from 700046301 on, 59 passed, and 700046350 was stopped after four minutes. All of 64 without a liar passed.
+- Those runs still had the change that the last item tells of. Without it, 14 small liar seeds from 1700046501 on all passed.
+- Seeds 700000115 and 700000135 now pass. 700000194 now fails otherwise: during a mass logoff a voter took the liar's unreadable entry, and no successor can be made of that copy. We did not find out whether the group still had five voters.
 - In 700046221 a player is locked out by a login of the first release. No follower doubted that entry, as in a group of under five, but we did not count its voters. The swarm demands recovery even of such a cell.
 - A voter that has rebooted takes a tick of up to five years ahead. We made it do so only if no confirmed majority could do without the sender. But two stories that were meant to show the hole passed
   without that, and an old disk had to wait two seconds more. So it was taken out.
