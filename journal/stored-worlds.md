@@ -41,3 +41,5 @@ Real processes cannot be stopped between two entries of a transfer, so most fixt
 simulator draws its own keys and addresses and its judge must see a world from the beginning. What to expect was taken from the release, which went on from the same disks.
 
 They found something at once. Deleting the search for avatars had left a player without one for good, if a loss had taken it and he had not been back since.
+
+The files of 0.1.0 are in `crates/node/tests/release-0.1.0`, with the script that made them. They are three real folders, since a ban and a moderator need company.

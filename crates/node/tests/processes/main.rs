@@ -26,6 +26,7 @@ mod scribe;
 mod successors;
 mod survival;
 mod thaws;
+mod this_release;
 mod waiting;
 mod world;
 
