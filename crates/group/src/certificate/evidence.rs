@@ -110,7 +110,8 @@ impl Group {
         let own = stored
             .map(|(index, entry)| (index, change(entry)))
             .chain((first.0..).map(Index).zip(unstored.map(|entry| change(&entry))));
-        let added = (through.0 + 1..).map(Index).zip(entries.iter().map(change));
+        // Another member names `through`, which may be the greatest number.
+        let added = (through.0..u64::MAX).map(|before| Index(before + 1)).zip(entries.iter().map(change));
         let mut logged = Vec::<Logged>::new();
         for (index, change) in own.take_while(|&(index, _)| index <= through).chain(added) {
             let before = logged.last().map_or(self.config(), |last| &last.after);
