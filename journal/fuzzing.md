@@ -61,7 +61,7 @@ Measured on a busy machine, so only the ratios mean much.
 
 ## Not reached
 
-- What is inside a seal or a signed batch is only ever honest, since damage fails the check. The same frames and events are
+- What is inside a seal is only ever honest, since damage fails the check. The same frames and events are
   fuzzed bare.
 - The world of six has no crowd, so no seed has relays. Their messages, and the few others that it never sends, begin as zeros behind a true head.
 - The answers of a router, to UPnP or NAT-PMP, and HTTP itself, are left to the crates that parse them.
@@ -70,3 +70,8 @@ Measured on a busy machine, so only the ratios mean much.
 
 After [bug 66](bug-66-fuzzer-played-no-action.md), each of the eight targets that a remote peer or a client can reach ran for 29 minutes and then for 33, on a busy machine. `peer` took
 only 1.2 million inputs in all, and found [one overflow](bug-139-unsound-append.md). The others found nothing.
+
+## Past the signatures
+
+A hostile peer signs what it likes. So in the engine, and only there, every signature holds but one of zeros: see `instrument.sh`. An input that needs this fails only under its target's
+`engine`, since `--replay` and the corpus test check signatures. Each target then ran for one or two minutes. In 35,552 inputs `peer` found an overflow in `Group::logged`, on the greatest index.

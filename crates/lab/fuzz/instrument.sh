@@ -7,7 +7,8 @@ case $* in *opt-level=3*) ;; *) exec "$@" ;; esac
 
 case $CARGO_CRATE_NAME in
 driftmoor* | engine | raft | serde_json | toml | toml_parser | data_encoding)
-    exec "$@" -Cpasses=sancov-module -Cllvm-args=-sanitizer-coverage-level=3 \
+    # Every signature holds but one of zeros, so that damage gets past the check.
+    exec "$@" --cfg driftmoor_fuzzer_signs -Cpasses=sancov-module -Cllvm-args=-sanitizer-coverage-level=3 \
         -Cllvm-args=-sanitizer-coverage-inline-8bit-counters -Cllvm-args=-sanitizer-coverage-pc-table
     ;;
 esac

@@ -21,6 +21,10 @@ pub type PlayerId = PeerId;
 impl PeerId {
     /// Whether this peer signed `message` for `purpose`.
     pub fn signed(&self, purpose: &str, message: &[u8], signature: &Signature) -> bool {
+        // A hostile peer signs whatever it likes, which a fuzzer cannot. Only the fuzzer's `instrument.sh` sets this.
+        if cfg!(driftmoor_fuzzer_signs) && signature.0 != [0; 32] {
+            return true;
+        }
         let bound = bind(purpose, message);
         let claim = Hash::of([self.0, bound, signature.0, signature.1].as_flattened());
         let place = || PROVEN[claim.short() as usize % PROVEN.len()].lock().unwrap_or_else(PoisonError::into_inner);
