@@ -197,6 +197,12 @@ impl<V: Serialize> Overlay<V> {
         self.advance(now, place);
     }
 
+    /// Lets a lookup for a cell ask more at once. Returns whether that is new.
+    pub fn hasten(&mut self, lookup: LookupId) -> bool {
+        let lookup = self.lookups.iter_mut().find(|it| it.id == lookup);
+        lookup.is_some_and(|it| !std::mem::replace(&mut it.is_in_haste, true))
+    }
+
     /// Asks a peer's nearest neighbours how to reach it, and then asks the peer itself in that way.
     pub fn find_peer(&mut self, now: Time, peer: PeerId) -> LookupId {
         self.start(now, Key::of_peer(peer), Goal::Peer)

@@ -38,7 +38,7 @@ pub(crate) fn say_fit(
 }
 
 impl Coordinator {
-    /// The reservation and the call to the traveller then overlap the source's handshake.
+    /// The reservation, the witnesses and the call to the traveller then overlap the source's handshake.
     pub(super) fn on_relayed(
         &mut self,
         desk: &mut Desk,
@@ -52,9 +52,15 @@ impl Coordinator {
             && desk.env.routes.tellers.may_add(&desk.env.net, member.id, [&player].into_iter())
             && self.admits(desk, player.id, member.id)
         {
-            desk.env.routes.learn(&mut desk.env.net, source, member, hint.into_hearsay());
-            desk.env.net.check(player);
+            let (Env { net, routes, .. }, config) = (&mut *desk.env, desk.group.config());
+            routes.follow(net, source, member, hint);
+            // It has heard one witness already, and is calling the second.
+            if config.on_peer(member.id).is_some_and(|it| it.voter) && routes.lacks_endorsement(net, config, source) {
+                routes.ask_for_endorsement(net, (self.cell, &member), source, Vec::new());
+            }
+            net.check(player);
             self.reserve(desk, player, source, id, 0);
+            self.call_signers(desk, source);
         }
     }
 

@@ -34,7 +34,8 @@ impl Coordinator {
         }
         let Some(standby) = desk.group.standby().filter(|_| self.audience.len() < CROWD) else { return };
         let takes_over = desk.group.is_handing_over();
-        if announcement.news.replace((standby.id, takes_over)) != Some((standby.id, takes_over)) {
+        let is_news = announcement.news.replace((standby.id, takes_over)) != Some((standby.id, takes_over));
+        if is_news {
             announcement.told.clear();
         } else if !is_due {
             return;
@@ -45,6 +46,9 @@ impl Coordinator {
                 announcement.told.push(player.id);
                 net.answer(&player, self.cell, Answer::Standby { standby: net.freshen(standby), takes_over });
             }
+        }
+        if is_news && takes_over {
+            self.pass_on_neighbours(desk, &standby);
         }
     }
 

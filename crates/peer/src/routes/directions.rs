@@ -1,11 +1,15 @@
 //! Short cuts to a cell, on the word of somebody who does not host it. A wrong one costs a handshake and a second.
 
-use wire::{CellId, Contact};
+use overlay::Key;
+use wire::{CellId, Contact, PeerId};
 
-use super::{Lookup, Route, Routes};
+use super::{Lookup, Route, Routes, Search};
 use crate::message::{Hint, Message, RouteTalk};
 use crate::net::Net;
 use crate::sizes::SHED_FLOOR;
+
+/// As many as a lookup asks at once. Those of the routing table have been asked already, so nobody can lead it alone.
+const LEADS_AT_HAND: usize = 3;
 
 impl Routes {
     /// Tells `asker` the way to a cell, and says whether it is known.
@@ -39,6 +43,22 @@ impl Routes {
         }
     }
 
+    /// A player waits for this cell's lookup. It also goes by way of peers who need no handshake, and asks more at once.
+    pub fn hasten(&mut self, net: &mut Net, cell: CellId) {
+        let Some(Route { search: Some(Search { lookup: Lookup::Running(lookup), .. }), .. }) = self.routes.get(&cell)
+        else {
+            return;
+        };
+        if net.overlay.radius().is_some() && net.overlay.hasten(*lookup) {
+            let is_at_hand = |&peer: &PeerId| net.links.is_warm(net.now, peer) && net.lineages.is_admitted(peer);
+            let mut peers = Vec::from_iter(net.lineages.known().map(|it| it.peer()).filter(is_at_hand));
+            let key = net.key(cell);
+            peers.sort_by_cached_key(|&peer| Key::of_peer(peer).distance(key));
+            let leads = Vec::from_iter(peers.into_iter().filter_map(|it| net.links.contact(it)).take(LEADS_AT_HAND));
+            net.overlay.suggest(net.now, *lookup, &leads);
+        }
+    }
+
     /// Asks for the cell's birth without waiting for a lookup to miss it. Its parent knows if that is needless.
     pub fn presume_unborn(&mut self, net: &mut Net, cell: CellId) {
         let route = self.route(net, cell);
@@ -58,7 +78,7 @@ impl Routes {
 
 #[cfg(test)]
 mod tests {
-    use wire::{Epoch, Index, PeerId};
+    use wire::{Epoch, Index};
 
     use super::*;
 

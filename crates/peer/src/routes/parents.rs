@@ -88,6 +88,7 @@ impl Routes {
             for (_, child) in tree::births(cell).take(if is_sparse { usize::MAX } else { 1 }) {
                 self.presume_unborn(net, child);
             }
+            self.hasten(net, cell);
         }
     }
 

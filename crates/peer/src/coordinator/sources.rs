@@ -1,0 +1,56 @@
+//! Getting ready for an avatar from a cell that is no neighbour: a newcomer's home, or where a sail begins.
+//!
+//! Its delivery needs witnesses, a follower's endorsement, and sessions with those who sign it. Each takes a handshake with
+//! strangers, so all begin as soon as that cell's voters have been named.
+
+use std::collections::VecDeque;
+
+use wire::{CellId, Contact};
+
+use super::transfers::ALWAYS_ROOM;
+use super::{Coordinator, Desk};
+
+/// One that is forgotten costs only time.
+const MAX_SOUGHT: usize = 8;
+
+/// Newcomers' homes that are being looked up, each with its newcomer if that has asked the way.
+#[derive(Default)]
+pub(super) struct SoughtHomes(VecDeque<(CellId, Option<Contact>)>);
+
+impl Coordinator {
+    pub(super) fn await_home(&mut self, desk: &mut Desk, home: CellId, newcomer: Option<Contact>) {
+        let SoughtHomes(sought) = &mut self.sought_homes;
+        sought.retain(|it| *it != (home, newcomer));
+        sought.truncate(MAX_SOUGHT - 1);
+        sought.push_front((home, newcomer));
+        match desk.env.routes.coordinator(home) {
+            Some(_) => self.on_home_routed(desk, home),
+            None => desk.env.routes.hasten(&mut desk.env.net, home),
+        }
+    }
+
+    pub(super) fn on_home_routed(&mut self, desk: &mut Desk, home: CellId) {
+        while let Some(at) = self.sought_homes.0.iter().position(|it| it.0 == home) {
+            match self.sought_homes.0.remove(at).and_then(|(_, newcomer)| newcomer) {
+                Some(newcomer) => _ = desk.env.routes.give_directions(&mut desk.env.net, home, &newcomer),
+                None => {
+                    self.seek_endorsement(desk, home);
+                    self.call_signers(desk, home);
+                }
+            }
+        }
+    }
+
+    /// They send their signatures straight here only over sessions that are open. The source cannot have them call, since it
+    /// does not know whether a rush has begun here.
+    pub(super) fn call_signers(&self, Desk { env, .. }: &mut Desk, source: CellId) {
+        let net = &mut env.net;
+        if self.audience.len() <= ALWAYS_ROOM && !self.is_filling() && !self.is_in_a_rush() && !net.is_backed_up() {
+            for voter in env.routes.hint(source).iter().flat_map(|hint| &hint.voters) {
+                if !net.links.is_warm(net.now, voter.id) {
+                    net.check(*voter);
+                }
+            }
+        }
+    }
+}
