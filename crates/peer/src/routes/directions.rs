@@ -1,6 +1,6 @@
 //! Short cuts to a cell, on the word of somebody who does not host it. A wrong one costs a handshake and a second.
 
-use overlay::Key;
+use overlay::{Key, LookupId};
 use wire::{CellId, Contact, PeerId};
 
 use super::{Lookup, Route, Routes, Search};
@@ -43,19 +43,11 @@ impl Routes {
         }
     }
 
-    /// A player waits for this cell's lookup. It also goes by way of peers who need no handshake, and asks more at once.
+    /// A player waits for this cell's lookup.
     pub fn hasten(&mut self, net: &mut Net, cell: CellId) {
-        let Some(Route { search: Some(Search { lookup: Lookup::Running(lookup), .. }), .. }) = self.routes.get(&cell)
-        else {
-            return;
-        };
-        if net.overlay.radius().is_some() && net.overlay.hasten(*lookup) {
-            let is_at_hand = |&peer: &PeerId| net.links.is_warm(net.now, peer) && net.lineages.is_admitted(peer);
-            let mut peers = Vec::from_iter(net.lineages.known().map(|it| it.peer()).filter(is_at_hand));
-            let key = net.key(cell);
-            peers.sort_by_cached_key(|&peer| Key::of_peer(peer).distance(key));
-            let leads = Vec::from_iter(peers.into_iter().filter_map(|it| net.links.contact(it)).take(LEADS_AT_HAND));
-            net.overlay.suggest(net.now, *lookup, &leads);
+        if let Some(Route { search: Some(Search { lookup: Lookup::Running(lookup), .. }), .. }) = self.routes.get(&cell)
+        {
+            hasten_lookup(net, *lookup, cell);
         }
     }
 
@@ -73,6 +65,18 @@ impl Routes {
         if !self.claims.are_about(cell) {
             self.end_search(net, cell);
         }
+    }
+}
+
+/// Has a lookup of the cell's key ask more at once, and go by way of peers who need no handshake.
+pub(crate) fn hasten_lookup(net: &mut Net, lookup: LookupId, cell: CellId) {
+    if net.overlay.radius().is_some() && net.overlay.hasten(lookup) {
+        let is_at_hand = |&peer: &PeerId| net.links.is_warm(net.now, peer) && net.lineages.is_admitted(peer);
+        let mut peers = Vec::from_iter(net.lineages.known().map(|it| it.peer()).filter(is_at_hand));
+        let key = net.key(cell);
+        peers.sort_by_cached_key(|&peer| Key::of_peer(peer).distance(key));
+        let leads = Vec::from_iter(peers.into_iter().filter_map(|it| net.links.contact(it)).take(LEADS_AT_HAND));
+        net.overlay.suggest(net.now, lookup, &leads);
     }
 }
 

@@ -89,6 +89,9 @@ impl Routes {
                 self.presume_unborn(net, child);
             }
             self.hasten(net, cell);
+            if self.has_missed_any {
+                tree::parent(cell).inspect(|&parent| self.hasten(net, parent));
+            }
         }
     }
 
