@@ -52,7 +52,7 @@ use self::neighbours::Neighbours;
 use self::outbox::CellOutbox;
 use self::queue::Queue;
 pub(crate) use self::reservations::say_fit;
-use self::sources::SoughtHomes;
+use self::sources::Newcomers;
 use self::standby::Announcement;
 use self::thaw::Custodian;
 pub(crate) use self::thaw::VISIT_EVERY;
@@ -131,7 +131,7 @@ pub(crate) struct Coordinator {
     pub custodian: Custodian,
     questions: Vec<(Contact, Question, Awaited)>,
     neighbours: Neighbours,
-    sought_homes: SoughtHomes,
+    newcomers: Newcomers,
     committed_at: Option<Time>,
     /// When an entry last made a chunk.
     pub sealed_at: Option<Time>,
@@ -170,7 +170,7 @@ impl Coordinator {
             custodian: Custodian::left_in(desk),
             questions: Vec::new(),
             neighbours: Neighbours::new(now),
-            sought_homes: SoughtHomes::default(),
+            newcomers: Newcomers::default(),
             committed_at: None,
             sealed_at: None,
             applicants: Queue::new(now),

@@ -4,22 +4,38 @@
 //! strangers, so all begin as soon as that cell's voters have been named.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use wire::{CellId, Contact};
+use wire::{CellId, Contact, Time};
 
 use super::transfers::ALWAYS_ROOM;
 use super::{Coordinator, Desk};
 
 /// One that is forgotten costs only time.
 const MAX_SOUGHT: usize = 8;
+/// Nearly every newcomer is in by then.
+const EXPECTED_FOR: Duration = Duration::from_secs(2);
+/// Longer than a cell goes without an entry, so that a stream of newcomers cannot put off a handover for good.
+const BETWEEN_WAITS: Duration = Duration::from_secs(5);
 
-/// Newcomers' homes that are being looked up, each with its newcomer if that has asked the way.
 #[derive(Default)]
-pub(super) struct SoughtHomes(VecDeque<(CellId, Option<Contact>)>);
+pub(super) struct Newcomers {
+    /// Their homes that are being looked up, each with its newcomer if that has asked the way.
+    sought: VecDeque<(CellId, Option<Contact>)>,
+    expected_until: Time,
+}
 
 impl Coordinator {
+    /// A successor would have to begin all of this again.
+    pub fn expects_a_newcomer(&self, now: Time) -> bool {
+        now < self.newcomers.expected_until && self.audience.len() <= ALWAYS_ROOM && !self.is_filling()
+    }
+
     pub(super) fn await_home(&mut self, desk: &mut Desk, home: CellId, newcomer: Option<Contact>) {
-        let SoughtHomes(sought) = &mut self.sought_homes;
+        let Newcomers { sought, expected_until } = &mut self.newcomers;
+        if desk.env.net.now >= *expected_until + BETWEEN_WAITS {
+            *expected_until = desk.env.net.now + EXPECTED_FOR;
+        }
         sought.retain(|it| *it != (home, newcomer));
         sought.truncate(MAX_SOUGHT - 1);
         sought.push_front((home, newcomer));
@@ -30,8 +46,8 @@ impl Coordinator {
     }
 
     pub(super) fn on_home_routed(&mut self, desk: &mut Desk, home: CellId) {
-        while let Some(at) = self.sought_homes.0.iter().position(|it| it.0 == home) {
-            match self.sought_homes.0.remove(at).and_then(|(_, newcomer)| newcomer) {
+        while let Some(at) = self.newcomers.sought.iter().position(|it| it.0 == home) {
+            match self.newcomers.sought.remove(at).and_then(|(_, newcomer)| newcomer) {
                 Some(newcomer) => _ = desk.env.routes.give_directions(&mut desk.env.net, home, &newcomer),
                 None => {
                     self.seek_endorsement(desk, home);

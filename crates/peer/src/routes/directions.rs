@@ -80,6 +80,15 @@ pub(crate) fn hasten_lookup(net: &mut Net, lookup: LookupId, cell: CellId) {
     }
 }
 
+/// Whoever names a hidden coordinator is probably in touch with it, which saves the handshake with its rendezvous peer. The
+/// message that follows tries that way too.
+pub(super) fn call_through(net: &mut Net, teller: PeerId, coordinator: &Contact) {
+    let is_at_hand = net.links.is_warm(net.now, teller) && net.links.is_direct(teller);
+    if let Some(teller) = net.links.contact(teller).filter(|_| is_at_hand && net.round_trips_to(coordinator) > 2) {
+        net.links.try_contact(net.now, &Contact { via: Some(teller.into()), ..*coordinator });
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use wire::{Epoch, Index};

@@ -5,6 +5,7 @@ use std::time::Duration;
 use group::Standing;
 use wire::{CellId, Contact, Epoch, Index, PeerId, Time};
 
+use super::directions::call_through;
 use super::search::{ASKED_A_ROUND, ROUND};
 use super::witnesses::{self, Testimony};
 use super::{INTEREST, Routes, claims};
@@ -276,6 +277,9 @@ impl Routes {
         let lacks_first = hint.config == Index(0) && hint.coordinator.is_some_and(|it| it.id != teller);
         for asked in asked.take(SECONDS_ASKED + usize::from(lacks_first)).collect::<Vec<_>>() {
             if !self.claims.are_about(cell) || self.tellers.may_ask(net, teller, asked.id) {
+                if hint.coordinator == Some(*asked) && self.vouched(net.now, cell).is_none() {
+                    call_through(net, teller, asked);
+                }
                 net.send(asked, Message::Route(cell, RouteTalk::Where { doubt: false, config: Index(0) }));
             }
         }
