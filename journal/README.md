@@ -83,6 +83,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [A path that drops long packets](narrow-paths.md)
 - [Somebody else's upload, in the lab](shared-lines.md)
 - [Shorter crossings, and births that fewer wait for](shorter-crossings.md)
+- [Avatars from afar: joins and sails among strangers](far-avatars.md)
 - [The simulator](simulator.md)
 - [Spread: peers that fail together](spread.md)
 - [Why players stalled in ordinary homes](stalls.md)
