@@ -63,12 +63,12 @@ impl Coordinator {
 
     /// A successor that has endorsed the neighbours knows the ways to them, and need look none of them up.
     pub(super) fn pass_on_neighbours(&self, desk: &mut Desk, successor: &Contact) {
-        if self.audience.is_empty() || self.is_in_a_rush() || desk.env.net.is_small_world() {
+        if self.audience.is_empty() || !self.is_at_leisure(&desk.env.net) || desk.env.net.is_small_world() {
             return;
         }
         for cell in self.cells_around(desk) {
             let Env { net, routes, .. } = &mut *desk.env;
-            if routes.vouched(net.now, cell).is_some() && !net.is_backed_up() {
+            if routes.vouched(net.now, cell).is_some() {
                 routes.ask_for_endorsement(net, (self.cell, successor), cell, Vec::new());
             }
         }

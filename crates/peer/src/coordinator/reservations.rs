@@ -53,10 +53,15 @@ impl Coordinator {
             && self.admits(desk, player.id, member.id)
         {
             let (Env { net, routes, .. }, config) = (&mut *desk.env, desk.group.config());
-            routes.follow(net, source, member, hint);
-            // It has heard one witness already, and is calling the second.
-            if config.on_peer(member.id).is_some_and(|it| it.voter) && routes.lacks_endorsement(net, config, source) {
-                routes.ask_for_endorsement(net, (self.cell, &member), source, Vec::new());
+            if self.is_at_leisure(net) {
+                routes.follow(net, source, member, hint);
+                // It has heard one witness already, and is calling the second.
+                let may_endorse = config.on_peer(member.id).is_some_and(|it| it.voter);
+                if may_endorse && routes.lacks_endorsement(net, config, source) {
+                    routes.ask_for_endorsement(net, (self.cell, &member), source, Vec::new());
+                }
+            } else {
+                routes.learn(net, source, member, hint.into_hearsay());
             }
             net.check(player);
             self.reserve(desk, player, source, id, 0);

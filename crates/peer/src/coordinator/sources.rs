@@ -10,6 +10,7 @@ use wire::{CellId, Contact, Time};
 
 use super::transfers::ALWAYS_ROOM;
 use super::{Coordinator, Desk};
+use crate::net::Net;
 
 /// One that is forgotten costs only time.
 const MAX_SOUGHT: usize = 8;
@@ -29,6 +30,11 @@ impl Coordinator {
     /// A successor would have to begin all of this again.
     pub fn expects_a_newcomer(&self, now: Time) -> bool {
         now < self.newcomers.expected_until && self.audience.len() <= ALWAYS_ROOM && !self.is_filling()
+    }
+
+    /// Otherwise the uplink is needed for bringing in a successor, and nothing is done ahead of need.
+    pub(super) fn is_at_leisure(&self, net: &Net) -> bool {
+        !self.is_filling() && !self.is_in_a_rush() && !net.is_backed_up() && !net.links.own_vitals().is_strained()
     }
 
     pub(super) fn await_home(&mut self, desk: &mut Desk, home: CellId, newcomer: Option<Contact>) {
@@ -61,7 +67,7 @@ impl Coordinator {
     /// does not know whether a rush has begun here.
     pub(super) fn call_signers(&self, Desk { env, .. }: &mut Desk, source: CellId) {
         let net = &mut env.net;
-        if self.audience.len() <= ALWAYS_ROOM && !self.is_filling() && !self.is_in_a_rush() && !net.is_backed_up() {
+        if self.audience.len() <= ALWAYS_ROOM && self.is_at_leisure(net) {
             for voter in env.routes.hint(source).iter().flat_map(|hint| &hint.voters) {
                 if !net.links.is_warm(net.now, voter.id) {
                     net.check(*voter);
