@@ -197,10 +197,9 @@ impl<V: Serialize> Overlay<V> {
         self.advance(now, place);
     }
 
-    /// Lets a lookup for a cell ask more at once. Returns whether that is new.
-    pub fn hasten(&mut self, lookup: LookupId) -> bool {
-        let lookup = self.lookups.iter_mut().find(|it| it.id == lookup);
-        lookup.is_some_and(|it| !std::mem::replace(&mut it.is_in_haste, true))
+    /// Lets a lookup for a cell ask more at once.
+    pub fn hasten(&mut self, lookup: LookupId) {
+        self.lookups.iter_mut().filter(|it| it.id == lookup).for_each(|it| it.is_in_haste = true);
     }
 
     /// Asks a peer's nearest neighbours how to reach it, and then asks the peer itself in that way.

@@ -47,7 +47,7 @@ impl Coordinator {
         sought.push_front((home, newcomer));
         match desk.env.routes.coordinator(home) {
             Some(_) => self.on_home_routed(desk, home),
-            None => desk.env.routes.hasten(&mut desk.env.net, home),
+            None => desk.env.routes.hasten_home(&mut desk.env.net, home),
         }
     }
 

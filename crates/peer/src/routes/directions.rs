@@ -3,7 +3,7 @@
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, PeerId};
 
-use super::{Lookup, Route, Routes, Search};
+use super::{Lookup, Route, Routes};
 use crate::message::{Hint, Message, RouteTalk};
 use crate::net::Net;
 use crate::sizes::SHED_FLOOR;
@@ -44,10 +44,20 @@ impl Routes {
     }
 
     /// A player waits for this cell's lookup.
-    pub fn hasten(&mut self, net: &mut Net, cell: CellId) {
-        if let Some(Route { search: Some(Search { lookup: Lookup::Running(lookup), .. }), .. }) = self.routes.get(&cell)
-        {
-            hasten_lookup(net, *lookup, cell);
+    pub fn hasten(&self, net: &mut Net, cell: CellId) {
+        self.lookup_of(cell).inspect(|&lookup| hasten_lookup(net, lookup, cell));
+    }
+
+    /// The same, and it asks more at once. A sail's must not, or a rush would double the questions to one cell's hosts.
+    pub fn hasten_home(&self, net: &mut Net, home: CellId) {
+        self.lookup_of(home).inspect(|&lookup| net.overlay.hasten(lookup));
+        self.hasten(net, home);
+    }
+
+    fn lookup_of(&self, cell: CellId) -> Option<LookupId> {
+        match self.routes.get(&cell)?.search.as_ref()?.lookup {
+            Lookup::Running(lookup) => Some(lookup),
+            Lookup::NotBefore(_) => None,
         }
     }
 
@@ -68,9 +78,9 @@ impl Routes {
     }
 }
 
-/// Has a lookup of the cell's key ask more at once, and go by way of peers who need no handshake.
+/// Has a lookup of the cell's key go by way of peers who need no handshake.
 pub(crate) fn hasten_lookup(net: &mut Net, lookup: LookupId, cell: CellId) {
-    if net.overlay.radius().is_some() && net.overlay.hasten(lookup) {
+    if net.overlay.radius().is_some() {
         let is_at_hand = |&peer: &PeerId| net.links.is_warm(net.now, peer) && net.lineages.is_admitted(peer);
         let mut peers = Vec::from_iter(net.lineages.known().map(|it| it.peer()).filter(is_at_hand));
         let key = net.key(cell);
