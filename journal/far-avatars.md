@@ -12,7 +12,7 @@ Each figure is from one run of seed 1, with some 770 crossings and 110 joins. A 
 | who | waited for | mend |
 | --- | --- | --- |
 | Nearly every join | A follower of the first cell heard the home's witnesses only after admission. | It is asked as soon as the home is found. |
-| Slow joins and sails | The five peers that a lookup asked near the key were no hosts, or were hidden and far. | Where a player waits, it asks ten, and also goes by way of peers who need no handshake. |
+| Slow joins and sails | The five peers that a lookup asked near the key were no hosts, or were hidden and far. | Where a player waits, it also goes by way of peers who need no handshake. A first cell asks ten for a home. |
 | The same | Two looked for one cell, and the quicker told nobody. | The first cell tells the newcomer, and the sailor its coordinator. |
 | Sails | Witnesses and the endorsement began with the offer, and the signatures went by way of the source's coordinator. | They begin with the offer that is passed on. The destination calls the signers, unless a rush has begun. |
 | Joins | Two witnesses were asked, and both had to answer. | Three are. |
@@ -30,6 +30,7 @@ Each figure is from one run of seed 1, with some 770 crossings and 110 joins. A 
 | Packets a second, p50 | 63 | 63 | 102 | 102 |
 
 `evening` ran without the sixth and the last mend. Nothing was run at 4,000.
+In these runs, and in `growth` below, a sail's lookup asked ten too. That was then taken back for the sake of rushes. With it gone, `evening` had 222 / 530 for crossings and 644 / 856 for joins.
 
 `own/growth`'s first 200 s, up to 680 peers, had a `cross_ms.p99` of 944 and a `join_ms.p99` of 1,552, and refused nothing. That too was without calls through a teller, or the wait of handovers.
 Before, its first 75 s had 1,076 and 1,576. Their slowest sail was from a crowd, whose player had never met an unborn cell and so waited 620 ms for a lookup to miss. Its inviter's word now counts too.
@@ -46,7 +47,8 @@ know neither the player nor the source. So both pinged those voters every 12 s. 
 
 **Two stories failed on the way.**
 
-- In a rush on sagged hosts, the coordinator sent no bandwidth probe for four seconds, and believed in its old line. It had already sent 620 KB of them, so by reading its credit was spent. A rush now writes that debt off.
+- In a rush on sagged hosts, the coordinator sent no bandwidth probe for four seconds, and believed in its old line. It had already sent 620 KB of them, so by reading its credit was spent. A rush now writes that debt off, and relief came after 2.2 s for 5.0.
+  **The story still fails.** One sailor of seed 4 waits 2.08 s, where it allows two. That was 2.17 s while a sail's lookup asked ten. To do less ahead of need on a strained line left that wait as it was.
 - When a crowd's nine hosts fell to 1 Mbit/s, entries cascaded through two followers that had sagged too. Nothing was committed for four seconds, and the coordinator stepped down in the middle of its recruit's snapshot.
   The strong one took over after 13.6 s. Nobody crosses in that part of the story. It passed again once other changes had come in, but nothing was done about that cause.
 
