@@ -58,3 +58,4 @@ know neither the player nor the source. So both pinged those voters every 12 s. 
 - A sail by an old route asks its former voters for three rounds before it looks the cell up. One took 1,650 ms in `growth`.
 - On real machines, [one request never got a final outcome](first-rung.md). By reading, a peer answers each within ten seconds. But once that answer is `unknown`, a retry can only be saved or stay unknown, and after 40 later
   actions it stays so for good, as [the protocol](../docs/PROTOCOL.md) says. That would fit, but the transcript was not read.
+- Two more stories fail since this work was merged with that on [storms](storms.md) and others: a crowd whose coordinator begins to upload, and a full cell that loses two voters. Both passed at `e72cf3a7`. Which change did it is not known. [The known issues](../docs/KNOWN-ISSUES.md) name them.
