@@ -14,8 +14,6 @@ const NEAREST_FEW: usize = 4;
 const WIDTH: usize = 3;
 /// Among the peers closest to a cell's key, a fifth to a half are its hosts, so more are asked at once.
 const WIDTH_AMONG_HOSTS: usize = 5;
-/// Five miss all the hosts about one time in six, which is too often where a player waits.
-const WIDTH_IN_HASTE: usize = 10;
 /// Once a host has answered, the caller is most likely about to finish the lookup.
 const WIDTH_ONCE_FOUND: usize = 1;
 /// A hidden peer takes two handshakes, so an open one is asked first unless it is this many times as far from the key.
@@ -66,7 +64,6 @@ pub(crate) struct Lookup {
     pub id: LookupId,
     pub key: Key,
     pub goal: Goal,
-    pub is_in_haste: bool,
     /// Closest first. A peer that has moved may be here under two addresses.
     candidates: Vec<Candidate>,
     asked: usize,
@@ -76,7 +73,7 @@ pub(crate) struct Lookup {
 
 impl Lookup {
     pub fn new(id: LookupId, key: Key, goal: Goal) -> Self {
-        Self { id, key, goal, is_in_haste: false, candidates: Vec::new(), asked: 0, named_by: Vec::new() }
+        Self { id, key, goal, candidates: Vec::new(), asked: 0, named_by: Vec::new() }
     }
 
     pub fn consider(&mut self, contacts: impl Iterator<Item = (Distance, Contact)>) {
@@ -170,10 +167,9 @@ impl Lookup {
             return WIDTH + silent;
         };
         let is_converging = self.candidates.iter().take(WIDTH).any(|candidate| candidate.progress.has_answered());
-        let among_hosts = if self.is_in_haste { WIDTH_IN_HASTE } else { WIDTH_AMONG_HOSTS };
         match self.goal {
             Goal::Cell(_) if self.has_found_a_host() => WIDTH_ONCE_FOUND,
-            Goal::Cell(_) if is_converging || self.candidates.get(WIDTH).is_some_and(is_near) => among_hosts,
+            Goal::Cell(_) if is_converging || self.candidates.get(WIDTH).is_some_and(is_near) => WIDTH_AMONG_HOSTS,
             // All the closest must be asked in the end, so once they are known there is no reason to wait.
             Goal::Join | Goal::Peers | Goal::PeersAtHand if is_converging || is_near(best) => CLOSEST,
             _ => WIDTH,

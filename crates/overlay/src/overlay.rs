@@ -197,11 +197,6 @@ impl<V: Serialize> Overlay<V> {
         self.advance(now, place);
     }
 
-    /// Lets a lookup for a cell ask more at once.
-    pub fn hasten(&mut self, lookup: LookupId) {
-        self.lookups.iter_mut().filter(|it| it.id == lookup).for_each(|it| it.is_in_haste = true);
-    }
-
     /// Asks a peer's nearest neighbours how to reach it, and then asks the peer itself in that way.
     pub fn find_peer(&mut self, now: Time, peer: PeerId) -> LookupId {
         self.start(now, Key::of_peer(peer), Goal::Peer)

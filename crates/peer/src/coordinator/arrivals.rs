@@ -74,12 +74,6 @@ impl Arrivals {
     }
 }
 
-/// A peer whose readings have lately disagreed may have no probe left, and would then miss a sag for seconds.
-fn measure_uplink(net: &mut Net) {
-    net.links.allow_more_probes(net.now);
-    net.links.doubt_uplink(net.now);
-}
-
 impl Coordinator {
     pub fn is_in_a_rush(&self) -> bool {
         self.arrivals.is_rush
@@ -120,7 +114,7 @@ impl Coordinator {
         }
         let offered = admitted.len() + waiting.iter().filter(|it| net.now - it.since < LATELY).count();
         if offered >= FEW + 2 && self.audience.len() < CROWD {
-            (*rush_until < net.now).then(|| measure_uplink(net));
+            (*rush_until < net.now).then(|| net.links.doubt_uplink(net.now));
             *rush_until = net.now + RUSH_LASTS;
         }
         let (hint, wait_ms) = (Hint::of_coordinator(self.epoch, net.me), wait.as_millis() as u16);
@@ -190,7 +184,7 @@ impl Coordinator {
         arrivals.admitted.push_back((net.now, player, teller));
         // A crowd's own traffic would have shown a sag.
         if arrivals.admitted.len() + 1 == FEW && self.audience.len() < CROWD && !arrivals.is_rush {
-            measure_uplink(net);
+            net.links.doubt_uplink(net.now);
         }
         self.charge_arrival(ARRIVAL_BYTES + IMPORT_BYTES * self.cascade.copies(desk.group));
     }

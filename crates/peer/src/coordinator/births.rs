@@ -19,7 +19,6 @@ use super::{Coordinator, Desk};
 use crate::cell::{Child, Command, tree};
 use crate::message::{Answer, Hint, Message, SeatTalk};
 use crate::net::{Costs, Net, Peers, Quest};
-use crate::routes::hasten_lookup;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
 /// For the lookup, and again for the founders and for the commit.
@@ -143,7 +142,6 @@ impl Coordinator {
             if desk.env.routes.tellers.may_add(net, asker.id, leads.iter()) {
                 net.overlay.suggest(net.now, lookup, leads);
             }
-            hasten_lookup(net, lookup, child);
             let stage = Stage::Finding { look_at: net.now + LOOK_AGAIN };
             self.births.insert(child, Birth { stage, until: net.now + PATIENCE, askers: Vec::new() });
         }

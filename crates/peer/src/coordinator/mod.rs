@@ -24,7 +24,6 @@ mod proposals;
 mod queue;
 mod reservations;
 mod sessions;
-mod sources;
 mod standby;
 mod switch;
 mod thaw;
@@ -52,7 +51,6 @@ use self::neighbours::Neighbours;
 use self::outbox::CellOutbox;
 use self::queue::Queue;
 pub(crate) use self::reservations::say_fit;
-use self::sources::Newcomers;
 use self::standby::Announcement;
 use self::thaw::Custodian;
 pub(crate) use self::thaw::VISIT_EVERY;
@@ -131,7 +129,6 @@ pub(crate) struct Coordinator {
     pub custodian: Custodian,
     questions: Vec<(Contact, Question, Awaited)>,
     neighbours: Neighbours,
-    newcomers: Newcomers,
     committed_at: Option<Time>,
     /// When an entry last made a chunk.
     pub sealed_at: Option<Time>,
@@ -170,7 +167,6 @@ impl Coordinator {
             custodian: Custodian::left_in(desk),
             questions: Vec::new(),
             neighbours: Neighbours::new(now),
-            newcomers: Newcomers::default(),
             committed_at: None,
             sealed_at: None,
             applicants: Queue::new(now),
@@ -234,11 +230,9 @@ impl Coordinator {
             CellRequest::Mail(_, mail) if desk.env.game.check_length(&mail.action, true).is_err() => {}
             CellRequest::Act { login, key, action, is_astray, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
-                if let Some(way) = way.filter(|_| desk.state.session(from.id).is_some())
+                if let Some(way) = way.filter(|_| fresh && desk.state.session(from.id).is_some())
                     && let Some(Ok(to)) = desk.state.game.destination(from.id, &action)
                     && desk.env.routes.vouched(now, to).is_none()
-                    // The copy that a standby has held brought no way.
-                    && (fresh || desk.env.routes.coordinator(to).is_none())
                 {
                     desk.env.routes.learn(&mut desk.env.net, to, from, way.into_hearsay());
                 }

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use game::{Direction, Grid};
-use wire::{CellId, Contact, PeerId, Time};
+use wire::{CellId, PeerId, Time};
 
 use super::{Coordinator, Desk};
-use crate::env::Env;
 use crate::message::{Answer, CellMessage};
 use crate::sizes::CROWD;
 
@@ -58,19 +57,6 @@ impl Coordinator {
         let coordinator = desk.env.routes.coordinator(cell).map(|it| it.id);
         if self.neighbours.greeted.iter().rfind(|it| it.0 == cell).is_some_and(|it| Some(it.1) != coordinator) {
             self.greet_neighbours(desk, &self.cells_around(desk));
-        }
-    }
-
-    /// A successor that has endorsed the neighbours knows the ways to them, and need look none of them up.
-    pub(super) fn pass_on_neighbours(&self, desk: &mut Desk, successor: &Contact) {
-        if self.audience.is_empty() || !self.is_at_leisure(&desk.env.net) || desk.env.net.is_small_world() {
-            return;
-        }
-        for cell in self.cells_around(desk) {
-            let Env { net, routes, .. } = &mut *desk.env;
-            if routes.vouched(net.now, cell).is_some() {
-                routes.ask_for_endorsement(net, (self.cell, successor), cell, Vec::new());
-            }
         }
     }
 

@@ -38,7 +38,7 @@ pub(crate) fn say_fit(
 }
 
 impl Coordinator {
-    /// The reservation, the witnesses and the call to the traveller then overlap the source's handshake.
+    /// The reservation and the call to the traveller then overlap the source's handshake.
     pub(super) fn on_relayed(
         &mut self,
         desk: &mut Desk,
@@ -52,20 +52,9 @@ impl Coordinator {
             && desk.env.routes.tellers.may_add(&desk.env.net, member.id, [&player].into_iter())
             && self.admits(desk, player.id, member.id)
         {
-            let (Env { net, routes, .. }, config) = (&mut *desk.env, desk.group.config());
-            if self.is_at_leisure(net) {
-                routes.follow(net, source, member, hint);
-                // It has heard one witness already, and is calling the second.
-                let may_endorse = config.on_peer(member.id).is_some_and(|it| it.voter);
-                if may_endorse && routes.lacks_endorsement(net, config, source) {
-                    routes.ask_for_endorsement(net, (self.cell, &member), source, Vec::new());
-                }
-            } else {
-                routes.learn(net, source, member, hint.into_hearsay());
-            }
-            net.check(player);
+            desk.env.routes.learn(&mut desk.env.net, source, member, hint.into_hearsay());
+            desk.env.net.check(player);
             self.reserve(desk, player, source, id, 0);
-            self.call_signers(desk, source);
         }
     }
 

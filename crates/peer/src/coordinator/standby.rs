@@ -34,8 +34,7 @@ impl Coordinator {
         }
         let Some(standby) = desk.group.standby().filter(|_| self.audience.len() < CROWD) else { return };
         let takes_over = desk.group.is_handing_over();
-        let is_news = announcement.news.replace((standby.id, takes_over)) != Some((standby.id, takes_over));
-        if is_news {
+        if announcement.news.replace((standby.id, takes_over)) != Some((standby.id, takes_over)) {
             announcement.told.clear();
         } else if !is_due {
             return;
@@ -46,9 +45,6 @@ impl Coordinator {
                 announcement.told.push(player.id);
                 net.answer(&player, self.cell, Answer::Standby { standby: net.freshen(standby), takes_over });
             }
-        }
-        if is_news && takes_over {
-            self.pass_on_neighbours(desk, &standby);
         }
     }
 

@@ -86,10 +86,9 @@ impl Coordinator {
             self.offer(desk, &crossing);
             self.prepare_signers(desk, to);
             self.crossings.insert(player.id, crossing);
-            // Who leaves a cell that is lived in often comes straight back, and each coordinator then needs the other's voters.
+            // Who leaves a cell that is lived in often comes straight back, and that coordinator then needs our voters' word.
             if let Some(there) = desk.env.routes.coordinator(to).filter(|_| self.neighbours.has_greeted(to)) {
                 self.introduce(desk, there);
-                self.seek_endorsement(desk, to);
             }
         }
     }
@@ -167,7 +166,6 @@ impl Coordinator {
         }
         self.hurry_outbox(desk, cell);
         self.on_neighbour_routed(desk, cell);
-        self.on_home_routed(desk, cell);
     }
 
     pub(super) fn on_cell_message(
@@ -204,9 +202,6 @@ impl Coordinator {
                     }
                 }
                 self.reserve(desk, player, from, id, rules);
-                if desk.env.routes.vouched(now, from).is_none() {
-                    self.call_signers(desk, from);
-                }
                 desk.env.routes.expect_certificate(&mut desk.env.net, from);
                 self.seek_endorsement(desk, from);
             }

@@ -389,7 +389,7 @@ impl Actions {
                 let seek_until = open.taken + SEEK_WAY;
                 if let Some(far) = far.filter(|&far| now < seek_until && env.routes.coordinator(far).is_none()) {
                     // In a world without unborn cells, a crowd that goes home would only bury the parents.
-                    if env.routes.has_missed_any || env.routes.has_heard_of_a_miss {
+                    if env.routes.has_missed_any {
                         env.routes.seek_destination(&mut env.net, far);
                     }
                     env.doubt(far);

@@ -38,14 +38,6 @@ impl Surroundings {
     }
 }
 
-/// The player and its coordinator both look for a far cell, and the player may be the first to find it. A route that is vouched
-/// for has come from that coordinator. In a crowd the action brings the way.
-pub(super) fn pass_on_the_way(Env { net, routes, .. }: &mut Env, from: CellId, to: CellId) {
-    if routes.vouched(net.now, to).is_none() && !routes.is_in_a_crowd() {
-        routes.coordinator(from).inspect(|coordinator| _ = routes.give_directions(net, to, coordinator));
-    }
-}
-
 /// Those of a cell to whom a session is open, as after a recent stay, if they and the coordinator are a majority.
 fn followers_at_hand(env: &Env, cell: CellId, coordinator: PeerId) -> Option<Vec<Contact>> {
     let (net, hint) = (&env.net, env.routes.vouched(env.net.now, cell)?);

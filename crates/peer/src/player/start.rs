@@ -122,7 +122,6 @@ impl Beginning {
         if !matches!(self.stage, Stage::AskingStrangers(..)) && hint.coordinator.is_some() {
             env.routes.follow(&mut env.net, cell, from, hint);
         }
-        env.routes.has_heard_of_a_miss |= has_met_the_unborn;
         self.may_home_be_unborn |= has_met_the_unborn;
         self.seek_birth(env);
     }

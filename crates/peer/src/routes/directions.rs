@@ -1,15 +1,11 @@
 //! Short cuts to a cell, on the word of somebody who does not host it. A wrong one costs a handshake and a second.
 
-use overlay::{Key, LookupId};
-use wire::{CellId, Contact, PeerId};
+use wire::{CellId, Contact};
 
 use super::{Lookup, Route, Routes};
 use crate::message::{Hint, Message, RouteTalk};
 use crate::net::Net;
 use crate::sizes::SHED_FLOOR;
-
-/// As many as a lookup asks at once. Those of the routing table have been asked already, so nobody can lead it alone.
-const LEADS_AT_HAND: usize = 3;
 
 impl Routes {
     /// Tells `asker` the way to a cell, and says whether it is known.
@@ -43,24 +39,6 @@ impl Routes {
         }
     }
 
-    /// A player waits for this cell's lookup.
-    pub fn hasten(&self, net: &mut Net, cell: CellId) {
-        self.lookup_of(cell).inspect(|&lookup| hasten_lookup(net, lookup, cell));
-    }
-
-    /// The same, and it asks more at once. A sail's must not, or a rush would double the questions to one cell's hosts.
-    pub fn hasten_home(&self, net: &mut Net, home: CellId) {
-        self.lookup_of(home).inspect(|&lookup| net.overlay.hasten(lookup));
-        self.hasten(net, home);
-    }
-
-    fn lookup_of(&self, cell: CellId) -> Option<LookupId> {
-        match self.routes.get(&cell)?.search.as_ref()?.lookup {
-            Lookup::Running(lookup) => Some(lookup),
-            Lookup::NotBefore(_) => None,
-        }
-    }
-
     /// Asks for the cell's birth without waiting for a lookup to miss it. Its parent knows if that is needless.
     pub fn presume_unborn(&mut self, net: &mut Net, cell: CellId) {
         let route = self.route(net, cell);
@@ -78,30 +56,9 @@ impl Routes {
     }
 }
 
-/// Has a lookup of the cell's key go by way of peers who need no handshake.
-pub(crate) fn hasten_lookup(net: &mut Net, lookup: LookupId, cell: CellId) {
-    if net.overlay.radius().is_some() {
-        let is_at_hand = |&peer: &PeerId| net.links.is_warm(net.now, peer) && net.lineages.is_admitted(peer);
-        let mut peers = Vec::from_iter(net.lineages.known().map(|it| it.peer()).filter(is_at_hand));
-        let key = net.key(cell);
-        peers.sort_by_cached_key(|&peer| Key::of_peer(peer).distance(key));
-        let leads = Vec::from_iter(peers.into_iter().filter_map(|it| net.links.contact(it)).take(LEADS_AT_HAND));
-        net.overlay.suggest(net.now, lookup, &leads);
-    }
-}
-
-/// Whoever names a hidden coordinator is probably in touch with it, which saves the handshake with its rendezvous peer. The
-/// message that follows tries that way too.
-pub(super) fn call_through(net: &mut Net, teller: PeerId, coordinator: &Contact) {
-    let is_at_hand = net.links.is_warm(net.now, teller) && net.links.is_direct(teller);
-    if let Some(teller) = net.links.contact(teller).filter(|_| is_at_hand && net.round_trips_to(coordinator) > 2) {
-        net.links.try_contact(net.now, &Contact { via: Some(teller.into()), ..*coordinator });
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use wire::{Epoch, Index};
+    use wire::{Epoch, Index, PeerId};
 
     use super::*;
 

@@ -89,23 +89,10 @@ impl Routes {
         let free = Vec::from_iter(config.voters().map(|it| it.contact).filter(is_free));
         let nearest = free.iter().min_by_key(|it| net.links.rtt(it.id).unwrap_or(Duration::MAX));
         if let Some(follower) = nearest.filter(|_| in_haste).or_else(|| net.rng.choice(&free)) {
-            self.ask_for_endorsement(net, (cell, follower), source, signers);
+            asked.push((cell, follower.id, net.now));
+            let talk = VettingTalk::Endorse { source, hint: Box::new(route.hint.clone()), signers };
+            net.send(follower, Message::Vetting(cell, talk));
         }
-    }
-
-    pub fn ask_for_endorsement(
-        &mut self,
-        net: &mut Net,
-        (cell, follower): (CellId, &Contact),
-        source: CellId,
-        signers: Vec<PeerId>,
-    ) {
-        let route = self.route(net, source);
-        let asked = &mut route.endorsements.get_or_insert_default().asked;
-        asked.retain(|&(of, whom, at)| net.now - at < INTEREST && (of, whom) != (cell, follower.id));
-        asked.push((cell, follower.id, net.now));
-        let talk = VettingTalk::Endorse { source, hint: Box::new(route.hint.clone()), signers };
-        net.send(follower, Message::Vetting(cell, talk));
     }
 
     pub fn on_endorsed(&mut self, net: &Net, from: PeerId, source: CellId, endorsement: Endorsement) {

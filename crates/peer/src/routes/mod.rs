@@ -30,7 +30,6 @@ use wire::{CellId, Contact, Epoch, Index, Map, PeerId, Time};
 use self::claims::Claims;
 pub(crate) use self::crowd::Company;
 use self::crowd::Crowd;
-pub(crate) use self::directions::hasten_lookup;
 use self::endorsing::{Endorsements, Owed};
 use self::eras::Eras;
 use self::tellers::Tellers;
@@ -66,8 +65,6 @@ pub(crate) struct Routes {
     crowd: Option<Crowd>,
     /// In this run a lookup has met peers, and none that hosted its cell.
     pub has_missed_any: bool,
-    /// Somebody who greeted this newcomer has. That is not passed on, or it would outlive the world's last birth.
-    pub has_heard_of_a_miss: bool,
 }
 
 #[derive(Default)]

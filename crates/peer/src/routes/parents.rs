@@ -88,10 +88,6 @@ impl Routes {
             for (_, child) in tree::births(cell).take(if is_sparse { usize::MAX } else { 1 }) {
                 self.presume_unborn(net, child);
             }
-            self.hasten(net, cell);
-            if self.has_missed_any {
-                tree::parent(cell).inspect(|&parent| self.hasten(net, parent));
-            }
         }
     }
 

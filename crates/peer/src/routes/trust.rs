@@ -5,7 +5,6 @@ use std::time::Duration;
 use group::Standing;
 use wire::{CellId, Contact, Epoch, Index, PeerId, Time};
 
-use super::directions::call_through;
 use super::search::{ASKED_A_ROUND, ROUND};
 use super::witnesses::{self, Testimony};
 use super::{INTEREST, Routes, claims};
@@ -273,13 +272,8 @@ impl Routes {
         );
         others.sort_by_key(|voter| net.round_trips_to(voter));
         let asked = hint.coordinator.iter().chain(others).filter(|it| it.id != teller && it.id != net.me.id);
-        // Hearsay is no testimony, so two must answer, and one of them may be slow or gone.
-        let lacks_first = hint.config == Index(0) && hint.coordinator.is_some_and(|it| it.id != teller);
-        for asked in asked.take(SECONDS_ASKED + usize::from(lacks_first)).collect::<Vec<_>>() {
+        for asked in asked.take(SECONDS_ASKED).collect::<Vec<_>>() {
             if !self.claims.are_about(cell) || self.tellers.may_ask(net, teller, asked.id) {
-                if hint.coordinator == Some(*asked) && self.vouched(net.now, cell).is_none() {
-                    call_through(net, teller, asked);
-                }
                 net.send(asked, Message::Route(cell, RouteTalk::Where { doubt: false, config: Index(0) }));
             }
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use api::{Outcome, Refusal};
 use driftmoor_sim::{Sim, Verdict};
 use stage::PeerNo;
-use wire::{CellId, Packet};
+use wire::Packet;
 
 use crate::invitations::home;
 use crate::telling::{Journey, Telling, is_saved, secs};
@@ -15,7 +15,6 @@ use crate::transfers::back_from_the_destination;
 
 /// Less than any message of a crossing waits to be repeated.
 const AT_ONCE: Duration = Duration::from_millis(480);
-const QUERY: &str = "Message<peer::Hint> Query";
 
 pub fn is(packet: &Packet, kind: &str) -> bool {
     let kinds = packet.head.strip_prefix(&[0]).and_then(peer::hostile::kinds_of);
@@ -135,64 +134,4 @@ fn a_newcomers_first_cell_finds_its_home_before_it_is_admitted() {
     sim.run_for(secs(2));
     let home = home(&sim, newcomer);
     assert!(asked.lock().unwrap().iter().any(|head| peer::hostile::asks_who_coordinates(head, home)));
-}
-
-/// Loses the lookups of those who are `blind`.
-fn lose_lookups(sim: &mut Sim, blind: impl Fn(PeerNo) -> bool + Send + Sync + 'static) {
-    sim.intercept(move |_, from, _, it| if blind(from) && is(it, QUERY) { Verdict::Drop } else { Verdict::Pass });
-}
-
-#[test]
-fn and_has_a_follower_find_it_too() {
-    let (mut sim, Journey { traveller: inviter, from, .. }) = first_journey();
-    let (coordinator, voters) = (sim.coordinator(from).unwrap(), sim.voters(from));
-    let (asked, followers) = (Arc::new(Mutex::new(Vec::new())), voters.clone());
-    let noted = asked.clone();
-    sim.intercept(move |_, sender, _, packet| {
-        let is_follower = sender != coordinator && followers.contains(&sender);
-        noted.lock().unwrap().extend(is_follower.then(|| packet.head.clone()));
-        if is(packet, "CellRequest Apply") { Verdict::Drop } else { Verdict::Pass }
-    });
-    // A home that shares voters with the first cell may need no endorsement.
-    let home = loop {
-        let newcomer = sim.join(inviter);
-        sim.run_for(secs(2));
-        let home = home(&sim, newcomer);
-        if sim.voters(home).iter().filter(|it| voters.contains(it)).count() == 0 {
-            break home;
-        }
-    };
-    assert!(asked.lock().unwrap().iter().any(|head| peer::hostile::asks_who_coordinates(head, home)));
-}
-
-#[test]
-fn a_sailor_who_finds_the_way_first_tells_its_coordinator() {
-    let (mut sim, Journey { traveller, from, .. }) = first_journey();
-    let known = [traveller, sim.coordinator(from).unwrap()];
-    let cells = (0..sim.population().world().cells).map(CellId);
-    let unknown = Vec::from_iter(cells.filter(|&it| sim.voters(it).iter().all(|voter| !known.contains(voter))));
-    let cell = unknown.into_iter().max_by_key(|it| it.0.abs_diff(from.0)).unwrap();
-    lose_lookups(&mut sim, move |peer| peer != traveller);
-    sim.send(traveller, rules::Action::Sail { cell });
-    assert!(sim.run_until(2 * AT_ONCE, |sim| sim.cell_of(traveller) == Some(cell)));
-}
-
-#[test]
-fn a_coordinator_who_hands_over_passes_on_the_ways_to_the_neighbours() {
-    let (mut sim, Journey { from, .. }) = first_journey();
-    let (leaver, asked) = (sim.coordinator(from).unwrap(), Arc::new(Mutex::new(Vec::new())));
-    let noted = asked.clone();
-    sim.intercept(move |_, sender, _, packet| {
-        noted.lock().unwrap().push((sender, packet.head.clone()));
-        if is(packet, QUERY) || is(packet, "CellMessage Hello") { Verdict::Drop } else { Verdict::Pass }
-    });
-    sim.leave(leaver);
-    sim.run_for(secs(2));
-    let (world, successor) = (*sim.population().world(), sim.coordinator(from).unwrap());
-    let around = rules::Direction::ALL.into_iter().filter_map(|side| rules::neighbour(&world, from, side));
-    let strange = Vec::from_iter(around.filter(|&cell| !sim.voters(cell).contains(&successor)));
-    let asked = asked.lock().unwrap();
-    let has_called =
-        |&cell| asked.iter().any(|it| it.0 == successor && peer::hostile::asks_who_coordinates(&it.1, cell));
-    assert!(!strange.is_empty() && strange.iter().all(has_called));
 }

@@ -295,7 +295,6 @@ impl MembershipController {
             crowd < CROWD && coordinator.is_some_and(|it| it.candidates().any(is_slow))
         };
         self.compare = self.compare && !has_slow_watcher();
-        let may_compare = net.now >= self.handover_at && !coordinator.is_some_and(|it| it.expects_a_newcomer(net.now));
         if group.can_change() && !group.is_handing_over() {
             match self.next_change(net, group, crowd) {
                 Some(change) if change.unseats(group.me()) => self.hand_over(net, group, crowd, |_| true),
@@ -308,7 +307,7 @@ impl MembershipController {
                 None if (self.compare || is_strained) && watchers == 0 && net.now < env.empty_handover_at => {
                     wake = env.empty_handover_at
                 }
-                None if (is_strained || self.compare && may_compare)
+                None if (is_strained || self.compare && net.now >= self.handover_at)
                     && (crowd >= CROWD || is_strained || self.recruiter.coming(net, group).next().is_none()) =>
                 {
                     let costs = self.costs(net, group, crowd);
