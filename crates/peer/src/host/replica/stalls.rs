@@ -43,10 +43,7 @@ impl Replica {
         }
         let is_waiting = is_adrift || self.group.backlog() > 0;
         self.pulse.stopped = is_waiting.then(|| self.pulse.stopped.unwrap_or(now).max(self.changed));
-        // The answers only serve the owner. Where overload stalls many cells, they would be a third of all messages.
-        if !net.is_large_world() && !net.links.is_starved(now) {
-            self.ask_why(net);
-        }
+        self.ask_why(net);
     }
 
     pub fn has_stalled_for(&self, net: &Net, span: Duration) -> bool {
