@@ -151,6 +151,7 @@ impl Player {
     pub(super) fn on_stale_read(&mut self, crossings: u64, scene: Scene) {
         // A member that lags may still have the avatar as it was on an earlier stay.
         if self.lead.is_some_and(|lead| lead.cell == scene.cell && crossings >= lead.crossings)
+            && !matches!(self.remembered, Some(Remembered::Disowned(last)) if crossings < last.crossings)
             && !self.is_turned_away()
             && let Place::Seeking { stale_read, .. } = &mut self.place
             && stale_read.as_ref().is_none_or(|best| best.version < scene.version)
