@@ -35,6 +35,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Failover and handover: a named standby](failover.md)
 - [Finding a world whose addresses have all changed](finding-a-world.md)
 - [The first rung: 2,000 peers on machines that fail](first-rung.md)
+- [The second rung: 40,000 real peers](second-rung.md)
 - [Hidden peers that took themselves for open](hidden-peers-that-seemed-open.md)
 - [Forwarders that lie on the way](forwarders.md)
 - [Quick checks](quick-checks.md)

@@ -1,5 +1,7 @@
 # Avatars from afar: joins and sails among strangers
 
+**The code of this entry, `98492717` to `fb170d9c`, [was taken out again](second-rung.md#what-was-taken-out).**
+
 ## The problem
 
 At 4,000 peers, `worldwide` missed `cross_ms.p50` (364, for 350) and `join_ms.p99` (3,161, for 3,000). `evening` missed `cross_ms.p99` (459, for 400) and `join_ms.p99` (1,752, for 1,300). Both met those lines at 400.

@@ -1,5 +1,7 @@
 # What trouble makes a peer send
 
+**The code of this entry, `3efa4e54`, [was taken out again](second-rung.md#what-was-taken-out).**
+
 **The problem.** On 20 machines, losing a twentieth of the peers made the rest send [four times their packets](first-rung.md). `mayhem` was too slow to simulate. And 200 real peers on four cores never got going.
 
 We counted every message by its kind and by the line that sent it, and every datagram by what it carried. Each figure is one run of one seed, with the light model of QUIC unless it is live.

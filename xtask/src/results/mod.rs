@@ -18,6 +18,7 @@ use crate::root;
 /// A kept timeline has at most this many steps. A day has 8,640, which would take 15 MB.
 const MAX_STEPS: usize = 200;
 const BY_POPULATION: [&str; 4] = ["seen_ms.p99", "packets_per_s.p50", "uplink_share.p50", "contacts.p50"];
+const BY_SCALE: [&str; 4] = ["others_seen_ms.p50", "others_seen_ms.p99", "packets_per_s.mean", "cpu_percent.mean"];
 /// The scenarios that are about what happens over time, and the figures that show it.
 const LONG: [&str; 2] = ["growth", "day"];
 const OVER_TIME: [&[&str]; 6] = [
@@ -71,6 +72,7 @@ fn documents() -> Result<Vec<(String, String)>> {
     }
     runs.sort_by(|a, b| a.name.cmp(&b.name));
     let mut plots = vec![("population".to_owned(), by_population(&runs)), ("crowds".to_owned(), by_crowd(&runs))];
+    plots.push(("scale".to_owned(), by_scale(&runs)));
     let long = runs.iter().filter(|run| LONG.contains(&run.about("scenario").as_str()));
     plots.extend(long.map(|run| (run.name.clone(), over_time(run))));
 
@@ -101,6 +103,20 @@ fn by_population(runs: &[Run]) -> Vec<Panel> {
         panel
     };
     BY_POPULATION.map(panel).into()
+}
+
+/// The largest live run of `peak`, and the runs of it or its first minutes on the same commit.
+fn by_scale(runs: &[Run]) -> Vec<Panel> {
+    let peaks = || runs.iter().filter(|run| run.name.starts_with("peak-"));
+    let largest = peaks().filter(|run| run.mode() == "live").max_by_key(|run| run.report["run"]["peers"].as_u64());
+    let panel = |figure: &str| {
+        let mut panel = Panel::new(&format!("peak: {figure}"), "peers", Scale::Logarithmic);
+        for run in peaks().filter(|run| largest.is_some_and(|it| it.about("commit") == run.about("commit"))) {
+            panel.add(run.mode(), number(&run.report, "run.peers"), number(&run.report, figure));
+        }
+        panel
+    };
+    BY_SCALE.map(panel).into()
 }
 
 fn by_crowd(runs: &[Run]) -> Vec<Panel> {
