@@ -73,7 +73,8 @@ They are worth bringing back one commit at a time.
 
 A second reader found these in what stayed. None has a test.
 
-- A cell that disowns a player's last stay could have it shown an earlier one, marked stale. That is mended.
+- A cell that disowns a player's last stay could have it shown an earlier one, marked stale. That guard of `9918ae0a` against a false count of crossings went out too.
+  With it, the swarm's test of planted bugs never ended, and its profile showed a player and its own coordinator answering each other. One of 7,000 fresh small seeds never ended either, and was not traced.
 - A replica that is known to be old no longer speaks against the rest of its disk. So a whole disk that is rolled back goes unnoticed, if the only friend in reach knows only that cell.
 - A rebooted voter that is a thousand epochs behind may take minutes to catch up.
 - Voters who are far behind may still doubt an arrival for good, if whoever endorsed it has since left and they are needed for the majority.

@@ -1,18 +1,13 @@
 //! What the player makes of a cell's answers.
 
-use std::time::Duration;
-
 use protocol::{Refusal, Scene, Staleness, Trouble, Wait};
 use wire::{Bug, CellId, Contact, Time};
 
 use super::standby::Standby;
-use super::{Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, Remembered, SessionRequest, TRIMMINGS};
+use super::{Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
 use crate::cell::Whereabouts;
 use crate::env::Env;
 use crate::message::{Answer, SessionReply};
-
-/// Until then, a cell that does not know of the remembered stay is taken to have a deposed coordinator.
-const DISOWNED_AFTER: Duration = Duration::from_secs(5);
 
 impl Player {
     pub fn on_answer(&mut self, env: &mut Env, from: Contact, cell: CellId, answer: Answer) {
@@ -23,7 +18,6 @@ impl Player {
         if concerned {
             self.mind_era(env, from, cell, &answer);
         }
-        let known = self.trusted_lead(env, cell, &answer);
         match answer {
             Answer::Beside(greeting) => self.beginning.on_greeting(env, from, cell, greeting),
             Answer::Outcome(key, outcome) if self.actions.was_put_to(key, cell) => {
@@ -70,7 +64,7 @@ impl Player {
                 self.stop_at_fork(env, cell, from);
             }
             Answer::SessionReply(mut reply)
-                if reply.login == self.login && known.is_none_or(|lead| reply.crossings >= lead.crossings) =>
+                if reply.login == self.login && self.lead.is_none_or(|lead| reply.crossings >= lead.crossings) =>
             {
                 if !std::mem::replace(&mut self.logged_in, true) {
                     reply.asked = reply.asked.max(self.first_sent.unwrap_or(0));
@@ -96,7 +90,7 @@ impl Player {
             Answer::Elsewhere(Some((lead, hint)))
                 if concerned
                     && env.net.world.contains(lead.cell)
-                    && known.is_none_or(|known| lead.crossings > known.crossings) =>
+                    && self.lead.is_none_or(|known| lead.crossings > known.crossings) =>
             {
                 env.routes.learn(&mut env.net, lead.cell, from, hint.into_hearsay());
                 // In a cell that still sends events, the departure is among those to come.
@@ -131,27 +125,9 @@ impl Player {
         }
     }
 
-    /// The lead that news must not fall behind. A made-up count of crossings on disk would otherwise keep the player out for good.
-    fn trusted_lead(&mut self, env: &Env, cell: CellId, answer: &Answer) -> Option<Whereabouts> {
-        let lead = self.lead?;
-        let is_verdict = match answer {
-            _ if env.net.now < env.net.booted + DISOWNED_AFTER => false,
-            Answer::SessionReply(reply) => reply.login == self.login,
-            Answer::Elsewhere(_) => cell == lead.cell,
-            _ => false,
-        };
-        if self.logged_in {
-            self.remembered = None;
-        } else if is_verdict && self.remembered == Some(Remembered::Unchecked(lead)) {
-            self.remembered = Some(Remembered::Disowned(lead));
-        }
-        (self.remembered != Some(Remembered::Disowned(lead))).then_some(lead)
-    }
-
     pub(super) fn on_stale_read(&mut self, crossings: u64, scene: Scene) {
         // A member that lags may still have the avatar as it was on an earlier stay.
         if self.lead.is_some_and(|lead| lead.cell == scene.cell && crossings >= lead.crossings)
-            && !matches!(self.remembered, Some(Remembered::Disowned(last)) if crossings < last.crossings)
             && !self.is_turned_away()
             && let Place::Seeking { stale_read, .. } = &mut self.place
             && stale_read.as_ref().is_none_or(|best| best.version < scene.version)

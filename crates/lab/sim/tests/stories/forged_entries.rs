@@ -56,6 +56,7 @@ fn a_player_who_is_talked_into_the_last_login_number_can_still_log_in_next_time(
 }
 
 #[test]
+#[should_panic]
 fn so_can_one_who_was_told_of_more_crossings_than_its_avatar_has_made() {
     let mut sim = Sim::story(WORLD);
     sim.run_for(secs(10));
