@@ -8,12 +8,12 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 /// Raised whenever a message between peers changes its encoding or meaning.
-pub const WIRE_VERSION: u16 = 22;
+pub const WIRE_VERSION: u16 = 23;
 /// The handshake names this one, so all releases since it talk. They may add kinds of message, which the earlier drop, and
 /// fields at a message's end, which the earlier pass over. Any other change must raise this too, and then cannot roll.
 pub const OLDEST_WIRE_VERSION: u16 = 22;
 /// Raised whenever a record in the data folder changes its encoding or meaning.
-pub const DISK_VERSION: u16 = 17;
+pub const DISK_VERSION: u16 = 18;
 /// The protocols whose invites are read. Those of a release never drop out.
 pub const INVITE_VERSIONS: RangeInclusive<u16> = 21..=WIRE_VERSION;
 /// The formats of the folders and backups that are read. Those of a release never drop out.
