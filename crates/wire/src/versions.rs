@@ -14,6 +14,8 @@ pub const WIRE_VERSION: u16 = 23;
 pub const OLDEST_WIRE_VERSION: u16 = 22;
 /// Raised whenever a record in the data folder changes its encoding or meaning.
 pub const DISK_VERSION: u16 = 18;
+/// The protocol that an invite names: the last in which its encoding changed, so that all releases since can read it.
+pub const INVITE_VERSION: u16 = 22;
 /// The protocols whose invites are read. Those of a release never drop out.
 pub const INVITE_VERSIONS: RangeInclusive<u16> = 21..=WIRE_VERSION;
 /// The formats of the folders and backups that are read. Those of a release never drop out.

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use data_encoding::BASE32_DNSSEC;
 use serde::{Deserialize, Serialize};
 
-use crate::versions::INVITE_VERSIONS;
+use crate::versions::{INVITE_VERSION, INVITE_VERSIONS};
 use crate::{
     Admission, Ancestor, CellId, Code, Contact, Hash, Lineage, NamedPeer, PeerId, Permit, RulesId, WIRE_VERSION,
     decode, encode,
@@ -158,7 +158,7 @@ const MAX_LEN: usize = 20_000;
 
 impl fmt::Display for Invite {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = [&WIRE_VERSION.to_le_bytes(), &encode(self)[..]].concat();
+        let mut bytes = [&INVITE_VERSION.to_le_bytes(), &encode(self)[..]].concat();
         bytes.extend_from_slice(&Hash::of(&bytes).0[..CHECKSUM]);
         write!(f, "{PREFIX}{}", bs58::encode(bytes).into_string())
     }
