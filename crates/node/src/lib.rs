@@ -26,6 +26,7 @@ mod logging;
 mod mail;
 mod new_invite;
 mod options;
+mod panics;
 mod port_mapping;
 mod providers;
 mod quantities;

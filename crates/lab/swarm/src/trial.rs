@@ -93,7 +93,7 @@ pub fn trial(scenario: &Scenario, planted: Planted) -> Trial {
     trial
 }
 
-/// A release build aborts at a panic, so this may be all that is learned of it.
+/// Many scenarios run at once, and a panic's own report does not say in which it was.
 fn name_the_scenario_on_a_panic() {
     static ONCE: Once = Once::new();
     ONCE.call_once(|| {

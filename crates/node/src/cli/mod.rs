@@ -181,6 +181,7 @@ const MAX_CELLS: i64 = 1 << 30;
 
 pub fn main<P: Play>(app: App) -> ExitCode {
     os::share_one_heap();
+    crate::panics::abort_unless_contained();
     let cli = Cli::<P>::from_arg_matches(&grammar::<P>(app).get_matches()).unwrap_or_else(|error| error.exit());
     let Some(dir) = cli.dir.or_else(|| os::data_dir(app.name)) else {
         complain("there is no home directory. Name a data folder with --dir");

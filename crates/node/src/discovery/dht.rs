@@ -26,6 +26,7 @@ use wire::{Contact, HostName, is_local};
 
 use super::record::{Keys, RECORD_LEN};
 use super::{PeerHandle, Schedule, is_loopback, names};
+use crate::panics;
 
 /// DHT nodes drop an item after two hours, and come and go sooner.
 const REFRESH: Duration = Duration::from_secs(15 * 60);
@@ -67,7 +68,7 @@ pub(super) async fn search(
         let began = Instant::now();
         // Those whom the last round named may have been written over since.
         let contacts = merge([outlook.contacts, named.clone()]);
-        let round = rendezvous.round(today(), &contacts, &peer);
+        let round = panics::contain(rendezvous.round(today(), &contacts, &peer));
         let found = timeout(LONGEST_ROUND, round).await.ok().flatten();
         let sent = std::mem::take(rendezvous.sent.get_mut());
         let is_missing = std::mem::take(rendezvous.is_missing.get_mut());
@@ -134,7 +135,8 @@ impl Rendezvous {
         if nodes.is_empty() {
             nodes = join_all(self.entry.iter().map(|node| names::resolve((ip, 0).into(), node))).await.concat();
         }
-        Some(mainline::Dht::builder().bootstrap(&nodes).bind_address(ip).port(0).build().ok()?.as_async())
+        let build = move || mainline::Dht::builder().bootstrap(&nodes).bind_address(ip).port(0).build().ok();
+        Some(panics::contain_blocking(build).await?.as_async())
     }
 
     /// Reads one day's record, and writes it if it is stale or does not say where this peer is.
@@ -265,7 +267,7 @@ mod tests {
         assert!(began.elapsed() >= Duration::from_millis(first * 8) / kbit);
     }
 
-    /// The crate's parser reads what any stranger sends, and in a release build its panic would end the peer.
+    /// The crate's parser reads what any stranger sends, and its panic would cost the round.
     #[tokio::test]
     async fn mangled_packets_do_not_stop_a_dht_node() {
         let pad = |len| format!("{len}:{}", "a".repeat(len));
