@@ -62,6 +62,8 @@ pub(super) struct Group {
     /// When no majority could have voted, even counting those with damaged chunks. The last may be open.
     pub outages: Vec<Range<At>>,
     shifts: Vec<Shift>,
+    /// The members without a vote who ran, from each time in an outage at which they changed.
+    learners: Vec<(At, Vec<(MemberId, Who)>)>,
 }
 
 impl Group {
@@ -118,7 +120,11 @@ impl Group {
     pub fn ran_by_turns(&self, span: Range<At>) -> bool {
         let first = self.shifts.partition_point(|shift| shift.since <= span.start).saturating_sub(1);
         let until = |end: At| self.shifts[first..].iter().take_while(move |shift| shift.since <= end);
-        let ran: BTreeSet<_> = until(span.end).flat_map(|shift| &shift.voters).collect();
+        let mut ran: BTreeSet<_> = until(span.end).flat_map(|shift| &shift.voters).collect();
+        // A promotion counts for the entries behind it in the log, which its member may write before any disk shows it.
+        let learners = &self.learners[self.learners.partition_point(|(since, _)| *since <= span.start).saturating_sub(1)..];
+        let learners = learners.iter().take_while(|(since, _)| *since <= span.end).flat_map(|(_, learners)| learners);
+        ran.extend(learners.filter(|seat| self.voters.contains(seat)).map(|(_, who)| who));
         // Those turns may also have committed the removal of one voter, which the disks show only later.
         let shown = until(span.end).last().map_or(&[][..], |shift| &shift.config[..]);
         let is_next = |config: &[_]| config.len() + 1 == shown.len() && config.iter().all(|it| shown.contains(it));
@@ -152,6 +158,11 @@ impl Group {
             let config = self.voters.iter().map(|(_, who)| *who).collect();
             if self.shifts.last().is_none_or(|last| (&last.voters, &last.config) != (&voters, &config)) {
                 self.shifts.push(Shift { since: at, voters, config });
+            }
+            let running = self.holders.iter().filter(|it| matches!(it.state, State::Running | State::Leaving));
+            let learners = Vec::from_iter(running.map(|it| (it.member, it.who)).filter(|it| !self.voters.contains(it)));
+            if self.learners.last().is_none_or(|(_, last)| *last != learners) {
+                self.learners.push((at, learners));
             }
         }
         match (silenced, self.outages.last_mut().filter(|outage| outage.end == At::NEVER)) {

@@ -101,6 +101,25 @@ fn they_do_so_only_if_one_voter_was_removed_and_not_two() {
     });
 }
 
+/// Of eight voters four run. A learner runs too, stops, and only then do the disks show that it had been promoted.
+#[test]
+fn a_voter_whose_promotion_is_shown_late_has_its_turn_only_if_it_ran_after_the_action_was_sent() {
+    twins(&[MinorityWrite], |lab, wrong| {
+        lab.holds(8, group(HERE, 4, 1..9), true);
+        lab.life(1..5, Life::Stopped);
+        mark_all(lab);
+        lab.wait(500);
+        let early = (!wrong).then(|| lab.send(ADA, &WALK));
+        lab.wait(100);
+        lab.life([0], Life::Stopped);
+        lab.wait(100);
+        let id = early.unwrap_or_else(|| lab.send(ADA, &WALK));
+        lab.holds(8, group(HERE, 5, 0..9), true);
+        lab.commit(ADA, HERE, id, &WALK);
+        lab.acknowledge(ADA, id, HERE);
+    });
+}
+
 /// Four of eight save an action. So much later the disks show that the group was these.
 fn save_by_half(lab: &mut Lab, shown: std::ops::Range<u8>, after_ms: u64) {
     lab.holds(8, group(HERE, 4, 1..9), true);
