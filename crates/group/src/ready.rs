@@ -32,6 +32,11 @@ impl Group {
         has_output || self.unsealed.is_some() || is_ready() || self.has_new_hard_state()
     }
 
+    /// Whether any message waits for a write.
+    pub fn holds_messages(&self) -> bool {
+        self.held.iter().any(|held| !held.messages.is_empty())
+    }
+
     /// A higher commit index alone is not worth an fsync.
     fn has_new_hard_state(&self) -> bool {
         let HardState { epoch, vote, committed: _, incarnations, repute } = &self.persisted;

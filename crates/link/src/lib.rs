@@ -268,6 +268,11 @@ impl Links {
         self.uplink.is_shared()
     }
 
+    /// Whether the router has a queue that may be of our own making.
+    pub fn fills_its_router(&self, now: Time) -> bool {
+        !self.uplink.is_clear(now) && !self.uplink.is_shared()
+    }
+
     /// When packets were last seen to queue on their way in.
     pub fn downlink_queued_at(&self) -> Option<Time> {
         self.downlink.queued_at

@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
 
 use crate::App;
-use crate::event_loop::leave_on_request;
+use crate::event_loop::{leave_on_request, overstays};
 use crate::host::{Start, host};
 use crate::mail::Mail;
 use crate::options::Options;
@@ -96,7 +96,11 @@ impl Hosting {
             };
             tokio::select! { () = lending => {}, () = this.reaches(State::Leaving) => {} }
             let _ = mail.send(Mail::Input(Input::Leave)).await;
-            this.reaches(State::OutOfTime).await;
+            let overdue = async {
+                this.reaches(State::Leaving).await;
+                overstays(&mail).await
+            };
+            tokio::select! { () = overdue => {}, () = this.reaches(State::OutOfTime) => {} }
         })
     }
 

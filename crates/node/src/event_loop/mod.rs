@@ -7,24 +7,26 @@
 mod tests;
 mod threads;
 
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use os::{Stop, StopRequests};
 use peer::{Batch, ClientId, Effect, Input, Peer};
 use store::Disk;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::sleep_until;
+use tokio::time::{sleep, timeout};
 use wire::{Blob, Map, Time};
 
 use crate::clock::Clock;
 use crate::logging::LogFormat;
-use crate::mail::{Condition, MAX_TURN, Mail, Outbox};
+use crate::mail::{self, Condition, MAX_TURN, Mail, Outbox};
 use crate::new_invite::NewInvite;
 use crate::udp::Udp;
 
-/// The peer says goodbye sooner than this. Should it not, the process still ends within the twenty seconds that the longest may take.
+/// The peer says goodbye sooner than this, unless it is still handing on votes. Should it not, the process ends all the same.
 const LEAVE_WITHIN: Duration = Duration::from_millis(19_500);
+/// A peer that runs says within this long that it needs more time.
+const PLEAD_WITHIN: Duration = Duration::from_secs(3);
 /// The longest sleep, where nothing has asked to be woken.
 const NAP: Duration = Duration::from_secs(60);
 /// A turn that comes later than this after its deadline may follow a pause.
@@ -161,7 +163,7 @@ impl EventLoop {
 }
 
 /// Asks the peer to leave when the user or the system asks the process to stop, or `with_input` when standard input
-/// ends. Ends when its time to do so is up, or at a second Ctrl-C.
+/// ends. Ends at a second Ctrl-C.
 pub fn leave_on_request(mail: mpsc::Sender<Mail>, with_input: bool) -> Result<impl Future<Output = ()>> {
     let (mut requests, (end, input_ended)) = (StopRequests::listen()?, oneshot::channel());
     if with_input {
@@ -171,11 +173,19 @@ pub fn leave_on_request(mail: mpsc::Sender<Mail>, with_input: bool) -> Result<im
     Ok(async move {
         let mut interrupted =
             tokio::select! { stop = requests.next() => stop == Stop::Interrupt, Ok(_) = input_ended => false };
-        let deadline = Instant::now() + LEAVE_WITHIN;
         tracing::info!("handing over to other peers, and leaving");
         let _ = mail.send(Mail::Input(Input::Leave)).await;
-        let insisted =
-            async { while requests.next().await != Stop::Interrupt || !std::mem::replace(&mut interrupted, true) {} };
-        tokio::select! { () = sleep_until(deadline.into()) => {}, () = insisted => {} }
+        while requests.next().await != Stop::Interrupt || !std::mem::replace(&mut interrupted, true) {}
     })
+}
+
+/// For a peer that has just been asked to leave. Ends when its time is up, and it is no longer handing on votes.
+pub async fn overstays(mail: &mpsc::Sender<Mail>) {
+    sleep(LEAVE_WITHIN - PLEAD_WITHIN).await;
+    while timeout(PLEAD_WITHIN, mail::until(mail, Peer::is_handing_on_votes)).await.is_ok() {
+        sleep(PLEAD_WITHIN).await;
+        if mail.is_closed() {
+            break;
+        }
+    }
 }

@@ -23,6 +23,8 @@ use crate::cli::Client;
 const START_WITHIN: Duration = Duration::from_secs(120);
 /// A peer leaves within two seconds, or within twenty if its friends are leaving too.
 const STOP_WITHIN: Duration = Duration::from_secs(22);
+/// Longer only while it hands on the votes of very many cells.
+const HAND_ON_WITHIN: Duration = Duration::from_secs(15 * 60);
 const GLANCE: Duration = Duration::from_millis(100);
 
 pub struct Peers {
@@ -90,7 +92,7 @@ impl Peers {
             child.life.clone()
         });
         if let Some(life) = life {
-            let _ = timeout(STOP_WITHIN, ended(life)).await;
+            let _ = timeout(HAND_ON_WITHIN, ended(life)).await;
         }
     }
 

@@ -7,6 +7,7 @@ use super::{CROWDED_QUEUE, Coordinator, Desk, FULL_QUEUE};
 use crate::Rare;
 use crate::cell::{Command, Complaint, Consent, RECORDED_ACTIONS, Recall, RequestKey};
 use crate::message::{Answer, Load};
+use crate::sizes::CROWD;
 
 impl Coordinator {
     /// A voter is watching what comes of this, so it is not refused for want of room.
@@ -75,9 +76,17 @@ impl Coordinator {
             return self.begin_crossing(desk, player, token, key, (action, signature), to);
         }
         let members = desk.group.config().members.len() - 1;
+        let copies = self.cascade.copies(desk.group);
+        if self.audience.len() > 1 && self.forecast() < CROWD {
+            let delay = self.budget.delay(net, || self.queue.iter().map(wire::encoded_len).sum::<usize>() * copies);
+            if !self.rationing.admits(net.now, action.len(), delay, undecided.len()) {
+                return net.answer(&player, cell, Answer::Overloaded(key));
+            }
+        }
         if self.audience.len() > 1 && !self.budget.admits(net, player.id, action.len(), members) {
             return net.answer(&player, cell, Answer::NotYet(key));
         }
+        self.rationing.charge(net, action.len(), copies);
         self.undecided.entry(token).or_default().push(key);
         let signature = Some(signature).filter(|_| !desk.state.can_spare_signature(player.id, key, &action));
         self.submit(net.now, Command::Act { token, key, action, signature });

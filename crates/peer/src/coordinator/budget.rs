@@ -42,6 +42,8 @@ const CONGESTED: Duration = Duration::from_millis(5);
 const LONGEST_WAIT: Duration = Duration::from_millis(250);
 /// How long the whole uplink may take for all copies of an entry, while a much stronger successor is on its way.
 const ENTRY_BESIDE_RELIEF_MS: usize = 60;
+/// The span over which the cell's traffic is averaged.
+const LATELY: Duration = Duration::from_secs(1);
 
 pub(super) struct Budget {
     proposed: Time,
@@ -55,6 +57,8 @@ pub(super) struct Budget {
     turns_end: Time,
     /// When each player who has lately sent a bulky action may send the next.
     bulky: Map<PlayerId, Time>,
+    /// What the cell has lately sent, and when it last did.
+    traffic_kbit: (f32, Time),
 }
 
 impl Budget {
@@ -67,6 +71,7 @@ impl Budget {
             called_by: now,
             turns_end: now,
             bulky: Map::default(),
+            traffic_kbit: (0.0, now),
         }
     }
 
@@ -76,6 +81,16 @@ impl Budget {
 
     pub fn charge(&mut self, net: &Net, bytes: usize) {
         self.sent_by = (self.sent_by.max(net.now) + time_to_send(net, bytes, SHARE)).min(net.now + LONGEST_DEBT);
+        self.traffic_kbit = (self.traffic_kbit(net.now) + bytes as f32 * 8.0 / LATELY.as_millis() as f32, net.now);
+    }
+
+    pub fn traffic_kbit(&self, now: Time) -> f32 {
+        self.traffic_kbit.0 / (1.0 + (now - self.traffic_kbit.1).div_duration_f32(LATELY))
+    }
+
+    /// How long an action would wait behind so many `queued` bytes. Zero unless this very cell fills the uplink.
+    pub fn delay(&self, net: &Net, queued: impl FnOnce() -> usize) -> Duration {
+        if self.sent_by - net.now > SWAMPED { net.wait() + time_to_send(net, queued(), SHARE) } else { Duration::ZERO }
     }
 
     /// When the next player may be called.

@@ -14,6 +14,7 @@ use super::proposals::MAX_BACKLOG;
 use super::{Coordinator, Desk};
 use crate::cell::RECORDED_ACTIONS;
 use crate::message::{Load, RateLimit};
+use crate::net::Net;
 use crate::sizes::{CROWD, GROUP_SIZE, LARGE_CROWD};
 
 /// About as long as it takes until an announced rate shows in what arrives.
@@ -142,6 +143,14 @@ impl Capacity {
 impl Coordinator {
     pub fn is_heavily_loaded(&self) -> bool {
         self.capacity.is_heavy || self.cascade.is_heavy_among_few
+    }
+
+    /// What the cell has lately taken of the uplink. One that is rationed would take all.
+    pub fn traffic_kbit(&self, net: &Net) -> u32 {
+        match self.rationing.is_on(net.now) {
+            true => net.links.own_vitals().uplink_kbit,
+            false => self.budget.traffic_kbit(net.now) as u32,
+        }
     }
 
     /// It needs no timer, since a cell with any load is tended many times in a window.

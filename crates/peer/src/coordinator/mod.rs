@@ -22,6 +22,7 @@ mod neighbours;
 mod outbox;
 mod proposals;
 mod queue;
+mod rationing;
 mod reservations;
 mod sessions;
 mod standby;
@@ -111,6 +112,7 @@ pub(crate) struct Coordinator {
     /// When the queue must be proposed, even if it is empty. Commands that nobody waits for do not bring this forward.
     propose_by: Time,
     budget: Budget,
+    rationing: rationing::Rationing,
     capacity: Capacity,
     pub cascade: Cascade,
     drafts: Drafts,
@@ -151,6 +153,7 @@ impl Coordinator {
             announcement: Announcement::default(),
             queue: VecDeque::new(),
             propose_by: Time::NEVER,
+            rationing: Default::default(),
             budget: Budget::new(now),
             capacity: Capacity::default(),
             cascade: Cascade::default(),

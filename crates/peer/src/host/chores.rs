@@ -31,10 +31,13 @@ impl Host {
         }
         self.notice_new_peers(&env.net);
         for _ in 0..self.replicas.len().div_ceil(ROUNDS_A_TOUR) {
-            let Some(replica) = self.after(self.toured).and_then(|cell| self.touch(cell)) else { break };
-            replica.look_in(env);
+            let is_behind = self.turns.is_behind();
+            let Some(replica) = self.after(self.toured).and_then(|cell| self.stir(cell)) else { break };
+            replica.look_in(env, is_behind);
             self.toured = replica.cell;
-            self.look_for_kin(env, self.toured);
+            if !self.has_yet_to_try(self.toured) {
+                self.look_for_kin(env, self.toured);
+            }
             self.review_birth(env, self.toured);
             self.mend_from_sleeping(env, self.toured);
         }

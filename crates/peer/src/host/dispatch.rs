@@ -143,6 +143,7 @@ impl Host {
     }
 
     pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, request: CellRequest) {
+        self.replicas.get_mut(&cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
         if let CellRequest::Act { key, .. } = request
             && self.has_no_room_for_request(env, cell, &request)
         {
@@ -229,6 +230,9 @@ impl Host {
     }
 
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
+        if self.turns.holds_back(cell) {
+            self.touch(cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
+        }
         if doubt && env.net.is_backed_up() {
             return;
         }

@@ -10,6 +10,7 @@ mod recovery;
 mod replica;
 mod storage;
 mod thaw;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +36,7 @@ use self::storage::snapshots::PendingSnapshots;
 use self::thaw::deposits::Deposits;
 use self::thaw::promises::Promises;
 pub(crate) use self::thaw::promises::bond_key;
+use self::turns::Turns;
 use crate::cell::{Clock, Instance, State, tree};
 use crate::env::Env;
 use crate::message::{Hint, Message, OfferTalk};
@@ -58,6 +60,7 @@ pub(crate) struct Host {
     polling: Polling,
     former: FormerCells,
     dirty: Vec<CellId>,
+    turns: Turns,
     /// Each replica's `wake`, unless that is never.
     timers: BTreeSet<(Time, CellId)>,
     outputs: Vec<group::Output>,
@@ -97,7 +100,7 @@ impl Host {
         replica.mend(env);
         self.has_new_clock = true;
         self.replicas.insert(cell, replica);
-        self.touch(cell).expect("it has just been inserted")
+        self.stir(cell).expect("it has just been inserted")
     }
 
     fn fill(&mut self, env: &mut Env, cell: CellId, member: MemberId, seat: Seat, snapshot: LogSnapshot) {
@@ -107,6 +110,7 @@ impl Host {
         {
             seat.doubt.into_iter().for_each(|doubt| group.doubt_disk(doubt));
             self.insert(env, cell, group, seat.clock).check_inherited_clock(env);
+            self.touch(cell);
             self.seats.vacate(env, cell);
         }
     }
@@ -127,6 +131,13 @@ impl Host {
 
     /// The replica, which will be driven before the next flush ends.
     fn touch(&mut self, cell: CellId) -> Option<&mut Replica> {
+        let replica = self.stir(cell)?;
+        replica.pacing.is_called = true;
+        Some(replica)
+    }
+
+    /// The same, but if the cell is idle it only writes and sends what it has. The rest waits for its [turn](turns).
+    fn stir(&mut self, cell: CellId) -> Option<&mut Replica> {
         let replica = self.replicas.get_mut(&cell)?;
         wire::prefetch::<Replica>(replica);
         if !std::mem::replace(&mut replica.dirty, true) {
@@ -136,6 +147,7 @@ impl Host {
         Some(replica)
     }
 
+    /// [Stirs](Self::stir) many.
     fn touch_where(&mut self, wanted: impl Fn(&Replica) -> bool, mut job: impl FnMut(&mut Replica)) {
         for replica in self.replicas.values_mut().filter(|replica| wanted(replica)) {
             if !std::mem::replace(&mut replica.dirty, true) {
@@ -218,8 +230,8 @@ impl Host {
                 || replica.controller.as_ref().is_some_and(|controller| controller.recruiter.has_recruit(peer))
         };
         self.touch_where(concerned, |replica| {
-            if back {
-                replica.group.greet(peer)
+            if back && !replica.pacing.to_greet.contains(&peer) {
+                replica.pacing.to_greet.push(peer)
             }
         });
     }
@@ -251,7 +263,7 @@ impl Host {
             |replica| {
                 if probe {
                     replica.pulse.is_in_touch = false;
-                    replica.group.probe_coordinator()
+                    replica.pacing.must_probe = true;
                 }
             },
         );
@@ -298,11 +310,11 @@ impl Host {
     }
 
     pub fn on_written(&mut self, cell: CellId, write: u64) {
-        self.touch(cell).into_iter().for_each(|replica| replica.group.written(write));
+        self.stir(cell).into_iter().for_each(|replica| replica.group.written(write));
     }
 
     pub fn wake(&self) -> Time {
-        self.timers.first().map_or(Time::NEVER, |&(time, _)| time)
+        self.timers.first().map_or(Time::NEVER, |&(time, _)| time).min(self.turns.wake.unwrap_or(Time::NEVER))
     }
 
     /// Drives every replica that something has happened to, or whose time has come.
@@ -311,6 +323,7 @@ impl Host {
             self.notice_new_peers(&env.net);
         }
         self.drive_replicas(env);
+        self.give_turns(env);
         if matches!(self.polling, Polling::Wanted) {
             self.begin_poll(env);
             self.drive_replicas(env);
@@ -320,14 +333,23 @@ impl Host {
     fn drive_replicas(&mut self, env: &mut Env) {
         while let Some(&(_, cell)) = self.timers.first().filter(|(time, _)| *time <= env.net.now) {
             self.timers.pop_first();
-            self.touch(cell).into_iter().for_each(|replica| replica.wake = Time::NEVER);
+            self.stir(cell).into_iter().for_each(|replica| replica.wake = Time::NEVER);
         }
         while let Some(cell) = self.dirty.pop() {
+            let hosted = self.replicas.len();
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             replica.dirty = false;
             env.routes.note_era(&mut env.net, cell, replica.group.era());
-            let fate = replica.drive(env, &mut self.outputs);
-            replica.take_pulse(&mut env.net);
+            let fate = if self.turns.admits(&env.net, replica, hosted) {
+                let fate = replica.drive(env, &mut self.outputs);
+                replica.take_pulse(env.net.now);
+                if !self.turns.is_behind() || replica.pacing.is_wanted(env.net.now) {
+                    replica.ask_why(&mut env.net);
+                }
+                fate
+            } else {
+                replica.stand_by(env, &mut self.outputs)
+            };
             replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));
             match replica.group.doubt() {
                 _ if replica.group.needs_poll() => self.polling.want(),

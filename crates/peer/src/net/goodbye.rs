@@ -4,6 +4,7 @@
 //! majority, and have to vote each other out one by one, or even find and fill new seats. So a goodbye that overlaps another
 //! lasts for as long as that takes, within a bound. So does one that would leave a cell without its majority: to hand on the
 //! only vote takes some seven round trips. And so does that of a forwarder, while a leaver speaks through it.
+//! Hundreds of cells take longer than any fixed bound, so a goodbye is never cut off while it is still handing on votes.
 
 use std::time::Duration;
 
@@ -15,9 +16,13 @@ const SHORTEST: Duration = Duration::from_millis(150);
 const USUAL: Duration = Duration::from_millis(1600);
 /// One that is still needed has twenty.
 const LONGEST: Duration = Duration::from_secs(19);
+/// And so long after it last got rid of a vote.
+const AFTER_PROGRESS: Duration = Duration::from_secs(12);
 
 pub(crate) struct Goodbye {
     since: Time,
+    /// The fewest votes that the peer has had, and since when.
+    kept: (usize, Time),
     /// The fellow members who were saying theirs already. Whoever leaves last is to have the votes.
     pub earlier: Vec<PeerId>,
     pub overlaps: bool,
@@ -25,14 +30,22 @@ pub(crate) struct Goodbye {
 
 impl Goodbye {
     pub fn new(now: Time, earlier: Vec<PeerId>) -> Self {
-        Self { since: now, overlaps: !earlier.is_empty(), earlier }
+        Self { since: now, kept: (usize::MAX, now), overlaps: !earlier.is_empty(), earlier }
+    }
+
+    pub fn count_votes(&mut self, now: Time, votes: usize) {
+        self.kept = self.kept.min((votes, now));
+    }
+
+    pub fn is_making_progress(&self, now: Time) -> bool {
+        now < self.kept.1 + AFTER_PROGRESS
     }
 
     /// It `has_business` with its disk or its groups, and one of those may need it `to_stay`.
     pub fn ends_at(&self, now: Time, has_business: bool, to_stay: impl Fn() -> bool) -> Time {
         match has_business {
             false => self.since + SHORTEST,
-            true if now >= self.since + USUAL && to_stay() => self.since + LONGEST,
+            true if now >= self.since + USUAL && to_stay() => (self.since + LONGEST).max(self.kept.1 + AFTER_PROGRESS),
             true => self.since + USUAL,
         }
     }

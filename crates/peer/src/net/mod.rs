@@ -113,6 +113,8 @@ pub(crate) struct Net {
     pub expects_copying_until: Time,
     /// When the share of the uplink for receipts will have carried all that were sent.
     pub receipts_sent_by: Time,
+    /// How many messages have been sent reliably to others.
+    pub sent: u64,
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
@@ -133,6 +135,7 @@ impl Net {
         if to.id == self.me.id {
             return self.signals.push_back(Signal::Own(Box::new(message), body));
         }
+        self.sent += 1;
         let mut head = encode(&message);
         if !self.later_fields.is_empty() && matches!(message, Message::Request(..)) {
             head = [&head, self.later_fields].concat().into();
@@ -480,6 +483,7 @@ impl Net {
             goodbye: None,
             expects_copying_until: Time(0),
             receipts_sent_by: Time(0),
+            sent: 0,
             quests,
             signals,
             effects,

@@ -85,6 +85,7 @@ impl Peer {
             census: Default::default(),
             distrusted: Vec::new(),
             goodbye: None,
+            sent: 0,
             expects_copying_until: Time(0),
             receipts_sent_by: Time(0),
             quests: Default::default(),

@@ -35,6 +35,7 @@ impl Peer {
             net.links.set_condition(net.now, condition);
             self.host.stir_all(condition == Condition::Well);
         }
+        net.goodbye.iter_mut().for_each(|goodbye| goodbye.count_votes(net.now, self.host.votes()));
         if net.goodbye.as_ref().is_some_and(|goodbye| goodbye.overlaps) {
             self.host.check_neighbours(net);
         }

@@ -244,6 +244,11 @@ impl Peer {
             .fold(self.chores_at, Time::min)
     }
 
+    /// Whether it is saying goodbye, and has lately handed on a vote.
+    pub fn is_handing_on_votes(&self) -> bool {
+        self.env.net.goodbye.as_ref().is_some_and(|goodbye| goodbye.is_making_progress(self.env.net.now))
+    }
+
     fn exit_at(&self) -> Time {
         let Env { net, disk, .. } = &self.env;
         let Some(goodbye) = net.goodbye.as_ref().filter(|_| self.course == Course::Leaving) else { return Time::NEVER };

@@ -70,6 +70,8 @@ const LONGEST_NOTICE: Duration = Duration::from_secs(3);
 const DISK_LAG: Duration = Duration::from_millis(200);
 /// Between one peer's handovers of cells without players. Hundreds at once would strain each successor, who would hand them on.
 const EMPTY_HANDOVER_GAP: Duration = Duration::from_millis(250);
+/// That is for a successor with this line. Among thinner ones the handovers would be the strain that calls for more of them.
+const EMPTY_HANDOVER_KBIT: u32 = 3_500;
 /// Among voters that are kept waiting this long, a handover would fail, and gain nothing if it did not.
 const TOO_LATE_TO_HAND_OVER: Duration = Duration::from_millis(300);
 /// A round trip that takes most of a handover's time.
@@ -79,6 +81,8 @@ const FAR: Duration = Duration::from_millis(400);
 const HOLD_FOR_REPAIR: Range<Duration> = Duration::from_secs(45)..Duration::from_secs(360);
 /// A thinner line takes seconds over a busy cell's handover.
 const THIN_KBIT: u32 = 1000;
+/// Where every voter's line is strained, each keeps a cell for this long.
+const TERM_AMONG_THE_STRAINED: Duration = Duration::from_secs(30);
 
 pub(in crate::host) struct MembershipController {
     cell: CellId,
@@ -99,6 +103,8 @@ pub(in crate::host) struct MembershipController {
     travellers: usize,
     /// Our uplink at the last look.
     uplink_kbit: u32,
+    /// What the cell takes of it.
+    traffic_kbit: u32,
     /// Those who are there now. A successor is chosen for the crowd to come, but has only these to dial.
     watchers: usize,
     /// When we first handed the cell over for want of uplink while it was short of voters. It outlasts the epoch.
@@ -123,6 +129,7 @@ impl MembershipController {
             is_rush: false,
             travellers: 0,
             uplink_kbit: 0,
+            traffic_kbit: 0,
             watchers: orphans,
             overrun_at,
         }
@@ -252,7 +259,7 @@ impl MembershipController {
         }
         coordinator.inspect(|coordinator| self.mind_crowd(env, group, coordinator));
         let (watchers, crowd) = coordinator.map_or((0, 0), |it| (it.crowd(), it.forecast()));
-        self.watchers = watchers;
+        (self.watchers, self.traffic_kbit) = (watchers, coordinator.map_or(0, |it| it.traffic_kbit(&env.net)));
         let net = &mut env.net;
         if net.condition() != Condition::Well {
             return self.retire(net, group, tick, crowd);
@@ -322,7 +329,7 @@ impl MembershipController {
                     }
                     self.compare = false;
                     if group.is_handing_over() && watchers == 0 {
-                        env.empty_handover_at = net.now + EMPTY_HANDOVER_GAP;
+                        env.empty_handover_at = net.now + empty_handover_gap(net, group);
                     }
                     if group.is_handing_over() {
                         self.handover_at = net.now + SETTLE_IN;
@@ -419,9 +426,18 @@ impl MembershipController {
             && !group.config().voters().any(|voter| is_much_stronger(net, voter.contact.id))
     }
 
+    /// Whether this cell is what fills our line, and would leave no other voter's much more to spare.
+    pub fn would_strain_any(&self, net: &Net, group: &Group) -> bool {
+        let Vitals { uplink_kbit, spare_kbit, .. } = net.links.own_vitals();
+        let has_room =
+            |it: &Member| net.vitals(it.contact.id).spare_kbit > self.traffic_kbit + spare_kbit + uplink_kbit / 3;
+        let is_the_load = uplink_kbit > 0 && self.traffic_kbit > uplink_kbit / 4 && !net.links.is_uplink_shared();
+        is_the_load && !group.config().voters().any(has_room)
+    }
+
     /// Hands over if somebody's cost is well under `to_beat`.
     fn seek_relief(&mut self, net: &mut Net, group: &mut Group, (watchers, crowd): (usize, usize), to_beat: u32) {
-        if watchers > SMALL_CELL && crowd < CROWD && are_all_thin(net, group) {
+        if crowd < CROWD && (self.would_strain_any(net, group) || would_go_round(net, group, watchers)) {
             return;
         }
         // Nobody would gain, and the next coordinator would begin the copies again with other recruits.
@@ -568,4 +584,17 @@ fn are_all_thin(net: &Net, group: &Group) -> bool {
     ours < THIN_KBIT
         && !net.links.is_uplink_shared()
         && group.config().voters().all(|voter| net.vitals(voter.contact.id).uplink_kbit < ours * 3 / 2)
+}
+
+/// Whether any successor would have as much reason to hand the cell on.
+fn would_go_round(net: &Net, group: &Group, watchers: usize) -> bool {
+    let is_new = group.reigning_since().is_some_and(|since| net.now - since < TERM_AMONG_THE_STRAINED);
+    let is_at_ease =
+        |it: &Member| net.standing(it.contact.id) == Standing::Up && !net.vitals(it.contact.id).is_strained();
+    (is_new || watchers > SMALL_CELL) && are_all_thin(net, group) || is_new && !group.config().voters().any(is_at_ease)
+}
+
+fn empty_handover_gap(net: &Net, group: &Group) -> Duration {
+    let best = group.config().voters().map(|it| net.vitals(it.contact.id).uplink_kbit).max().filter(|&kbit| kbit > 0);
+    EMPTY_HANDOVER_GAP * EMPTY_HANDOVER_KBIT / best.map_or(EMPTY_HANDOVER_KBIT, |kbit| kbit.min(EMPTY_HANDOVER_KBIT))
 }

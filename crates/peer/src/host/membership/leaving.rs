@@ -90,6 +90,10 @@ impl Host {
         Some(Note::KeptVotes { cell: cells.next()?, others: cells.count() as u32 })
     }
 
+    pub fn votes(&self) -> usize {
+        self.voting().count()
+    }
+
     fn untold(&self) -> impl Iterator<Item = &Replica> {
         self.replicas.values().map(|replica| &**replica).filter(|replica| replica.group.owes_notice_to_successor())
     }

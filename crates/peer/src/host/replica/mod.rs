@@ -26,6 +26,7 @@ use super::leadership::ousting::Ousting;
 use super::leadership::standby::{Standby, mind_silence};
 use super::membership::controller::MembershipController;
 use super::storage::new_chunks::NewChunks;
+use super::turns::{Pacing, is_awaited};
 use crate::cell::{Applied, Clock, DeferredApply, State};
 use crate::chunks::Source;
 use crate::coordinator::{Coordinator, Desk};
@@ -88,6 +89,7 @@ pub(super) struct Replica {
     /// When it is to be driven again, as the host has noted it.
     pub wake: Time,
     pub dirty: bool,
+    pub pacing: Pacing,
 }
 
 struct Awake {
@@ -150,6 +152,7 @@ impl Replica {
             callers: None,
             wake: Time::NEVER,
             dirty: false,
+            pacing: Pacing::default(),
         };
         replica.hold_partners(env);
         replica.pin_checkpoint(env);
@@ -275,15 +278,19 @@ impl Replica {
         self.chunks().into_iter().chain(self.awake.iter().flat_map(|awake| awake.sealed.chunks.iter().copied()))
     }
 
-    /// The slow round that every replica gets, asleep or not.
-    pub fn look_in(&mut self, env: &mut Env) {
+    /// The slow round that every replica gets, asleep or not. While the peer `is_behind`, even a probe needs a turn.
+    pub fn look_in(&mut self, env: &mut Env, is_behind: bool) {
         let now = env.net.now;
         if !self.is_awake() {
             self.owed = None;
         }
         if now >= self.probe_at {
             self.probe_at = now + PROBE_EVERY;
-            self.group.probe_coordinator();
+            if is_behind {
+                self.pacing.must_probe = true
+            } else {
+                self.group.probe_coordinator()
+            }
             self.mend(env);
         } else if !env.chunks.losses.due(now, self.cell).is_empty() {
             self.mend(env);
@@ -340,17 +347,8 @@ impl Replica {
         env.alter(|lie, env| lie.drives(env, self.cell, &mut self.group, self.awake.as_ref().map(|it| &it.state)));
         loop {
             // First the log, since nothing may look at the state while it is behind.
-            if self.group.has_news() {
-                let wrote = self.group.flush(env.net.now, env.disk.next(), outputs);
-                if outputs.iter().any(|output| matches!(output, Output::Committed(..) | Output::Reset)) {
-                    self.changed = env.net.now;
-                }
-                if !self.carry_out(env, outputs) {
-                    return Fate::Removed;
-                }
-                if wrote {
-                    env.disk.wait(Waiter::Replica(self.cell));
-                }
+            if self.group.has_news() && !self.flush(env, outputs) {
+                return Fate::Removed;
             }
             self.sign_applied(env);
             let vigil =
@@ -371,6 +369,33 @@ impl Replica {
                 return Fate::WakeAt(wake);
             }
         }
+    }
+
+    /// Writes and sends what the group has ready, and begins nothing.
+    pub fn stand_by(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> Fate {
+        while self.group.has_news() {
+            if !self.flush(env, outputs) {
+                return Fate::Removed;
+            }
+        }
+        if !self.is_awake() {
+            self.group.park();
+        }
+        // What it has just applied may have brought it players.
+        Fate::WakeAt(if is_awaited(self, env.net.now) { env.net.now } else { Time::NEVER })
+    }
+
+    /// Returns false if the member has been removed.
+    fn flush(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> bool {
+        let wrote = self.group.flush(env.net.now, env.disk.next(), outputs);
+        if outputs.iter().any(|output| matches!(output, Output::Committed(..) | Output::Reset)) {
+            self.changed = env.net.now;
+        }
+        let stays = self.carry_out(env, outputs);
+        if wrote && stays {
+            env.disk.wait(Waiter::Replica(self.cell));
+        }
+        stays
     }
 
     /// Opens sessions to the players while the election runs, and not after it. A crowd's standby has them open already.

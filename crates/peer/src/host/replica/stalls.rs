@@ -36,14 +36,14 @@ pub(in crate::host) struct Pulse {
 }
 
 impl Replica {
-    pub fn take_pulse(&mut self, net: &mut Net) {
-        let (now, is_adrift) = (net.now, self.group.adrift_since().is_some());
+    pub fn take_pulse(&mut self, now: Time) {
+        let is_adrift = self.group.adrift_since().is_some();
         if is_adrift {
             self.pulse.adrift_at = now;
         }
         let is_waiting = is_adrift || self.group.backlog() > 0;
         self.pulse.stopped = is_waiting.then(|| self.pulse.stopped.unwrap_or(now).max(self.changed));
-        self.ask_why(net);
+        self.pulse.told.take_if(|_| !is_waiting);
     }
 
     pub fn has_stalled_for(&self, net: &Net, span: Duration) -> bool {
@@ -51,7 +51,7 @@ impl Replica {
     }
 
     /// A member that has missed a change of voters counts a sound majority where the others know what is lacking.
-    fn ask_why(&mut self, net: &mut Net) {
+    pub fn ask_why(&mut self, net: &mut Net) {
         if self.pulse.stopped.is_none_or(|since| net.now - since < OVERDUE) {
             self.pulse.told = None;
         } else if net.now - self.pulse.asked_at >= ASK_EVERY {

@@ -201,7 +201,7 @@ impl Host {
         self.allowance.ignored.retain(|cell, _| self.replicas.contains_key(cell));
         self.tell_room(env, None);
         // Somebody else's upload is likely to end before a copy would have paid for itself.
-        let too_busy = self.too_busy().filter(|_| !env.net.links.is_uplink_shared());
+        let too_busy = self.too_busy(&env.net).filter(|_| !env.net.links.is_uplink_shared());
         for cell in self.too_heavy(&env.chunks).into_iter().chain(too_busy) {
             match self.replicas[&cell].group.coordinator() {
                 Some(coordinator) if coordinator.id == env.net.me.id => self.hand_over(&mut env.net, cell),
@@ -239,12 +239,17 @@ impl Host {
     }
 
     /// Coordinating costs more than following, and is cheaper to hand on, so that goes first. But a crowd fills
-    /// whichever line it is given, and already has the best.
-    fn too_busy(&self) -> Option<CellId> {
+    /// whichever line it is given, and already has the best. So may a few busy players.
+    fn too_busy(&self, net: &Net) -> Option<CellId> {
         if self.allowance.strained_rounds < STRAINED.1 {
             return None;
         }
-        let busy = self.replaceable().filter(|it| it.crowd() > 0 && (it.controller.is_none() || it.crowd() < CROWD));
+        let may_go = |it: &Replica| {
+            it.controller
+                .as_ref()
+                .is_none_or(|controller| it.crowd() < CROWD && !controller.would_strain_any(net, &it.group))
+        };
+        let busy = self.replaceable().filter(|it| it.crowd() > 0 && may_go(it));
         busy.max_by_key(|replica| (replica.controller.is_some(), replica.crowd())).map(|replica| replica.cell)
     }
 

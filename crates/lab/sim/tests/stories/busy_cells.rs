@@ -1,0 +1,61 @@
+//! Too few players for a crowd, who ask more of one cell than its coordinator's line carries.
+
+use api::{Outcome, Refusal, Reply};
+use driftmoor_sim::Sim;
+use peer::Note;
+use rules::Action;
+
+use crate::telling::secs;
+
+/// So many players each write so many bytes, once a second. The last 30 of 50 seconds are judged.
+fn write_at_once(players: u32, bytes: usize, mbit: f32) {
+    let mut sim = Sim::story(&format!(
+        "peers.online = {players}\npeers.uplink_mbit = [[1.0, {mbit}]]\nworld.cells_per_peer = 0.01\nworld.cell_kb = 20"
+    ));
+    sim.run_for(secs(20));
+    let judged = sim.now() + secs(20);
+    for second in 0..50 {
+        for player in sim.peers() {
+            sim.send(player, Action::Write { data: wire::Data(vec![second; bytes].into()) });
+            sim.run_for(secs(1) / players);
+        }
+    }
+    let replies = sim.peers().flat_map(|peer| &sim.transcript(peer).replies).filter(|(at, _)| *at >= judged);
+    let (mut saved, mut refused, mut others) = (0, 0, Vec::new());
+    for (_, reply) in replies {
+        match reply {
+            Reply::Outcome { outcome: Outcome::Saved { .. }, .. } => saved += 1,
+            Reply::Outcome { outcome: Outcome::Refused { why: Refusal::Overloaded }, .. } => refused += 1,
+            Reply::Outcome { outcome, .. } => others.push(*outcome),
+            _ => {}
+        }
+    }
+    let epochs = sim.notes().iter().filter(|(at, _, it)| *at >= judged && matches!(it, Note::Elected { .. })).count();
+    println!("{saved} saved, {refused} refused, {} others, {epochs} new epochs", others.len());
+    assert!(others.is_empty(), "{} actions ended otherwise, such as {:?}", others.len(), others[0]);
+    assert!(epochs <= 1, "the cell changed hands {epochs} times");
+    // Eight copies of each.
+    let carried = (30.0 * mbit * 125_000.0) as usize / (8 * bytes);
+    assert!(saved >= carried.min(30 * players as usize) / 3, "{saved} were saved, and the line carries {carried}");
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn a_busy_cell_keeps_its_coordinator_saves_what_fits_and_refuses_the_rest() {
+    write_at_once(12, 1500, 1.5);
+}
+
+#[test]
+fn so_it_does_on_a_thinner_line() {
+    write_at_once(12, 1500, 0.95);
+}
+
+#[test]
+fn so_it_does_with_long_writings_on_a_good_line() {
+    write_at_once(18, 16_000, 10.0);
+}
+
+#[test]
+fn so_it_does_with_many_short_ones() {
+    write_at_once(28, 450, 1.0);
+}
