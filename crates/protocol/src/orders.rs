@@ -4,6 +4,10 @@ use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 use wire::PeerId;
 
+/// The answer to a dismissal or a takeover that is worth asking for again at once.
+pub const STILL_FETCHING: &str =
+    "nothing was ordered: this peer is still fetching the bans and approvals, and the rest would be lost. Try again";
+
 /// What an order is to change. Whatever is left out stays as it is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(default)]

@@ -11,6 +11,7 @@ const CHARTER: &str = "driftmoor charter";
 const RECOVERY: &str = "driftmoor recovery key";
 const TAKEOVER: &str = "driftmoor takeover";
 const ORDER: &str = "driftmoor order";
+const LOCK: &str = "driftmoor lock before a release";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Order {
@@ -145,14 +146,48 @@ impl Order {
 
     /// The terms by which `by` becomes the founder. They count only if `recovery` is the key that this order names.
     pub fn taken_over(&self, world: &World, recovery: &Identity, by: PeerId, is_stolen: bool) -> OrderTerms {
-        let (mut terms, staff) = (self.terms.clone(), self.staff());
+        let (mut terms, staff) = (self.unlocked_terms(), self.staff());
         let number = terms.charter.takeover().map_or(1, |it| it.number.saturating_add(1));
-        let is_first_key_stolen = staff.is_first_key_stolen || is_stolen && staff.founder == staff.first_key;
+        // A founder who replaces nobody can mean no other key.
+        let means_first_key = staff.founder == staff.first_key || staff.founder == by;
+        let is_first_key_stolen = staff.is_first_key_stolen || is_stolen && means_first_key;
         let takeover = Takeover { number, by, is_first_key_stolen };
         let signed = recovery.sign(TAKEOVER, &encode(&(root(world, staff.first_key), takeover)));
         terms.charter.recovery.iter_mut().for_each(|it| it.takeover = Some((takeover, signed)));
         // A thief may have used up both counts.
         (terms.charter.serial, terms.number) = (0, terms.number.min(u32::MAX / 2));
+        terms
+    }
+
+    /// The most bytes that it can take once a recovery key has been named and used.
+    pub fn len_with_takeover(&self) -> usize {
+        let (mut longest, (key, signature)) = (self.clone(), self.author);
+        let takeover = Some((Takeover { number: u16::MAX, by: key, is_first_key_stolen: true }, signature));
+        longest.terms.charter.recovery = Some(Box::new(Recovery { key, named: signature, takeover }));
+        (longest.terms.charter.serial, longest.terms.number) = (u32::MAX, u32::MAX);
+        encoded_len(&longest)
+    }
+
+    /// Whether no deputy is to sign on top of it. The encoding has no field for that, so it names a deputy that nobody can be.
+    pub fn is_lock(&self) -> bool {
+        self.terms.charter.deputies.contains(&lock())
+    }
+
+    /// Whether it may have been signed on top of `other`, or of any that was.
+    pub fn may_follow(&self, other: &Self) -> bool {
+        self.terms.number > other.terms.number || self.is_lock() && self.terms.number == other.terms.number
+    }
+
+    /// The terms of a lock on top of this order. It keeps this one's number.
+    pub fn locked_terms(&self) -> OrderTerms {
+        let mut terms = OrderTerms { number: self.terms.number.saturating_sub(1), ..self.terms.clone() };
+        terms.charter.deputies.push(lock());
+        terms
+    }
+
+    pub fn unlocked_terms(&self) -> OrderTerms {
+        let mut terms = self.terms.clone();
+        terms.charter.deputies.retain(|it| *it != lock());
         terms
     }
 
@@ -195,6 +230,10 @@ impl Order {
     pub fn rules(&self) -> RulesId {
         self.terms.charter.rules
     }
+}
+
+fn lock() -> PeerId {
+    PeerId(Hash::of(LOCK.as_bytes()).0)
 }
 
 /// What an order is signed for. So it holds in just those successors of a world in which its lineages do.

@@ -2,10 +2,10 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use protocol::{Ban, BanList, Inbox, Moderation, Newcomer, PlayerReport};
+use protocol::{Ban, BanList, Inbox, Moderation, Newcomer, PlayerReport, STILL_FETCHING};
 use wire::{KeyText, Screening};
 
 use super::players::{Digits, shown};
@@ -14,6 +14,8 @@ use super::{Client, Play};
 
 /// `--json` has them all.
 const MAX_NEWCOMERS: usize = 50;
+/// Several times what it takes to fetch 100,000 bans.
+const LONGEST_FETCH: Duration = Duration::from_secs(300);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -101,7 +103,8 @@ pub enum Recovery {
     Use {
         /// The file that holds the recovery key [default: standard input]
         file: Option<PathBuf>,
-        /// Somebody else has the last founder's key: undo its bans and expulsions, and ban it
+        /// Somebody else has the last founder's key: undo its bans and expulsions, and ban it. If you are the founder
+        /// already, this means the key that founded the world
         #[arg(long)]
         stolen: bool,
     },
@@ -156,7 +159,12 @@ impl Command {
             }
             Self::Recovery(command) => command.prepare(&client).await?,
         };
-        client.moderate(Some(change)).await?;
+        let began = Instant::now();
+        while let Err(error) = client.moderate(Some(change.clone())).await {
+            if error.to_string() != STILL_FETCHING || began.elapsed() > LONGEST_FETCH {
+                return Err(error.into());
+            }
+        }
         Ok(format!("{done}. Keep this peer online for a minute, so that the others hear of it."))
     }
 }

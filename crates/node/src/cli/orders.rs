@@ -1,6 +1,7 @@
 //! `patch`, `tables` and `releases`: changing a world while it runs. See `docs/PATCHES.md`.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
@@ -13,6 +14,9 @@ use super::text::plain;
 
 /// Those who are too old lose their seats at once. A fifth is well within what a world takes when peers log off together.
 const READY_PERCENT: u64 = 80;
+/// Longer than a count is kept, and than peers take to find each other again after an outage.
+const RECOUNT_AFTER: Duration = Duration::from_secs(4);
+const RECOUNTS: u32 = 2;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -73,34 +77,67 @@ impl Patch {
         let Self { file, release, download, deputy, dismiss, dry_run, anyway } = self;
         let read =
             |file: PathBuf| crate::text_file::read(&file).with_context(|| format!("cannot read {}", file.display()));
+        let names_deputies = !deputy.is_empty() || !dismiss.is_empty();
         let mut deputies = std::collections::BTreeSet::from_iter(in_force.deputies.iter().copied().chain(deputy));
         for key in dismiss {
             ensure!(deputies.remove(&key), "nothing was ordered: {key:.8} is no deputy");
         }
-        let (tables, deputies) = (file.map(read).transpose()?, Some(Vec::from_iter(deputies)));
+        let (tables, deputies) = (file.map(read).transpose()?, names_deputies.then(|| Vec::from_iter(deputies)));
         let amendment = Amendment { tables, release: Some(release), download, deputies };
 
         let (_, changes) = client.order(amendment.clone(), true).await?;
         if changes.is_empty() {
             return Ok("The world has all that already, so nothing was ordered.".into());
         }
-        let mut words = String::from_iter(changes.iter().map(|change| plain(change) + "\n"));
+        let mut count = String::new();
         if release && in_force.own_rules > in_force.rules {
-            let overview = client.overview().await?;
-            let ready = percent(&overview.releases, |rules| rules >= in_force.own_rules);
-            ensure!(
-                dry_run || anyway || ready >= READY_PERCENT,
-                "nothing was ordered: only {ready}% of the peers that are online have this release, and the rest could \
-                 neither play nor host. Wait for {READY_PERCENT}%, or add --anyway"
-            );
-            words += &describe(&in_force, &overview);
+            let overview = match dry_run || anyway {
+                true => client.overview().await?,
+                false => count_the_ready(client, in_force.own_rules).await?,
+            };
+            count = describe(&in_force, &overview);
         }
+        let lines =
+            |changes: Vec<String>| String::from_iter(changes.iter().map(|change| plain(change) + "\n")) + &count;
         if dry_run {
-            return Ok(words + "This was a dry run, and nothing was ordered.");
+            return Ok(lines(changes) + "This was a dry run, and nothing was ordered.");
         }
-        let (order, _) = client.order(amendment, false).await?;
-        Ok(format!("{words}That is order {order}. Each cell takes it up as soon as somebody is there."))
+        let (order, changes) = client.order(amendment, false).await?;
+        Ok(format!("{}That is order {order}. Each cell takes it up as soon as somebody is there.", lines(changes)))
     }
+}
+
+/// Fails unless enough peers have these rules. A count takes the silent for offline, and so misses whoever this peer could
+/// not reach just then. If its groups have more members than were counted, only several counts in a row will do.
+async fn count_the_ready(client: &Client, rules: u16) -> Result<Overview> {
+    let mut recounts = 0..RECOUNTS;
+    loop {
+        let status = client.status().await?;
+        let overview = client.overview().await?;
+        check_count(&overview, rules, status.partners - status.partners_down)?;
+        if overview.peers > status.partners || recounts.next().is_none() {
+            return Ok(overview);
+        }
+        tokio::time::sleep(RECOUNT_AFTER).await;
+        // It is answered only if this peer reaches a majority of the root's voters.
+        client.order(Amendment::default(), true).await?;
+    }
+}
+
+fn check_count(overview: &Overview, rules: u16, running_partners: u32) -> Result<()> {
+    ensure!(
+        overview.peers > running_partners,
+        "nothing was ordered: only {} peers could be counted, and more are online. Try again, or add --anyway",
+        overview.peers
+    );
+    // A part of the world that has not answered counts as not ready.
+    let ready = (percent(&overview.releases, |it| it >= rules) as f64 * overview.coverage).round() as u64;
+    ensure!(
+        ready >= READY_PERCENT,
+        "nothing was ordered: only {ready}% of the peers that are online have this release, and the rest could \
+         neither play nor host. Wait for {READY_PERCENT}%, or add --anyway"
+    );
+    Ok(())
 }
 
 fn describe(InForce { order, rules, own_rules, deputies, .. }: &InForce, overview: &Overview) -> String {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use wire::{Contact, Rank, Time};
 
+use super::ban_poll::{BanPoll, Completeness};
 use crate::lineages::bans::BUCKETS;
 use crate::message::{BanPage, BanTalk, Message};
 use crate::net::Net;
@@ -26,17 +27,41 @@ pub(crate) struct BanSync {
     compare_at: Time,
     unpushed: Vec<BanPage>,
     fetch: Option<Fetch>,
+    poll: Option<BanPoll>,
 }
 
 struct Fetch {
     from: Contact,
     buckets: Vec<u8>,
     until: Time,
+    has_brought_news: bool,
 }
 
 impl BanSync {
-    pub fn is_fetching(&self) -> bool {
-        self.fetch.as_ref().is_some_and(|it| !it.buckets.is_empty())
+    /// Begins a poll, or asks again those who have yet to agree. `also` is asked too.
+    pub fn poll(&mut self, net: &mut Net, also: Option<Contact>) {
+        let source = self.fetch.as_ref().map(|it| it.from.id);
+        let due = self.poll.get_or_insert_with(|| BanPoll::new(net)).undecided(net, also);
+        due.iter().filter(|it| Some(it.id) != source).for_each(|peer| compare(net, peer, true));
+        self.poll.iter_mut().zip(source).for_each(|(poll, source)| poll.on_answer(source, true));
+    }
+
+    pub fn completeness(&self, net: &Net) -> Completeness {
+        match &self.poll {
+            Some(_) if self.fetch.as_ref().is_some_and(|it| it.has_brought_news) => Completeness::Lacking,
+            Some(poll) => poll.completeness(net),
+            None => Completeness::Unknown,
+        }
+    }
+
+    pub fn end_poll(&mut self) {
+        self.poll = None;
+    }
+
+    /// They are pushed in the next round.
+    pub fn spread(&mut self, pages: impl IntoIterator<Item = BanPage>) {
+        self.unpushed.extend(pages);
+        self.unpushed.drain(..self.unpushed.len().saturating_sub(MAX_PUSHED));
     }
 
     /// A round of chores.
@@ -60,10 +85,11 @@ impl BanSync {
                 let mut buckets = Vec::from_iter(
                     differing.filter(|&(_, (theirs, ours))| theirs != 0 && theirs != ours).map(|(it, _)| it),
                 );
+                self.poll.iter_mut().for_each(|poll| poll.on_answer(from.id, !buckets.is_empty()));
                 net.rng.shuffle(&mut buckets);
                 answer.then(|| compare(net, &from, false));
                 if self.fetch.is_none() {
-                    self.fetch = Some(Fetch { from, buckets, until: net.now + PATIENCE });
+                    self.fetch = Some(Fetch { from, buckets, until: net.now + PATIENCE, has_brought_news: false });
                     self.fetch(net);
                 }
             }
@@ -76,10 +102,9 @@ impl BanSync {
                 let news = bans.merge(&net.world, pages);
                 let has_changed = !news.is_empty();
                 if let Some(fetch) = self.fetch.as_mut().filter(|it| has_changed && it.from.id == from.id) {
-                    fetch.until = net.now + PATIENCE;
+                    (fetch.until, fetch.has_brought_news) = (net.now + PATIENCE, true);
                 }
-                self.unpushed.extend(news.into_iter().filter(|_| is_news));
-                self.unpushed.drain(..self.unpushed.len().saturating_sub(MAX_PUSHED));
+                self.spread(news.into_iter().filter(|_| is_news));
                 return has_changed;
             }
             BanTalk::IsApproved(key) => {
@@ -92,7 +117,7 @@ impl BanSync {
         false
     }
 
-    fn push(&mut self, net: &mut Net) {
+    pub fn push(&mut self, net: &mut Net) {
         let pages = std::mem::take(&mut self.unpushed);
         if pages.is_empty() {
             return;

@@ -22,12 +22,14 @@
 //! `journal/invitations.md` has the alternatives.
 
 mod applicant;
+mod ban_poll;
 mod ban_sync;
 mod forecast;
 mod gate;
 mod gossip;
 
 pub(crate) use self::applicant::Applicant;
+pub(crate) use self::ban_poll::Completeness;
 pub(crate) use self::ban_sync::{BanSync, offer as offer_bans};
 pub(crate) use self::forecast::Walk;
 pub(crate) use self::gate::{Gate, has_standing, heard, is_trusted, read, shut_out};

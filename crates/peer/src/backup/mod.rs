@@ -90,6 +90,12 @@ impl Snapshot {
         Self::of_entries(cell, group, Vec::from_iter(group.entries().cloned()))
     }
 
+    /// The highest genuine order that is committed in it.
+    pub(crate) fn order(&self, world: &wire::World) -> Option<wire::Order> {
+        let orders = crate::cell::orders_in(&self.checkpoint, self.entries.iter().take(self.committed));
+        orders.into_iter().filter(|it| it.is_genuine(world)).max_by_key(wire::Order::rank)
+    }
+
     fn of_entries(cell: CellId, group: &Group, logged: Vec<Entry>) -> Option<Self> {
         let entries: Vec<_> = logged.iter().map(redact_entry).collect::<Option<_>>()?;
         let openings = Some(group.checkpoint().openings_with(&logged));

@@ -32,6 +32,7 @@ impl Coordinator {
         for fact in facts {
             self.on_fact(desk, fact);
         }
+        super::switch::spread_applied_order(desk);
         let applied = desk.group.applied();
         let ripe = self.questions.extract_if(.., |(.., it)| matches!(*it, Awaited::Entry(index) if index <= applied));
         for (asker, question, _) in ripe.collect::<Vec<_>>() {
@@ -52,6 +53,7 @@ impl Coordinator {
                 Question::SessionRequest { login, asked, config, .. } => {
                     self.send_session_reply(desk, asker, login, asked, config)
                 }
+                Question::Order(question) => self.answer_order(desk, asker, question),
                 Question::Inbox(serial) => self.show_inbox(desk, asker, serial),
                 Question::Invites { serial, maker } => self.list_invites(desk, asker, serial, maker),
                 Question::Admission(maker, code) => self.answer_application(desk, asker, maker, code),

@@ -91,6 +91,7 @@ enum Question {
     Invites { serial: u32, maker: PeerId },
     Admission(PeerId, wire::CodeId),
     Inbox(Tag),
+    Order(Box<switch::OrderQuestion>),
 }
 
 /// What a question waits for.
@@ -287,6 +288,7 @@ impl Coordinator {
             }
             CellRequest::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
             CellRequest::Moderation(serial, request) => self.on_moderation(desk, from, serial, request),
+            CellRequest::Order { serial, last, next } => self.on_order(desk, from, serial, last, next),
             CellRequest::AskApproval(name) => self.on_newcomer(desk, from, &name),
             CellRequest::Apply(application) => self.on_application(desk, from, *application),
             CellRequest::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),

@@ -1,18 +1,71 @@
 //! Bringing a cell up to the world's latest order. That heads the next entry, so it costs no trip, and nothing at all
 //! in a cell that sleeps.
+//!
+//! The root's log also puts new orders in sequence: it takes one only on top of the order that it was signed on. The
+//! signer's side is in `peer/signing.rs`.
 
 use group::Standing;
-use wire::{Order, RulesId};
+use protocol::Tag;
+use wire::{Contact, Order, Rank, RulesId};
 
-use super::{Coordinator, Desk};
-use crate::cell::Command;
+use super::{Awaited, Coordinator, Desk, Question};
+use crate::cell::{Command, tree};
+use crate::message::Answer;
+
+pub(super) struct OrderQuestion {
+    serial: Tag,
+    last: Rank,
+    next: Option<Box<Order>>,
+    /// An entry of this coordinator has been applied, so no order of an earlier one can lie unseen in the log.
+    is_log_known: bool,
+}
+
+/// An order that is committed spreads even if its signer has gone.
+pub(super) fn spread_applied_order(desk: &mut Desk) {
+    let is_news = desk.state.id() == tree::ROOT && desk.state.rank() > desk.env.net.orders.rank();
+    if let Some(order) = desk.state.order().filter(|_| is_news) {
+        desk.env.take_order(order.clone());
+    }
+}
 
 impl Coordinator {
+    pub(super) fn on_order(&mut self, desk: &Desk, from: Contact, serial: Tag, last: Rank, next: Option<Box<Order>>) {
+        let net = &desk.env.net;
+        if self.cell == tree::ROOT && next.as_ref().is_none_or(|it| it.supersedes(last, &net.world)) {
+            let question = OrderQuestion { serial, last, next, is_log_known: false };
+            self.ask(net.now, from, Question::Order(Box::new(question)));
+        }
+    }
+
+    pub(super) fn answer_order(&mut self, desk: &mut Desk, asker: Contact, mut question: Box<OrderQuestion>) {
+        if !question.is_log_known && self.acceptable(desk, &question).is_some() {
+            question.is_log_known = true;
+            return self.ask(desk.env.net.now, asker, Question::Order(question));
+        }
+        let rank = desk.state.rank();
+        let order = desk.state.order().filter(|_| rank != question.last).cloned();
+        desk.env.net.answer(&asker, self.cell, Answer::Order(question.serial, Box::new((rank, order))));
+    }
+
+    /// The order that is offered, if no other has come since the one that it was signed on.
+    fn acceptable<'a>(&self, desk: &Desk, question: &'a OrderQuestion) -> Option<&'a Order> {
+        let highest = desk.env.net.orders.rank().max(self.proposed_order);
+        let follows = question.last == desk.state.rank() && question.last >= highest;
+        question.next.as_deref().filter(|next| follows && can_run(desk, next.rules(), 0))
+    }
+
+    fn offered_order(&self, desk: &Desk) -> Option<&Order> {
+        self.questions.iter().find_map(|asked| match asked {
+            (_, Question::Order(it), Awaited::Commands(_)) if it.is_log_known => self.acceptable(desk, it),
+            _ => None,
+        })
+    }
+
     /// What must come before anything new is done.
     pub(super) fn heading(&self, desk: &Desk) -> Option<Command> {
         let orders = &desk.env.net.orders;
         let due = orders.latest().filter(|_| orders.rank() > desk.state.rank().max(self.proposed_order));
-        if let Some(order) = due.filter(|order| can_run(desk, order.rules(), 0)) {
+        if let Some(order) = due.filter(|order| can_run(desk, order.rules(), 0)).or_else(|| self.offered_order(desk)) {
             return Some(Command::Switch(Box::new(order.clone())));
         }
         let next = desk.state.game.cell().next_rules();

@@ -3,6 +3,12 @@
 //! Every peer keeps them all, so each must be cheap: 18 bytes, and one signature for a page of 64. A signer copies its last
 //! page into the next until that is full. A page is kept for as long as it is its signer's latest word on some key. So any
 //! two peers can merge theirs in any order, and a signer that has lost its disk can undo nothing by accident.
+//!
+//! This file keeps the signed facts. What follows from them is in [`standing`].
+
+#[cfg(test)]
+mod histories;
+mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +31,8 @@ const FIRST_SLOT: u64 = 1024;
 /// These come after the last bucket.
 const STAFF: u8 = BUCKETS;
 const MUTED: u8 = BUCKETS + 1;
+/// Like no other, it is of no use outside this folder.
+const PREPARED: u8 = BUCKETS + 2;
 const SIGNED_PAGE: &str = "driftmoor bans";
 
 #[derive(Default)]
@@ -36,6 +44,9 @@ pub(crate) struct Bans {
     /// As the latest order has it. It is stored with the pages, which a successor needs before it has had that order.
     staff: Option<Staff>,
     is_staff_unstored: bool,
+    /// This peer's own pages, which count once it is the founder. It may hear of that only after a crash.
+    prepared: Vec<BanPage>,
+    is_prepared_unstored: bool,
     /// By bucket and id, each with the number of its rulings that count.
     pages: BTreeMap<(u8, u64), (BanPage, u32)>,
     /// Each signer's latest on each key, with its page's serial and id.
@@ -52,6 +63,10 @@ pub(crate) fn prefix(key: PeerId) -> KeyPrefix {
 /// An approval is a ruling that bans nobody, under this other name of the key. So bans and approvals leave each other alone.
 pub(crate) fn approval(key: PeerId) -> KeyPrefix {
     key.0.as_chunks().0[1]
+}
+
+fn id_of(page: &BanPage) -> u64 {
+    Hash::of(&encode(page)).short()
 }
 
 fn place(id: u64) -> (u8, u64) {
@@ -76,6 +91,7 @@ impl Bans {
         let each = |slot| records.iter().filter(move |(key, _)| *key == record_key(slot)).map(|(_, it)| it);
         let mut bans =
             Self { muted: each(MUTED).find_map(|it| decode(it).ok()).unwrap_or_default(), ..Self::default() };
+        bans.prepared = each(PREPARED).find_map(|it| decode(it).ok()).unwrap_or_default();
         each(STAFF).filter_map(|it| decode(it).ok()).for_each(|it| bans.set_staff(it));
         (0..BUCKETS).flat_map(each).filter_map(|it| decode(it).ok()).for_each(|pages| _ = bans.merge(world, pages));
         bans
@@ -86,8 +102,10 @@ impl Bans {
         let (unstored, is_staff_due) =
             (std::mem::take(&mut self.unstored), std::mem::take(&mut self.is_staff_unstored));
         let staff = self.staff.as_ref().filter(|_| is_staff_due).map(|it| (record_key(STAFF), encode(it)));
+        let prepared =
+            std::mem::take(&mut self.is_prepared_unstored).then(|| (record_key(PREPARED), encode(&self.prepared)));
         let record = |bucket| (record_key(bucket), encode(&Vec::from_iter(self.bucket(bucket).map(|(_, page)| page))));
-        (0..BUCKETS).filter(|bucket| unstored >> bucket & 1 == 1).map(record).chain(staff).collect()
+        (0..BUCKETS).filter(|bucket| unstored >> bucket & 1 == 1).map(record).chain(staff).chain(prepared).collect()
     }
 
     pub fn record_of_muted(&self) -> (Key, Bytes) {
@@ -138,11 +156,6 @@ impl Bans {
         self.ruling_on(approval(key)).map(|(_, page)| page)
     }
 
-    pub fn ruling_on(&self, key: KeyPrefix) -> Option<(Ruling, &BanPage)> {
-        let &(ruling, _, id) = self.rulings.range((key, [0; 8])..=(key, [255; 8])).map(|(_, it)| it).max()?;
-        Some((ruling, &self.pages[&place(id)].0))
-    }
-
     /// The ruling that holds on each key, with its signer.
     pub fn all(&self) -> impl Iterator<Item = (KeyPrefix, Ruling, PeerId)> {
         self.rulings.keys().filter_map(|&(key, signer)| {
@@ -169,7 +182,7 @@ impl Bans {
     pub fn merge(&mut self, world: &World, pages: Vec<BanPage>) -> Vec<BanPage> {
         let mut news = Vec::new();
         for page in pages {
-            let id = Hash::of(&encode(&page)).short();
+            let id = id_of(&page);
             let has_room = page.rulings.len() <= PAGE && self.pages_by.get(&page.by).is_none_or(|&it| it <= MAX_PAGES);
             let is_wanted = has_room && !self.pages.contains_key(&place(id));
             let Some(founder) = self.authority_of(world, page.by).filter(|_| is_wanted) else { continue };
@@ -210,25 +223,39 @@ impl Bans {
         }
     }
 
-    /// All that anybody else has signed goes.
+    /// All that anybody else has signed goes. The founder has [adopted](Self::adopt) or [undone](Self::undo) it, so it
+    /// makes no difference whether it comes back with its signer.
     pub fn set_staff(&mut self, staff: Staff) {
         if self.staff.as_ref() != Some(&staff) {
             let signers = Vec::from_iter(staff.moderators.iter().copied().chain([staff.founder]).map(prefix));
             let void = Vec::from_iter(self.rulings.extract_if(.., |(_, signer), _| !signers.contains(signer)));
             void.into_iter().for_each(|(_, (.., id))| self.discount(id));
+            for page in Vec::from_iter(self.prepared.extract_if(.., |page| page.by == staff.founder)) {
+                self.is_prepared_unstored = true;
+                self.insert(id_of(&page), page);
+            }
             (self.staff, self.is_staff_unstored) = (Some(staff), true);
         }
     }
 
-    /// A ruling that outranks those on the key so far.
-    pub fn next_ruling(&self, key: KeyPrefix, until: u32) -> (KeyPrefix, Ruling) {
-        let date = self.date.max(self.ruling_on(key).map_or(0, |(it, _)| it.date.saturating_add(1)));
-        (key, Ruling { date, until })
+    pub fn prepare(&mut self, pages: Vec<BanPage>) {
+        (self.prepared, self.is_prepared_unstored) = (pages, true);
     }
 
     /// Pages that have yet to be merged. `None` if `signer` may not ban, or has no room for so many.
     pub fn sign(&self, world: &World, signer: &Identity, rulings: Vec<(KeyPrefix, Ruling)>) -> Option<Vec<BanPage>> {
-        let (by, founder) = (signer.id(), self.authority_of(world, signer.id())?);
+        self.sign_under(world, self.authority_of(world, signer.id())?, signer, rulings)
+    }
+
+    /// The same for one who may have yet to take office, in the world that the key `founder` founded.
+    pub fn sign_under(
+        &self,
+        world: &World,
+        founder: PeerId,
+        signer: &Identity,
+        rulings: Vec<(KeyPrefix, Ruling)>,
+    ) -> Option<Vec<BanPage>> {
+        let by = signer.id();
         let own = || self.pages.values().map(|(page, _)| page).filter(|page| page.by == by);
         let serial = own().map(|page| page.serial.saturating_add(1)).max().unwrap_or(0);
         let unfinished = own().filter(|page| page.rulings.len() < PAGE).flat_map(|page| &page.rulings);

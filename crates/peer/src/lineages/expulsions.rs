@@ -103,6 +103,8 @@ pub(crate) struct Expulsions {
     digest: Option<Hash>,
     /// A key that has been stolen, and whose expulsions no longer count.
     disowned: Option<PeerId>,
+    /// Those that say nothing more than one of the world's first key. They are stored, and count again if that is disowned.
+    covered: BTreeMap<Key, Verified>,
 }
 
 impl<Maker> Expulsion<Maker> {
@@ -140,15 +142,20 @@ impl Expulsion {
 
 impl Expulsions {
     pub fn load(world: &World, stored: StoredExpulsions) -> Self {
-        let whole = |it: &Expulsion<usize>| Some(it.with(stored.makers.chain(it.maker)?));
         let mut set = Self::default();
-        set.merge(world, &Vec::from_iter(stored.all.iter().filter_map(whole)));
+        set.merge_stored(world, &stored);
         set
     }
 
+    pub fn merge_stored(&mut self, world: &World, stored: &StoredExpulsions) {
+        let whole = |it: &Expulsion<usize>| Some(it.with(stored.makers.chain(it.maker)?));
+        self.merge(world, &Vec::from_iter(stored.all.iter().filter_map(whole)));
+    }
+
     pub fn stored(&self) -> StoredExpulsions {
-        let (tree, places) = self.makers();
-        let all = self.all.values().zip(places).map(|(it, place)| it.signed.with(place)).collect();
+        let mut tree = Tree::default();
+        let kept = self.all.values().chain(self.covered.values());
+        let all = kept.map(|it| it.signed.with(tree.add(&it.signed.maker))).collect();
         StoredExpulsions { makers: tree.stored(), all }
     }
 
@@ -238,28 +245,49 @@ impl Expulsions {
 
     /// Returns those that are new. It stops at a forgery, so a sender's signatures are checked in vain only once.
     pub fn merge(&mut self, world: &World, expulsions: &[Expulsion]) -> Vec<Expulsion> {
-        let (before, mut has_changed) = (self.ids(), false);
-        for (key, verified) in expulsions.iter().map_while(|expulsion| expulsion.verify(world)) {
-            let counts = Some(verified.signed.by) != self.disowned;
-            if counts && self.all.get(&key).is_none_or(|known| verified.depth < known.depth) {
-                self.all.insert(key, verified);
+        let before = self.ids();
+        let has_changed = self.add(expulsions.iter().map_while(|expulsion| expulsion.verify(world)));
+        if has_changed { self.except(&before).collect() } else { Vec::new() }
+    }
+
+    /// Returns whether the set may have changed.
+    fn add(&mut self, expulsions: impl IntoIterator<Item = (Key, Verified)>) -> bool {
+        let (disowned, mut has_changed, mut spare) = (self.disowned, false, Vec::new());
+        for (key, verified) in expulsions.into_iter().filter(|(_, it)| Some(it.signed.by) != disowned) {
+            if self.all.get(&key).is_none_or(|known| verified.depth < known.depth) {
+                spare.extend(self.all.insert(key, verified).map(|replaced| (key, replaced)));
                 has_changed = true;
+            } else {
+                spare.push((key, verified));
             }
         }
-        if !has_changed {
-            return Vec::new();
+        if has_changed {
+            spare.extend(self.take_the_moot());
+            while let Some(key) = self.one_too_many() {
+                self.all.remove(&key);
+            }
+            self.index();
         }
-        self.drop_the_moot();
-        while let Some(key) = self.one_too_many() {
-            self.all.remove(&key);
+        spare.retain(|(_, it)| it.depth > 0 && self.is_covered_by_first_key(it));
+        if !spare.is_empty() {
+            // They are kept as they would be without that key, and within the same bounds.
+            let mut covered = Self { all: std::mem::take(&mut self.covered), ..Self::default() };
+            covered.add(spare);
+            self.covered = covered.all;
         }
-        self.index();
-        self.except(&before).collect()
+        has_changed
+    }
+
+    fn is_covered_by_first_key(&self, it: &Verified) -> bool {
+        let targets = targets_of(&it.signed.maker).chain([(it.named.0, None), it.named]);
+        targets.flat_map(|target| self.taking(target)).any(|other| other.depth == 0)
     }
 
     pub fn disown(&mut self, signer: PeerId) {
         self.disowned = Some(signer);
         self.all.retain(|_, it| it.signed.by != signer);
+        let covered = std::mem::take(&mut self.covered);
+        self.add(covered);
         self.index();
     }
 
@@ -278,7 +306,7 @@ impl Expulsions {
     /// An expulsion of an invite inside a branch that has been expelled says nothing more. One that names a key also bars it
     /// from other invites, so it stays until its signer is out, or it has been reviewed. But a signer can push out its own,
     /// so none stands in for that of anybody above its signer.
-    fn drop_the_moot(&mut self) {
+    fn take_the_moot(&mut self) -> Vec<(Key, Verified)> {
         let (tree, places) = self.makers();
         let lasting = |target| self.taking(target).filter(|it| it.scope != Scope::Suspending);
         let highest_signer = |it| own_targets_of(it).flat_map(lasting).map(|it| it.depth).min();
@@ -291,9 +319,8 @@ impl Expulsions {
             let is_settled = it.scope != Scope::WithInvite && alike.any(settles);
             (is_settled || above.any(|(depth, _)| depth <= it.depth)).then_some(key)
         };
-        for key in Vec::from_iter(self.all.iter().zip(places).filter_map(is_moot)) {
-            self.all.remove(&key);
-        }
+        let moot = Vec::from_iter(self.all.iter().zip(places).filter_map(is_moot));
+        moot.iter().filter_map(|key| self.all.remove_entry(key)).collect()
     }
 
     /// It is of the branch that has most of what there is too much of.

@@ -69,6 +69,8 @@ pub(crate) enum Answer {
     Moderation(Tag, Box<ModerationAnswer>),
     /// Whether the moderators' inbox has you among its newcomers. If not, it is full.
     Listed(bool),
+    /// The root's order, unless it is the one that the asker named as the last.
+    Order(Tag, Box<(wire::Rank, Option<wire::Order>)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -86,6 +86,12 @@ pub(crate) enum CellRequest {
     AskApproval(String),
     /// From a player to each follower: the coordinator ignores this action, or without one, commits nothing.
     Unanswered(Option<Box<Complaint>>),
+    /// To the root: commit `next` if your order is still of rank `last`, and say which you have then.
+    Order {
+        serial: Tag,
+        last: wire::Rank,
+        next: Option<Box<wire::Order>>,
+    },
 }
 
 impl CellRequest {
@@ -95,7 +101,7 @@ impl CellRequest {
             Self::Apply(_) => Needs::Nothing,
             Self::FromCell { .. } => Needs::Seat,
             Self::AskApproval(_) => Needs::Lineage,
-            Self::Moderation(..) => Needs::Admission,
+            Self::Moderation(..) | Self::Order { .. } => Needs::Admission,
             Self::Approach { .. } | Self::Relayed { .. } | Self::Unanswered(_) => Needs::Admission,
             Self::Thaw(_, talk) => match talk {
                 ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,

@@ -58,6 +58,10 @@ impl Net {
         self.lineages.is_expelled(peer) || self.is_too_old(peer)
     }
 
+    pub fn date_bans(&mut self) {
+        self.lineages.bans.date = self.date().as_secs().min(u64::from(u32::MAX - 1)) as u32;
+    }
+
     pub fn tell_rank(&mut self, to: &Contact) {
         if self.orders.latest.is_some() {
             self.tell_any_rank(to);

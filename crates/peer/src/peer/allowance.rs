@@ -130,6 +130,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Request(_, CellRequest::Unanswered(_)) => 250,
         Message::Vetting(_, VettingTalk::Recruit(_)) => 5,
         Message::Request(_, CellRequest::Moderation(..) | CellRequest::AskApproval(_)) => 100,
+        Message::Request(_, CellRequest::Order { .. }) => 50,
         Message::Bans(BanTalk::Want { .. } | BanTalk::IsApproved(_)) => 400,
         Message::Bans(_) => 100,
         // A whole view, or many events.

@@ -97,6 +97,7 @@ impl Peer {
         if let Some(staff) = net.orders.latest().map(wire::Order::staff).or(net.lineages.bans.staff().cloned()) {
             net.lineages.set_staff(staff);
         }
+        net.date_bans();
         let habit = record(Record::Habit).and_then(|habit| decode::<Habit>(habit).ok()).unwrap_or_default().next_run();
         net.links.set_latest_rules(game.id().version);
         net.links.set_stay(habit.stay());
@@ -153,6 +154,7 @@ impl Peer {
         let chores_at = now + CHORES * rng.u32(..100) / 100;
         let announcer = Announcer::load(&env.net, game.base(), record(Record::Announcements));
         let mut peer = Self {
+            signer: super::signing::Signer::new(&env.net),
             env,
             host,
             player,
@@ -183,7 +185,6 @@ impl Peer {
             course: Course::Running,
             unsynced: Vec::new(),
         };
-        peer.date_bans();
         peer.mind_own_standing();
         Ok(peer)
     }

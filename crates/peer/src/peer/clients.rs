@@ -66,6 +66,10 @@ impl Peer {
                 let message = Refusal::OnProbation.to_string();
                 return self.env.net.reply(client, Reply::Error { tag: Some(*tag), message });
             }
+            Request::Expel { tag, .. } if self.is_replaced_first_key() => return self.refuse_replaced(client, *tag),
+            Request::Withdraw { tag, maker, .. } if *maker != self.env.net.me.id && self.is_replaced_first_key() => {
+                return self.refuse_replaced(client, *tag);
+            }
             _ => {}
         }
         let env = &mut self.env;

@@ -18,6 +18,7 @@ mod orders;
 mod outlook;
 mod overview;
 mod screening;
+mod signing;
 mod staff;
 mod standing;
 #[cfg(test)]
@@ -72,6 +73,7 @@ pub struct Peer {
     greeter: Greeter,
     gossip: Gossip,
     ban_sync: BanSync,
+    signer: signing::Signer,
     requests: Requests,
     overviews: Overviews,
     approval_request: screening::ApprovalRequest,
@@ -238,7 +240,7 @@ impl Peer {
         parts
             .into_iter()
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
-            .chain([self.overviews.wake()])
+            .chain([self.overviews.wake(), self.signer.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .fold(self.chores_at, Time::min)
@@ -317,6 +319,9 @@ impl Peer {
             }
             if self.env.net.now >= self.requests.wake() {
                 self.tend_requests();
+            }
+            if self.env.net.now >= self.signer.wake() {
+                self.tend_signing();
             }
             if !(self.drain_signals() | self.drain_overlay() | self.drain_links()) {
                 return;

@@ -1,29 +1,28 @@
 //! A client's requests about bans, and what news of a ban means for the rest of the peer.
 
 use protocol::{Admission, Ban, BanList, Moderation, Reply, Tag};
-use wire::{Contact, Lineage};
+use wire::{Contact, Lineage, PeerId};
 
+use super::signing::Change;
+use super::staff::StaffChange;
 use crate::disk::Waiter;
 use crate::lineages::bans::{approval, prefix};
-use crate::message::{BanTalk, KeyPrefix, Ruling};
+use crate::message::{BanPage, BanTalk, KeyPrefix, Ruling};
 use crate::{ClientId, Edit, Peer, admission};
 
 const LISTED: usize = 100;
 /// They are one record, of 32 KB.
 const MAX_MUTED: usize = 1000;
+const NO_ROOM: &str = "one key can rule on no more than about 260,000 others. Leave it to another moderator";
 
 impl Peer {
     pub(super) fn tend_bans(&mut self) {
-        self.date_bans();
+        self.env.net.date_bans();
         self.ban_sync.tend(&mut self.env.net);
         self.seek_approval();
         if matches!(self.player.admission(), told @ Admission::Banned { .. } if told != self.admission()) {
             self.mind_own_standing();
         }
-    }
-
-    pub(super) fn date_bans(&mut self) {
-        self.env.net.lineages.bans.date = self.env.net.date().as_secs().min(u64::from(u32::MAX - 1)) as u32;
     }
 
     pub(super) fn on_ban_talk(&mut self, from: Contact, talk: BanTalk) {
@@ -55,75 +54,107 @@ impl Peer {
     }
 
     pub(super) fn moderate(&mut self, client: ClientId, tag: Tag, change: Option<Moderation>) {
-        self.date_bans();
+        self.env.net.date_bans();
         // A mere list must not wait for a disk that has stalled.
         let Some(change) = change else {
             return self.env.net.reply(client, Reply::Bans { tag, list: self.ban_list() });
         };
-        let reply = match self.change_bans(change) {
+        let mut order = |change| self.begin_order(client, tag, Change::Staff(change));
+        let result = match change {
+            Moderation::Appoint { player } => return order(StaffChange::Appoint(player)),
+            Moderation::Dismiss { player, undo } => return order(StaffChange::Dismiss { player, undo }),
+            Moderation::NameRecoveryKey { key } => return order(StaffChange::NameRecoveryKey(key)),
+            Moderation::TakeOver { key, stolen } => return order(StaffChange::TakeOver { key, is_stolen: stolen }),
+            Moderation::Mute { player } => self.set_muted(player, true),
+            Moderation::Unmute { player } => self.set_muted(player, false),
+            _ if !self.is_moderator() => {
+                Err("only the founder and its moderators can ban, lift a ban, or approve".into())
+            }
+            Moderation::Approve { players } => self.rule(players.into_iter().map(approval), 0),
+            Moderation::Ban { players, seconds } => self.ban(players, seconds),
+            Moderation::Unban { key } => self.unban(&key),
+        };
+        let reply = match result {
             Ok(()) => Reply::Bans { tag, list: self.ban_list() },
             Err(message) => Reply::Error { tag: Some(tag), message },
         };
         self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
     }
 
-    fn change_bans(&mut self, change: Moderation) -> Result<(), String> {
-        let (net, bans) = (&self.env.net, &self.env.net.lineages.bans);
-        match change {
-            Moderation::Appoint { player } => self.appoint(player),
-            Moderation::Dismiss { player, undo } => self.dismiss(player, undo),
-            Moderation::NameRecoveryKey { key } => self.name_recovery_key(&key),
-            Moderation::TakeOver { key, stolen } => self.take_over(&key, stolen),
-            Moderation::Mute { player } if player == net.me.id => Err("that is your own key".into()),
-            Moderation::Mute { .. } if bans.muted.len() >= MAX_MUTED => {
-                Err(format!("you can mute at most {MAX_MUTED} players. Unmute one first"))
-            }
-            Moderation::Mute { player } | Moderation::Unmute { player } => {
-                let bans = &mut self.env.net.lineages.bans;
-                bans.muted.remove(&player);
-                bans.muted.extend(matches!(change, Moderation::Mute { .. }).then_some(player));
-                let (key, record) = bans.record_of_muted();
-                self.env.disk.edit(Edit::Put(key, record));
-                Ok(())
-            }
-            _ if !self.is_moderator() => {
-                Err("only the founder and its moderators can ban, lift a ban, or approve".into())
-            }
-            Moderation::Approve { players } => {
-                self.rule(players.into_iter().map(|it| bans.next_ruling(approval(it), 0)).collect())
-            }
-            Moderation::Ban { players, seconds } => {
-                if let Some(player) = players.iter().find(|it| bans.authority_of(&net.world, **it).is_some()) {
-                    return Err(format!("player {player:.8} is the founder or a moderator, whom nobody can ban"));
-                }
-                let until = seconds.map_or(u32::MAX, |seconds| bans.date.saturating_add(seconds));
-                self.rule(players.into_iter().map(|it| bans.next_ruling(prefix(it), until)).collect())
-            }
-            Moderation::Unban { key } => {
-                let sought = String::from_iter(
-                    key.to_lowercase().chars().filter(|c| c.is_alphanumeric()).take(2 * size_of::<KeyPrefix>()),
-                );
-                let banned =
-                    bans.all().filter(|(it, ruling, _)| bans.date < ruling.until && digits(*it).starts_with(&sought));
-                match Vec::from_iter(banned.take(2))[..] {
-                    [] => Err("no banned key begins with that".into()),
-                    [(key, ..)] if !sought.is_empty() => self.rule(vec![bans.next_ruling(key, 0)]),
-                    _ => Err("give more of the banned key's digits".into()),
-                }
-            }
+    fn set_muted(&mut self, player: PeerId, is_muted: bool) -> Result<(), String> {
+        let bans = &mut self.env.net.lineages.bans;
+        if !is_muted {
+            bans.muted.remove(&player);
+        } else if player == self.env.net.me.id {
+            return Err("that is your own key".into());
+        } else if bans.muted.len() >= MAX_MUTED {
+            return Err(format!("you can mute at most {MAX_MUTED} players. Unmute one first"));
+        } else {
+            bans.muted.insert(player);
+        }
+        let (key, record) = bans.record_of_muted();
+        self.env.disk.edit(Edit::Put(key, record));
+        Ok(())
+    }
+
+    fn ban(&mut self, players: Vec<PeerId>, seconds: Option<u32>) -> Result<(), String> {
+        let (world, bans) = (&self.env.net.world, &self.env.net.lineages.bans);
+        let until = seconds.map_or(u32::MAX, |seconds| bans.date.saturating_add(seconds));
+        let has_longer = |player: &&PeerId| bans.ruling_on(prefix(**player)).is_some_and(|(it, _)| it.until > until);
+        if seconds == Some(0) {
+            Err("nobody was banned: a ban lasts at least a second".into())
+        } else if let Some(player) = players.iter().find(|it| bans.authority_of(world, **it).is_some()) {
+            Err(format!("player {player:.8} is the founder or a moderator, whom nobody can ban"))
+        } else if let Some(player) = players.iter().find(has_longer) {
+            Err(format!("nobody was banned: player {player:.8} has a longer ban. To shorten that, `unban` first"))
+        } else {
+            self.rule(players.into_iter().map(prefix), until)
         }
     }
 
-    pub(super) fn rule(&mut self, rulings: Vec<(KeyPrefix, Ruling)>) -> Result<(), String> {
-        let net = &self.env.net;
-        let pages = net.lineages.bans.sign(&net.world, &net.identity, rulings);
-        let pages =
-            pages.ok_or("one key can rule on no more than about 260,000 others. Leave it to another moderator")?;
+    fn unban(&mut self, key: &str) -> Result<(), String> {
+        let bans = &self.env.net.lineages.bans;
+        let sought = String::from_iter(
+            key.to_lowercase().chars().filter(|c| c.is_alphanumeric()).take(2 * size_of::<KeyPrefix>()),
+        );
+        let banned = bans.all().filter(|(it, ruling, _)| bans.date < ruling.until && digits(*it).starts_with(&sought));
+        match Vec::from_iter(banned.take(2))[..] {
+            [] => Err("no banned key begins with that".into()),
+            [(key, ..)] if !sought.is_empty() => self.rule([key], 0),
+            _ => Err("give more of the banned key's digits".into()),
+        }
+    }
+
+    fn rule(&mut self, keys: impl IntoIterator<Item = KeyPrefix>, until: u32) -> Result<(), String> {
+        let (net, bans) = (&self.env.net, &self.env.net.lineages.bans);
+        let rulings = keys.into_iter().flat_map(|key| bans.decide(net.me.id, key, until)).collect();
+        let pages = bans.sign(&net.world, &net.identity, rulings).ok_or(NO_ROOM)?;
         self.on_ban_talk(net.me, BanTalk::Pages { pages, is_news: true });
         Ok(())
     }
 
-    fn ban_list(&self) -> BanList {
+    /// Signs and stores what goes with an order. If it takes that order to make this peer the founder, they count from then on.
+    pub(super) fn rule_as_founder(
+        &mut self,
+        first_key: PeerId,
+        rulings: Vec<(KeyPrefix, Ruling)>,
+    ) -> Result<Vec<BanPage>, String> {
+        if rulings.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (net, me) = (&self.env.net, self.env.net.me);
+        let pages = net.lineages.bans.sign_under(&net.world, first_key, &net.identity, rulings).ok_or(NO_ROOM)?;
+        if self.founder() == Some(me.id) {
+            self.on_ban_talk(me, BanTalk::Pages { pages: pages.clone(), is_news: true });
+            self.ban_sync.push(&mut self.env.net);
+        } else {
+            self.env.net.lineages.bans.prepare(pages.clone());
+            self.on_rulings_changed();
+        }
+        Ok(pages)
+    }
+
+    pub(super) fn ban_list(&self) -> BanList {
         let (net, bans) = (&self.env.net, &self.env.net.lineages.bans);
         let mut banned = Vec::from_iter(bans.all().filter(|(_, ruling, _)| bans.date < ruling.until));
         banned.sort_unstable_by_key(|&(key, ruling, _)| (ruling, key));

@@ -1,13 +1,22 @@
 //! A client's requests about orders: giving one, and reading what is in force.
 
 use protocol::{Amendment, InForce, Reply, Tag};
-use wire::{Charter, Data, Order, OrderTerms, decode, encoded_len, printable};
+use wire::{Bytes, Charter, Data, Order, OrderTerms, PeerId, decode, encoded_len, printable};
 
+use super::signing::{Change, Draft};
 use crate::disk::Waiter;
 use crate::env::Env;
 use crate::{ClientId, Peer};
 
 const MAX_DOWNLOAD: usize = 200;
+
+/// An amendment, with what its client knew of the lists that it replaces whole.
+pub(super) struct Patch {
+    amendment: Amendment,
+    pub dry_run: bool,
+    seen_tables: Bytes,
+    seen_deputies: Vec<PeerId>,
+}
 
 /// Nobody has an earlier program in a world that is only being founded.
 pub(super) fn begin_with_latest_rules(env: &mut Env) {
@@ -19,7 +28,7 @@ pub(super) fn begin_with_latest_rules(env: &mut Env) {
 
 impl Peer {
     pub(super) fn terms(&self) -> OrderTerms {
-        self.env.net.orders.latest().map_or_else(|| OrderTerms::first(self.env.game.base()), |it| it.terms.clone())
+        self.env.net.orders.latest().map_or_else(|| OrderTerms::first(self.env.game.base()), Order::unlocked_terms)
     }
 
     pub fn in_force(&self) -> InForce {
@@ -40,48 +49,44 @@ impl Peer {
     }
 
     pub(super) fn tell_tables(&mut self, client: ClientId, tag: Tag) {
-        let data = Data(self.env.game.write_tables(&self.terms().tables).into());
+        self.signer.seen_tables = self.terms().tables;
+        let data = Data(self.env.game.write_tables(&self.signer.seen_tables).into());
         self.env.net.reply(client, Reply::Read { tag, data });
     }
 
     pub(super) fn give_order(&mut self, client: ClientId, tag: Tag, amendment: Amendment, dry_run: bool) {
-        let reply = match self.draft(amendment) {
-            Ok((_, changes)) if dry_run || changes.is_empty() => {
-                Reply::Ordered { tag, order: self.terms().number, changes }
-            }
-            Ok((order, changes)) => return self.issue(client, tag, order, changes),
-            Err(why) => Reply::Error { tag: Some(tag), message: format!("nothing was ordered: {why}") },
-        };
-        self.env.net.reply(client, reply);
+        let (seen_tables, seen_deputies) = (self.signer.seen_tables.clone(), self.terms().charter.deputies);
+        self.begin_order(client, tag, Change::Patch(Patch { amendment, dry_run, seen_tables, seen_deputies }));
     }
 
+    pub(super) fn confirm_patch(&mut self, tag: Tag, patch: &Patch, changes: Vec<String>) -> Reply {
+        let OrderTerms { number, tables, .. } = self.terms();
+        if patch.amendment.tables.is_some() && !patch.dry_run {
+            self.signer.seen_tables = tables;
+        }
+        Reply::Ordered { tag, order: number, changes }
+    }
+
+    /// Passes on an order that was signed elsewhere, as if another peer had sent it.
     pub(super) fn publish_order(&mut self, client: ClientId, tag: Tag, order: &[u8]) {
-        match decode(order) {
-            Ok(order) => self.issue(client, tag, order, Vec::new()),
-            Err(why) => self.env.net.reply(client, Reply::Error { tag: Some(tag), message: why.to_string() }),
-        }
-    }
-
-    fn issue(&mut self, client: ClientId, tag: Tag, order: Order, changes: Vec<String>) {
-        let reply = Reply::Ordered { tag, order: order.terms.number, changes };
-        if self.env.take_order(order) {
-            return self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
-        }
-        let message = "nothing was ordered: that order is not the founder's, or is no later than the last".into();
+        let message = match decode(order).map(|order| self.env.take_order(order)) {
+            Ok(true) => {
+                let reply = Reply::Ordered { tag, order: self.terms().number, changes: Vec::new() };
+                return self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
+            }
+            Ok(false) => "nothing was ordered: that order is not the founder's, or is no later than the last".into(),
+            Err(why) => why.to_string(),
+        };
         self.env.net.reply(client, Reply::Error { tag: Some(tag), message });
     }
 
-    /// The next order, and what it changes.
-    fn draft(&self, amendment: Amendment) -> Result<(Order, Vec<String>), String> {
+    /// `None` if it would change nothing.
+    pub(super) fn draft_patch(&self, patch: &Patch) -> Result<Option<Draft>, String> {
         let (Env { game, net, .. }, mut terms, mut changes) = (&self.env, self.terms(), Vec::new());
-        let Amendment { tables, release, download, deputies } = amendment;
+        let Amendment { tables, release, download, deputies } = patch.amendment.clone();
         game.opens(terms.charter.rules).map_err(|_| protocol::Refusal::TooOld.to_string())?;
-        // An order replaces all before it, so one that is signed in ignorance of the last would undo that.
-        if !self.host.is_in_touch(net) {
-            return Err(
-                "this peer is not in touch with the world, and may have missed an order. Try again once it plays"
-                    .into(),
-            );
+        if net.orders.latest().is_some_and(|it| it.is_lock() && it.staff().founder != net.me.id) {
+            return Err("the founder has begun to order a release. Try again after that, or her next order".into());
         }
         let charter = &mut terms.charter;
         if release == Some(true) && charter.rules != game.id() {
@@ -96,6 +101,9 @@ impl Peer {
             charter.download = download;
         }
         if let Some(deputies) = deputies {
+            if charter.deputies != patch.seen_deputies {
+                return Err("the deputies have changed meanwhile. See `driftmoor releases`, and try again".into());
+            }
             changes.extend(
                 deputies.iter().filter(|it| !charter.deputies.contains(it)).map(|it| format!("deputy {it:.8}: named")),
             );
@@ -110,14 +118,41 @@ impl Peer {
         }
         if let Some(text) = tables {
             let tables = game.read_tables(&terms.tables, &text)?;
+            // A change that it would not make to the tables that its writer saw overwrites somebody else's.
+            let meant = game.read_tables(&patch.seen_tables, &text).map(|it| it.changes).unwrap_or_default();
+            if let Some(change) = tables.changes.iter().find(|it| !meant.contains(it)) {
+                return Err(format!(
+                    "that would undo a patch that you have not seen ({change}). Begin again from `driftmoor tables`"
+                ));
+            }
             changes.extend(tables.changes);
             terms.tables = tables.encoded;
         }
-        let order = Order::sign(&net.identity, &net.world, net.orders.latest(), terms)
+        let order = self.sign_order(terms)?;
+        Ok((!changes.is_empty()).then_some(Draft { order, changes, rulings: Vec::new() }))
+    }
+
+    /// The lock that must come before a release, unless no deputy can sign as it is.
+    pub(super) fn draft_lock(&self) -> Result<Option<Order>, String> {
+        let net = &self.env.net;
+        let open = net.orders.latest().filter(|it| !it.is_lock() && !it.terms.charter.deputies.is_empty());
+        let sign = |last: &Order| {
+            let lock = Order::sign(&net.identity, &net.world, Some(last), last.locked_terms());
+            let lock = lock.filter(|it| it.supersedes(last.rank(), &net.world));
+            lock.ok_or_else(|| "nothing was ordered: the world's patches leave no room. Shorten them first".into())
+        };
+        open.map(sign).transpose()
+    }
+
+    /// It leaves room for a takeover, or at least as much as the last did.
+    pub(super) fn sign_order(&self, terms: OrderTerms) -> Result<Order, String> {
+        let (net, last) = (&self.env.net, self.env.net.orders.latest());
+        let order = Order::sign(&net.identity, &net.world, last, terms)
             .ok_or("that takes the founder's key, or for the tables alone, the key of a deputy")?;
-        match encoded_len(&order) {
-            ..=Order::MAX_LEN => Ok((order, changes)),
-            len => Err(format!("with all earlier patches it takes {len} bytes, and {} is the most", Order::MAX_LEN)),
+        let (len, most) = (order.len_with_takeover(), Order::MAX_LEN);
+        if encoded_len(&order) > most || len > most.max(last.map_or(0, Order::len_with_takeover)) {
+            return Err(format!("with all earlier patches it takes {len} bytes, and {most} is the most"));
         }
+        Ok(order)
     }
 }

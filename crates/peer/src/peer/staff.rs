@@ -1,9 +1,29 @@
 //! Changing who runs the world: the moderators, the recovery key, and the founder's own key. Each change is an order.
 
-use wire::{Charter, Identity, KeyText, Order, OrderTerms, PeerId};
+use protocol::{Reply, Tag};
+use wire::{Charter, KeyText, OrderTerms, PeerId};
 
-use crate::Peer;
+use super::signing::Draft;
 use crate::lineages::bans::{MAX_MODERATORS, prefix};
+use crate::message::{KeyPrefix, Ruling};
+use crate::{ClientId, Peer};
+
+pub(super) enum StaffChange {
+    Appoint(PeerId),
+    Dismiss { player: PeerId, undo: bool },
+    NameRecoveryKey(KeyText),
+    TakeOver { key: KeyText, is_stolen: bool },
+}
+
+impl StaffChange {
+    /// A signer's rulings end with its office, so the founder signs anew those that are to stay.
+    pub fn adopts_rulings(&self) -> bool {
+        matches!(self, Self::Dismiss { undo: false, .. } | Self::TakeOver { .. })
+    }
+}
+
+/// `None` if all is so already.
+type Drafted = Result<Option<Draft>, String>;
 
 impl Peer {
     pub(super) fn is_moderator(&self) -> bool {
@@ -15,90 +35,94 @@ impl Peer {
         named.or_else(|| Some(self.lineage()?.founder().peer()))
     }
 
-    pub(super) fn appoint(&mut self, player: PeerId) -> Result<(), String> {
-        let mut terms = self.founders_terms()?;
+    /// It is still above everybody, the new founder included.
+    pub(super) fn is_replaced_first_key(&self) -> bool {
+        let net = &self.env.net;
+        net.lineages.bans.staff().is_some_and(|it| it.first_key == net.me.id && it.founder != net.me.id)
+    }
+
+    pub(super) fn refuse_replaced(&mut self, client: ClientId, tag: Tag) {
+        let message = "this key founded the world, but the recovery key has replaced it. Ask the founder".into();
+        self.env.net.reply(client, Reply::Error { tag: Some(tag), message });
+    }
+
+    pub(super) fn draft_staff_change(&self, change: &StaffChange) -> Drafted {
+        match *change {
+            StaffChange::TakeOver { ref key, is_stolen } => self.take_over(key, is_stolen),
+            _ if self.founder() != Some(self.env.net.me.id) => {
+                Err("only the founder can name and dismiss moderators, or name a recovery key".into())
+            }
+            StaffChange::Appoint(player) => self.appoint(player),
+            StaffChange::Dismiss { player, undo } => self.dismiss(player, undo),
+            StaffChange::NameRecoveryKey(ref key) => self.name_recovery_key(key),
+        }
+    }
+
+    fn appoint(&self, player: PeerId) -> Drafted {
+        let mut terms = self.terms();
         match &mut terms.charter.moderators {
-            all if all.contains(&player) || player == self.env.net.me.id => return Ok(()),
+            all if all.contains(&player) || player == self.env.net.me.id => return Ok(None),
             all if all.len() < MAX_MODERATORS => all.push(player),
             _ => return Err(format!("a world has at most {MAX_MODERATORS} moderators. Dismiss one first")),
         }
-        self.decree(terms)
+        self.decree(terms, Vec::new())
     }
 
-    pub(super) fn dismiss(&mut self, player: PeerId, undo: bool) -> Result<(), String> {
-        let mut terms = self.founders_terms()?;
+    fn dismiss(&self, player: PeerId, undo: bool) -> Drafted {
+        let (mut terms, bans) = (self.terms(), &self.env.net.lineages.bans);
         if terms.charter.moderators.extract_if(.., |it| *it == player).count() == 0 {
             return Err(format!("player {player:.8} is no moderator"));
         }
-        let kept = self.env.net.lineages.bans.all().filter(|(.., by)| *by == player && !undo);
-        self.rule(kept.map(|(key, ruling, _)| (key, ruling)).collect())?;
-        self.decree(terms)
+        let rulings = if undo { vec![bans.undo(player)] } else { bans.adopt(player, self.env.net.me.id, |_| true) };
+        self.decree(terms, rulings)
     }
 
     pub(super) fn draw_key(&mut self) -> KeyText {
         let words = [(); 4].map(|()| self.env.secrets.u64().to_le_bytes());
-        KeyText::of(&Identity::from_secret(std::array::from_fn(|at| words.as_flattened()[at])))
+        KeyText::of(&wire::Identity::from_secret(std::array::from_fn(|at| words.as_flattened()[at])))
     }
 
-    pub(super) fn name_recovery_key(&mut self, key: &KeyText) -> Result<(), String> {
-        let (mut terms, net, key) = (self.founders_terms()?, &self.env.net, key.public().map_err(|it| it.to_string())?);
+    fn name_recovery_key(&self, key: &KeyText) -> Drafted {
+        let (mut terms, net, key) = (self.terms(), &self.env.net, key.public().map_err(|it| it.to_string())?);
         match terms.charter.recovery.as_ref().map(|it| it.key) {
-            Some(named) if named == key => return Ok(()),
+            Some(named) if named == key => return Ok(None),
             Some(named) => return Err(format!("this world's recovery key is {named:.8}, and cannot be changed")),
             None if key == net.me.id => return Err("that is your own key. The recovery key must be another".into()),
             None => terms.charter.name_recovery_key(&net.world, &net.identity, key),
         }
-        self.decree(terms)
+        self.decree(terms, Vec::new())
     }
 
-    /// The last founder's rulings end with its key, so this peer signs them anew.
-    pub(super) fn take_over(&mut self, key: &KeyText, is_stolen: bool) -> Result<(), String> {
+    fn take_over(&self, key: &KeyText, is_stolen: bool) -> Drafted {
         let (net, recovery) = (&self.env.net, key.identity().map_err(|it| it.to_string())?);
         let named = net.orders.latest().and_then(|it| Some((it, it.terms.charter.recovery.as_ref()?.key)));
         let (last, named) = named.ok_or("this world has no recovery key, as far as this peer has heard")?;
-        let (staff, bans) = (last.staff(), &net.lineages.bans);
+        let (staff, bans, me) = (last.staff(), &net.lineages.bans, net.me.id);
+        let accuses_first_key = is_stolen && staff.first_key != me && !staff.is_first_key_stolen;
         if named != recovery.id() {
             return Err(format!("that is key {:.8}, and this world's recovery key is {named:.8}", recovery.id()));
-        } else if staff.founder == net.me.id {
+        } else if staff.founder == me && !accuses_first_key {
             return Err(
                 "you are the founder already. To replace your key, join with a new one, and take over there".into()
             );
-        } else if !self.host.is_in_touch(net) && !is_stolen {
-            return Err("this peer is not in touch with the world, and would undo the orders that it has missed. \
-                        Try again once it plays"
-                .into());
-        } else if self.ban_sync.is_fetching() && !is_stolen {
-            return Err(
-                "this peer is still fetching the bans, and the rest would be lost. Try again in a minute".into()
-            );
         }
-        let mut terms = last.taken_over(&net.world, &recovery, net.me.id, is_stolen);
+        let mut terms = last.taken_over(&net.world, &recovery, me, is_stolen);
         // A thief may have ordered rules that no program has.
         if is_stolen && self.env.game.opens(terms.charter.rules).is_err() {
             terms.charter = Charter { rules: self.env.game.id(), download: String::new(), ..terms.charter };
         }
-        let kept = bans.all().filter(|&(_, ruling, by)| by == staff.founder && (!is_stolen || ruling.until == 0));
-        let thief =
-            (is_stolen && staff.founder == staff.first_key).then(|| bans.next_ruling(prefix(staff.founder), u32::MAX));
-        let rulings = kept.map(|(key, ruling, _)| (key, ruling)).chain(thief).collect();
-        self.decree(terms)?;
-        self.rule(rulings)
-    }
-
-    /// An order replaces all before it, so one that is signed in ignorance of the last would undo that.
-    fn founders_terms(&self) -> Result<OrderTerms, String> {
-        if self.founder() != Some(self.env.net.me.id) {
-            Err("only the founder can name and dismiss moderators, or name a recovery key".into())
-        } else if !self.host.is_in_touch(&self.env.net) {
-            Err("this peer is not in touch with the world. Try again once it plays".into())
-        } else {
-            Ok(self.terms())
+        let (order, mut rulings) = (self.sign_order(terms)?, Vec::new());
+        if staff.founder != me {
+            rulings = bans.adopt(staff.founder, me, |ruling| !is_stolen || ruling.until == 0);
+            rulings.extend(is_stolen.then(|| bans.undo(staff.founder)));
         }
+        if order.staff().is_first_key_stolen && staff.first_key != me {
+            rulings.push(bans.next_ruling(prefix(staff.first_key), u32::MAX));
+        }
+        Ok(Some(Draft { order, changes: Vec::new(), rulings }))
     }
 
-    fn decree(&mut self, terms: OrderTerms) -> Result<(), String> {
-        let order = Order::sign(&self.env.net.identity, &self.env.net.world, self.env.net.orders.latest(), terms);
-        let is_taken = order.is_some_and(|order| self.env.take_order(order));
-        is_taken.then_some(()).ok_or_else(|| "the world's patches leave no room for that in its order".into())
+    fn decree(&self, terms: OrderTerms, rulings: Vec<(KeyPrefix, Ruling)>) -> Drafted {
+        Ok(Some(Draft { order: self.sign_order(terms)?, changes: Vec::new(), rulings }))
     }
 }

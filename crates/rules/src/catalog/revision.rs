@@ -94,7 +94,12 @@ fn fault_of_design(old: Option<&DesignInfo>, new: &DesignInfo) -> Option<&'stati
     let keeps_gifts = |(old, new): (&Stage, &Stage)| {
         old.wants.len() == new.wants.len() && old.wants.iter().zip(&new.wants).all(|(a, b)| a.0 == b.0 && a.1 <= b.1)
     };
+    // A harvest uses up the first item inside, whatever it is.
+    let holds_only_input = new.input.is_some() && !new.sells;
     match old {
+        None if new.is_chest() && (new.every.is_some() || new.yields.is_some()) && !holds_only_input => {
+            Some("would use up what it holds at each harvest. Only a workshop, which sells nothing, can hold and make")
+        }
         Some(old) if new.holds < old.holds => Some("would hold less than may be in one already"),
         Some(old) if purpose(old) != purpose(new) => {
             Some("would change what it holds, makes or sells, which would strand what is in those that stand")

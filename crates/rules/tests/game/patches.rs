@@ -78,6 +78,18 @@ fn nothing_that_the_catalog_lacks_can_be_built_or_asked_for() {
 }
 
 #[test]
+fn a_building_whose_harvest_would_use_up_what_it_stores_or_sells_is_refused() {
+    let add = |fields: &str| {
+        let row = format!("designs = [{{ id = 'barn', any = 1, holds = 9, every = 10, {fields} }},");
+        read(&[], &[("designs = [", &row)])
+    };
+    for fields in ["yields = 'plank'", "homely = true", "yields = 'plank', input = 'reed', sells = true"] {
+        assert!(add(fields).unwrap_err().contains("barn would use up what it holds"));
+    }
+    add("yields = 'plank', input = 'reed'").unwrap();
+}
+
+#[test]
 fn a_patch_that_would_strand_something_is_refused_with_the_reason() {
     let with_gliders = read(&[], &[GLIDERS]).unwrap().encoded;
     assert!(read(&with_gliders, &[]).unwrap_err().contains("glider is gone from the items"));

@@ -22,7 +22,7 @@ fn inbox(sim: &mut Sim, reader: PeerNo) -> Option<Inbox> {
     Some(inbox)
 }
 
-fn appoint(sim: &mut Sim, moderator: PeerNo) {
+pub fn appoint(sim: &mut Sim, moderator: PeerNo) {
     moderate(sim, FOUNDER, Moderation::Appoint { player: sim.id(moderator) }).unwrap();
     sim.within(30, "it has heard", |sim| moderate(sim, moderator, None).unwrap().may_ban);
 }

@@ -13,21 +13,21 @@ const FOUNDER: PeerNo = PeerNo(0);
 const OLD: u16 = rules::limits::RULES_VERSION;
 const NEW: u16 = next::RULES.version;
 
-fn planks_in(ticks: u32) -> Amendment {
+pub fn planks_in(ticks: u32) -> Amendment {
     let tables =
         include_str!("../../../../rules/data/catalog.toml").replacen("ticks = 15", &format!("ticks = {ticks}"), 1);
     Amendment { tables: Some(tables), ..Amendment::default() }
 }
 
-fn ticks_of_a_plank(sim: &mut Sim, player: PeerNo) -> u32 {
+pub fn ticks_of_a_plank(sim: &mut Sim, player: PeerNo) -> u32 {
     sim.look(player).view.catalog.recipe("plank".parse().unwrap()).unwrap().ticks
 }
 
-fn orders(sim: &mut Sim, peer: PeerNo, amendment: Amendment) -> bool {
+pub fn orders(sim: &mut Sim, peer: PeerNo, amendment: Amendment) -> bool {
     matches!(sim.ask(peer, |tag| Request::Order { tag, amendment, dry_run: false }), Reply::Ordered { .. })
 }
 
-fn update(sim: &mut Sim, peer: PeerNo) {
+pub fn update(sim: &mut Sim, peer: PeerNo) {
     sim.obey(Order::Install(peer));
     sim.crash(peer, DiskFate::Kept);
     sim.restart(peer);

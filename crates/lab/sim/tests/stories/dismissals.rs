@@ -1,0 +1,181 @@
+//! What becomes of bans and expulsions when their signers disagree, are dismissed, or are replaced.
+
+use api::{Admission, Moderation, Reply, Request};
+use driftmoor_sim::Sim;
+use stage::scenario::{Direction, DiskFate};
+use stage::{FOUNDER, PeerNo};
+use wire::{Hash, Identity, KeyText, PeerId};
+
+use crate::bans::{ban, is_banned, moderate};
+use crate::invitations::{admit, invitations, invite, uses};
+use crate::moderation::appoint;
+use crate::telling::{Telling, secs};
+
+const MO: PeerNo = PeerNo(1);
+const MAX: PeerNo = PeerNo(2);
+const BO: PeerNo = PeerNo(3);
+const CY: PeerNo = PeerNo(4);
+
+fn recovery_key() -> KeyText {
+    KeyText::of(&Identity::from_secret([1; 32]))
+}
+
+fn moderated_world() -> Sim {
+    let mut sim = Sim::story("peers.online = 6");
+    moderate(&mut sim, FOUNDER, Moderation::NameRecoveryKey { key: recovery_key() }).unwrap();
+    [MO, MAX].into_iter().for_each(|moderator| appoint(&mut sim, moderator));
+    sim.run_for(secs(15));
+    sim
+}
+
+fn dismiss(sim: &mut Sim, moderator: PeerNo, undo: bool) -> bool {
+    let is_done = moderate(sim, FOUNDER, Moderation::Dismiss { player: sim.id(moderator), undo }).is_ok();
+    sim.run_for(secs(15));
+    is_done
+}
+
+fn take_over(sim: &mut Sim, heir: PeerNo, stolen: bool) {
+    moderate(sim, heir, Moderation::TakeOver { key: recovery_key(), stolen }).unwrap();
+    sim.run_for(secs(40));
+}
+
+fn guest_of(sim: &mut Sim, host: PeerNo) -> PeerNo {
+    let single = invite(sim, host, uses(1));
+    admit(sim, &single)
+}
+
+fn expels_its_guest(sim: &mut Sim, host: PeerNo) -> bool {
+    let used = invitations(sim, host, host).into_iter().find(|it| it.uses == Some(1)).unwrap();
+    let reply = sim.ask(host, |tag| Request::Expel { tag, maker: used.maker, invite: used.id, guest: None });
+    sim.run_for(secs(15));
+    !matches!(reply, Reply::Error { .. })
+}
+
+#[track_caller]
+fn assert_all_count(sim: &mut Sim, bans: u32) {
+    sim.run_for(secs(60));
+    sim.peers().for_each(|peer| assert_eq!(moderate(sim, peer, None).unwrap().count, bans, "at {peer}"));
+}
+
+#[test]
+fn a_dismissal_keeps_the_bans_that_were_made_while_the_founder_was_away() {
+    for count in [1, 1000] {
+        let mut sim = moderated_world();
+        sim.crash(FOUNDER, DiskFate::Kept);
+        let players = (0..count).map(|number: u32| PeerId(Hash::of(&number.to_le_bytes()).0)).collect();
+        moderate(&mut sim, MO, Moderation::Ban { players, seconds: None }).unwrap();
+        sim.run_for(secs(60));
+        sim.restart(FOUNDER);
+        sim.gets_through(30, FOUNDER);
+        assert!(dismiss(&mut sim, MO, false) || dismiss(&mut sim, MO, false));
+        assert_all_count(&mut sim, count);
+    }
+}
+
+#[test]
+fn a_dismissal_keeps_a_ban_on_which_another_has_ruled_since() {
+    for lifts in [false, true] {
+        let mut sim = moderated_world();
+        ban(&mut sim, MO, BO, None).unwrap();
+        sim.run_for(secs(15));
+        let key = sim.id(BO).to_string();
+        if lifts { moderate(&mut sim, MAX, Moderation::Unban { key }) } else { ban(&mut sim, MAX, BO, None) }.unwrap();
+        sim.run_for(secs(15));
+        assert!(dismiss(&mut sim, MO, false));
+        assert_all_count(&mut sim, u32::from(!lifts));
+        assert!(dismiss(&mut sim, MAX, true));
+        assert_all_count(&mut sim, 1);
+    }
+}
+
+#[test]
+fn undone_bans_stay_undone_when_their_signer_is_appointed_again() {
+    for absent in [CY, MO] {
+        let mut sim = moderated_world();
+        ban(&mut sim, MO, BO, None).unwrap();
+        sim.run_for(secs(15));
+        sim.crash(absent, DiskFate::Kept);
+        assert!(dismiss(&mut sim, MO, true));
+        let player = sim.id(MO);
+        moderate(&mut sim, FOUNDER, Moderation::Appoint { player }).unwrap();
+        sim.restart(absent);
+        assert_all_count(&mut sim, 0);
+        ban(&mut sim, MO, PeerNo(5), None).unwrap();
+        assert_all_count(&mut sim, 1);
+    }
+}
+
+#[test]
+fn a_moderator_who_has_banned_everybody_can_be_dismissed() {
+    let mut sim = Sim::story("peers.online = 14");
+    appoint(&mut sim, MO);
+    let players = sim.all_but(&[FOUNDER, MO]).iter().map(|it| sim.id(*it)).collect();
+    moderate(&mut sim, MO, Moderation::Ban { players, seconds: None }).unwrap();
+    sim.run_for(secs(120));
+    assert!(dismiss(&mut sim, MO, true));
+    sim.gets_through(90, BO);
+}
+
+#[test]
+fn a_ban_for_a_time_shortens_no_other_and_brings_back_none_that_was_lifted() {
+    let mut sim = moderated_world();
+    let cut = sim.partition(&[MAX], Direction::Both);
+    ban(&mut sim, MO, BO, None).unwrap();
+    sim.run_for(secs(2));
+    ban(&mut sim, MAX, BO, Some(20)).unwrap();
+    sim.mend(cut);
+    assert_all_count(&mut sim, 1);
+    ban(&mut sim, MAX, BO, Some(20)).unwrap_err();
+    let key = sim.id(BO).to_string();
+    moderate(&mut sim, MAX, Moderation::Unban { key }).unwrap();
+    assert_eq!(ban(&mut sim, MAX, BO, Some(20)).unwrap().count, 1);
+    assert_all_count(&mut sim, 0);
+}
+
+#[test]
+fn a_ban_for_no_time_is_refused() {
+    ban(&mut Sim::story("peers.online = 2"), FOUNDER, MO, Some(0)).unwrap_err();
+}
+
+#[test]
+fn a_member_whose_ban_has_ended_does_not_apply_again() {
+    let mut sim = moderated_world();
+    ban(&mut sim, MO, BO, Some(10)).unwrap();
+    sim.run_for(secs(30));
+    let link = invite(&mut sim, FOUNDER, uses(1));
+    sim.crash(BO, DiskFate::Kept);
+    sim.restart_with(BO, link);
+    assert!(!sim.peer(BO).unwrap().is_applying());
+}
+
+#[test]
+fn a_stolen_first_key_stays_banned_through_every_takeover() {
+    let mut sim = moderated_world();
+    [BO, CY].into_iter().for_each(|heir| take_over(&mut sim, heir, true));
+    assert_all_count(&mut sim, 1);
+    assert!(is_banned(&sim, FOUNDER));
+}
+
+#[test]
+fn a_replaced_first_key_expels_nobody_and_can_be_declared_stolen_later() {
+    let mut sim = moderated_world();
+    let heir = guest_of(&mut sim, FOUNDER);
+    take_over(&mut sim, heir, false);
+    assert!(!expels_its_guest(&mut sim, FOUNDER));
+    take_over(&mut sim, heir, true);
+    assert!(is_banned(&sim, FOUNDER) && sim.admission(heir) == Admission::Admitted);
+}
+
+#[test]
+fn undoing_a_thiefs_expulsions_leaves_those_that_others_signed() {
+    let mut sim = moderated_world();
+    let host = guest_of(&mut sim, FOUNDER);
+    let guest = guest_of(&mut sim, host);
+    assert!(expels_its_guest(&mut sim, host) && expels_its_guest(&mut sim, FOUNDER));
+    sim.peers().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.peers().for_each(|peer| sim.restart(peer));
+    sim.run_for(secs(20));
+    take_over(&mut sim, CY, true);
+    let lineages = [host, guest].map(|peer| sim.lineage(peer).unwrap());
+    assert_eq!(lineages.map(|it| sim.peer(BO).unwrap().knows_of_expulsion(&it)), [false, true]);
+}

@@ -1,0 +1,119 @@
+//! What holds for a key, as one function of the rulings and the staff, and which rulings to sign to change that.
+//!
+//! A lift overrules all that is dated before it. Of the bans that are left the longest holds, so two moderators who have not
+//! heard of each other cannot shorten each other's.
+//!
+//! Two more facts are rulings that ban nobody, under other names of a key. Peers of protocol 22 pass them on unread.
+//!
+//! - The founder's *undo* of a signer: all that this one has dated earlier is void, also in a later term of office.
+//! - The *reach* of a ban for a time: it overrules only what is dated before that. A signer keeps one ruling on a key, so this
+//!   is how its lift outlasts its next ban. One without a reach is of protocol 22, and overrules all before it.
+
+use std::collections::BTreeMap;
+
+use wire::PeerId;
+
+use super::{Bans, place, prefix};
+use crate::message::{BanPage, KeyPrefix, Ruling};
+
+/// In seconds. An undo covers the rulings of a clock that is this far ahead.
+const MAX_SKEW: u32 = 366 * 86_400;
+
+fn undo_name(signer: PeerId) -> KeyPrefix {
+    signer.0.as_chunks().0[2]
+}
+
+fn reach_name(key: KeyPrefix) -> KeyPrefix {
+    key.map(|byte| !byte)
+}
+
+/// A ruling, with its reach if it needs one.
+fn with_reach(key: KeyPrefix, ruling: Ruling, reach: u32) -> impl Iterator<Item = (KeyPrefix, Ruling)> {
+    let is_for_a_time = (1..u32::MAX).contains(&ruling.until);
+    [(key, ruling)].into_iter().chain(is_for_a_time.then_some((reach_name(key), Ruling { date: reach, until: 0 })))
+}
+
+impl Bans {
+    /// The ruling that holds. It bans the key while the date is before its end.
+    pub fn ruling_on(&self, key: KeyPrefix) -> Option<(Ruling, &BanPage)> {
+        let floor = self.overruled_before(key);
+        self.valid_on(key).filter(|(it, _)| it.date >= floor).max_by_key(|(it, page)| (it.until, it.date, page.by))
+    }
+
+    /// Each signer's ruling, unless it has been undone.
+    fn valid_on(&self, key: KeyPrefix) -> impl Iterator<Item = (Ruling, &BanPage)> {
+        let all = self.rulings.range((key, [0; 8])..=(key, [255; 8]));
+        let all = all.map(|(_, &(ruling, _, id))| (ruling, &self.pages[&place(id)].0));
+        all.filter(|(ruling, page)| ruling.date >= self.void_before(page.by))
+    }
+
+    fn valid_by(&self, signer: PeerId, key: KeyPrefix) -> Option<Ruling> {
+        self.signed_by(signer, key).filter(|it| it.date >= self.void_before(signer))
+    }
+
+    fn signed_by(&self, signer: PeerId, key: KeyPrefix) -> Option<Ruling> {
+        self.rulings.get(&(key, prefix(signer))).map(|&(ruling, ..)| ruling)
+    }
+
+    /// The founder is exempt, since the rulings that she adopts keep their dates.
+    fn void_before(&self, signer: PeerId) -> u32 {
+        let founder = self.staff.as_ref().map(|it| it.founder).filter(|it| *it != signer);
+        founder.and_then(|founder| self.signed_by(founder, undo_name(signer))).map_or(0, |it| it.date)
+    }
+
+    fn overruled_before(&self, key: KeyPrefix) -> u32 {
+        self.valid_on(key).map(|(_, page)| self.reach(page.by, key)).max().unwrap_or(0)
+    }
+
+    /// The date before which this signer has overruled all on this key.
+    fn reach(&self, signer: PeerId, key: KeyPrefix) -> u32 {
+        match (self.valid_by(signer, key), self.signed_by(signer, reach_name(key))) {
+            (None | Some(Ruling { until: u32::MAX, .. }), _) => 0,
+            (Some(Ruling { date, until: 0 }), _) | (Some(Ruling { date, .. }), None) => date,
+            (Some(ruling), Some(_)) => self.valid_by(signer, reach_name(key)).map_or(0, |it| it.date.min(ruling.date)),
+        }
+    }
+
+    /// A ruling that is dated after those on the key so far.
+    pub fn next_ruling(&self, key: KeyPrefix, until: u32) -> (KeyPrefix, Ruling) {
+        let date = self.valid_on(key).map(|(it, _)| it.date.saturating_add(1)).fold(self.date, u32::max);
+        (key, Ruling { date, until })
+    }
+
+    /// What `signer` is to sign to ban a key until then, or with zero to lift its bans.
+    pub fn decide(&self, signer: PeerId, key: KeyPrefix, until: u32) -> impl Iterator<Item = (KeyPrefix, Ruling)> {
+        let date = self.next_ruling(key, until).1.date.max(self.void_before(signer));
+        with_reach(key, Ruling { date, until }, self.reach(signer, key))
+    }
+
+    /// What the founder is to sign to void all that `signer` has decided so far, whoever holds it.
+    pub fn undo(&self, signer: PeerId) -> (KeyPrefix, Ruling) {
+        let (name, next) = self.next_ruling(undo_name(signer), 0);
+        let dates = self.rulings_of(signer).map(|(_, it)| it.date.saturating_add(1));
+        let date = dates.filter(|date| date.saturating_sub(self.date) < MAX_SKEW).fold(next.date, u32::max);
+        (name, Ruling { date, ..next })
+    }
+
+    /// What `heir` is to sign to make its own those of `signer`'s rulings that it `keeps`, whether or not they hold just now.
+    pub fn adopt(&self, signer: PeerId, heir: PeerId, keeps: impl Fn(Ruling) -> bool) -> Vec<(KeyPrefix, Ruling)> {
+        let mut adopted = BTreeMap::new();
+        for (key, theirs) in self.rulings_of(signer).filter(|&(_, it)| keeps(it)) {
+            // The heir has room for one ruling on the key, which must say what both did.
+            let own = self.valid_by(heir, key).unwrap_or(theirs);
+            let (earlier, later) = (own.min(theirs), own.max(theirs));
+            let stands = earlier.date >= self.overruled_before(key);
+            let both = Ruling { until: if stands { later.until.max(earlier.until) } else { later.until }, ..later };
+            for (name, ruling) in with_reach(key, both, self.reach(signer, key).max(self.reach(heir, key))) {
+                adopted.entry(name).and_modify(|it| *it = ruling.max(*it)).or_insert(ruling);
+            }
+        }
+        adopted.into_iter().filter(|&(name, ruling)| self.signed_by(heir, name) < Some(ruling)).collect()
+    }
+
+    fn rulings_of(&self, signer: PeerId) -> impl Iterator<Item = (KeyPrefix, Ruling)> {
+        let void_before = self.void_before(signer);
+        let own =
+            self.rulings.iter().filter(move |((_, by), (it, ..))| *by == prefix(signer) && it.date >= void_before);
+        own.map(|(&(key, _), &(ruling, ..))| (key, ruling))
+    }
+}

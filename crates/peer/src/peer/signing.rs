@@ -1,0 +1,338 @@
+//! Giving an order so that it undoes no other.
+//!
+//! An order replaces all before it. So the signer reads the root cell's order, signs the next on top of that, and offers it
+//! to the root, which commits it only if no other has come between (`coordinator/switch.rs`). If one has, the signer begins
+//! again. Until an order is committed nobody takes it, not even its signer.
+//!
+//! Three cases cannot wait for the root's commit:
+//!
+//! - A takeover must work in a frozen world.
+//! - The root may be unable to run a release until its voters have heard of it, and have been replaced. So the root first
+//!   commits a lock, which keeps the deputies from signing, and the release follows that.
+//! - A coordinator of protocol 22 knows no offers. Its order is read from a snapshot, and only the founder signs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use protocol::{Refusal, Reply, STILL_FETCHING, Tag};
+use wire::{Bytes, Contact, Order, PeerId, Rank, Time};
+
+use super::orders::Patch;
+use super::staff::StaffChange;
+use crate::admission::Completeness;
+use crate::backup::Snapshot;
+use crate::cell::tree::ROOT;
+use crate::disk::Waiter;
+use crate::message::{BanPage, CellRequest, KeyPrefix, Ruling};
+use crate::net::Net;
+use crate::{ClientId, Peer};
+
+const ASK_AGAIN: Duration = Duration::from_secs(1);
+/// Within a client's own patience, with time left for the disk.
+const DEADLINE: Duration = Duration::from_secs(11);
+/// A takeover goes on without the root after this long.
+const WITHOUT_ROOT: Duration = Duration::from_secs(5);
+/// And one from a thief without the rulings that it lacks, since a thief can sign more for ever.
+const WITHOUT_RULINGS: Duration = Duration::from_secs(8);
+const LOOK_AT_DISK: Duration = Duration::from_millis(20);
+const MAX_WAITING: usize = 64;
+
+const NO_ROOT: &str = "nothing was ordered: cell 0, which puts orders in sequence, did not answer, or has yet to take up the \
+                       last order. See `driftmoor status`, and try again";
+const OLD_ROOT: &str = "nothing was ordered: the coordinator of cell 0 runs an earlier release. Until it has updated, only \
+                        the founder can patch";
+const ALONE: &str = "nothing was ordered: no other peer has said which bans and approvals it holds, and those that this one \
+                     lacks would be lost. Try again when another is online";
+const UNKNOWN: &str = "the outcome is unknown: cell 0 did not confirm the order, which may still take effect. See \
+                       `driftmoor tables` or `driftmoor bans`, or give it again";
+
+pub(super) enum Change {
+    Patch(Patch),
+    Staff(StaffChange),
+}
+
+/// An order that nobody has taken yet.
+pub(super) struct Draft {
+    pub order: Order,
+    /// In words, for the client.
+    pub changes: Vec<String>,
+    /// What this peer must have signed, and stored, before the order ends another's office.
+    pub rulings: Vec<(KeyPrefix, Ruling)>,
+}
+
+pub(super) struct Signer {
+    /// Only the first is under way.
+    requests: VecDeque<Request>,
+    /// The tables as this peer's clients last read or wrote them, or else as they were at the start.
+    pub seen_tables: Bytes,
+}
+
+struct Request {
+    client: ClientId,
+    tag: Tag,
+    change: Change,
+    began: Time,
+    /// When the root was last known to have this peer's latest order.
+    heard_root: Time,
+    step: Step,
+    /// Of this step's question, once it has been asked.
+    serial: Option<Tag>,
+    ask_at: Time,
+    /// It has answered a request for a snapshot, and not the question before that.
+    maybe_old: Option<PeerId>,
+}
+
+enum Step {
+    Reading,
+    Offered(Box<Signed>),
+    /// It is spreading, and a root that knows no offers has yet to show it.
+    Published(Box<Signed>),
+}
+
+struct Signed {
+    order: Order,
+    last: Rank,
+    changes: Vec<String>,
+    pages: Vec<BanPage>,
+    at: Time,
+}
+
+/// What the root's coordinator has said.
+#[derive(Clone, Copy)]
+struct Root {
+    coordinator: Contact,
+    rank: Rank,
+    takes_offers: bool,
+}
+
+/// The changes that were made, or `None` if the request goes on.
+type Progress = Result<Option<Vec<String>>, String>;
+
+impl Signer {
+    pub fn new(net: &Net) -> Self {
+        let seen_tables = net.orders.latest().map(|it| it.terms.tables.clone()).unwrap_or_default();
+        Self { requests: VecDeque::new(), seen_tables }
+    }
+
+    pub fn wake(&self) -> Time {
+        self.requests.front().map_or(Time::NEVER, |it| it.ask_at.min(it.began + DEADLINE))
+    }
+
+    pub fn awaits(&self, serial: Tag) -> bool {
+        self.requests.front().is_some_and(|it| it.serial == Some(serial))
+    }
+}
+
+impl Request {
+    fn is_takeover(&self) -> bool {
+        matches!(self.change, Change::Staff(StaffChange::TakeOver { .. }))
+    }
+
+    fn enter(&mut self, now: Time, step: Step) {
+        (self.step, self.serial, self.ask_at) = (step, None, now);
+    }
+}
+
+impl Peer {
+    pub(super) fn begin_order(&mut self, client: ClientId, tag: Tag, change: Change) {
+        let is_too_old = matches!(change, Change::Patch(_)) && self.env.game.opens(self.terms().charter.rules).is_err();
+        if is_too_old || self.signer.requests.len() >= MAX_WAITING {
+            let why = if is_too_old { Refusal::TooOld.to_string() } else { "too many are waiting. Try again".into() };
+            let message = format!("nothing was ordered: {why}");
+            return self.env.net.reply(client, Reply::Error { tag: Some(tag), message });
+        }
+        let (began, step) = (self.env.net.now, Step::Reading);
+        let request = Request {
+            client,
+            tag,
+            change,
+            began,
+            heard_root: began,
+            step,
+            serial: None,
+            ask_at: began,
+            maybe_old: None,
+        };
+        self.signer.requests.push_back(request);
+    }
+
+    pub(super) fn tend_signing(&mut self) {
+        self.advance(|peer, request| {
+            let waited = peer.env.net.now - request.began;
+            if waited >= DEADLINE {
+                return peer.give_up(request);
+            }
+            peer.ask_root(request);
+            let is_overdue = peer.env.net.now - request.heard_root >= WITHOUT_ROOT || waited + ASK_AGAIN >= DEADLINE;
+            let goes_on = is_overdue && request.is_takeover() && matches!(request.step, Step::Reading);
+            if goes_on { peer.sign_next(request, None) } else { Ok(None) }
+        });
+    }
+
+    pub(super) fn on_roots_order(&mut self, coordinator: Contact, serial: Tag, (rank, order): (Rank, Option<Order>)) {
+        if self.signer.awaits(serial) {
+            order.map(|order| self.env.take_order(order));
+            self.advance(|peer, request| {
+                request.maybe_old = None;
+                peer.on_root(request, Root { coordinator, rank, takes_offers: true })
+            });
+        }
+    }
+
+    /// A coordinator that twice answers only this knows no offers.
+    pub(super) fn on_roots_snapshot(&mut self, coordinator: Contact, snapshot: &Snapshot) {
+        let order = snapshot.order(&self.env.net.world);
+        let rank = order.as_ref().map(Order::rank).unwrap_or_default();
+        order.map(|order| self.env.take_order(order));
+        self.advance(|peer, request| {
+            if request.maybe_old.replace(coordinator.id) == Some(coordinator.id) {
+                return peer.on_root(request, Root { coordinator, rank, takes_offers: false });
+            }
+            request.ask_at = peer.env.net.now;
+            Ok(None)
+        });
+    }
+
+    /// Works on the first request, and answers its client if that ends it.
+    fn advance(&mut self, work: impl FnOnce(&mut Self, &mut Request) -> Progress) {
+        let Some(mut request) = self.signer.requests.pop_front() else { return };
+        let (client, tag) = (request.client, request.tag);
+        match work(self, &mut request) {
+            Ok(None) => return self.signer.requests.push_front(request),
+            Ok(Some(changes)) => {
+                let reply = match &request.change {
+                    Change::Patch(patch) => self.confirm_patch(tag, patch, changes),
+                    Change::Staff(_) => Reply::Bans { tag, list: self.ban_list() },
+                };
+                self.on_rulings_changed();
+                self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
+            }
+            Err(message) => self.env.net.reply(client, Reply::Error { tag: Some(tag), message }),
+        }
+        self.ban_sync.end_poll();
+    }
+
+    fn ask_root(&mut self, request: &mut Request) {
+        let (now, env) = (self.env.net.now, &mut self.env);
+        let (last, next) = match &request.step {
+            Step::Offered(it) if !it.pages.is_empty() && env.disk.durable_before(now) <= it.at => {
+                request.ask_at = now + LOOK_AT_DISK;
+                return;
+            }
+            Step::Offered(it) => (it.last, Some(Box::new(it.order.clone()))),
+            Step::Reading | Step::Published(_) => (env.net.orders.rank(), None),
+        };
+        let is_repeat = request.serial.is_some();
+        let serial = *request.serial.get_or_insert_with(|| env.net.rng.u32(..));
+        env.request(ROOT, CellRequest::Order { serial, last, next });
+        if is_repeat || request.maybe_old.is_some() {
+            env.request(ROOT, CellRequest::Snapshot(serial));
+        }
+        is_repeat.then(|| env.doubt(ROOT));
+        if let (Change::Staff(change), Step::Reading) = (&request.change, &request.step)
+            && change.adopts_rulings()
+        {
+            self.ban_sync.poll(&mut env.net, env.routes.coordinator(ROOT));
+        }
+        request.ask_at = now + ASK_AGAIN;
+    }
+
+    fn on_root(&mut self, request: &mut Request, root: Root) -> Progress {
+        let net = &mut self.env.net;
+        request.serial = None;
+        if root.rank < net.orders.rank() {
+            net.on_rank(&root.coordinator, root.rank);
+        }
+        match std::mem::replace(&mut request.step, Step::Reading) {
+            Step::Reading => {}
+            Step::Offered(it) | Step::Published(it) if root.rank == it.order.rank() && !it.order.is_lock() => {
+                self.ban_sync.spread(it.pages);
+                return Ok(Some(it.changes));
+            }
+            Step::Offered(it) if root.rank == it.last => {
+                request.step = Step::Offered(it);
+                return Ok(None);
+            }
+            Step::Published(it) if root.rank < it.order.rank() => {
+                request.step = Step::Published(it);
+                return Ok(None);
+            }
+            // Another was taken in its place, so it can never be.
+            Step::Offered(it) if net.orders.latest().is_some_and(|latest| !latest.may_follow(&it.order)) => {}
+            Step::Offered(it) | Step::Published(it) if it.order.is_lock() => {}
+            // A later order has followed either this one or its rival.
+            _ if request.is_takeover() && self.founder() == Some(self.env.net.me.id) => return Ok(Some(Vec::new())),
+            Step::Offered(_) | Step::Published(_) if request.is_takeover() => {}
+            Step::Offered(_) | Step::Published(_) => return Err(UNKNOWN.into()),
+        }
+        if root.rank != self.env.net.orders.rank() {
+            return Ok(None);
+        }
+        request.heard_root = self.env.net.now;
+        self.sign_next(request, Some(root))
+    }
+
+    /// Signs on top of this peer's latest order, which is also the root's if there is one.
+    fn sign_next(&mut self, request: &mut Request, root: Option<Root>) -> Progress {
+        let draft = match &request.change {
+            Change::Patch(patch) => self.draft_patch(patch).map_err(|why| format!("nothing was ordered: {why}"))?,
+            Change::Staff(change) => self.draft_staff_change(change)?,
+        };
+        let Some(Draft { order, changes, rulings }) = draft else { return Ok(Some(Vec::new())) };
+        if matches!(&request.change, Change::Patch(patch) if patch.dry_run) {
+            return Ok(Some(changes));
+        }
+        if root.is_some_and(|it| !it.takes_offers) && order.staff().founder != self.env.net.me.id {
+            return Err(OLD_ROOT.into());
+        }
+        if !self.has_rulings_for(request, root)? {
+            return Ok(None);
+        }
+        let is_release = !request.is_takeover() && order.rules() != self.terms().charter.rules;
+        let lock = if is_release { self.draft_lock()? } else { None };
+        let (now, last) = (self.env.net.now, self.env.net.orders.rank());
+        let root = root.filter(|_| !is_release || lock.is_some());
+        let pages = self.rule_as_founder(order.staff().first_key, rulings)?;
+        let signed = Box::new(Signed { order: lock.unwrap_or(order), last, changes, pages, at: now });
+        match root {
+            None => return self.publish(*signed),
+            Some(root) if root.takes_offers => request.enter(now, Step::Offered(signed)),
+            Some(root) => {
+                self.env.take_order(signed.order.clone());
+                self.env.net.on_rank(&root.coordinator, root.rank);
+                request.step = Step::Published(signed);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether this peer holds all the rulings that it is to make its own.
+    fn has_rulings_for(&self, request: &Request, root: Option<Root>) -> Result<bool, String> {
+        let net = &self.env.net;
+        match (&request.change, self.ban_sync.completeness(net)) {
+            (Change::Patch(_), _) | (_, Completeness::Whole) => Ok(true),
+            (Change::Staff(change), _) if !change.adopts_rulings() => Ok(true),
+            (_, Completeness::Alone) if root.is_some_and(|it| it.coordinator.id == net.me.id) => Ok(true),
+            (Change::Staff(StaffChange::TakeOver { is_stolen: true, .. }), _) => {
+                Ok(net.now - request.began >= WITHOUT_RULINGS)
+            }
+            (_, Completeness::Alone) => Err(ALONE.into()),
+            (_, Completeness::Unknown | Completeness::Lacking) => Ok(false),
+        }
+    }
+
+    fn publish(&mut self, Signed { order, changes, pages, .. }: Signed) -> Progress {
+        let is_latest = self.env.net.orders.rank() == order.rank() || self.env.take_order(order);
+        self.ban_sync.spread(pages);
+        if is_latest { Ok(Some(changes)) } else { Err(UNKNOWN.into()) }
+    }
+
+    fn give_up(&mut self, request: &mut Request) -> Progress {
+        let is_fetching = self.ban_sync.completeness(&self.env.net) == Completeness::Lacking;
+        match std::mem::replace(&mut request.step, Step::Reading) {
+            Step::Reading => Err(if is_fetching { STILL_FETCHING } else { NO_ROOT }.into()),
+            Step::Offered(signed) | Step::Published(signed) if request.is_takeover() => self.publish(*signed),
+            Step::Offered(_) | Step::Published(_) => Err(UNKNOWN.into()),
+        }
+    }
+}
