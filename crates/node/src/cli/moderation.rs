@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use protocol::{Ban, BanList, Inbox, Moderation, Newcomer, PlayerReport, STILL_FETCHING};
 use wire::{KeyText, Screening};
 
@@ -119,6 +119,12 @@ impl Command {
             sought.iter().map(|it| it.among(known.iter().copied())).collect::<Result<Vec<_>>>()
         };
         let one = async |sought| anyhow::Ok(all(&[sought]).await?[0]);
+        let caution = match &self {
+            Self::Recovery(Recovery::New { file }) => {
+                format!(". Keep {}, unless `bans` goes on showing no recovery key", file.display())
+            }
+            _ => String::new(),
+        };
         let (done, change) = match self {
             Self::Bans { json: true } => return Ok(serde_json::to_string(&client.moderate(None).await?)?),
             Self::Bans { json: false } => return Ok(describe(client.moderate(None).await?)),
@@ -162,7 +168,7 @@ impl Command {
         let began = Instant::now();
         while let Err(error) = client.moderate(Some(change.clone())).await {
             if error.to_string() != STILL_FETCHING || began.elapsed() > LONGEST_FETCH {
-                return Err(error.into());
+                bail!("{error}{caution}");
             }
         }
         Ok(format!("{done}. Keep this peer online for a minute, so that the others hear of it."))

@@ -1,7 +1,8 @@
 //! `patch`, `tables` and `releases`: changing a world while it runs. See `docs/PATCHES.md`.
 
+mod readiness;
+
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args, Subcommand};
@@ -9,14 +10,8 @@ use protocol::{Amendment, InForce, Overview};
 use wire::PeerId;
 
 use super::Client;
-use super::overview::{gap, percent, releases};
+use super::overview::{gap, releases};
 use super::text::plain;
-
-/// Those who are too old lose their seats at once. A fifth is well within what a world takes when peers log off together.
-const READY_PERCENT: u64 = 80;
-/// Longer than a count is kept, and than peers take to find each other again after an outage.
-const RECOUNT_AFTER: Duration = Duration::from_secs(4);
-const RECOUNTS: u32 = 2;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -93,7 +88,7 @@ impl Patch {
         if release && in_force.own_rules > in_force.rules {
             let overview = match dry_run || anyway {
                 true => client.overview().await?,
-                false => count_the_ready(client, in_force.own_rules).await?,
+                false => readiness::check(client, in_force.own_rules).await?,
             };
             count = describe(&in_force, &overview);
         }
@@ -105,39 +100,6 @@ impl Patch {
         let (order, changes) = client.order(amendment, false).await?;
         Ok(format!("{}That is order {order}. Each cell takes it up as soon as somebody is there.", lines(changes)))
     }
-}
-
-/// Fails unless enough peers have these rules. A count takes the silent for offline, and so misses whoever this peer could
-/// not reach just then. If its groups have more members than were counted, only several counts in a row will do.
-async fn count_the_ready(client: &Client, rules: u16) -> Result<Overview> {
-    let mut recounts = 0..RECOUNTS;
-    loop {
-        let status = client.status().await?;
-        let overview = client.overview().await?;
-        check_count(&overview, rules, status.partners - status.partners_down)?;
-        if overview.peers > status.partners || recounts.next().is_none() {
-            return Ok(overview);
-        }
-        tokio::time::sleep(RECOUNT_AFTER).await;
-        // It is answered only if this peer reaches a majority of the root's voters.
-        client.order(Amendment::default(), true).await?;
-    }
-}
-
-fn check_count(overview: &Overview, rules: u16, running_partners: u32) -> Result<()> {
-    ensure!(
-        overview.peers > running_partners,
-        "nothing was ordered: only {} peers could be counted, and more are online. Try again, or add --anyway",
-        overview.peers
-    );
-    // A part of the world that has not answered counts as not ready.
-    let ready = (percent(&overview.releases, |it| it >= rules) as f64 * overview.coverage).round() as u64;
-    ensure!(
-        ready >= READY_PERCENT,
-        "nothing was ordered: only {ready}% of the peers that are online have this release, and the rest could \
-         neither play nor host. Wait for {READY_PERCENT}%, or add --anyway"
-    );
-    Ok(())
 }
 
 fn describe(InForce { order, rules, own_rules, deputies, .. }: &InForce, overview: &Overview) -> String {

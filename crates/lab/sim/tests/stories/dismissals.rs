@@ -1,12 +1,13 @@
 //! What becomes of bans and expulsions when their signers disagree, are dismissed, or are replaced.
 
 use api::{Admission, Moderation, Reply, Request};
-use driftmoor_sim::Sim;
+use driftmoor_sim::{Sim, Verdict};
 use stage::scenario::{Direction, DiskFate};
 use stage::{FOUNDER, PeerNo};
 use wire::{Hash, Identity, KeyText, PeerId};
 
 use crate::bans::{ban, is_banned, moderate};
+use crate::forgeries::is_of_kind;
 use crate::invitations::{admit, invitations, invite, uses};
 use crate::moderation::appoint;
 use crate::telling::{Telling, secs};
@@ -26,6 +27,12 @@ fn moderated_world() -> Sim {
     [MO, MAX].into_iter().for_each(|moderator| appoint(&mut sim, moderator));
     sim.run_for(secs(15));
     sim
+}
+
+fn ban_strangers(sim: &mut Sim, count: u32) {
+    let players = (0..count).map(|number: u32| PeerId(Hash::of(&number.to_le_bytes()).0)).collect();
+    moderate(sim, MO, Moderation::Ban { players, seconds: None }).unwrap();
+    sim.run_for(secs(60));
 }
 
 fn dismiss(sim: &mut Sim, moderator: PeerNo, undo: bool) -> bool {
@@ -62,14 +69,37 @@ fn a_dismissal_keeps_the_bans_that_were_made_while_the_founder_was_away() {
     for count in [1, 1000] {
         let mut sim = moderated_world();
         sim.crash(FOUNDER, DiskFate::Kept);
-        let players = (0..count).map(|number: u32| PeerId(Hash::of(&number.to_le_bytes()).0)).collect();
-        moderate(&mut sim, MO, Moderation::Ban { players, seconds: None }).unwrap();
-        sim.run_for(secs(60));
+        ban_strangers(&mut sim, count);
         sim.restart(FOUNDER);
         sim.gets_through(30, FOUNDER);
         assert!(dismiss(&mut sim, MO, false) || dismiss(&mut sim, MO, false));
         assert_all_count(&mut sim, count);
     }
+}
+
+#[test]
+fn a_takeover_keeps_the_bans_that_were_made_while_the_heir_was_away() {
+    let mut sim = moderated_world();
+    sim.crash(CY, DiskFate::Kept);
+    ban(&mut sim, FOUNDER, BO, None).unwrap();
+    sim.run_for(secs(30));
+    sim.intercept(|_, _, _, packet| if is_of_kind(packet, "BanTalk Digest") { Verdict::Drop } else { Verdict::Pass });
+    sim.restart(CY);
+    sim.gets_through(30, CY);
+    take_over(&mut sim, CY, false);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    assert_all_count(&mut sim, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: they lapse")]
+fn many_bans_hold_without_a_break_when_their_signer_is_dismissed() {
+    let mut sim = moderated_world();
+    ban_strangers(&mut sim, 3000);
+    let player = sim.id(MO);
+    moderate(&mut sim, FOUNDER, Moderation::Dismiss { player, undo: false }).unwrap();
+    sim.run_for(secs(2));
+    assert_eq!(moderate(&mut sim, CY, None).unwrap().count, 3000, "known issue: they lapse");
 }
 
 #[test]
