@@ -40,18 +40,28 @@ async def all_see(world: World, what: str, holds: Callable[[Json], bool]) -> Non
     world.peers[0].tried(f"those who do not see {what}", [], [peer.name for peer in behind])
 
 
+async def order_patch(world: World) -> tuple[int, Json]:
+    """One that was refused is not noted, so `orders_only_advance` objects if any cell ever has it."""
+    founder, number = world.peers[0], round(world.recorder.now() * 10)
+    tables = base64.b64decode((await founder.line.insist("read", asking="tables"))["data"]).decode()
+    amendment = {"tables": DESCRIPTION.sub(f"Audit patch {number}.", tables)}
+    reply = await founder.line.ask("order", 15, amendment=amendment, dry_run=False)
+    if not reply.get("message", "").startswith("nothing was ordered"):
+        world.recorder.note("patch", number=number)
+    return number, reply
+
+
 @scene
 async def patches(world: World, rng: Random) -> None:
     """The founder patches, at times behind a partition, and the power fails while the order spreads."""
     founder = world.peers[0]
     for _ in range(3):
-        number = round(world.recorder.now() * 10)
-        tables = base64.b64decode((await founder.line.insist("read", asking="tables"))["data"]).decode()
         side = rng.sample(world.peers, rng.randint(0, len(world.peers) // 2))
         world.network(apart(side, others(world, side)))
-        world.recorder.note("patch", number=number)
-        amendment = {"tables": DESCRIPTION.sub(f"Audit patch {number}.", tables)}
-        reply = await founder.line.ask("order", amendment=amendment, dry_run=False)
+        number, reply = await order_patch(world)
+        if side and "cell 0" in reply.get("message", ""):
+            await world.heal(rng)
+            number, reply = await order_patch(world)
         founder.tried("a patch is ordered", True, bool(reply.get("changes")) or reply)
         await press(world.peers, rng.choice((0.001, 0.05, 0.3, 1)))
         await cut_power(rng.sample(world.peers, rng.randint(1, len(world.peers))))

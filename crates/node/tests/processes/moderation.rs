@@ -51,6 +51,8 @@ async fn a_recovery_key_works_as_notepad_saves_it_while_the_founder_is_gone() {
     let file = path.to_str().unwrap();
     ok(&world, 0, &["recovery", "new", file]).await;
     eventually("the news", async || world.client(1).moderate(None).await.ok()?.recovery_key).await;
+    // The appointment at the end needs a root that can commit without the founder.
+    world.settled(0).await;
     world.kill(&[0]).await;
     let text = std::fs::read_to_string(file).unwrap();
     std::fs::write(file, &text[..60]).unwrap();
