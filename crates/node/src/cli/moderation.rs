@@ -2,10 +2,10 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
-use protocol::{Ban, BanList, Inbox, Moderation, Newcomer, PlayerReport};
+use anyhow::{Context, Result, bail, ensure};
+use protocol::{Ban, BanList, Inbox, Moderation, Newcomer, PlayerReport, STILL_FETCHING};
 use wire::{KeyText, Screening};
 
 use super::players::{Digits, shown};
@@ -14,6 +14,8 @@ use super::{Client, Play};
 
 /// `--json` has them all.
 const MAX_NEWCOMERS: usize = 50;
+/// Several times what it takes to fetch 100,000 bans.
+const LONGEST_FETCH: Duration = Duration::from_secs(300);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -101,7 +103,8 @@ pub enum Recovery {
     Use {
         /// The file that holds the recovery key [default: standard input]
         file: Option<PathBuf>,
-        /// Somebody else has the last founder's key: undo its bans and expulsions, and ban it
+        /// Somebody else has the last founder's key: undo its bans and expulsions, and ban it. If you are the founder
+        /// already, this means the key that founded the world
         #[arg(long)]
         stolen: bool,
     },
@@ -116,6 +119,12 @@ impl Command {
             sought.iter().map(|it| it.among(known.iter().copied())).collect::<Result<Vec<_>>>()
         };
         let one = async |sought| anyhow::Ok(all(&[sought]).await?[0]);
+        let caution = match &self {
+            Self::Recovery(Recovery::New { file }) => {
+                format!(". Keep {}, unless `bans` goes on showing no recovery key", file.display())
+            }
+            _ => String::new(),
+        };
         let (done, change) = match self {
             Self::Bans { json: true } => return Ok(serde_json::to_string(&client.moderate(None).await?)?),
             Self::Bans { json: false } => return Ok(describe(client.moderate(None).await?)),
@@ -156,7 +165,12 @@ impl Command {
             }
             Self::Recovery(command) => command.prepare(&client).await?,
         };
-        client.moderate(Some(change)).await?;
+        let began = Instant::now();
+        while let Err(error) = client.moderate(Some(change.clone())).await {
+            if error.to_string() != STILL_FETCHING || began.elapsed() > LONGEST_FETCH {
+                bail!("{error}{caution}");
+            }
+        }
         Ok(format!("{done}. Keep this peer online for a minute, so that the others hear of it."))
     }
 }
