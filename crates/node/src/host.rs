@@ -49,7 +49,10 @@ pub enum Start {
     Join(Box<Invite>),
     Run,
     /// The same, for a moment and without a greeting, on the way to a successor.
-    Visit,
+    Visit {
+        /// Otherwise it [only visits](Peer::only_visit).
+        hosts: bool,
+    },
 }
 
 /// One run, until the peer has left.
@@ -107,11 +110,12 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         bail!("the key in {} was made for a local world, and this is none. Join in another --dir", dir.display());
     }
     let is_founding = matches!(start, Start::New { .. } | Start::Refound(_));
-    let is_visit = matches!(start, Start::Visit);
+    let is_visit = matches!(start, Start::Visit { .. });
+    let only_visits = matches!(start, Start::Visit { hosts: false });
     match &start {
         Start::New { .. } => profile.world = profile.world.founded_by(identity.id()),
         Start::Refound(refounding) => profile.world = refounding.world_of(identity.id()),
-        Start::Join(_) | Start::Run | Start::Visit => {}
+        Start::Join(_) | Start::Run | Start::Visit { .. } => {}
     }
     // The same after a restart, so that programs and open pages can reconnect. It opens no other world in which the key plays.
     let secret = [identity.secret(), profile.world.id().0];
@@ -128,7 +132,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     let providers = match &start {
         Start::New { providers, .. } => providers.clone(),
         Start::Refound(refounding) => refounding.providers.clone(),
-        Start::Join(_) | Start::Run | Start::Visit => None,
+        Start::Join(_) | Start::Run | Start::Visit { .. } => None,
     };
     if let Start::Refound(refounding) = start {
         let founder = Contact::new(identity.id(), addr);
@@ -178,6 +182,11 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         None => None,
     };
     peer.keep_chunks(&contents.kept);
+    peer.expect_copies();
+    peer.ask_for_successors();
+    if only_visits {
+        peer.only_visit();
+    }
     peer.set_host_name(profile.discovery.host_name.clone());
     providers.inspect(|table| peer.set_providers(table));
     if options.always_on {
@@ -192,12 +201,23 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     let out_of_time = tokio::spawn(hosting.attend(mail.clone())?);
     if !is_visit {
         greet(dir, &identity, &profile.world, addr, &app.how_to_play(tabs.page()));
-        tokio::spawn(warn_if_alone(invited_by.clone(), mail.clone()));
-        open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), Reader::of(dir), mail.clone());
+        let is_founder = profile.invite.is_none() || peer.has_refounded();
+        if !peer.has_refounded() {
+            tokio::spawn(warn_if_alone(invited_by.clone(), mail.clone()));
+        }
+        open_the_way_in(
+            &profile,
+            is_founder,
+            addr,
+            options.map_port.unwrap_or_default(),
+            Reader::of(dir),
+            mail.clone(),
+        );
     }
     let (world, copies) = (profile.world, disk.copies());
     Keeping { game: app.game, world, folder: folder.clone(), address: address.clone(), copies, mail: mail.clone() }
         .start()?;
+    let offer = crate::backup::offer::start(app.game, folder.path().to_owned(), mail.clone())?;
     tokio::spawn(follow_the_network(udp.addr, addr, advertised.is_some(), invited_by, mail.clone()));
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, peer.sought_ancestor(), max_upload_kbit, &mail);
@@ -206,7 +226,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         let _ = has_world.wait_for(|has_world| *has_world).await;
         http::serve(app, listener, tabs, mail).await
     });
-    let event_loop = EventLoop::new(peer, clock, udp, disk, log, new_invite);
+    let event_loop = EventLoop::new(peer, clock, udp, disk, log, new_invite).offering(offer);
     tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
         ended = out_of_time => ended.map_err(Into::into),
@@ -226,11 +246,18 @@ async fn advertised(profile: &Profile) -> Option<SocketAddr> {
 }
 
 /// Has the router forward the port when that is needed, and tells a founder whether friends can get in.
-fn open_the_way_in(profile: &Profile, addr: SocketAddr, mut when: MapPort, reader: Reader, mail: mpsc::Sender<Mail>) {
+fn open_the_way_in(
+    profile: &Profile,
+    is_founder: bool,
+    addr: SocketAddr,
+    mut when: MapPort,
+    reader: Reader,
+    mail: mpsc::Sender<Mail>,
+) {
     let port = profile.listen.port();
     let tell = move |way: WayIn| _ = writeln!(std::io::stdout(), "{}", way.verdict(addr, port, &reader));
     let mut awaits_verdict = false;
-    if profile.invite.is_none() && profile.world.admission == Admission::Guarded {
+    if is_founder && profile.world.admission == Admission::Guarded {
         match WayIn::of(profile, addr) {
             WayIn::Router(_) if when != MapPort::Never => (when, awaits_verdict) = (MapPort::Always, true),
             way => tell(way),
@@ -258,24 +285,17 @@ fn open_outside(folder: &Folder, peer: PeerId, world: &World, marks: Marks, stat
     Ok(Outside { mark: Some(mark), counter })
 }
 
+pub fn fresh_profile(rules: RulesId, world: World, invite: Option<Invite>) -> Profile {
+    let (listen, http) = (sockets::anywhere(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
+    Profile { rules, world, invite, name: String::new(), listen, advertise: None, discovery: Default::default(), http }
+}
+
 fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Profile>) -> Result<(Profile, Origin)> {
-    let fresh = |world, invite| {
-        let (listen, http) = (sockets::anywhere(), SocketAddr::from((Ipv4Addr::LOCALHOST, 0)));
-        Profile {
-            rules,
-            world,
-            invite,
-            name: String::new(),
-            listen,
-            advertise: None,
-            discovery: Default::default(),
-            http,
-        }
-    };
+    let fresh = |world, invite| fresh_profile(rules, world, invite);
     let shown = dir.display();
     let profile = match (start, remembered) {
-        (Start::Run | Start::Visit, None) => bail!(no_world(dir)),
-        (Start::Run | Start::Visit, Some(profile)) => profile,
+        (Start::Run | Start::Visit { .. }, None) => bail!(no_world(dir)),
+        (Start::Run | Start::Visit { .. }, Some(profile)) => profile,
         (Start::New { .. } | Start::Refound(_), Some(_)) => {
             bail!(
                 "{shown} already holds a world. To come back to it, {}. Or choose another --dir",

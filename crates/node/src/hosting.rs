@@ -47,6 +47,11 @@ impl Hosting {
         Self { app, dir: dir.to_owned(), options, runtime: Handle::current(), state }
     }
 
+    /// The same process, which still heeds a request to stop, for another folder.
+    pub fn moved_to(self, dir: &Path, options: Options) -> Self {
+        Self { dir: dir.to_owned(), options, ..self }
+    }
+
     /// Hosts in the foreground, until it is asked to stop.
     pub async fn run(mut self, mut start: Start) -> Result<()> {
         loop {

@@ -22,7 +22,7 @@ const TIMED_SYNCS: usize = 5;
 const HITCH: Duration = Duration::from_millis(500);
 
 /// The slots of the peer's own shelf.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Deserialize)]
 pub(crate) enum Record {
     Stamp,
     Contacts,
@@ -51,6 +51,16 @@ pub(crate) enum Record {
 impl Record {
     pub fn key(self) -> Key {
         Key { shelf: PEER_SHELF, slot: self as u64 }
+    }
+
+    pub fn of(key: Key) -> Option<Self> {
+        // A variant is encoded as its number.
+        wire::decode(&wire::encode(&key.slot)).ok().filter(|_| key.shelf == PEER_SHELF)
+    }
+
+    /// Its values among the records of any number of folders.
+    pub fn each_in(self, records: &[(Key, Bytes)]) -> impl Iterator<Item = &Bytes> {
+        records.iter().filter(move |(key, _)| *key == self.key()).map(|(_, value)| value)
     }
 }
 

@@ -100,6 +100,10 @@ pub enum Input {
     ChunkStored(Hash),
     /// `None` if the chunk is missing or does not match its hash; the shell has then removed it.
     ChunkRead(Hash, Option<Blob>),
+    /// The answer to [`Effect::ReadPart`]. It is empty if the folder has no such part.
+    PartRead(Box<Collector>, Bytes),
+    /// How many events of each cell the folder has, in replicas or in copies. See [`Peer::expect_copies`](crate::Peer::expect_copies).
+    CopiesRead(Vec<(CellId, wire::Version)>),
     ClientCame(ClientId),
     Request(ClientId, protocol::Request),
     ClientLeft(ClientId),
@@ -140,9 +144,29 @@ pub enum Effect {
     StoreChunk(ChunkRef, Blob),
     ReadChunk(Hash),
     EraseChunk(Hash),
+    /// A friend collects for a successor. The shell may pass over this, since the friend asks again.
+    ReadPart(Box<Collector>),
     Reply(ClientId, protocol::Reply),
     Note(Note),
     Exit,
+}
+
+/// A friend's question about this peer's folder, which only the shell can read.
+#[derive(Clone, Copy, Debug)]
+pub struct Collector {
+    pub friend: Contact,
+    /// The same when the question is repeated.
+    pub serial: protocol::Tag,
+    pub part: Part,
+}
+
+/// A part of what a folder offers to a successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// The name of a list of all that the folder has now.
+    Index,
+    /// One of the numbered pieces of that list, of something in it, or of a chunk.
+    Piece(Hash, u32),
 }
 
 /// Names a record. Each cell has a shelf, and the peer has one of its own.

@@ -10,13 +10,15 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use wire::World;
+use wire::{Bytes, World};
 
 use crate::error::{At, Error};
 use crate::{ANCESTORS_DIR, CHUNKS_DIR, COPIES_DIR, DAMAGED_DIR, DAMAGED_LOG_FILE, KEY_FILE, LOG_FILE, PROFILE_FILE};
 use crate::{Folder, NEW_INVITE_FILE, Profile, files, guard};
 
 const MOVING: &str = "moving";
+/// The id of each world that the folder has left, or was about to. It outlasts `ancestors/`, which the player may delete.
+const LEFT_FILE: &str = "ancestors.list";
 /// The anchor stays where it is: to move it would spoil it for a folder that has to go back.
 const OF_ONE_WORLD: [&str; 6] = [LOG_FILE, DAMAGED_LOG_FILE, DAMAGED_DIR, CHUNKS_DIR, COPIES_DIR, NEW_INVITE_FILE];
 
@@ -31,12 +33,15 @@ impl Folder {
         let (folder, moving) = (self.path(), moving(self.path()));
         let replaced = set_aside(folder, &moving).at(folder).map_err(E::from).and_then(|()| {
             write(&moving)?;
+            list_as_left(folder)?;
             os::sync_tree(folder).at(folder)?;
             Ok(self.save_profile(profile)?)
         });
-        let kept = self.settle_succession();
-        replaced?;
-        Ok(kept?.unwrap_or(moving))
+        match self.settle_succession() {
+            // Even after an error, which then came of the profile's sync. That has been done again.
+            Ok(Some(kept)) => Ok(kept),
+            settled => replaced.and_then(|()| Ok(settled.map(|_| moving)?)),
+        }
     }
 
     /// Finishes or undoes a replacement that has begun. If it finishes one, it returns where the old world is kept.
@@ -47,6 +52,8 @@ impl Folder {
         }
         if let Some(old) = world_in(&moving)? {
             if Some(old) != world_in(folder)? {
+                self.save(PROFILE_FILE, &fs::read(folder.join(PROFILE_FILE)).at(folder)?)?;
+                os::sync_dir(folder).at(folder)?;
                 let kept = places_of(folder, &old).find(|it| !it.exists()).expect("names do not run out");
                 os::rename(&moving, &kept).and_then(|()| os::sync_dir(&folder.join(ANCESTORS_DIR))).at(&kept)?;
                 return Ok(Some(kept));
@@ -64,7 +71,27 @@ pub(crate) fn is_changing_worlds(folder: &Path) -> bool {
 
 /// Whether the folder has left this world for a successor.
 pub fn has_left(folder: &Path, world: &World) -> bool {
-    places_of(folder, world).next().is_some_and(|kept| kept.exists())
+    let is_listed = fs::read_to_string(folder.join(LEFT_FILE)).is_ok_and(|it| it.contains(&world.id().to_string()));
+    (is_listed || places_of(folder, world).next().is_some_and(|kept| kept.exists()))
+        && world_in(folder).is_ok_and(|now| now != Some(*world))
+}
+
+/// The record of the anchor that the old world needs if its replacement is undone.
+pub(crate) fn anchor_to_go_back_to(folder: &Path) -> Result<Option<Bytes>, Error> {
+    if !moving(folder).join(LOG_FILE).exists() {
+        return Ok(None);
+    }
+    match crate::read_whole(&moving(folder)) {
+        Err(Error::DamagedSource(_)) => Ok(None),
+        records => Ok(records?.0.remove(&peer::stored::anchor_key())),
+    }
+}
+
+fn list_as_left(folder: &Path) -> Result<(), Error> {
+    let path = folder.join(LEFT_FILE);
+    let mut list = files::if_found(fs::read(&path)).at(&path)?.unwrap_or_default();
+    list.extend(world_in(folder)?.into_iter().flat_map(|world| format!("{}\n", world.id()).into_bytes()));
+    files::replace(&path, &list).at(&path)
 }
 
 fn moving(folder: &Path) -> PathBuf {
@@ -162,6 +189,35 @@ mod tests {
             assert_holds(kept.as_deref().unwrap_or(dir), 1, "old");
             kept.inspect(|_| assert_holds(dir, 2, "new"));
         }
+    }
+
+    #[test]
+    fn a_world_that_is_gone_back_to_after_its_successors_log_was_written_is_no_copy() {
+        let (dir, marks) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let (folder, marks) = (old_folder(dir.path()), crate::Marks::Dir(marks.path().into()));
+        let seed = |secret| {
+            let (identity, profile) = (&Identity::from_secret([3; 32]), &profile(secret));
+            let mark = Some((&marks, peer::Mark([secret; 16])));
+            crate::Seed { identity, profile, records: Vec::new(), mark }.write_log(dir.path())
+        };
+        seed(1).unwrap();
+        for _ in 0..2 {
+            let write = |_: &Path| seed(2).and_then(|()| Err(io::ErrorKind::StorageFull.into()).at(dir.path()));
+            assert!(folder.replace_world(&profile(2), write).is_err());
+        }
+        let (_, contents) = crate::Disk::open(&folder, Default::default(), None, drop).unwrap();
+        assert!(!contents.guard.copied);
+    }
+
+    #[test]
+    fn a_folder_knows_which_worlds_it_has_left_once_their_files_are_deleted() {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, folder) = (dir.path(), old_folder(dir.path()));
+        for secret in [2, 3] {
+            folder.replace_world(&profile(secret), |_| Ok::<_, Error>(())).unwrap();
+            fs::remove_dir_all(dir.join(ANCESTORS_DIR)).unwrap();
+        }
+        assert_eq!([1, 2, 3, 4].map(|secret| has_left(dir, &profile(secret).world)), [true, true, false, false]);
     }
 
     #[test]

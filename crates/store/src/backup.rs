@@ -6,7 +6,7 @@
 //!
 //! The manifest lists the chunks in order, and each is checked against its name, so no byte goes unchecked. It has the
 //! world's secret, as an invite does, and nobody's key. It may end with the records that a successor would
-//! [inherit](Inheritance).
+//! [inherit](Sharing).
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -17,7 +17,7 @@ use game::Game;
 use os::Positioned;
 use peer::Key;
 use peer::backup::{Salvage, Snapshot};
-use peer::succession::Inheritance;
+use peer::succession::Sharing;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash, Index, RulesId, World};
 
@@ -60,7 +60,7 @@ pub(crate) struct Manifest {
 pub struct Source {
     pub world: World,
     pub snapshots: Vec<Snapshot>,
-    /// Those of its peer's own records that a successor would [inherit](Inheritance).
+    /// Those of its peer's own records that a successor would [inherit](Sharing).
     pub own_records: Vec<(Key, Bytes)>,
     /// Only a source that was [salvaged](Self::salvage) has any.
     pub damage: Vec<Damage>,
@@ -128,7 +128,7 @@ impl Source {
     fn open_folder(path: &Path, world: World, records: Records) -> Result<Self, Error> {
         let (records, copies) = (Vec::from_iter(records.0), Copies::of(path));
         let snapshots = peer::stored::copies(&records).chain(copies.snapshots().at(path)?).collect();
-        let own_records = records.into_iter().filter(|(key, _)| Inheritance::includes(*key)).collect();
+        let own_records = Sharing::Private.select(&records);
         Ok(Self { world, snapshots, own_records, damage: Vec::new(), path: path.to_owned(), chunks: Shelf::of(path) })
     }
 

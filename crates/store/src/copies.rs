@@ -62,8 +62,18 @@ impl Copies {
     /// Removes each earlier copy that has a sound successor.
     pub fn drop_earlier(&self) -> io::Result<()> {
         let is_replaced =
-            |path: &&PathBuf| path.extension().is_some() && snapshot_in(&path.with_extension("")).is_some();
-        self.files()?.iter().filter(is_replaced).try_for_each(|path| self.remove(path))
+            |path: &PathBuf| path.extension().is_some() && snapshot_in(&path.with_extension("")).is_some();
+        let replaced = Vec::from_iter(self.files()?.into_iter().filter(is_replaced));
+        if !replaced.is_empty() {
+            self.sync()?;
+        }
+        replaced.iter().try_for_each(|path| self.remove(path))
+    }
+
+    /// Makes the names durable of all that has been kept. The contents are already.
+    pub fn sync(&self) -> io::Result<()> {
+        let dirs = [self.dir().join(crate::CHUNKS_DIR), self.dir(), self.folder.clone()];
+        dirs.iter().try_for_each(|dir| files::if_found(files::sync_dir(dir)).map(drop))
     }
 
     /// Replaces the cell's copy, which becomes its earlier copy unless it has one.
@@ -72,7 +82,7 @@ impl Copies {
         let earlier = path.with_extension(EARLIER);
         if !earlier.exists() && self.quota.has_slack_for(2 * Limits::on_disk(body.len() as u64)) {
             // The cell has its copy all the while. Without room it only loses the earlier.
-            let link = |draft: &Path| fs::hard_link(&path, draft).or_else(|_| fs::copy(&path, draft).map(drop));
+            let link = |draft: &Path| link_or_copy(&path, draft);
             if let Some(file) = files::if_found(path.metadata())? {
                 let _ = self.add(&earlier, file.len() as usize, link);
             }
@@ -107,9 +117,8 @@ impl Copies {
             return Ok(false);
         }
         let hosted = hosted.path(chunk.hash);
-        let linked = self.add(&self.chunks().path(chunk.hash), chunk.len as usize, |draft| {
-            fs::hard_link(&hosted, draft).or_else(|_| fs::copy(&hosted, draft).map(drop))
-        });
+        let linked =
+            self.add(&self.chunks().path(chunk.hash), chunk.len as usize, |draft| link_or_copy(&hosted, draft));
         files::if_found(linked).map(|linked| linked.is_some())
     }
 
@@ -164,6 +173,10 @@ impl Copies {
         let files = named.iter().map(|chunk| chunks.path(chunk.hash)).chain(self.files()?);
         files.take_while(|_| !self.quota.has_slack_for(0)).try_for_each(|file| self.remove(&file))
     }
+}
+
+fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
+    fs::hard_link(from, to).or_else(|_| files::write(to, &fs::read(from)?)?.sync_data())
 }
 
 fn snapshot_in(path: &Path) -> Option<Snapshot> {

@@ -14,6 +14,7 @@
 //! | `lock` | nothing; a running peer holds a lock on it | |
 //! | `lock.loan` | nothing; whoever wants a [`Loan`] of the folder holds a lock on it | |
 //! | `ancestors/ID/` | the data folder of a world that this one has left for a successor | |
+//! | `ancestors.list` | the ids of those worlds | an invite to one is refused, once its folder is gone too |
 //!
 //! The rest of the rollback guard lives [`Outside`] the folder.
 //!

@@ -4,7 +4,7 @@ use peer::{Key, Mark};
 use wire::{Bytes, Identity};
 
 use crate::error::{At, Error};
-use crate::{Chunks, KEY_FILE, LOG_FILE, Marks, PROFILE_FILE, Profile, files, guard, log};
+use crate::{Chunks, KEY_FILE, LOG_FILE, Marks, PROFILE_FILE, Profile, ancestors, files, guard, log};
 
 /// A folder to be written from outside, ready for `driftmoor run`. Add its chunks with [`Chunks::seed`].
 pub struct Seed<'a> {
@@ -32,7 +32,7 @@ impl Seed<'_> {
     pub fn write_log(mut self, folder: &Path) -> Result<(), Error> {
         Chunks::of(folder).create_dir().at(folder)?;
         if self.mark.is_some() {
-            self.records.push(guard::seed(folder).at(folder)?);
+            self.records.push(guard::seed(folder, ancestors::anchor_to_go_back_to(folder)?).at(folder)?);
         }
         files::write(&folder.join(LOG_FILE), &log::image(self.records).at(folder)?).at(folder)?;
         let Some((marks, mark)) = self.mark else { return Ok(()) };

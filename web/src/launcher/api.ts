@@ -36,7 +36,7 @@ export interface World {
 }
 
 export interface NewWorld {
-  origin: "found" | "backup" | "backup-as-newcomer" | { invite: string } | { afresh: string };
+  origin: "found" | "backup" | "backup-as-newcomer" | { invite: string } | { follow: string } | { afresh: string };
   name: string;
   key: string | null;
   file_name?: string;
@@ -61,6 +61,9 @@ export interface Output {
 /** The launcher has ended, or this page was not opened by it. */
 export class Gone extends Error {}
 
+/** An invite leads to the successor of one of these worlds. The message says what following would leave behind. */
+export class WouldFollow extends Error {}
+
 async function send(method: string, path: string, body?: BodyInit): Promise<Response> {
   const headers = {
     authorization: `Bearer ${localStorage.getItem("launcher token")}`,
@@ -68,6 +71,7 @@ async function send(method: string, path: string, body?: BodyInit): Promise<Resp
   };
   const response = await fetch(`/api/${path}`, { method, headers, body }).catch(() => null);
   if (!response || response.status === 401) throw new Gone("Driftmoor is not running any more. Start it again");
+  if (response.status === 409) throw new WouldFollow(await response.text());
   if (!response.ok) throw new Error(await response.text());
   return response;
 }

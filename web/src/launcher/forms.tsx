@@ -48,7 +48,8 @@ const UNSET: api.Settings = {
 export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]; close: () => void }) {
   const [avatar, setAvatar] = useState("");
   const [rejoined, setRejoined] = useState<api.World>();
-  const known = useRef<api.World | undefined>(undefined);
+  const [choice, setChoice] = useState<{ loss: string; follow: api.NewWorld }>();
+  const next = useRef(close);
   async function add(form: FormData) {
     const name = String(form.get("name")).trim();
     if (!name || new TextEncoder().encode(name).length > limits.MAX_NAME) {
@@ -61,10 +62,26 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
     const origin =
       way === "join" ? { invite: String(form.get("invite")) } : avatar === "new" ? "backup-as-newcomer" : way;
     const file_name = (form.get("backup") as File | null)?.name;
-    const number = await api.add({ origin, name, key, file_name, settings: settingsIn(form) });
-    // An invite to a successor changes the world of a card that was there.
-    const id = (await api.list()).find((world) => world.number === number)?.about?.world;
-    known.current = worlds.find((world) => world.number === number && !world.is_unused && world.about?.world === id);
+    const wanted: api.NewWorld = { origin, name, key, file_name, settings: settingsIn(form) };
+    try {
+      const number = await api.add(wanted);
+      const rejoined = worlds.find((world) => world.number === number && !world.is_unused);
+      next.current = rejoined ? () => setRejoined(rejoined) : close;
+    } catch (error) {
+      if (!(error instanceof api.WouldFollow)) throw error;
+      const follow = { ...wanted, origin: { follow: String(form.get("invite")) } };
+      next.current = () => setChoice({ loss: error.message, follow });
+    }
+  }
+  if (choice) {
+    const about = `This invite is to the successor of one of your worlds. Following puts it in that one's place, and
+      keeps the old files in your data folder. Close this to stay where you are.`;
+    const follow = () => api.add(choice.follow);
+    return (
+      <Form key="follow" title="Follow to the successor?" verb="Follow" about={about} close={close} submit={follow}>
+        <p class="note successor">{choice.loss}</p>
+      </Form>
+    );
   }
   if (rejoined) {
     return (
@@ -77,7 +94,7 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
     );
   }
   return (
-    <Form {...WAYS[way]} close={() => (known.current ? setRejoined(known.current) : close())} submit={add}>
+    <Form {...WAYS[way]} close={() => next.current()} submit={add}>
       {way === "join" && <InviteField />}
       {way === "backup" && (
         <Field label="Backup">

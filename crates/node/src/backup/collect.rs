@@ -1,89 +1,238 @@
-//! Collecting, for a successor, whatever the friends in reach have beyond this folder.
+//! Collecting, for a successor, whatever the friends in reach have beyond the copies at hand.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
+use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::Result;
-use futures_util::{Stream, StreamExt, future, stream};
+use anyhow::{Context, Result};
+use futures_util::{TryStreamExt, future};
 use game::Game;
-use peer::backup::{Snapshot, Survey, Tip};
-use peer::succession::Collect;
+use peer::backup::{Age, Snapshot, Survey};
+use peer::succession::{Collect, Sharing};
 use store::{Draft, Source};
 use tokio::time::{Instant, sleep};
-use wire::{Bytes, CellId, ChunkRef, Contact, Hash};
+use wire::{CellId, ChunkRef, Contact, Hash, PeerId};
 
-use super::{ASKED_AT_ONCE, newest};
+use super::friend::{Friend, Listing, Shortfall, decode};
+use super::some_of;
 use crate::cli::Client;
 
 const GLANCE: Duration = Duration::from_millis(200);
 
-/// How many friends were online, and how many of them gave all that they were asked for.
-#[derive(Clone, Copy, Default)]
+/// A collection is whole if every friend in reach has given all that it has beyond the others.
+#[derive(Default)]
 pub struct Collected {
     pub asked: usize,
-    pub answered: usize,
+    /// Each friend that has not, and the cells of which it has or may have a later copy.
+    shortfalls: BTreeMap<PeerId, (Shortfall, BTreeSet<CellId>)>,
+}
+
+impl Collected {
+    /// In sentences. `None` if it is whole.
+    pub fn lacks(&self) -> Option<String> {
+        let sentences = self.shortfalls.iter().map(|(friend, (why, cells))| {
+            let cells = if cells.is_empty() { "any cell".into() } else { format!("cells {}", some_of(cells.iter())) };
+            format!("Peer {friend:.8} {why}, and may have more of {cells}.")
+        });
+        sentences.reduce(|all, next| format!("{all} {next}"))
+    }
+}
+
+pub async fn uptime(client: &Client) -> Result<Duration> {
+    let advice =
+        "the running peer cannot collect for a successor. If it is of an earlier release, restart it with this one";
+    Ok(wire::decode(&client.collect(wire::encode(&Collect::Uptime)).await.context(advice)?)?)
 }
 
 /// Those who are online, once all who are `known` are, or else at the `deadline`.
-pub async fn friends(client: &Client, known: usize, deadline: Instant) -> Result<Vec<Contact>> {
+pub async fn friends(client: &Client, known: &[Contact], deadline: Instant) -> Result<Vec<Contact>> {
     loop {
         let online: Vec<Contact> = wire::decode(&client.collect(wire::encode(&Collect::Friends)).await?)?;
-        if online.len() >= known || Instant::now() >= deadline {
+        if known.iter().all(|known| online.iter().any(|it| it.id == known.id)) || Instant::now() >= deadline {
             return Ok(online);
         }
         sleep(GLANCE).await;
     }
 }
 
-/// Saves it as a backup in `file`.
+/// Saves it as a backup in `file`. Whoever comes online meanwhile is asked too.
 pub async fn collect(
     game: &'static dyn Game,
     client: &Client,
-    friends: &[Contact],
-    own: &Source,
+    mut online: Vec<Contact>,
+    sources: &[Source],
     file: &Path,
 ) -> Result<Collected> {
-    let (mut best, mut draft) = (newest(own.snapshots.iter().cloned()), Draft::create(file)?);
-    let (mut snapshots, mut at_hand, mut answered) = (Vec::new(), BTreeSet::new(), 0);
-    for &friend in friends {
-        let tips = client.collect(wire::encode(&Collect::Tips(friend))).await.ok();
-        let Some(tips) = tips.and_then(|it| wire::decode::<Vec<(CellId, Tip)>>(&it).ok()) else { continue };
-        let later = tips.iter().filter(|(cell, tip)| best.get(cell).is_none_or(|it| it.tip() < *tip));
-        let mut cells = BTreeSet::from_iter(later.map(|&(cell, _)| cell));
-        let mut logs = answers(client, cells.iter().map(|&cell| Collect::Log(friend, cell)).collect());
-        while let Some(log) = logs.next().await {
-            let is_sound = |it: &Snapshot| Survey::of(game, own.world, [it]).is_ok();
-            if let Some(snapshot) = wire::decode(&log).ok().filter(is_sound).filter(|it| cells.remove(&it.cell)) {
-                best.insert(snapshot.cell, snapshot.clone());
-                snapshots.push(snapshot);
-            }
+    let (snapshots, chunks, listings, shortfalls) = Default::default();
+    let mut all =
+        Collection { game, client, sources, draft: Draft::create(file)?, snapshots, chunks, listings, shortfalls };
+    let (mut tried, mut asked) = (BTreeSet::new(), 0);
+    while !online.is_empty() {
+        tried.extend(online.iter().map(|it| it.id));
+        for some in online.chunks(peer::SMALL_WORLD) {
+            let probe = async |&it: &Contact| Friend::new(client, it).is_in_reach().await.then_some(it);
+            let in_reach = Vec::from_iter(future::join_all(some.iter().map(probe)).await.into_iter().flatten());
+            asked += in_reach.len();
+            all.take_the_newest(&in_reach).await?;
         }
-
-        let mut lacking = BTreeSet::new();
-        for chunk in tips.iter().filter_map(|(cell, _)| best.get(cell)).flat_map(Snapshot::chunks) {
-            let is_at_hand = at_hand.contains(&chunk) || own.chunk(chunk.hash)?.is_some();
-            (if is_at_hand { &mut at_hand } else { &mut lacking }).insert(chunk);
-        }
-        let mut chunks = answers(client, lacking.iter().map(|chunk| Collect::Chunk(friend, chunk.hash)).collect());
-        while let Some(contents) = chunks.next().await {
-            if let Some(chunk) = lacking.take(&ChunkRef { hash: Hash::of(&contents), len: contents.len() as u32 }) {
-                draft.add(chunk, &contents)?;
-                at_hand.insert(chunk);
-            }
-        }
-        answered += usize::from(cells.is_empty() && lacking.is_empty());
+        online = friends(client, &[], Instant::now()).await?;
+        // Among strangers somebody is always new.
+        online.retain(|it| !tried.contains(&it.id) && tried.len() < peer::SMALL_WORLD);
     }
-    draft.finish(game.id(), own.world, snapshots)?;
-    Ok(Collected { asked: friends.len(), answered })
+    all.take_what_may_fit().await?;
+    let shortfalls = all.shortfalls()?;
+
+    let Collection { mut draft, snapshots, .. } = all;
+    draft.own_records.extend(wire::decode::<Option<_>>(&client.collect(wire::encode(&Collect::Lineage)).await?)?);
+    draft.finish(game.id(), sources[0].world, snapshots)?;
+    Ok(Collected { asked, shortfalls })
 }
 
-/// It ends early once the friend seems to have gone.
-fn answers(client: &Client, questions: Vec<Collect>) -> impl Stream<Item = Bytes> {
-    let asked = stream::iter(questions).map(|it| client.collect(wire::encode(&it))).buffer_unordered(ASKED_AT_ONCE);
-    let until_silent = asked.scan(0, |silences, answer| {
-        *silences = if answer.is_ok() { 0 } else { *silences + 1 };
-        future::ready((*silences < ASKED_AT_ONCE).then_some(answer.ok()))
-    });
-    until_silent.filter_map(future::ready)
+struct Collection<'a> {
+    game: &'static dyn Game,
+    client: &'a Client,
+    sources: &'a [Source],
+    /// It has the chunks and the records that friends have given.
+    draft: Draft,
+    snapshots: Vec<Snapshot>,
+    /// Those that are known to be in a source or in the draft.
+    chunks: BTreeSet<ChunkRef>,
+    listings: Vec<(Contact, Listing)>,
+    shortfalls: BTreeMap<PeerId, Shortfall>,
+}
+
+impl Collection<'_> {
+    fn at_hand(&self) -> impl Iterator<Item = &Snapshot> {
+        self.sources.iter().flat_map(|it| &it.snapshots).chain(&self.snapshots)
+    }
+
+    fn survey(&self) -> Result<Survey> {
+        Ok(Survey::of(self.game, self.sources[0].world, self.at_hand())?)
+    }
+
+    /// The listing's newest copy of each cell, where that is newer than any at hand.
+    fn news_in(&self, listing: &Listing) -> BTreeMap<CellId, Age> {
+        newer_than(self.at_hand(), listing).into_iter().collect()
+    }
+
+    async fn take_the_newest(&mut self, friends: &[Contact]) -> Result<()> {
+        let client = self.client;
+        let list = async |contact| (contact, Friend::new(client, contact).listing().await);
+        for (contact, listing) in future::join_all(friends.iter().map(|&it| list(it))).await {
+            self.take_listed(contact, listing).await?;
+            // Its offer may have run out while it waited for its turn.
+            if self.shortfalls.get(&contact.id) == Some(&Shortfall::Changed) {
+                self.shortfalls.remove(&contact.id);
+                self.listings.retain(|(it, _)| it.id != contact.id);
+                self.take_listed(contact, list(contact).await.1).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn take_listed(&mut self, contact: Contact, listing: Result<Listing, Shortfall>) -> Result<()> {
+        match listing {
+            Ok(listing) => {
+                self.take(contact, &listing, self.news_in(&listing).into_iter().collect()).await?;
+                self.listings.push((contact, listing));
+            }
+            Err(why) => _ = self.shortfalls.insert(contact.id, why),
+        }
+        Ok(())
+    }
+
+    /// If the newest copies do not fit each other, slightly older ones may. And an earlier friend may have a later one's chunks.
+    async fn take_what_may_fit(&mut self) -> Result<()> {
+        let (do_fit, listings) = (self.survey()?.behind().is_empty(), std::mem::take(&mut self.listings));
+        for (contact, listing) in &listings {
+            let mut wanted = newer_than(self.sources.iter().flat_map(|it| &it.snapshots), listing);
+            self.snapshots.iter().for_each(|it| _ = wanted.remove(&(it.cell, it.age())));
+            wanted.retain(|_| !do_fit);
+            if !self.shortfalls.contains_key(&contact.id) {
+                self.take(*contact, listing, wanted).await?;
+            }
+        }
+        self.listings = listings;
+        Ok(())
+    }
+
+    /// These copies, and the records and chunks that are lacking. It fails only for this machine's own reasons.
+    async fn take(&mut self, contact: Contact, listing: &Listing, wanted: BTreeSet<(CellId, Age)>) -> Result<()> {
+        let friend = Friend::new(self.client, contact);
+        let taking = async {
+            self.take_copies(&friend, listing, wanted).await?;
+            self.take_records(&friend, listing).await?;
+            self.take_chunks(&friend, listing).await
+        };
+        if let Err(error) = taking.await {
+            self.shortfalls.insert(contact.id, error.downcast()?);
+        }
+        Ok(())
+    }
+
+    async fn take_copies(
+        &mut self,
+        friend: &Friend<'_>,
+        listing: &Listing,
+        wanted: BTreeSet<(CellId, Age)>,
+    ) -> Result<()> {
+        let mut copies = pin!(friend.copies(listing, wanted));
+        while let Some(copy) = copies.try_next().await? {
+            let snapshot = decode(&copy.ok_or(Shortfall::Changed)?)?;
+            Survey::of(self.game, self.sources[0].world, [&snapshot]).map_err(|_| Shortfall::Changed)?;
+            self.snapshots.push(snapshot);
+        }
+        Ok(())
+    }
+
+    async fn take_records(&mut self, friend: &Friend<'_>, listing: &Listing) -> Result<()> {
+        let Listing::Folder(index) = listing else { return Ok(()) };
+        let known = self.sources.iter().flat_map(|it| &it.own_records).chain(&self.draft.own_records);
+        let known = BTreeSet::from_iter(known.map(|(key, value)| (*key, Hash::of(value))));
+        let lacking = index.records.iter().filter(|(key, name)| !known.contains(&(*key, name.hash)));
+        let keys = BTreeMap::from_iter(lacking.map(|&(key, name)| (name, key)));
+        let mut records = pin!(friend.fetch(keys.keys().copied().collect()));
+        while let Some((name, value)) = records.try_next().await? {
+            self.draft.own_records.extend(Sharing::Public.select(&[(keys[&name], value.ok_or(Shortfall::Changed)?)]));
+        }
+        Ok(())
+    }
+
+    async fn take_chunks(&mut self, friend: &Friend<'_>, listing: &Listing) -> Result<()> {
+        let mut lacking = BTreeSet::new();
+        for chunk in &BTreeSet::from_iter(self.at_hand().flat_map(Snapshot::chunks)) - &self.chunks {
+            let is_at_hand = super::refound::find(self.sources, chunk.hash)?.is_some();
+            (if is_at_hand { &mut self.chunks } else { &mut lacking }).insert(chunk);
+        }
+        let mut chunks = pin!(friend.chunks(listing, lacking));
+        while let Some((chunk, contents)) = chunks.try_next().await? {
+            if let Some(contents) = contents {
+                self.draft.add(chunk, &contents)?;
+                self.chunks.insert(chunk);
+            }
+        }
+        Ok(())
+    }
+
+    fn shortfalls(&self) -> Result<BTreeMap<PeerId, (Shortfall, BTreeSet<CellId>)>> {
+        let mut all =
+            BTreeMap::from_iter(self.shortfalls.iter().map(|(&friend, &why)| (friend, (why, BTreeSet::new()))));
+        let born = BTreeSet::from_iter(self.at_hand().map(|it| it.cell).chain(self.survey()?.missing()));
+        for (contact, listing) in &self.listings {
+            if let Some((_, cells)) = all.get_mut(&contact.id) {
+                cells.extend(self.news_in(listing).into_keys());
+            } else if let Listing::Replicas(tips) = listing {
+                let unhosted = &born - &tips.iter().map(|&(cell, _)| cell).collect();
+                all.extend((!unhosted.is_empty()).then_some((contact.id, (Shortfall::OnlyReplicas, unhosted))));
+            }
+        }
+        Ok(all)
+    }
+}
+
+/// The copies in a listing that are newer than any of the `known` ones, each cell's newest last.
+fn newer_than<'a>(known: impl Iterator<Item = &'a Snapshot>, listing: &Listing) -> BTreeSet<(CellId, Age)> {
+    let newest = BTreeMap::from_iter(BTreeSet::from_iter(known.map(|it| (it.cell, it.age()))));
+    listing.copies().into_iter().filter(|(cell, age)| newest.get(cell) < Some(age)).collect()
 }

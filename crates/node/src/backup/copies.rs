@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use wire::{CellId, World};
 
-use super::{Gathering, Purpose, newest};
+use super::{Gathering, Purpose, from_anywhere, newest};
 use crate::cli::Client;
 use crate::mail::{self, Mail};
 
@@ -53,7 +53,7 @@ impl Keeping {
     pub fn start(self) -> std::io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let work = async move {
-            tokio::select! { () = self.run() => {}, () = self.mail.closed() => {} }
+            tokio::select! { () = self.run() => {}, () = self.count_events() => {}, () = self.mail.closed() => {} }
         };
         std::thread::Builder::new().name("copies".into()).spawn(move || runtime.block_on(work)).map(drop)
     }
@@ -69,6 +69,18 @@ impl Keeping {
                 Err(error) => tracing::debug!(%error, "the copies of the world are behind"),
             }
             sleep(ROUND.saturating_sub(began.elapsed()).max(ROUND / 2)).await;
+        }
+    }
+
+    /// Once the peer knows of a successor, tells it how far all the folder's copies have got, for what following would lose.
+    async fn count_events(&self) {
+        mail::until(&self.mail, peer::Peer::knows_of_a_successor).await;
+        loop {
+            let source = Source::salvage(self.folder.path(), self.game).ok();
+            let survey = source.and_then(|it| Survey::of(self.game, self.world, &it.snapshots).ok());
+            let versions = survey.into_iter().flat_map(|it| it.versions()).collect();
+            let _ = self.mail.send(Mail::Input(peer::Input::CopiesRead(versions))).await;
+            sleep(ROUND).await;
         }
     }
 
@@ -127,6 +139,7 @@ impl Keeping {
         if Survey::of(self.game, self.world, kept.values())?.behind().is_empty() {
             self.copies.drop_earlier()?;
         }
+        let mut has_written = kept != newest;
         // All snapshots first and together. What players own is in them.
         for snapshot in newest.values().filter(|it| kept.get(&it.cell) != Some(it)) {
             self.copies.keep(snapshot)?;
@@ -134,20 +147,22 @@ impl Keeping {
         let chunks = newest.values().flat_map(|it| it.chunks().into_iter().map(|chunk| (it.cell, chunk)));
         let mut elsewhere = Vec::new();
         for (cell, chunk) in chunks.filter(|(_, chunk)| !self.copies.has_chunk(chunk.hash)) {
+            has_written = true;
             if !self.copies.link_chunk(chunk)? {
                 elsewhere.push((cell, chunk));
             }
         }
-        // From a new place each time, so that a chunk which cannot be had holds up no other for long.
-        let first = usize::from_le_bytes(crate::random()).checked_rem(elsewhere.len()).unwrap_or(0);
-        elsewhere.rotate_left(first);
         let fetching = async {
-            for (cell, chunk) in elsewhere {
+            for (cell, chunk) in from_anywhere(elsewhere) {
                 self.copies.keep_chunk(chunk.hash, &client.read(cell, chunk.hash).await?)?;
                 sleep(Duration::from_secs(1) * chunk.len / BYTES_A_SECOND).await;
             }
             Ok(())
         };
-        tokio::time::timeout(ROUND, fetching).await.unwrap_or(Ok(()))
+        let fetched = tokio::time::timeout(ROUND, fetching).await.unwrap_or(Ok(()));
+        if has_written {
+            self.copies.sync()?;
+        }
+        fetched
     }
 }

@@ -4,16 +4,21 @@
 
 mod collect;
 pub mod copies;
+pub mod founding;
+mod friend;
+pub mod offer;
 pub mod refound;
 pub mod save;
 pub mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use game::Game;
 use peer::backup::{Outline, Patch, Snapshot, Survey};
+use tokio::time::Instant;
 use wire::{CellId, World};
 
 use crate::cli::Client;
@@ -23,6 +28,8 @@ use crate::cli::text::list;
 const ASKED_AT_ONCE: usize = 16;
 /// A round fails to be the last only if somebody crosses during it.
 const MAX_ROUNDS: usize = 200;
+/// Copies are written after so long whether or not they fit each other, which they may never do while friends travel.
+const COPYING: Duration = Duration::from_secs(5);
 const MAX_LISTED: usize = 12;
 
 /// Snapshots that are being brought up to date through a running peer.
@@ -52,11 +59,14 @@ impl Gathering<'_> {
     /// Gets these cells afresh, and then any that have fallen behind them. Returns the cells that are still behind.
     /// It gives up once the survey shows that the world no longer `fits`.
     async fn refresh(&mut self, mut wanted: BTreeSet<CellId>, fits: fn(&Survey) -> bool) -> Result<BTreeSet<CellId>> {
+        let (began, limit) =
+            (Instant::now(), if matches!(self.purpose, Purpose::Copies) { COPYING } else { Duration::MAX });
         for round in 0..MAX_ROUNDS {
             // Even with nothing to ask at first, the survey knows of the root.
             let (this, mut has_moved) = (&*self, round == 0 && wanted.is_subset(&self.passed_over));
-            let asked =
-                stream::iter(&wanted - &self.passed_over).map(|cell| async move { (cell, this.fetch(cell).await) });
+            let cells = from_anywhere(Vec::from_iter(&wanted - &self.passed_over)).into_iter();
+            let asked = stream::iter(cells.take_while(|_| began.elapsed() < limit))
+                .map(|cell| async move { (cell, this.fetch(cell).await) });
             for (cell, snapshot) in asked.buffer_unordered(ASKED_AT_ONCE).collect::<Vec<_>>().await {
                 match snapshot {
                     Some(snapshot) if self.is_news(&snapshot) => _ = self.newest.insert(cell, snapshot),
@@ -67,7 +77,7 @@ impl Gathering<'_> {
             }
             let survey = self.survey()?;
             wanted = survey.behind();
-            if !has_moved || wanted.is_subset(&self.passed_over) || !fits(&survey) {
+            if !has_moved || wanted.is_subset(&self.passed_over) || !fits(&survey) || began.elapsed() >= limit {
                 break;
             }
         }
@@ -101,6 +111,13 @@ fn newest(snapshots: impl IntoIterator<Item = Snapshot>) -> BTreeMap<CellId, Sna
         }
     }
     newest
+}
+
+/// The same from a new place each time, so that one which cannot be had holds up no other for long.
+fn from_anywhere<T>(mut all: Vec<T>) -> Vec<T> {
+    let first = usize::from_le_bytes(crate::random()).checked_rem(all.len()).unwrap_or(0);
+    all.rotate_left(first);
+    all
 }
 
 /// Such as "3, 4, 5, and 20 more".

@@ -4,14 +4,15 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use game::Game;
 use peer::Key;
 use peer::backup::{Losses, NewWorld, Snapshot, Survey};
-use peer::succession::{Inheritance, age_of};
+use peer::succession::{Inheritance, age_of, clocks_of, order_in};
 use store::{Chunks, Damage, Marks, Profile, Seed, Source};
 use wire::{Admission, Bytes, Contact, Hash, Identity, PeerId, ProviderTable, Secrets, World};
 
+use super::collect::Collected;
 use super::some_of;
 use crate::cli::text::{Sheet, ago, wrap};
 use crate::random;
@@ -24,14 +25,16 @@ const SINCE: &str = "Whatever was played after that. A later copy of this folder
 const FOLLOW: &str = "They are told when their peers next meet this one, and each may follow with their own avatar. Old \
     invites admit nobody new.";
 const NO_EXPULSIONS: &str = "This backup does not say who was expelled. The first friend to follow brings that.";
+const NO_SANDBOX: &str =
+    "these copies are of a world that is no sandbox, and their islands keep their rules. Leave out --sandbox";
 const INVITE: &str = "Each needs a new invite, and keeps their avatar by joining with it in their old folder.";
 
 /// Who belongs to the new world.
 pub enum Members<'a> {
     /// Those of the old one, on the word of this one of them, who has this name. Its settings stay too.
-    Kept(&'a Identity, &'a str),
+    Kept(&'a Identity, &'a str, Box<Inheritance>),
     /// Only its founder. It admits keys as the old one did, unless it is `local`.
-    New { local: bool, thaws: bool, providers: Option<ProviderTable> },
+    New { local: bool, sandbox: bool, thaws: bool, providers: Option<ProviderTable> },
 }
 
 /// A new world, and where its chunks are.
@@ -45,6 +48,9 @@ pub struct Refounding {
     age: Option<Duration>,
     /// The founder's folder is known to be an old copy.
     pub(super) is_outdated: bool,
+    /// `None` if no friend was to be asked.
+    pub(super) collected: Option<Collected>,
+    clocks: (Key, Bytes),
 }
 
 /// Reads and checks everything.
@@ -59,10 +65,6 @@ pub fn read_sources(game: &'static dyn Game, paths: &[PathBuf]) -> Result<Vec<So
         sources.push(source);
     }
     Ok(sources)
-}
-
-pub(super) fn inheritance_in(sources: &[Source], heir: PeerId) -> Inheritance {
-    Inheritance::of(sources[0].world, heir, sources.iter().flat_map(|it| it.own_records.clone()).collect())
 }
 
 /// Durably gives a folder its first log, which proves itself current.
@@ -94,23 +96,27 @@ impl Refounding {
             at_hand.extend(find(&sources, chunk.hash)?.map(|_| chunk.hash));
         }
         let (old, date) = (sources[0].world, UNIX_EPOCH.elapsed().unwrap_or_default());
-        let survey = Survey::of_fitting(game, old, snapshots)?;
+        let records = Vec::from_iter(sources.iter().flat_map(|it| it.own_records.clone()));
+        let survey = Survey::of_fitting(game, old, snapshots)?.with_order(order_in(&old, &records));
+        if let Some(Err(cause)) = survey.order().map(|order| game.opens(order.rules())) {
+            bail!("that world's last order needs another release: {cause}. Nothing was changed");
+        }
         let mut new = survey.refound(old.succeeded_by(random()), |hash| at_hand.contains(&hash));
-        let age = age_of(&new, sources.iter().flat_map(|it| &it.own_records), date);
+        let (age, clocks) = (age_of(&new, &records, date), clocks_of(&new, &records, date));
         let (inherited, providers) = match members {
-            Members::Kept(founder, name) => {
-                let inheritance = inheritance_in(&sources, founder.id());
+            Members::Kept(founder, name, inheritance) => {
                 ensure!(!inheritance.is_expelled(), EXPELLED);
                 (inheritance.found(&mut new, founder, name, date), None)
             }
-            Members::New { local, thaws, providers } => {
+            Members::New { local, sandbox, thaws, providers } => {
+                ensure!(old.sandbox || !sandbox, NO_SANDBOX);
                 let admission = if local { Admission::Relaxed } else { old.admission };
                 new.world =
                     World { admission, thaws, providers: providers.as_ref().map(ProviderTable::hash), ..new.world };
                 (None, providers)
             }
         };
-        Ok(Self { new, sources, providers, inherited, age, is_outdated: false })
+        Ok(Self { new, sources, providers, inherited, age, clocks, is_outdated: false, collected: None })
     }
 
     pub fn world(&self) -> World {
@@ -119,12 +125,17 @@ impl Refounding {
 
     /// The same, once the folder's key is known.
     pub fn world_of(&self, founder: PeerId) -> World {
-        if self.inherited.is_some() { self.new.world } else { self.new.world.founded_by(founder) }
+        if self.has_members() { self.new.world } else { self.new.world.founded_by(founder) }
+    }
+
+    /// Whether it has those of the old world.
+    pub fn has_members(&self) -> bool {
+        self.inherited.is_some()
     }
 
     /// Whether the copies show this key to have been in the old world.
     pub fn knows(&self, player: PeerId) -> bool {
-        self.inherited.is_some() || self.new.avatars.contains_key(&player)
+        self.has_members() || self.new.avatars.contains_key(&player)
     }
 
     /// Durably writes the cells into a folder whose founding has begun, and returns the report for its founder.
@@ -149,23 +160,32 @@ impl Refounding {
             store.seed(chunk.hash, &contents).with_context(unwritable)?;
         }
         os::sync_tree(folder).with_context(unwritable)?;
-        records.extend(order.as_ref().map(peer::genesis::order_record));
-        records.extend(self.inherited.iter().flatten().cloned());
+        let only_the_order = || order.iter().map(peer::genesis::order_record).collect();
+        records.extend(self.inherited.clone().unwrap_or_else(only_the_order));
+        records.push(self.clocks.clone());
         write_log(folder, identity, profile, records, marks)?;
 
         let (mut sheet, new, old) = (Sheet::default(), &self.new, self.sources[0].world.id());
         let size = format!("{} cells and {} avatars", new.cells(), new.avatars.len());
         let size = self.age.map_or(size.clone(), |age| format!("{size}, last played {}", ago(age.as_secs())));
         sheet.section("Founded", [format!("world {:.8} from the copies of world {old:.8}", new.world.id()), size]);
-        describe(&new.losses, &mut sheet);
+        describe(&new.losses, new.set_back_by, &mut sheet);
+        let lacks = self.collected.as_ref().and_then(Collected::lacks);
+        sheet.section("PARTIAL", lacks.iter().flat_map(|it| wrap(it)));
         let damage = self.sources.iter().flat_map(|source| &source.damage);
         let snapshots = self.sources.iter().flat_map(|source| &source.snapshots);
-        let is_whole = describe_damage(damage, snapshots, &mut sheet) && new.losses == Losses::default();
+        let is_whole =
+            describe_damage(damage, snapshots, &mut sheet) && new.losses == Losses::default() && lacks.is_none();
         let lost = self.is_outdated.then_some(SINCE).or(is_whole.then_some("nothing that the copies show"));
         sheet.section("Lost", lost.into_iter().flat_map(wrap));
         let words = "The old world had accepted a loss. If only some cells went back, an item that was used up may be \
                      there again, beside what was made of it. The copies cannot show that.";
         sheet.section("Note", wrap(words).into_iter().filter(|_| new.follows_a_loss));
+        let words = format!(
+            "The last events of cells {} may never have been saved. No copy shows whether they were, so they are kept.",
+            some_of(new.unsure_cells.iter())
+        );
+        sheet.section("Unsure", wrap(&words).into_iter().filter(|_| !new.unsure_cells.is_empty()));
         match new.avatars.get(&identity.id()) {
             Some(cell) => sheet.section("Avatars", [format!("Yours is in cell {cell}.")]),
             None => sheet.section("No avatar", wrap(NEWCOMER)),
@@ -176,8 +196,20 @@ impl Refounding {
             None => INVITE.into(),
         };
         sheet.section("Friends", wrap(&friends));
+        let copies = self.collected.as_ref().map(|it| describe_copies(it, self.is_outdated));
+        sheet.section("Copies", copies.iter().flat_map(|it| wrap(it)));
         Ok(sheet.0)
     }
+}
+
+fn describe_copies(collected: &Collected, is_outdated: bool) -> String {
+    let friends: String = match collected.asked {
+        0 => "No friend was in reach.".into(),
+        asked if collected.lacks().is_none() => format!("It has the later copies of every friend in reach: {asked}."),
+        asked => format!("Of {asked} friends in reach, not all gave all that they have."),
+    };
+    let later = " If absent friends have played on without you, that is lost.";
+    friends + if is_outdated { "" } else { later }
 }
 
 /// The sentences in a founder's report that say what was lost.
@@ -190,11 +222,12 @@ pub fn losses_in(report: &str) -> Vec<String> {
             None => sections.push((label.trim(), words.into())),
         }
     }
-    let losses = sections.into_iter().filter(|(label, _)| !["Founded", "Lost", "Avatars", "Friends"].contains(label));
+    let losses =
+        sections.into_iter().filter(|(label, _)| !["Founded", "Lost", "Avatars", "Friends", "Copies"].contains(label));
     losses.map(|(_, words)| words).collect()
 }
 
-fn find(sources: &[Source], hash: Hash) -> Result<Option<Bytes>> {
+pub(super) fn find(sources: &[Source], hash: Hash) -> Result<Option<Bytes>> {
     Ok(sources.iter().find_map(|source| source.chunk(hash).transpose()).transpose()?)
 }
 
@@ -224,7 +257,7 @@ pub(super) fn describe_damage<'a>(
     is_whole
 }
 
-pub(super) fn describe(losses: &Losses, sheet: &mut Sheet) {
+pub(super) fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet) {
     let Losses {
         missing_cells,
         set_back_cells,
@@ -250,8 +283,10 @@ pub(super) fn describe(losses: &Losses, sheet: &mut Sheet) {
     );
     let (count, cells) = (missing_chunks.values().sum(), some_of(missing_chunks.keys()));
     say("Missing", count, format!("{count} chunks of cells {cells} are in no copy."));
-    let words =
-        "go back by a few minutes at most, so that all copies fit together. More friends' folders may avoid that.";
+    let words = format!(
+        "go back by up to {} s of play, so that all copies fit together. More friends' folders may avoid that.",
+        set_back_by.as_secs().max(1)
+    );
     say("Set back", set_back_cells.len(), format!("Cells {} {words}", some_of(set_back_cells.iter())));
     let words = "are older than the others' copies. What could be carried away from them may be elsewhere by now, so it \
                  is dropped. A newer backup or folder would keep it.";
@@ -277,7 +312,7 @@ mod tests {
         let report = |losses: Losses| {
             let mut sheet = Sheet::default();
             sheet.section("Founded", ["world 1234".into(), "2 cells".into()]);
-            describe(&losses, &mut sheet);
+            describe(&losses, Duration::ZERO, &mut sheet);
             sheet.section("Avatars", ["Yours is in cell 3.".into()]);
             losses_in(&format!("{}\nPeer 5678 is hosting world 1234.", sheet.0))
         };

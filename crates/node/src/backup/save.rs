@@ -9,7 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use game::Game;
-use peer::backup::{Losses, NewWorld, Survey, going_back};
+use peer::backup::{Losses, NewWorld, Snapshot, Survey, UnreadableCell, going_back};
+use peer::succession::Sharing;
 use store::{Draft, Folder, Source};
 use wire::CellId;
 
@@ -127,8 +128,8 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     }
     let mut damage = Sheet::default();
     let has_all_entries = super::refound::describe_damage(&folder.damage, snapshots.iter(), &mut damage);
-    draft.own_records = folder.own_records;
-    let len = draft.finish(game.id(), world, snapshots)?;
+    draft.own_records = Sharing::BackedUp.select(&folder.own_records);
+    let len = draft.finish(game.id(), world, redacted(snapshots)?)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
     sheet.section("Saved", [format!("world {:.8} in {}", world.id(), file.display()), size]);
@@ -148,7 +149,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
                      friends are online.";
         sheet.section("PARTIAL", wrap(&format!("Cells {} {words}", some_of(silent.iter()))));
     }
-    super::refound::describe(&trial.losses, &mut sheet);
+    super::refound::describe(&trial.losses, trial.set_back_by, &mut sheet);
     if !has_all_entries {
         sheet.0 += &damage.0;
     }
@@ -160,8 +161,17 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     Ok(if is_whole || is_stopped { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
+/// As they may leave the folder.
+pub(super) fn redacted(snapshots: Vec<Snapshot>) -> Result<Vec<Snapshot>, UnreadableCell> {
+    snapshots
+        .into_iter()
+        .map(|it| (UnreadableCell(it.cell), it))
+        .map(|(error, it)| it.redacted().ok_or(error))
+        .collect()
+}
+
 /// With the remains of the logs that it has set aside, but for what has since been given up.
-fn open_folder(game: &'static dyn Game, dir: &Path) -> Result<Source> {
+pub(super) fn open_folder(game: &'static dyn Game, dir: &Path) -> Result<Source> {
     let folder = Source::open(dir, game)?;
     let (sound, mut folder) = (folder.snapshots.len(), folder.with_logs_set_aside()?);
     if folder.snapshots.len() > sound {

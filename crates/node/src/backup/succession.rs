@@ -1,68 +1,38 @@
-//! `driftmoor refound` and `driftmoor follow`: a folder goes on in a successor, whether or not its peer is running.
+//! A folder goes on in a successor, whether or not its peer is running: `driftmoor follow`, and the steps that `refound` shares.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use peer::backup::Survey;
 use peer::succession::Inheritance;
-use protocol::{Restored, Successor};
+use protocol::Successor;
 use store::{Folder, Loan, Marks, Profile, Source};
 use tokio::time::{Instant, sleep, timeout};
-use wire::{Contact, Identity, Invite, World};
+use wire::{Identity, Invite, World};
 
-use super::collect::{self, Collected};
-use super::refound::{Members, Refounding, inheritance_in, read_sources, write_log};
-use crate::cli::reader::Reader;
+use super::refound::write_log;
 use crate::cli::text::{Sheet, wrap};
 use crate::cli::{Client, print, successors};
 use crate::host::{Start, no_key, no_world};
 use crate::hosting::Hosting;
 use crate::options::Options;
-use crate::{App, launcher, sockets};
+use crate::{App, launcher};
 
-/// For a peer that has just started to find its friends, even through the DHT, and for one that has been running.
-const FIND_FRIENDS: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(2));
 const HEAR_NEWS: Duration = Duration::from_secs(15);
 /// Longer than the longest goodbye.
 const PEER_WITHIN: Duration = Duration::from_secs(30);
 const GLANCE: Duration = Duration::from_millis(100);
-/// In the folder, until the successor has been made of it.
-const COLLECTED_FILE: &str = "collected-from-friends";
 
 /// A folder that holds a world, and its player.
-struct Old<'a> {
-    app: App,
-    dir: &'a Path,
-    world: World,
-    identity: Identity,
-    marks: Marks,
-    was_running: bool,
-    hosting: Hosting,
-}
-
-/// In a folder that has only a key, the successor is made of the copies in `from` alone.
-pub async fn refound(app: App, dir: &Path, from: &[PathBuf], anyway: bool, options: Options) -> Result<()> {
-    if !from.is_empty() && store::read_profile(dir, app.game)?.is_none() {
-        let identity =
-            store::read_identity(dir)?.with_context(|| format!("{} has no key. {}", dir.display(), no_avatar(dir)))?;
-        let (sources, name) = (read_sources(app.game, from)?, options.name.as_deref().unwrap_or_default());
-        let refounding = Refounding::of(app.game, sources, Members::Kept(&identity, name))?;
-        ensure!(refounding.knows(identity.id()), "this key never played in that world. {}", no_avatar(dir));
-        return Hosting::new(app, dir, options).run(Start::Refound(Box::new(refounding))).await;
-    }
-    let (old, file) = (Old::open(app, dir, options)?, dir.join(COLLECTED_FILE));
-    let report = old.refound(from, anyway, &file).await;
-    let _ = std::fs::remove_file(file);
-    old.go_on(&report?).await
-}
-
-fn no_avatar(dir: &Path) -> String {
-    let advice = Reader::of(dir).either(
-        "Bring it to an empty folder with `key import`, or play as a newcomer with `new --from`",
-        "Paste that one, or choose a new avatar",
-    );
-    format!("A backup holds nobody's key, and only yours opens your avatar. {advice}")
+pub(super) struct Old<'a> {
+    pub app: App,
+    pub dir: &'a Path,
+    pub world: World,
+    pub identity: Identity,
+    pub marks: Marks,
+    pub was_running: bool,
+    pub hosting: Hosting,
 }
 
 /// `chosen` is the beginning of a successor's id.
@@ -71,17 +41,8 @@ pub async fn follow(app: App, dir: &Path, chosen: Option<&str>, options: Options
     let is_chosen = |it: &Successor| it.world.to_string().starts_with(&chosen.unwrap_or_default().to_lowercase());
     let mut known = old.successors()?.1;
     if !known.iter().any(is_chosen) {
-        let listen = async |client: Client| {
-            let began = Instant::now();
-            loop {
-                let known = client.status().await?.successors;
-                if known.iter().any(is_chosen) || began.elapsed() >= HEAR_NEWS {
-                    return Ok(known);
-                }
-                sleep(GLANCE).await;
-            }
-        };
-        known = old.ask_its_peer(listen).await?;
+        let listen = async |client| news(&client, is_chosen).await;
+        known = old.ask_its_peer(Start::Visit { hosts: true }, listen).await?;
     }
     let all = Vec::from_iter(known.iter().map(successors::describe)).join(" ");
     let id = match Vec::from_iter(known.iter().filter(|it| is_chosen(it)))[..] {
@@ -105,6 +66,18 @@ pub async fn follow(app: App, dir: &Path, chosen: Option<&str>, options: Options
     old.go_on(&sheet.0).await
 }
 
+/// The successors that a running peer knows of, once it has had time to hear of the one that `is_awaited`.
+pub async fn news(client: &Client, is_awaited: impl Fn(&Successor) -> bool) -> Result<Vec<Successor>> {
+    let began = Instant::now();
+    loop {
+        let known = client.status().await?.successors;
+        if known.iter().any(&is_awaited) || began.elapsed() >= HEAR_NEWS {
+            return Ok(known);
+        }
+        sleep(GLANCE).await;
+    }
+}
+
 /// How `join` starts. An invite to a successor of the folder's world moves the folder there. One to a world that it has left
 /// does nothing, since a service may give the same invite at each start.
 pub async fn before_joining(app: App, dir: &Path, invite: Invite, options: &Options) -> Result<Start> {
@@ -115,13 +88,15 @@ pub async fn before_joining(app: App, dir: &Path, invite: Invite, options: &Opti
     if is_elsewhere && invite.world.ancestor.is_some() && app.game.opens(invite.rules).is_ok() {
         let old = Old::open(app, dir, options.clone())?;
         if !old.was_running && old.successors()?.0.leads_to(&invite.world) {
-            let ((_loan, folder, profile), inheritance) = (old.borrow().await?, old.successors()?.0);
+            let ((_loan, folder, profile), (inheritance, known)) = (old.borrow().await?, old.successors()?);
             let mut profile = moved_to(invite.world, profile);
             if !inheritance.is_member_of(&invite.world) {
                 profile.invite = Some(invite.clone());
             }
             let (mut sheet, words) = (Sheet::default(), "succeeds this folder's, so you play there with the same key.");
             sheet.section("Followed", wrap(&format!("The invite's world {:.8} {words}", invite.world.id())));
+            let news = known.iter().filter(|it| it.world == invite.world.id());
+            sheet.section("", news.flat_map(|it| wrap(&successors::describe(it))));
             old.enter(&folder, &inheritance, profile, &mut sheet)?;
             print(&sheet.0);
         }
@@ -157,12 +132,12 @@ fn bring_the_old_key(app: App, dir: &Path, invite: &Invite) -> Result<()> {
 }
 
 /// A peer that loses its log gets its lineage back with the invite that it came by, in the successor too.
-fn moved_to(world: World, profile: Profile) -> Profile {
+pub(super) fn moved_to(world: World, profile: Profile) -> Profile {
     Profile { world, invite: profile.invite.map(|invite| Invite { world, ..invite }), ..profile }
 }
 
 impl<'a> Old<'a> {
-    fn open(app: App, dir: &'a Path, options: Options) -> Result<Self> {
+    pub fn open(app: App, dir: &'a Path, options: Options) -> Result<Self> {
         let world = store::read_profile(dir, app.game)?.with_context(|| no_world(dir))?.world;
         let identity = store::read_identity(dir)?.with_context(|| no_key(dir))?;
         let was_running = Folder::is_in_use(dir);
@@ -173,59 +148,16 @@ impl<'a> Old<'a> {
         Ok(Self { app, dir, world, identity, marks, was_running, hosting: Hosting::new(app, dir, options) })
     }
 
-    /// Returns the report. What friends give is kept in `file` meanwhile.
-    async fn refound(&self, from: &[PathBuf], anyway: bool, file: &Path) -> Result<String> {
-        let (game, mut paths) = (self.app.game, [&[self.dir.to_owned()], from].concat());
-        // A file that cannot be used is refused before the peer is disturbed.
-        let sources = read_sources(game, &paths)?;
-        let inheritance = inheritance_in(&sources, self.identity.id());
-        ensure!(!inheritance.is_expelled(), super::refound::EXPELLED);
-        let gather = async |client: Client| {
-            let deadline = Instant::now() + if self.was_running { FIND_FRIENDS.1 } else { FIND_FRIENDS.0 };
-            let friends = collect::friends(&client, inheritance.acquaintances(), deadline).await?;
-            let status = client.status().await?;
-            if let Some(rival) = status.successors.first().filter(|_| !anyway) {
-                let (reader, or) = (Reader::of(self.dir), " To found another all the same, add --anyway");
-                bail!(
-                    "nothing was changed, since {}{}",
-                    successors::with_advice(rival, &reader),
-                    reader.either(or, "")
-                );
-            }
-            let is_outdated = status.restored == Some(Restored::Outdated);
-            Ok((collect::collect(game, &client, &friends, &sources[0], file).await?, is_outdated))
-        };
-        let (collected, is_outdated) = self.ask_its_peer(gather).await?;
-
-        let (_loan, folder, profile) = self.borrow().await?;
-        paths.push(file.to_owned());
-        let members = Members::Kept(&self.identity, &profile.name);
-        let mut refounding = Refounding::of(game, read_sources(game, &paths)?, members)?;
-        refounding.is_outdated = is_outdated;
-        let world = refounding.world_of(self.identity.id());
-        let profile = Profile { rules: game.id(), world, invite: None, ..profile };
-        let addr = profile.advertise.or(sockets::reachable_at(profile.listen, &[])).unwrap_or(profile.listen);
-        let (founder, mut sheet) = (Contact::new(self.identity.id(), addr), Sheet::default());
-        let kept = folder.replace_world(&profile, |moved| {
-            refounding.sources[0].has_moved_to(moved);
-            sheet.0 = refounding.write(folder.path(), &self.identity, &profile, founder, &self.marks)?;
-            anyhow::Ok(())
-        })?;
-        sheet.section("Copies", wrap(&describe_copies(collected, is_outdated)));
-        say_where(&kept, &mut sheet);
-        Ok(sheet.0)
-    }
-
     /// With the successors that the folder knows of.
     fn successors(&self) -> Result<(Inheritance, Vec<Successor>)> {
-        let own = [Source::salvage(self.dir, self.app.game)?];
-        let inheritance = inheritance_in(&own, self.identity.id());
-        let known = inheritance.successors(&Survey::of(self.app.game, self.world, &own[0].snapshots)?.versions());
+        let own = Source::salvage(self.dir, self.app.game)?;
+        let inheritance = Inheritance::of(self.world, self.identity.id(), own.own_records);
+        let known = inheritance.successors(&Survey::of(self.app.game, self.world, &own.snapshots)?.versions());
         Ok((inheritance, known))
     }
 
     /// If none is running, one is started, which runs until the folder is [borrowed](Self::borrow).
-    async fn ask_its_peer<T>(&self, ask: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+    pub async fn ask_its_peer<T>(&self, start: Start, ask: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
         if self.was_running {
             return ask(self.client().await?).await;
         }
@@ -235,7 +167,7 @@ impl<'a> Old<'a> {
         };
         let answer = tokio::select! {
             answer = asking => answer,
-            ended = self.hosting.run_once(Start::Visit) => return ended.and_then(|()| bail!("nothing was changed")),
+            ended = self.hosting.run_once(start) => return ended.and_then(|()| bail!("nothing was changed")),
         };
         if answer.is_err() {
             // It may have been given votes, so it must say goodbye.
@@ -257,7 +189,7 @@ impl<'a> Old<'a> {
         timeout(PEER_WITHIN, connected).await.ok().context(advice)
     }
 
-    async fn borrow(&self) -> Result<(Loan, Folder, Profile)> {
+    pub async fn borrow(&self) -> Result<(Loan, Folder, Profile)> {
         let (loan, began) = (Loan::request(self.dir)?, Instant::now());
         while Folder::is_in_use(self.dir) && began.elapsed() < PEER_WITHIN {
             sleep(GLANCE).await;
@@ -276,7 +208,7 @@ impl<'a> Old<'a> {
     }
 
     /// A peer that was running comes back by itself. Otherwise this process is the peer.
-    async fn go_on(self, report: &str) -> Result<()> {
+    pub async fn go_on(self, report: &str) -> Result<()> {
         print(report);
         print("");
         if !self.was_running {
@@ -288,17 +220,7 @@ impl<'a> Old<'a> {
     }
 }
 
-fn describe_copies(Collected { asked, answered }: Collected, is_outdated: bool) -> String {
-    let friends: String = match asked {
-        0 => "No friend was in reach.".into(),
-        _ if answered == asked => format!("It has the later copies of every friend in reach: {asked}."),
-        _ => format!("Of {asked} friends in reach, only {answered} gave all that they have."),
-    };
-    let later = " If absent friends have played on without you, that is lost.";
-    friends + if is_outdated { "" } else { later }
-}
-
-fn say_where(kept: &Path, sheet: &mut Sheet) {
+pub(super) fn say_where(kept: &Path, sheet: &mut Sheet) {
     sheet.section(
         "Old world",
         ["Nothing of it was erased. It is now the data folder".into(), kept.display().to_string()],

@@ -28,7 +28,7 @@ pub use self::plain::Plain;
 use self::reader::Reader;
 use crate::backup::refound::{Members, Refounding, read_sources};
 use crate::backup::save::save;
-use crate::backup::succession;
+use crate::backup::{founding, succession};
 use crate::host::Start;
 use crate::hosting::Hosting;
 use crate::options::Options;
@@ -117,11 +117,8 @@ enum Command<P: Play> {
         /// Backups or data folders to use, beside this folder and the copies of friends who are online
         #[arg(long, value_name = "FILE", num_args = 1..)]
         from: Vec<PathBuf>,
-        // Gains a choice of successors; there is nothing to measure. Off, since two of them split the friends. Give it if
-        // your copies are much the better. See journal/successor-worlds.md.
-        /// Even if a friend has founded one already
-        #[arg(long)]
-        anyway: bool,
+        #[command(flatten)]
+        consent: founding::Consent,
         #[command(flatten)]
         options: Options,
     },
@@ -226,7 +223,7 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
             let start = if from.is_empty() {
                 Start::New { cells, admission, sandbox, thaws, providers }
             } else {
-                let members = Members::New { local, thaws, providers };
+                let members = Members::New { local, sandbox, thaws, providers };
                 Start::Refound(Box::new(Refounding::of(app.game, read_sources(app.game, &from)?, members)?))
             };
             Hosting::new(app, &dir, options).run(start).await?
@@ -236,7 +233,7 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
             Hosting::new(app, &dir, options).run(start).await?
         }
         Command::Run(options) => Hosting::new(app, &dir, options).run(Start::Run).await?,
-        Command::Refound { from, anyway, options } => succession::refound(app, &dir, &from, anyway, options).await?,
+        Command::Refound { from, consent, options } => founding::refound(app, &dir, &from, consent, options).await?,
         Command::Follow { world, options } => succession::follow(app, &dir, world.as_deref(), options).await?,
         Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
         Command::Moderation(command) => print(&command.run::<P>(&dir).await?),

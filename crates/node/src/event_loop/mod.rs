@@ -7,10 +7,12 @@
 mod tests;
 mod threads;
 
+use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use os::{Stop, StopRequests};
+use peer::succession::Collector;
 use peer::{Batch, ClientId, Effect, Input, Peer};
 use store::Disk;
 use tokio::sync::{mpsc, oneshot};
@@ -41,6 +43,8 @@ pub struct EventLoop {
     disk: Disk,
     log: LogFormat,
     new_invite: Option<NewInvite>,
+    /// Takes friends' questions about the folder.
+    offer: Option<SyncSender<Collector>>,
     clients: Map<ClientId, Outbox>,
     awaited: Vec<(Condition, oneshot::Sender<()>)>,
     glance_at: Time,
@@ -65,6 +69,7 @@ impl EventLoop {
             disk,
             log,
             new_invite,
+            offer: None,
             clients: Map::default(),
             awaited: Vec::new(),
             glance_at: Time(0),
@@ -75,6 +80,10 @@ impl EventLoop {
             batches: Vec::new(),
             has_written: false,
         }
+    }
+
+    pub fn offering(self, offer: SyncSender<Collector>) -> Self {
+        Self { offer: Some(offer), ..self }
     }
 
     /// Says when the next turn is due, unless the peer has left.
@@ -144,6 +153,7 @@ impl EventLoop {
                 Effect::StoreChunk(_, Blob::StandIn(_)) => unreachable!("only the simulator makes stand-ins"),
                 Effect::ReadChunk(hash) => self.disk.read_chunk(hash),
                 Effect::EraseChunk(hash) => self.disk.erase_chunk(hash),
+                Effect::ReadPart(question) => _ = self.offer.as_ref().map(|offer| offer.try_send(*question).is_ok()),
                 Effect::Reply(client, reply) => {
                     self.clients.get(&client).inspect(|outbox| outbox.push(reply));
                     has_replies = true;

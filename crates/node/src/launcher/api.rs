@@ -19,7 +19,7 @@ use serde::Deserialize;
 use super::folders::{Number, Settings};
 use super::parting::Move;
 use super::peers::Output;
-use super::successors::Step;
+use super::successors::{Step, WouldFollow};
 use super::worlds::{Listing, NewWorld};
 use super::{Launcher, PAGE};
 use crate::http::listener::Caller;
@@ -39,7 +39,8 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        (StatusCode::UNPROCESSABLE_ENTITY, format!("{:#}", self.0)).into_response()
+        let code = if self.0.is::<WouldFollow>() { StatusCode::CONFLICT } else { StatusCode::UNPROCESSABLE_ENTITY };
+        (code, format!("{:#}", self.0)).into_response()
     }
 }
 
@@ -104,7 +105,10 @@ async fn list(State(launcher): Shared) -> Json<Vec<Listing>> {
 
 async fn add(State(launcher): Shared, Json(new): Json<NewWorld>) -> Answer<Number> {
     let (upload, chosen) = (launcher.upload().display().to_string(), format!("“{}”", new.file_name));
-    let renamed = move |error| anyhow::anyhow!(format!("{error:#}").replace(&upload, &chosen));
+    let renamed = move |error: anyhow::Error| match error.is::<WouldFollow>() {
+        true => error,
+        false => anyhow::anyhow!(format!("{error:#}").replace(&upload, &chosen)),
+    };
     to_the_end(async move { launcher.add(new).await.map_err(renamed) }).await
 }
 

@@ -11,10 +11,16 @@ use wire::{Hash, PeerId, World};
 
 use super::Launcher;
 use super::folders::{Folders, Number};
-use super::peers::Output;
+use super::peers::{Life, Output, becomes_free};
+use crate::backup::succession::news;
+use crate::cli::Client;
+use crate::cli::successors::describe;
 
 pub const NO_KEY: &str = "this machine has no key for that world, and a backup holds none. Under “Avatar”, choose “One from \
     another machine” and paste your secret key to get your avatar back, or choose a new avatar";
+
+const NO_NEWS: &str = "It was made from copies, and no word has come of how old they were. Whatever has been played since is \
+    not there: your later items, buildings and words, or even your avatar.";
 
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -23,7 +29,34 @@ pub enum Step {
     Follow(Hash),
 }
 
+/// An invite would replace a world with its successor. These words say what that leaves behind, and the player must choose.
+#[derive(Debug)]
+pub struct WouldFollow(String);
+
+impl std::fmt::Display for WouldFollow {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 impl Launcher {
+    /// Only the successor's own news says what it lacks, so the old world is hosted until that comes. The caller has the turn.
+    pub(super) async fn cost_of_following(&self, number: Number, successor: &World) -> WouldFollow {
+        let (dir, id) = (self.folders.path(number), successor.id());
+        let is_stopped = self.peers.life(number) != Life::Running && becomes_free(&dir).await;
+        let listen = async {
+            if is_stopped {
+                self.peers.start(number, &dir, self.peers.command().arg("run")).await?;
+            }
+            news(&Client::in_folder(&dir).await?, |it| it.world == id).await
+        };
+        let known = listen.await.unwrap_or_default();
+        if is_stopped {
+            self.peers.stop(number).await;
+        }
+        WouldFollow(known.iter().find(|it| it.world == id).map_or(NO_NEWS.into(), describe))
+    }
+
     /// The world's peer moves to the successor, so its card leads there from now on.
     pub async fn succeed(&self, number: Number, step: Step) -> Result<Output> {
         self.play(number).await?;

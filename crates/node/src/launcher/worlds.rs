@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use client::Address;
 use protocol::{Admission, Cause, Restored, Role, Status, Trouble};
 use serde::{Deserialize, Serialize};
@@ -86,6 +86,8 @@ pub struct NewWorld {
 enum Origin {
     Found,
     Invite(String),
+    /// The same, from a player who has been shown what its world lacks of one that it succeeds.
+    Follow(String),
     /// The same, but in a new folder even if one has this world and key.
     Afresh(String),
     /// The backup that was last uploaded.
@@ -163,14 +165,17 @@ impl Launcher {
         let (mut command, name) = (self.peers.command(), format!("--name={}", new.name.trim()));
         match &new.origin {
             Origin::Found => _ = command.arg("new"),
-            Origin::Invite(pasted) | Origin::Afresh(pasted) => {
+            Origin::Invite(pasted) | Origin::Follow(pasted) | Origin::Afresh(pasted) => {
                 let invite: Invite = pasted.parse()?;
                 // Other users of the machine can read a command's arguments, but not its environment.
                 command.arg("join").env("DRIFTMOOR_INVITE", invite.to_string());
                 let player = identity.as_ref().map(Identity::id);
                 let known = self.folders.find(invite.world, game, player);
                 if let Some(number) = known.or_else(|| self.folders.ancestor_of(&invite.world, game, player)) {
-                    if matches!(new.origin, Origin::Invite(_)) {
+                    if known.is_none() && !matches!(new.origin, Origin::Follow(_)) {
+                        bail!(self.cost_of_following(number, &invite.world).await);
+                    }
+                    if !matches!(new.origin, Origin::Afresh(_)) {
                         return self.join_again(number, new.settings, command.arg(name)).await.map(|()| number);
                     }
                     self.set_aside(number).await?;

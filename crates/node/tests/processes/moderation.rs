@@ -5,7 +5,7 @@ use rules::Action;
 use crate::command_line::assert_fails;
 use crate::world::{World, eventually, save};
 
-async fn ok(world: &World, peer: usize, words: &[&str]) -> String {
+pub async fn ok(world: &World, peer: usize, words: &[&str]) -> String {
     let ran = world.cli(peer, words).await;
     assert_eq!(ran.code, 0, "{words:?}: {}{}", ran.out, ran.err);
     ran.out

@@ -22,26 +22,26 @@ fn move_folder(world: &World, peer: usize) {
 }
 
 /// Runs a command that moves a running peer to a successor, and returns its report as one line.
-async fn succeed(world: &mut World, peer: usize, command: &[&str]) -> String {
+pub async fn succeed(world: &mut World, peer: usize, command: &[&str]) -> String {
     let ran = world.cli(peer, command).await;
     assert_eq!(ran.code, 0, "{ran:?}");
     world.reconnect_in_successor(peer).await;
     one_line(&ran.out)
 }
 
-fn one_line(text: &str) -> String {
+pub fn one_line(text: &str) -> String {
     Vec::from_iter(text.split_whitespace()).join(" ")
 }
 
-async fn news(world: &World, peer: usize) -> Successor {
+pub async fn news(world: &World, peer: usize) -> Successor {
     eventually("news of a successor", async || world.client(peer).status().await.ok()?.successors.pop()).await
 }
 
-async fn chat(world: &World, peer: usize) -> Vec<String> {
+pub async fn chat(world: &World, peer: usize) -> Vec<String> {
     fresh(world.client(peer)).await.view.chat.iter().map(|line| line.text.to_string()).collect()
 }
 
-async fn say(world: &World, peer: usize, text: &str) {
+pub async fn say(world: &World, peer: usize, text: &str) {
     save(world.client(peer), Action::Say { text: text.into() }).await;
 }
 

@@ -54,6 +54,9 @@ pub const MAX_COPIED_CELLS: usize = 10_000;
 /// The last entry of a log. The epoch comes first: a deposed coordinator's log, or one that was given up, may be the longer.
 pub type Tip = (Epoch, Index);
 
+/// A [`Tip`], and how far the log is known to be committed. The greater is the newer.
+pub type Age = (Epoch, Index, Index);
+
 /// One cell as one replica had it, without its group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -90,15 +93,21 @@ impl Snapshot {
         Self::of_entries(cell, group, Vec::from_iter(group.entries().cloned()))
     }
 
-    fn of_entries(cell: CellId, group: &Group, logged: Vec<Entry>) -> Option<Self> {
-        let entries: Vec<_> = logged.iter().map(redact_entry).collect::<Option<_>>()?;
-        let openings = Some(group.checkpoint().openings_with(&logged));
+    fn of_entries(cell: CellId, group: &Group, entries: Vec<Entry>) -> Option<Self> {
+        let (checkpoint, committed) = (group.checkpoint().clone(), group.history().count());
+        Self { cell, checkpoint, entries, committed, openings: None }.redacted()
+    }
+
+    /// As it may leave its host's folder. `None` if it cannot be read.
+    pub fn redacted(self) -> Option<Self> {
+        if self.openings.is_some() {
+            return Some(self);
+        }
         Some(Self {
-            cell,
-            checkpoint: redact_checkpoint(group.checkpoint())?,
-            committed: group.history().count(),
-            entries,
-            openings,
+            openings: Some(self.checkpoint.openings_with(&self.entries)),
+            checkpoint: redact_checkpoint(&self.checkpoint)?,
+            entries: self.entries.iter().map(redact_entry).collect::<Option<_>>()?,
+            ..self
         })
     }
 
@@ -160,7 +169,7 @@ impl Snapshot {
         Era::of(self.age().0)
     }
 
-    fn age(&self) -> (Epoch, Index, Index) {
+    pub fn age(&self) -> Age {
         let epoch = self.entries.last().map_or(self.checkpoint.epoch, |entry| entry.epoch);
         (epoch, self.index(self.entries.len()), self.index(self.committed))
     }

@@ -22,6 +22,10 @@ pub struct NewWorld {
     /// Where each avatar is.
     pub avatars: BTreeMap<PlayerId, CellId>,
     pub losses: Losses,
+    /// The most play that a cell which is set back loses.
+    pub set_back_by: Duration,
+    /// These have events that no copy knows to have been committed.
+    pub unsure_cells: BTreeSet<CellId>,
     /// Whether the old world had accepted a loss. An item may then be there beside what it was made into.
     pub follows_a_loss: bool,
     /// The chunks that are in no copy, and their cells.
@@ -31,8 +35,8 @@ pub struct NewWorld {
     pub(super) cells: BTreeMap<CellId, State>,
     /// How many events of each old cell it has.
     pub(crate) versions: BTreeMap<CellId, Version>,
-    /// The latest that any of the old cells had taken.
-    order: Option<Order>,
+    /// The old world's latest.
+    pub(crate) order: Option<Order>,
     /// Those of the old world.
     invites: BTreeMap<CellId, Invites>,
     /// The chunks that need not be looked for, since the snapshots' entries had them.
@@ -101,12 +105,16 @@ impl Survey {
     pub fn refound(self, world: World, has: impl Fn(Hash) -> bool) -> NewWorld {
         let (outdated, missing_cells, known) = (self.outdated(), self.missing(), self.leads());
         let (shows_a_loss, mut doubled_avatars) = (self.shows_a_loss(), BTreeSet::new());
-        let Self { rules, cells: newest, mut older, mut stored, set_back, .. } = self;
+        let (order, mut unsure_cells) = (self.order().cloned(), BTreeSet::new());
+        let Self { rules, cells: newest, mut older, mut stored, set_back, set_back_by, .. } = self;
         let (copied, mut chosen) = (BTreeSet::from_iter(newest.keys().copied()), BTreeMap::new());
         for (cell, Newest { committed, tail }) in newest {
             let tail = tail.map(|(state, _)| state);
             let (state, other) = match tail {
-                Some(tail) if !outdated.contains(&cell) => (tail, Some(committed)),
+                Some(tail) if !outdated.contains(&cell) => {
+                    unsure_cells.extend((tail.version > committed.version).then_some(cell));
+                    (tail, Some(committed))
+                }
                 tail => (committed, tail),
             };
             chosen.insert(cell, state);
@@ -122,8 +130,6 @@ impl Survey {
                 (if is_taken { &mut strays } else { &mut travellers }).push(Body::of(traveller, *to));
             }
         }
-        let orders = chosen.values().chain(&older).filter_map(State::order);
-        let order = orders.max_by_key(|order| order.rank()).filter(|order| order.is_genuine(&self.world)).cloned();
         // One that cannot be read counts as missing.
         let is_readable = |body: &Body| {
             body.enter(&mut untouched(rules, &world, order.as_ref(), body.at.cell), &mut Effects::default()).is_ok()
@@ -194,6 +200,8 @@ impl Survey {
             order,
             avatars,
             losses,
+            set_back_by,
+            unsure_cells,
             follows_a_loss: shows_a_loss,
             lacking,
             has_forfeited,
@@ -309,6 +317,10 @@ impl NewWorld {
     pub(crate) fn age(&self, clocks: Clocks, date: Duration) -> Option<Duration> {
         let idle = |(cell, now): (CellId, Tick)| Some(now.0.saturating_sub(self.cells.get(&cell)?.game.tick().0));
         clocks.at(date).filter_map(idle).min().map(|ticks| Duration::from_secs(ticks / Tick::PER_SECOND))
+    }
+
+    pub(crate) fn has(&self, cell: CellId) -> bool {
+        self.cells.contains_key(&cell)
     }
 
     /// Each avatar's private state.

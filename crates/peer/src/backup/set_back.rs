@@ -2,17 +2,18 @@
 //! all cells as they were some seconds before. Better to lose those seconds than to empty the cells that are behind.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use game::Game;
+use group::Payload;
 use wire::{CellId, Tick, World};
 
 use super::survey::latest;
 use super::{Snapshot, Survey, UnreadableCell};
-use crate::cell::{State, tree};
+use crate::cell::{Proposal, State, tree};
 
-/// The most that a cell goes back by, in entries or in seconds, whichever is fewer. One with a player in it has an entry or more
-/// a second, so it is five minutes of play at most.
-const MAX_SET_BACK: u64 = 300;
+/// The most play that a cell loses, from the first entry that is left out to the last.
+const MAX_SET_BACK: Duration = Duration::from_secs(300);
 
 impl Survey {
     /// As [`of`](Self::of), but without some of the newest copies, if the rest then lose nothing that they have.
@@ -22,13 +23,26 @@ impl Survey {
         snapshots: impl IntoIterator<Item = &'a Snapshot>,
     ) -> Result<Self, UnreadableCell> {
         let (used, left_out) = choose(rules, world, snapshots.into_iter().collect())?;
-        let mut survey = Self::of(rules, world, used)?;
+        let mut survey = Self::of(rules, world, used.iter().copied())?;
         for snapshot in left_out {
             let (state, _) = survey.replay(snapshot, snapshot.committed).ok_or(UnreadableCell(snapshot.cell))?;
+            survey.set_back_by = survey.set_back_by.max(survey.play_until(snapshot, &state, &used));
             survey.older.push(state);
             survey.set_back.insert(snapshot.cell);
         }
         Ok(survey)
+    }
+
+    /// How much play this survey of the copies that are `used` lacks, of a `newer` copy that ends in `state`.
+    fn play_until(&self, newer: &Snapshot, state: &State, used: &[&Snapshot]) -> Duration {
+        let kept = self.cells.get(&newer.cell).map_or(Tick(0), |it| it.state().game.tick());
+        // The cell may have slept for long before its next entry. Only a log that still has that entry can show it.
+        let shared = newest(used, newer.cell).map_or(0, |it| it.end().0).checked_sub(newer.checkpoint.index.0);
+        let resumed = newer.entries.iter().skip(shared.map_or(usize::MAX, |it| it as usize)).find_map(|entry| {
+            let Payload::Data(data) = &entry.payload else { return None };
+            Some(wire::decode::<Proposal>(data).ok()?.tick)
+        });
+        Duration::from_secs(state.game.tick().0.saturating_sub(resumed.unwrap_or(kept).0).div_ceil(Tick::PER_SECOND))
     }
 
     /// The copies that are ahead. If none is, those that have sent away an avatar which no copy has received.
@@ -79,19 +93,11 @@ pub(super) fn choose<'a>(
             let Some((from, now)) = newest(&all, cell).zip(whole.cells.get(&cell)) else {
                 return Ok((all, Vec::new()));
             };
-            let step = match newest(&used, cell).zip(survey.cells.get(&cell)) {
-                Some((to, then)) => {
-                    let ticks = now.state().game.tick().0.abs_diff(then.state().game.tick().0);
-                    from.end().0.abs_diff(to.end().0).min(ticks / Tick::PER_SECOND)
-                }
-                // It goes back to before its birth.
-                None if whole.shows_unborn(cell) => {
-                    drops_a_cell = true;
-                    from.end().0.min(now.state().game.tick().0 / Tick::PER_SECOND)
-                }
-                None => u64::MAX,
-            };
-            if step > MAX_SET_BACK {
+            // Without a copy it goes back to before its birth.
+            drops_a_cell |= !survey.cells.contains_key(&cell);
+            let can_go_back = survey.cells.contains_key(&cell) || whole.shows_unborn(cell);
+            let step = survey.play_until(from, now.state(), &used);
+            if !can_go_back || step > MAX_SET_BACK {
                 return Ok((all, Vec::new()));
             }
         }

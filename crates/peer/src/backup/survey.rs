@@ -1,10 +1,11 @@
 //! What some snapshots show of a world, and where they do not fit together.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use game::Game;
 use group::Era;
-use wire::{Bytes, CellId, Hash, Planted, PlayerId, World};
+use wire::{Bytes, CellId, Hash, Order, Planted, PlayerId, World};
 
 use super::Snapshot;
 use crate::cell::{Applied, Departure, State, Whereabouts, tree};
@@ -25,6 +26,10 @@ pub struct Survey {
     pub(super) stored: BTreeMap<Hash, Bytes>,
     /// The cells whose newest copies are among `older` too, since they did not fit.
     pub(super) set_back: BTreeSet<CellId>,
+    /// The most play that one of those loses.
+    pub(super) set_back_by: Duration,
+    /// A cell takes up an order only when somebody is there, so the peers may know of a later one.
+    pub(super) order: Option<Order>,
 }
 
 pub(super) struct Newest {
@@ -50,8 +55,8 @@ impl Survey {
         world: World,
         snapshots: impl IntoIterator<Item = &'a Snapshot>,
     ) -> Result<Self, UnreadableCell> {
-        let (cells, eras, older, stored, set_back) = Default::default();
-        let mut survey = Self { rules, world, cells, eras, older, stored, set_back };
+        let (cells, eras, older, stored, set_back, set_back_by, order) = Default::default();
+        let mut survey = Self { rules, world, cells, eras, older, stored, set_back, set_back_by, order };
         let mut snapshots = Snapshot::not_given_up(snapshots);
         snapshots.sort_by_key(|it| (it.cell, it.index(it.committed)));
         // A parent's number is lower than its children's.
@@ -69,6 +74,18 @@ impl Survey {
             }
         }
         Ok(survey)
+    }
+
+    /// Adds the order that those who had the copies knew of.
+    pub fn with_order(self, order: Option<Order>) -> Self {
+        Self { order, ..self }
+    }
+
+    /// The order that holds, of that one and the cells'.
+    pub fn order(&self) -> Option<&Order> {
+        self.states().chain(&self.older).filter_map(State::order).fold(self.order.as_ref(), |last, order| {
+            if order.supersedes(last.map(Order::rank).unwrap_or_default(), &self.world) { Some(order) } else { last }
+        })
     }
 
     /// Whether one of the snapshots is of an era that its cell has left, or of a birth that was given up.

@@ -435,3 +435,43 @@ fn a_new_founders_orders_outrank_the_old_worlds_though_that_had_a_recovery_key()
     let order = heir.order(new).expect("the copy has an order");
     assert!(heir.cells.values().all(|cell| cell.rank() == order.rank()));
 }
+
+#[test]
+fn a_cell_is_set_back_by_five_minutes_of_play_at_most_however_few_entries_those_have_and_however_long_it_had_slept() {
+    let set_back = |seed, slept: u64, played: u64| {
+        let mut history = History::new(seed, true).play(STEPS);
+        let mut copies = Vec::from_iter(history.cells.iter().map(|log| log.latest.clone()));
+        // An avatar that no copy has sent arrives, in the first entry after those.
+        let (cell, arrival) = (0..200).find_map(|_| {
+            history.take_a_step();
+            let is_ahead = |it: &&Snapshot| {
+                let survey = Survey::of(&Driftmoor, history.world, copies.iter().chain([*it])).unwrap();
+                it.end().0 == copies[it.cell.0 as usize].end().0 + 1 && !survey.outdated().is_empty()
+            };
+            let ahead = history.cells.iter().map(|log| &log.latest).find(is_ahead)?;
+            Some((ahead.cell, ahead.entries.last()?.clone()))
+        })?;
+        let group::Payload::Data(data) = &arrival.payload else { return None };
+        let (Proposal { tick, commands }, mut newer) = (decode(data).unwrap(), copies[cell.0 as usize].clone());
+        for (seconds, commands) in [(slept, commands), (slept + played, Vec::new())] {
+            let proposal = Proposal { tick: Tick(tick.0 + seconds * Tick::PER_SECOND), commands };
+            newer.entries.push(Entry { payload: group::Payload::Data(encode(&proposal)), ..arrival });
+        }
+        copies.push(Snapshot { committed: newer.entries.len(), ..newer });
+        let new = history.refound(&copies);
+        Some(new.losses.set_back_cells.contains(&cell).then_some(new.set_back_by.as_secs()))
+    };
+    let seed = (0..200).find(|&seed| set_back(seed, 0, 1).is_some()).unwrap();
+    let outcomes = [(0, 300), (0, 301), (86_400, 20)].map(|(slept, played)| set_back(seed, slept, played).unwrap());
+    assert_eq!(outcomes, [Some(300), None, Some(20)]);
+}
+
+#[test]
+fn events_that_no_copy_knows_to_be_saved_are_kept_and_named() {
+    let history = History::new(1, true).play(STEPS);
+    let copies = &history.cells[0].copies;
+    let last = copies.iter().rfind(|it| it.entries.len() == 8).unwrap();
+    let [sure, unsure] = [8, 0].map(|committed| history.refound(&[Snapshot { committed, ..last.clone() }]));
+    assert_eq!((sure.unsure_cells, unsure.unsure_cells), ([].into(), [CellId(0)].into()));
+    assert_eq!(sure.versions, unsure.versions);
+}

@@ -1,13 +1,11 @@
-//! Collecting friends' replicas for a successor. Each friend is asked by name, since the cells may have no group left.
+//! Collecting friends' copies for a successor. Each friend is asked by name, since the cells may have no group left.
 
 use protocol::{Reply, Tag};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, Contact, Data, Hash, PeerId, encode};
+use wire::{Bytes, CellId, Contact, Data, Hash, PeerId};
 
 use super::{Inquiries, Inquiry, Subject, URGENCY};
-use crate::ClientId;
-use crate::cell::tree;
-use crate::friends::is_online;
+use crate::io::Part;
 use crate::message::{ChunkTalk, CopyTalk, Message};
 use crate::net::Net;
 
@@ -20,13 +18,21 @@ pub enum Collect {
     Tips(Contact),
     /// A [snapshot](crate::backup::Snapshot), with the entries that it does not know to be committed.
     Log(Contact, CellId),
+    /// Nothing, if the friend says that it has none.
     Chunk(Contact, Hash),
+    /// The same, for a part of its whole folder. A peer of protocol 22 does not answer this, but only the three above.
+    Part(Contact, Part),
+    /// The record of this peer's lineage, if it has one. It has stored none while its admission is unconfirmed.
+    Lineage,
+    /// How long it has had to find its friends.
+    Uptime,
 }
 
 impl Collect {
     pub(super) fn ask(self, net: &mut Net, serial: Tag) {
         match self {
-            Self::Friends => {}
+            Self::Friends | Self::Lineage | Self::Uptime => {}
+            Self::Part(friend, part) => net.send(&friend, Message::Copies(CopyTalk::CollectPart { serial, part })),
             Self::Tips(friend) => net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell: None })),
             Self::Log(friend, cell) => {
                 net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell: Some(cell) }))
@@ -37,18 +43,16 @@ impl Collect {
 }
 
 impl Inquiries {
-    pub fn collect(&mut self, net: &mut Net, client: ClientId, tag: Tag, what: Collect) {
-        if what != Collect::Friends {
-            return self.begin(net, client, tag, tree::ROOT, Subject::Collect(Box::new(what)));
+    pub fn on_lack(&mut self, net: &mut Net, from: PeerId, hash: Hash) {
+        let was_asked = |it: &Collect| matches!(*it, Collect::Chunk(friend, it) if (friend.id, it) == (from, hash));
+        let is_it = |it: &mut Inquiry| matches!(&it.subject, Subject::Collect(it) if was_asked(it));
+        for Inquiry { client, tag, .. } in self.open.extract_if(.., is_it) {
+            net.reply(client, Reply::Read { tag, data: Data::default() });
         }
-        let mut friends = net.overlay.contacts();
-        friends.retain(|it| is_online(net, it.id) && net.lineages.is_admitted(it.id));
-        net.reply(client, Reply::Read { tag, data: Data(encode(&friends)) });
     }
 
     pub fn on_collected(&mut self, net: &mut Net, from: PeerId, serial: Tag, data: Bytes) {
-        let was_asked =
-            |it: &Collect| matches!(it, Collect::Tips(friend) | Collect::Log(friend, _) if friend.id == from);
+        let was_asked = |it: &Collect| matches!(it, Collect::Tips(friend) | Collect::Log(friend, _) | Collect::Part(friend, _) if friend.id == from);
         let is_it =
             |it: &mut Inquiry| it.serial == serial && matches!(&it.subject, Subject::Collect(it) if was_asked(it));
         for Inquiry { client, tag, .. } in self.open.extract_if(.., is_it) {

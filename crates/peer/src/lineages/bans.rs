@@ -68,6 +68,14 @@ fn signed_form(world: &World, founder: PeerId, contents: impl Serialize) -> Opti
 }
 
 impl Bans {
+    pub fn is_record_of_pages(key: Key) -> bool {
+        (record_key(0)..record_key(BUCKETS)).contains(&key)
+    }
+
+    pub fn is_record_of_muted(key: Key) -> bool {
+        key == record_key(MUTED)
+    }
+
     pub fn is_record(key: Key) -> bool {
         (record_key(0)..=record_key(MUTED)).contains(&key)
     }

@@ -35,6 +35,11 @@ pub(crate) enum CopyTalk {
         serial: Tag,
         data: wire::Bytes,
     },
+    /// For a successor: give me this part of all that your folder has. It is answered with `Collected`.
+    CollectPart {
+        serial: Tag,
+        part: crate::io::Part,
+    },
 }
 
 /// A time on one peer's clock, which means nothing in another run of it.

@@ -1,5 +1,6 @@
 //! The peer's voice: sending to others and to itself, lookups, and effects for the shell.
 
+mod authority;
 mod backlog;
 mod census;
 mod costs;
@@ -20,6 +21,7 @@ use overlay::{Key, LookupId, Overlay};
 use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, Rng, Set, Time, World, encode};
 
+pub(crate) use self::authority::Authority;
 pub(crate) use self::backlog::Backlog;
 pub(crate) use self::census::Census;
 pub(crate) use self::costs::Costs;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use wire::{Bytes, CellId, Contact, Order, PeerId, Rank, Time, World, decode};
+use wire::{CellId, Contact, Order, PeerId, Rank, Time, World};
 
 use super::Net;
 use crate::message::{Message, OrderTalk};
@@ -23,12 +23,6 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
-    pub fn load(world: &World, record: Option<&Bytes>) -> Self {
-        let mut orders = Self::default();
-        record.and_then(|record| decode(record).ok()).map(|order| orders.take(world, order));
-        orders
-    }
-
     pub fn latest(&self) -> Option<&Order> {
         self.latest.as_deref()
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use wire::{Map, PeerId, Time};
 
+use crate::io::Part;
 use crate::message::{
     AdmissionTalk, BanTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, OverviewTalk, PollTalk,
     RouteTalk, SeatTalk, ThawTalk, VettingTalk,
@@ -146,6 +147,9 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Route(_, RouteTalk::Afar(_)) | Message::Request(_, CellRequest::Mail(..)) => 100,
         // A cell to hash. What is sent of it is paced as chunks are.
         Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { cell: Some(_), .. }) => 20,
+        // A piece to read, which is then paced in the same way, or the whole folder.
+        Message::Copies(CopyTalk::CollectPart { part: Part::Piece(..), .. }) => 2,
+        Message::Copies(CopyTalk::CollectPart { part: Part::Index, .. }) => 1000,
         // A look at every replica.
         Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Collect { .. }) => 250,
         // The same, or a few dozen questions to pass on.

@@ -21,8 +21,7 @@ use crate::friends::Friends;
 use crate::host::Host;
 use crate::inquiries::Inquiries;
 use crate::io::{PEER_SHELF, Unreadable};
-use crate::lineages::{Bans, Lineages};
-use crate::net::{Net, Orders, Providers, RendezvousPeers};
+use crate::net::{Authority, Net, Providers, RendezvousPeers};
 use crate::player::{ARRIVING, Player};
 use crate::routes::Routes;
 use crate::sizes::SMALL_WORLD;
@@ -44,7 +43,7 @@ impl Peer {
         let mut secrets = Secrets::from_seed(&entropy.to_le_bytes());
         let (mut rng, me) = (secrets.public_rng(), Contact::new(identity.id(), addr));
         let (cells, own) = records.split_at(records.partition_point(|(key, _)| key.shelf < PEER_SHELF));
-        let record = |record: Record| own.iter().find(|(key, _)| *key == record.key()).map(|(_, value)| value);
+        let record = |record: Record| record.each_in(own).next();
 
         let stamp = record(Record::Stamp).and_then(|stamp| decode::<Stamp>(stamp).ok());
         let doubt = stamp.map_or(Some(Doubt::Copied), |stamp| stamp.doubt(guard));
@@ -63,14 +62,15 @@ impl Peer {
         let names = record(Record::HostNames).and_then(|names| decode::<Vec<NamedPeer>>(names).ok());
         let names = names.into_iter().flatten().chain(invite.iter().flat_map(|invite| invite.names.clone()));
         let host_names = HostNames::new(me.id, names);
+        let Authority { orders, lineages } = Authority::load(&world, me.id, own);
         let mut net = Net {
             now,
             booted: now,
             has_returned: !contacts(Record::Contacts).is_empty(),
             booted_on: date,
             wall_clock: (now, date),
-            lineages: Lineages::load(&world, me.id, record(Record::Lineage), record(Record::Expulsions)),
-            orders: Orders::load(&world, record(Record::Order)),
+            lineages,
+            orders,
             later_fields: game.later_fields(),
             me,
             links: Links::new(&identity, &world, game.base(), rng.fork(), now),
@@ -91,12 +91,8 @@ impl Peer {
             signals: Default::default(),
             effects: Vec::new(),
         };
-        net.lineages.bans = Bans::load(&world, own);
         // They are on the disk already.
         net.lineages.bans.take_records();
-        if let Some(staff) = net.orders.latest().map(wire::Order::staff).or(net.lineages.bans.staff().cloned()) {
-            net.lineages.set_staff(staff);
-        }
         let habit = record(Record::Habit).and_then(|habit| decode::<Habit>(habit).ok()).unwrap_or_default().next_run();
         net.links.set_latest_rules(game.id().version);
         net.links.set_stay(habit.stay());
@@ -180,6 +176,7 @@ impl Peer {
             saved_contacts: 0,
             saved_addresses: 0,
             was_hidden,
+            is_visitor: false,
             course: Course::Running,
             unsynced: Vec::new(),
         };

@@ -82,7 +82,7 @@ impl Peer {
                 self.inquiries.begin(&mut env.net, client, tag, cell, subject)
             }
             Request::Collect { tag, what } => match wire::decode(&what.0) {
-                Ok(what) => self.inquiries.collect(&mut env.net, client, tag, what),
+                Ok(what) => self.collect(client, tag, what),
                 Err(error) => env.net.reply(client, Reply::Error { tag: Some(tag), message: error.to_string() }),
             },
             Request::Changes { tag } => self.inquiries.begin(&mut env.net, client, tag, tree::ROOT, Subject::Changes),

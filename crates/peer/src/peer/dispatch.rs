@@ -112,7 +112,7 @@ impl Peer {
     }
 
     pub(super) fn dispatch(&mut self, from: Contact, mut message: Message, body: Blob) {
-        let mut is_heard = true;
+        let mut is_heard = self.is_concerned_by(&message);
         self.env.alter(|lie, env| is_heard = is_heard && lie.hears(env, from, &mut message));
         if is_heard && let Some(message) = self.screen(from, message) {
             self.obey(from, message, body);
@@ -255,6 +255,7 @@ impl Peer {
             Message::Friends { known, answer } => self.friends.on_told(&mut env.net, from, known, answer),
             Message::Chunk(hash, talk) => {
                 matches!(talk, ChunkTalk::Have).then(|| self.inquiries.on_chunk(&mut env.net, hash, &body));
+                matches!(talk, ChunkTalk::Lack).then(|| self.inquiries.on_lack(&mut env.net, from.id, hash));
                 match talk {
                     ChunkTalk::Want { ahead } => {
                         let class = host.class_of_copy(&env.net, hash, ahead);
@@ -272,6 +273,9 @@ impl Peer {
             CopyTalk::Ask { since } => self.host.tell_changes(net, from, since),
             CopyTalk::Tell { until, cells } => self.inquiries.changes.on_told(net, from.id, until, cells),
             CopyTalk::Collect { serial, cell } => self.host.serve_collector(net, from, serial, cell),
+            CopyTalk::CollectPart { serial, part } => {
+                net.effects.push(Effect::ReadPart(Box::new(crate::io::Collector { friend: from, serial, part })))
+            }
             CopyTalk::Collected { serial, data } => self.inquiries.on_collected(net, from.id, serial, data),
             CopyTalk::Want { cell, serial, have } => self.host.serve_copy(net, from, cell, serial, &have),
         }

@@ -20,6 +20,7 @@ mod overview;
 mod screening;
 mod staff;
 mod standing;
+mod succession;
 #[cfg(test)]
 mod tests;
 pub(crate) mod trace;
@@ -86,6 +87,8 @@ pub struct Peer {
     saved_addresses: usize,
     /// As the disk has it.
     was_hidden: bool,
+    /// See [`Self::only_visit`].
+    is_visitor: bool,
     course: Course,
     unsynced: Vec<(Time, Batch)>,
 }
@@ -164,6 +167,8 @@ impl Peer {
             Input::Written { .. } => {}
             Input::ChunkStored(hash) => chunks.on_stored(net, hash),
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
+            Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
+            Input::CopiesRead(versions) => self.successors.on_copies_read(versions),
             Input::ClientCame(client) => self.greet(client),
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => self.player.forget(client),

@@ -2,7 +2,8 @@
 //!
 //! It does so in *rounds*, each with links of its own under the old world's secret, on the peer's one socket. A round
 //! begins when an old peer calls, or when it is time to call some who have yet to hear. An old peer takes anybody who
-//! answers for online, and might count on its vote. So a round is short, and whoever has heard then gets silence.
+//! answers for online, and might count on its vote. So a round is short, and whoever has heard then gets silence,
+//! until it sends a [`reminder`] that it has forgotten.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use link::{Class, Links, WorldFilter};
 use serde::{Deserialize, Serialize};
-use wire::{Blob, Bytes, Contact, Map, PeerId, RulesId, Set, Time, World, decode, encode};
+use wire::{Blob, Bytes, Contact, Hash, Map, PeerId, RulesId, Set, Time, World, decode, encode};
 
 use crate::Effect;
 use crate::message::{Message, Notice, SuccessorTalk};
@@ -34,6 +35,11 @@ const CALL_FOR: Duration = Duration::from_secs(90 * 24 * 3600);
 const MAX_KBIT: u32 = 100;
 /// Of those to call, of those who have heard, and of those in one round.
 pub(super) const MAX_PEERS: usize = 256;
+
+/// A datagram by which a peer of `world` asks to be told again. It needs no session, which a peer that gets silence cannot open.
+pub(super) fn reminder(world: &World, peer: PeerId) -> Hash {
+    Hash::of(&encode(&("driftmoor reminder", world, peer)))
+}
 
 /// As it is stored.
 #[derive(Clone, Serialize, Deserialize)]
@@ -91,6 +97,10 @@ impl Announcer {
         Some(Box::new(Self { own_world: WorldFilter::new(&net.identity, &net.world), ancestors }))
     }
 
+    pub fn founder(&self) -> Option<PeerId> {
+        Some(self.ancestors.first()?.announcement.notice.news.founder.peer())
+    }
+
     /// The world whose peers the shell should look for too.
     pub fn sought(&self, net: &Net) -> Option<World> {
         self.ancestors.first().filter(|it| it.still_calls(net)).map(|it| it.announcement.ancestor)
@@ -103,6 +113,11 @@ impl Announcer {
 
     /// Returns whether the datagram is of an earlier world.
     pub fn receive(&mut self, net: &mut Net, from: SocketAddr, datagram: &[u8]) -> bool {
+        if let Ok(hash) = datagram.try_into()
+            && self.ancestors.iter_mut().any(|it| it.take_reminder(net, Hash(hash)))
+        {
+            return true;
+        }
         let audience = self.ancestors.iter_mut().find(|it| it.filter.passes(datagram));
         audience.filter(|_| !self.own_world.passes(datagram)).map(|it| it.receive(net, from, datagram)).is_some()
     }
@@ -136,6 +151,16 @@ impl Audience {
         if !has_heard || self.round.as_ref().is_some_and(|round| round.called.contains(&from)) {
             self.round(net).links.receive(net.now, from, datagram);
         }
+    }
+
+    /// Anybody on the way can repeat one, so it only ends a silence, and the call goes where that peer was.
+    fn take_reminder(&mut self, net: &mut Net, datagram: Hash) -> bool {
+        let sender = self.have_heard.iter().find(|&(&it, _)| reminder(&self.announcement.ancestor, it) == datagram);
+        let Some((&peer, &(addr, _))) = sender else { return false };
+        self.have_heard.remove(&peer);
+        self.round(net).told.remove(&peer);
+        self.tell(net, &Contact::new(peer, addr));
+        true
     }
 
     fn next_call(&self) -> Time {

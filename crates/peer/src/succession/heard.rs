@@ -1,12 +1,14 @@
 //! The successors that a peer has heard of. It shows them to its player and tells its friends, and does nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use link::Class;
 use protocol::{AvatarFate, Successor, SuccessorLoss};
 use wire::{Blob, Bytes, CellId, Contact, Lineage, PeerId, Set, Time, Version, World, decode, encode};
 
+use super::announcer::reminder;
+use crate::Effect;
 use crate::backup::Tip;
 use crate::disk::Record;
 use crate::env::Env;
@@ -25,6 +27,8 @@ const MAX_NAME: usize = 40;
 const BETWEEN_WRITES: Duration = Duration::from_secs(10);
 /// To read a sleeping cell is to replay its log.
 const READS_A_ROUND: usize = 32;
+/// A reminder is one datagram, which nobody acknowledges.
+const REMINDERS: u8 = 3;
 
 #[derive(Default)]
 pub(crate) struct Heard {
@@ -35,6 +39,11 @@ pub(crate) struct Heard {
     /// How far each replica had got when it was last read.
     versions: BTreeMap<CellId, (Tip, Version)>,
     has_read_all: bool,
+    /// The same for the whole folder, as the shell has read it.
+    copied: Vec<(CellId, Version)>,
+    awaits_copies: bool,
+    /// How many more times it asks to be told again.
+    reminders: u8,
     is_unwritten: bool,
     write_at: Time,
 }
@@ -107,10 +116,34 @@ impl Heard {
         self.told.remove(&peer);
     }
 
+    pub fn expect_copies(&mut self) {
+        self.awaits_copies = true;
+    }
+
+    pub fn on_copies_read(&mut self, versions: Vec<(CellId, Version)>) {
+        self.awaits_copies = false;
+        if !versions.is_empty() {
+            (self.copied, self.has_read_all) = (versions, true);
+        }
+    }
+
+    pub fn ask_again(&mut self) {
+        self.reminders = REMINDERS;
+    }
+
+    fn remind(&mut self, net: &mut Net) {
+        if self.reminders > 0 {
+            self.reminders -= 1;
+            let datagram = reminder(&net.world, net.me.id).0;
+            let known = net.overlay.address_book().iter().take(SMALL_WORLD);
+            net.effects.extend(known.map(|it| Effect::Transmit { to: it.addr, datagram: datagram.into() }));
+        }
+    }
+
     /// A round of chores.
     pub fn tend(&mut self, env: &mut Env, host: &Host) {
         if self.notices.is_empty() {
-            return;
+            return self.remind(&mut env.net);
         }
         if env.net.now >= self.write_at {
             self.save(env);
@@ -149,8 +182,12 @@ impl Heard {
 
     /// None until it can say all that following would lose.
     pub fn status(&self, net: &Net) -> Vec<Successor> {
-        let versions = || self.versions.iter().map(|(&cell, &(_, version))| (cell, version)).collect();
-        let is_shown = self.has_read_all && net.lineages.is_admitted(net.me.id);
+        let versions = || {
+            let hosted = self.versions.iter().map(|(&cell, &(_, version))| (cell, version));
+            // Of a cell's two the greater comes last, and so stays.
+            BTreeSet::from_iter(hosted.chain(self.copied.iter().copied())).into_iter().collect()
+        };
+        let is_shown = self.has_read_all && !self.awaits_copies && net.lineages.is_admitted(net.me.id);
         let shown = self.notices(&net.lineages.expulsions).filter(|_| is_shown);
         shown.map(|it| describe(&it.news, net.me.id, &versions())).collect()
     }

@@ -5,15 +5,18 @@ use std::time::Duration;
 
 use protocol::{Friend, Successor};
 use serde::de::DeserializeOwned;
-use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, PeerId, Set, Version, World, decode, encode};
+use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, Order, PeerId, Set, Version, World, decode, encode};
 
+use super::Sharing;
 use super::announcer::{Announcement, MAX_PEERS};
 use super::heard::{Heard, describe};
 use crate::Key;
 use crate::backup::{MAX_COPIED_CELLS, NewWorld};
+use crate::cell::Clocks;
 use crate::disk::Record;
-use crate::lineages::{Bans, Expulsions, Lineages};
+use crate::genesis::order_record;
 use crate::message::{Inventory, News, Notice};
+use crate::net::{Authority, Orders};
 
 /// A friend who has missed more successions than this needs an invite.
 const MAX_ANCESTORS: usize = 4;
@@ -27,35 +30,33 @@ pub struct Inheritance {
     world: World,
     me: PeerId,
     records: Records,
-    lineage: Option<Lineage>,
-    expulsions: Expulsions,
+    authority: Authority,
+    /// The bans, as they are stored.
+    bans: Records,
 }
 
 impl Inheritance {
-    /// Whether a successor has any use for this record.
-    pub fn includes(key: Key) -> bool {
-        crate::stored::outlives_the_log(key)
-            || [Record::Clocks, Record::Successors, Record::Announcements].map(Record::key).contains(&key)
+    /// `records` are those of this key's own folder.
+    pub fn of(world: World, me: PeerId, records: Records) -> Self {
+        let mut authority = Authority::load(&world, me, &records);
+        Self { world, me, records, bans: authority.lineages.bans.take_records(), authority }
     }
 
-    /// The `records` may be those of several folders, one after the other, with this key's own first.
-    pub fn of(world: World, me: PeerId, records: Records) -> Self {
-        let mut this = Self { world, me, records, lineage: None, expulsions: Expulsions::default() };
-        let own = |chain| Lineages::load(&world, me, chain, None).own;
-        let lineage = this.each(Record::Lineage).map(Some).chain([None]).find_map(own);
-        this.lineage = lineage;
-        for stored in this.decoded(Record::Expulsions) {
-            this.expulsions.merge(&world, &Vec::from_iter(Expulsions::load(&world, stored).except(&[])));
-        }
-        this
+    /// Adds the records of backups and of other folders.
+    pub fn with<'a>(self, others: impl IntoIterator<Item = &'a (Key, Bytes)>) -> Self {
+        Self::of(self.world, self.me, [self.records, Sharing::BackedUp.select(others)].concat())
+    }
+
+    fn lineage(&self) -> Option<&Lineage> {
+        self.authority.lineages.own.as_ref()
     }
 
     pub fn is_expelled(&self) -> bool {
-        self.lineage.as_ref().is_some_and(|own| self.expulsions.expeller(own).is_some())
+        self.lineage().is_some_and(|own| self.authority.lineages.expulsions.expeller(own).is_some())
     }
 
-    pub fn acquaintances(&self) -> usize {
-        self.contacts(&[]).len()
+    pub fn acquaintances(&self) -> Vec<Contact> {
+        self.contacts(&[])
     }
 
     /// Whether `world` was made from this one, or from the same ancestor.
@@ -65,13 +66,17 @@ impl Inheritance {
     }
 
     pub fn is_member_of(&self, world: &World) -> bool {
-        self.lineage.as_ref().is_some_and(|own| own.chain().verify(world).as_ref() == Some(own))
+        self.lineage().is_some_and(|own| own.chain().verify(world).as_ref() == Some(own))
     }
 
     /// Gives `new` the old world's members, and returns its founder's own records. `None` if the founder cannot show that it
     /// is one of them, and `new` is then left as it is.
-    pub fn found(&self, new: &mut NewWorld, founder: &Identity, name: &str, date: Duration) -> Option<Records> {
-        let lineage = self.lineage.as_ref().filter(|_| !self.is_expelled())?;
+    pub fn found(self, new: &mut NewWorld, founder: &Identity, name: &str, date: Duration) -> Option<Records> {
+        self.with(&new.order.as_ref().map(order_record)).announce(new, founder, name, date)
+    }
+
+    fn announce(&self, new: &mut NewWorld, founder: &Identity, name: &str, date: Duration) -> Option<Records> {
+        let lineage = self.lineage().filter(|_| !self.is_expelled())?;
         let providers = self.world.providers.filter(|_| self.each(Record::Providers).next().is_some());
         new.world = World { providers, ..new.world }.with_members_of(lineage);
         new.keep_guests();
@@ -121,18 +126,24 @@ impl Inheritance {
         records
     }
 
+    /// This key's records in a new folder, of this world or of one with the same members.
     fn own_records(&self, contacts: &[Contact]) -> Records {
         let unchanged =
             [Record::Friends, Record::HostNames, Record::Providers].map(|it| (it, self.each(it).next().cloned()));
         let made = [
             (Record::Contacts, Some(encode(&self.contacts(contacts)))),
-            (Record::Lineage, self.lineage.as_ref().map(|own| encode(&own.chain()))),
-            (Record::Expulsions, Some(encode(&self.expulsions.stored()))),
+            (Record::Lineage, self.lineage().map(|own| encode(&own.chain()))),
+            (Record::Expulsions, Some(encode(&self.authority.lineages.expulsions.stored()))),
+            (Record::Order, self.authority.orders.latest().map(encode)),
         ];
         let records = unchanged.into_iter().chain(made).filter_map(|(record, value)| Some((record.key(), value?)));
-        let mut bans = Bans::load(&self.world, &self.records);
-        let muted = (!bans.muted.is_empty()).then(|| bans.record_of_muted());
-        records.chain(bans.take_records()).chain(muted).collect()
+        let bans = &self.authority.lineages.bans;
+        records.chain(self.bans.clone()).chain((!bans.muted.is_empty()).then(|| bans.record_of_muted())).collect()
+    }
+
+    /// The same, for a folder that only visits this world.
+    pub fn visitors_records(&self) -> Records {
+        [self.own_records(&[]), vec![(Record::AddressBook.key(), encode(&self.contacts(&[])))]].concat()
     }
 
     /// `first`, and then the others that the records name.
@@ -148,7 +159,10 @@ impl Inheritance {
     }
 
     fn notices(&self) -> Vec<Notice> {
-        Heard::load(&self.world, self.each(Record::Successors).next()).notices(&self.expulsions).cloned().collect()
+        let heard = Vec::from_iter(self.each(Record::Successors).map(|it| Heard::load(&self.world, Some(it))));
+        let (all, mut seen) =
+            (heard.iter().flat_map(|it| it.notices(&self.authority.lineages.expulsions)), Set::default());
+        all.filter(|it| seen.insert(it.news.successor.id())).cloned().collect()
     }
 
     fn announcements(&self) -> Vec<Announcement> {
@@ -156,7 +170,7 @@ impl Inheritance {
     }
 
     fn each(&self, record: Record) -> impl Iterator<Item = &Bytes> {
-        self.records.iter().filter(move |(key, _)| *key == record.key()).map(|(_, value)| value)
+        record.each_in(&self.records)
     }
 
     fn decoded<T: DeserializeOwned>(&self, record: Record) -> Vec<T> {
@@ -172,6 +186,20 @@ pub fn age_of<'a>(
 ) -> Option<Duration> {
     let clocks = records.into_iter().filter(|(key, _)| *key == Record::Clocks.key());
     clocks.filter_map(|(_, clocks)| new.age(decode(clocks).ok()?, date)).min()
+}
+
+/// The founder's record by which the clocks of `new` run on, from the `records` of those who hosted its cells.
+pub fn clocks_of(new: &NewWorld, records: &[(Key, Bytes)], date: Duration) -> (Key, Bytes) {
+    let known = Record::Clocks.each_in(records).filter_map(|it| decode::<Clocks>(it).ok());
+    let mut ticks = Vec::from_iter(known.flat_map(|it| it.at(date)).filter(|&(cell, _)| new.has(cell)));
+    ticks.sort_by_key(|&(cell, tick)| (cell, std::cmp::Reverse(tick)));
+    ticks.dedup_by_key(|&mut (cell, _)| cell);
+    (Record::Clocks.key(), encode(&Clocks { date, ticks }))
+}
+
+/// The order that holds by the records of several folders, of which the heir's own come first.
+pub fn order_in(world: &World, records: &[(Key, Bytes)]) -> Option<Order> {
+    Orders::among(world, records).latest().cloned()
 }
 
 fn inventory_of(new: &NewWorld) -> Option<Inventory> {

@@ -10,6 +10,7 @@
 //!
 //! | module | what it does |
 //! | --- | --- |
+//! | `records` | Says which of a peer's own records go into a successor, a backup, or a friend's collection. |
 //! | `inheritance` | Makes a founder's or a follower's own records in the successor from those in the old world. |
 //! | `announcer` | In the successor: speaks the old world's handshake, for the news alone. |
 //! | `heard` | In the old world: keeps the news, passes it on, and works out what following would lose. |
@@ -19,11 +20,14 @@
 mod announcer;
 mod heard;
 mod inheritance;
+mod records;
 
 #[cfg(test)]
 pub(crate) use announcer::Announcement;
 pub(crate) use announcer::Announcer;
 pub(crate) use heard::Heard;
-pub use inheritance::{Inheritance, age_of};
+pub use inheritance::{Inheritance, age_of, clocks_of, order_in};
+pub use records::Sharing;
 
 pub use crate::inquiries::Collect;
+pub use crate::io::{Collector, Part};

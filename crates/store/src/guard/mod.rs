@@ -105,7 +105,8 @@ impl RollbackGuard {
     }
 }
 
-/// Anchors a folder that is being written from outside, and returns the record for its log.
-pub(crate) fn seed(folder: &Path) -> io::Result<(Key, Bytes)> {
-    Ok((stored::anchor_key(), encode(&Anchor::create(folder, None)?.as_it_is()?)))
+/// Anchors a folder that is being written from outside, and returns the record for its log. The anchor in the record
+/// `kept` stays beside the new one, until the folder is next opened.
+pub(crate) fn seed(folder: &Path, kept: Option<Bytes>) -> io::Result<(Key, Bytes)> {
+    Ok((stored::anchor_key(), encode(&Anchor::create(folder, kept.and_then(|it| Anchor::decode(&it)))?.as_it_is()?)))
 }

@@ -332,6 +332,7 @@ impl Host {
             Effect::Write(batch) => self.disk.write(batch),
             Effect::StoreChunk(chunk, blob) => self.disk.submit(now, ChunkJob::Store(chunk, blob)),
             Effect::ReadChunk(hash) => self.disk.submit(now, ChunkJob::Read(hash)),
+            Effect::ReadPart(_) => {}
             Effect::EraseChunk(hash) => self.disk.submit(now, ChunkJob::Erase(hash)),
             Effect::Reply(_, reply) => self.reply(now, reply),
             Effect::Note(note) => {

@@ -9,11 +9,12 @@ use std::time::Duration;
 use group::Role;
 use link::Class;
 use protocol::Tag;
-use wire::{Blob, CellId, Contact, Time, encode};
+use wire::{Blob, Bytes, CellId, Contact, Time, encode};
 
 use crate::backup::{Outline, Patch, Snapshot, Tip};
 use crate::host::Host;
 use crate::host::replica::Replica;
+use crate::io::Collector;
 use crate::message::{Answer, CopyTalk, Message, Moment};
 use crate::net::Net;
 
@@ -45,6 +46,12 @@ impl Host {
             && let Some(data) = cell.map_or_else(|| Some(encode(&self.tips())), log)
         {
             net.send_as(Class::Repair, &to, Message::Copies(CopyTalk::Collected { serial, data }), Blob::default());
+        }
+    }
+
+    pub fn serve_part(net: &mut Net, Collector { friend, serial, .. }: Collector, data: Bytes) {
+        if has_room(net) {
+            net.send_as(Class::Repair, &friend, Message::Copies(CopyTalk::Collected { serial, data }), Blob::default());
         }
     }
 

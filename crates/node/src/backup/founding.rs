@@ -1,0 +1,211 @@
+//! `driftmoor refound`: asking the friends, refusing what the player has not agreed to, and only then founding the successor.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use game::Game;
+use peer::backup::Survey;
+use peer::succession::Inheritance;
+use protocol::Restored;
+use store::{Folder, Profile, Seed, Source};
+use tokio::time::Instant;
+use wire::{Contact, Identity};
+
+use super::collect::{self, Collected};
+use super::refound::{EXPELLED, Members, Refounding, read_sources};
+use super::succession::{Old, moved_to, say_where};
+use crate::cli::reader::{self, Reader};
+use crate::cli::text::Sheet;
+use crate::cli::{Client, successors};
+use crate::host::{Start, fresh_profile};
+use crate::options::Options;
+use crate::{App, sockets};
+
+/// For a peer that has just started to find its friends, even through the DHT.
+const FIND_FRIENDS: Duration = Duration::from_secs(10);
+/// For one that has been running for longer than that.
+const LOOK_ROUND: Duration = Duration::from_secs(2);
+/// In the folder, until the successor has been made of it.
+const COLLECTED_FILE: &str = "collected-from-friends";
+/// In a folder that has only a key, for as long: a data folder of the old world, from which to ask.
+const VISITORS_DIR: &str = "visiting-friends";
+
+/// What the player agrees to.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Consent {
+    // Gains a choice of successors; there is nothing to measure. Off, since two of them split the friends. Give it if
+    // your copies are much the better. See journal/successor-worlds.md.
+    /// Even if a friend has founded one already
+    #[arg(long)]
+    anyway: bool,
+    // Gains a successor where a friend cannot be waited for; there is nothing to measure. Off, since what it leaves out
+    // is lost for good. Give it once you have read what is lacking. See journal/bug-307-slow-friend.md.
+    /// Even without all that the friends in reach have, or without the old world's members
+    #[arg(long)]
+    partial: bool,
+}
+
+struct Founding<'a> {
+    game: &'static dyn Game,
+    dir: &'a Path,
+    identity: Identity,
+    consent: Consent,
+    /// The backups and folders that the player has named.
+    from: &'a [PathBuf],
+    /// Otherwise the folder has only a key.
+    holds_the_world: bool,
+}
+
+/// What asking the friends has shown.
+struct Findings {
+    collected: Collected,
+    is_outdated: bool,
+}
+
+pub async fn refound(app: App, dir: &Path, from: &[PathBuf], consent: Consent, options: Options) -> Result<()> {
+    let game = app.game;
+    if !from.is_empty() && store::read_profile(dir, game)?.is_none() {
+        let identity =
+            store::read_identity(dir)?.with_context(|| format!("{} has no key. {}", dir.display(), no_avatar(dir)))?;
+        let (lock, options) = (Folder::lock(dir)?, options.or(Options::in_folder(dir)?));
+        let founding = Founding { game, dir, identity, consent, from, holds_the_world: false };
+        let visitors = dir.join(VISITORS_DIR);
+        let visitor = founding.visitor(app, &visitors, options.clone())?;
+        let refounding = founding.by_way_of(&visitor, options.name.as_deref().unwrap_or_default()).await?;
+        drop((founding, lock));
+        return visitor.hosting.moved_to(dir, options).run(Start::Refound(Box::new(refounding))).await;
+    }
+    let old = Old::open(app, dir, options)?;
+    let founding = Founding { game, dir, identity: old.identity.clone(), consent, from, holds_the_world: true };
+    let report = founding.in_place_of(&old).await?;
+    old.go_on(&report).await
+}
+
+fn no_avatar(dir: &Path) -> String {
+    let advice = Reader::of(dir).either(
+        "Bring it to an empty folder with `key import`, or play as a newcomer with `new --from`",
+        "Paste that one, or choose a new avatar",
+    );
+    format!("A backup holds nobody's key, and only yours opens your avatar. {advice}")
+}
+
+impl Founding<'_> {
+    /// Returns the report.
+    async fn in_place_of(self, old: &Old<'_>) -> Result<String> {
+        let findings = self.ask_friends(old).await?;
+        let (_loan, folder, profile) = old.borrow().await?;
+        let mut refounding = self.decide(findings, &profile.name)?;
+        let world = refounding.world_of(self.identity.id());
+        let mut profile = Profile { rules: self.game.id(), ..moved_to(world, profile) };
+        profile.invite.take_if(|_| !refounding.has_members());
+        let addr = profile.advertise.or(sockets::reachable_at(profile.listen, &[])).unwrap_or(profile.listen);
+        let (founder, mut sheet) = (Contact::new(self.identity.id(), addr), Sheet::default());
+        let kept = folder.replace_world(&profile, |moved| {
+            refounding.sources[0].has_moved_to(moved);
+            sheet.0 = refounding.write(folder.path(), &self.identity, &profile, founder, &old.marks)?;
+            anyhow::Ok(())
+        })?;
+        say_where(&kept, &mut sheet);
+        Ok(sheet.0)
+    }
+
+    /// Makes `dir` a folder of the old world that has no cell, but this key's place and friends.
+    fn visitor<'a>(&self, app: App, dir: &'a Path, options: Options) -> Result<Old<'a>> {
+        // A command that was killed may have left one.
+        let _ = std::fs::remove_dir_all(dir);
+        let (sources, inheritance) = self.read(None)?;
+        let profile = &fresh_profile(self.game.id(), sources[0].world, None);
+        let seed = Seed { identity: &self.identity, profile, records: inheritance.visitors_records(), mark: None };
+        seed.write(Folder::lock(dir)?.path())?;
+        // This machine may have another folder of that world and key, whose rollback guard must stay as it is.
+        let own = Some(dir.join("guard"));
+        Old::open(app, dir, Options { marks: own.clone(), state: own, ..options })
+    }
+
+    async fn by_way_of(&self, visitor: &Old<'_>, name: &str) -> Result<Refounding> {
+        let findings = self.ask_friends(visitor).await?;
+        visitor.borrow().await?;
+        self.decide(findings, name)
+    }
+
+    async fn ask_friends(&self, old: &Old<'_>) -> Result<Findings> {
+        // What can be refused is refused before the peer is disturbed.
+        let (sources, inheritance) = self.read(None)?;
+        let ask = async |client: Client| {
+            let time = FIND_FRIENDS.saturating_sub(collect::uptime(&client).await?).max(LOOK_ROUND);
+            let friends = collect::friends(&client, &inheritance.acquaintances(), Instant::now() + time).await?;
+            self.read(None)?;
+            let collected = collect::collect(self.game, &client, friends, &sources, &self.collected()).await?;
+            if let Some(lacks) = collected.lacks().filter(|_| !self.consent.partial) {
+                let advice = "Try again once that is mended, or name that friend's backup with --from";
+                bail!("nothing was changed, since a friend has not given all. {lacks} {advice}. {}", self.overrule());
+            }
+            self.read(Some(self.collected()))?;
+            Ok(Findings { collected, is_outdated: client.status().await?.restored == Some(Restored::Outdated) })
+        };
+        old.ask_its_peer(Start::Visit { hosts: self.holds_the_world }, ask).await
+    }
+
+    /// The peer has left by now. Its goodbye may have added to the copies, or brought an expulsion or a rival.
+    fn decide(&self, Findings { collected, is_outdated }: Findings, name: &str) -> Result<Refounding> {
+        let (sources, inheritance) = self.read(Some(self.collected()))?;
+        let mut refounding =
+            Refounding::of(self.game, sources, Members::Kept(&self.identity, name, inheritance.into()))?;
+        let has_played = self.holds_the_world || refounding.knows(self.identity.id());
+        ensure!(has_played, "this key never played in that world. {}", no_avatar(self.dir));
+        ensure!(
+            refounding.has_members() || self.consent.partial,
+            "nothing was changed, since these copies do not show your place in the invitation tree. Your successor would have \
+             none of the members, moderators or bans, and no friend would hear of it. Let a friend found it. {}",
+            self.overrule()
+        );
+        (refounding.collected, refounding.is_outdated) = (Some(collected), is_outdated && self.holds_the_world);
+        Ok(refounding)
+    }
+
+    /// Reads all sources afresh, and refuses if they show an expulsion of this key, or a successor.
+    fn read(&self, collected: Option<PathBuf>) -> Result<(Vec<Source>, Inheritance)> {
+        let own = Some(if self.holds_the_world { self.dir.to_owned() } else { self.dir.join(VISITORS_DIR) });
+        let own = own.filter(|dir| dir.join(store::PROFILE_FILE).exists());
+        let paths = Vec::from_iter(own.iter().chain(self.from).cloned().chain(collected));
+        let sources = read_sources(self.game, &paths)?;
+        let (world, (own, others)) = (sources[0].world, sources.split_at(own.iter().len()));
+        let inheritance =
+            Inheritance::of(world, self.identity.id(), own.iter().flat_map(|it| it.own_records.clone()).collect());
+        let inheritance = inheritance.with(others.iter().flat_map(|it| &it.own_records));
+        ensure!(!inheritance.is_expelled(), EXPELLED);
+        if !self.consent.anyway && !inheritance.successors(&Default::default()).is_empty() {
+            let versions = Survey::of(self.game, world, sources.iter().flat_map(|it| &it.snapshots))?.versions();
+            let (rival, reader) = (&inheritance.successors(&versions)[0], Reader::of(self.dir));
+            let rival = match self.holds_the_world {
+                true => successors::with_advice(rival, &reader),
+                false => format!("{} To go on there with this key, {}.", successors::describe(rival), reader.rejoin()),
+            };
+            bail!(
+                "nothing was changed, since {rival}{}",
+                reader.either(" To found another all the same, add --anyway", "")
+            );
+        }
+        Ok((sources, inheritance))
+    }
+
+    fn collected(&self) -> PathBuf {
+        self.dir.join(COLLECTED_FILE)
+    }
+
+    fn overrule(&self) -> String {
+        let in_launcher =
+            format!("To do without, run `{}` in a terminal", reader::command("refound --partial", self.dir));
+        let in_launcher =
+            if self.holds_the_world { in_launcher } else { "Or join by a friend's invite with this key".into() };
+        Reader::of(self.dir).either("To do without, add --partial".into(), in_launcher)
+    }
+}
+
+impl Drop for Founding<'_> {
+    fn drop(&mut self) {
+        let _ = std::fs::remove_file(self.collected());
+        let _ = std::fs::remove_dir_all(self.dir.join(VISITORS_DIR));
+    }
+}

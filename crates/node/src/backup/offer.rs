@@ -1,0 +1,106 @@
+//! What a running peer's folder offers to a friend who founds a successor: every copy of a cell, their chunks, and the
+//! public records.
+//!
+//! Each is named by its hash and sent in pieces, so the friend sees progress on any line, and never asks for a whole cell twice.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::time::Duration;
+
+use anyhow::Result;
+use game::Game;
+use peer::backup::Age;
+use peer::succession::{Collector, Part, Sharing};
+use peer::{Input, Key};
+use serde::{Deserialize, Serialize};
+use store::Source;
+use tokio::sync::mpsc;
+use wire::{Blob, Bytes, CellId, ChunkRef, Hash};
+
+use super::save::{open_folder, redacted};
+use crate::mail::Mail;
+
+/// About a second of the slowest line.
+pub const PIECE: u32 = 16 << 10;
+/// So many friends can collect at once without having to ask for a new index.
+const MAX_OFFERS: usize = 2;
+const MAX_QUESTIONS: usize = 64;
+/// The offers are in memory, until nobody has asked for so long.
+const KEEP_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Index {
+    pub snapshots: Vec<(CellId, Age, ChunkRef)>,
+    pub records: Vec<(Key, ChunkRef)>,
+}
+
+/// The folder as it was when one friend asked for its index.
+struct Offer {
+    made_for: Collector,
+    index: ChunkRef,
+    contents: BTreeMap<Hash, Bytes>,
+    folder: Source,
+}
+
+/// Answers on a thread of its own, since it reads the disk. That ends when the sender is dropped.
+pub fn start(
+    game: &'static dyn Game,
+    dir: PathBuf,
+    mail: mpsc::Sender<Mail>,
+) -> std::io::Result<SyncSender<Collector>> {
+    let (ask, questions) = sync_channel(MAX_QUESTIONS);
+    std::thread::Builder::new().name("offer".into()).spawn(move || serve(game, &dir, &questions, &mail))?;
+    Ok(ask)
+}
+
+fn serve(game: &'static dyn Game, dir: &Path, questions: &Receiver<Collector>, mail: &mpsc::Sender<Mail>) {
+    let mut offers = VecDeque::new();
+    loop {
+        match questions.recv_timeout(KEEP_FOR) {
+            Ok(question) => match answer(game, dir, &mut offers, question) {
+                Ok(data) => _ = mail.blocking_send(Mail::Input(Input::PartRead(Box::new(question), data))),
+                Err(error) => tracing::warn!(%error, "cannot read this folder for a friend's successor"),
+            },
+            Err(RecvTimeoutError::Timeout) => offers.clear(),
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
+}
+
+fn answer(game: &'static dyn Game, dir: &Path, offers: &mut VecDeque<Offer>, question: Collector) -> Result<Bytes> {
+    let is_theirs = |offer: &Offer| offer.made_for.friend.id == question.friend.id;
+    match (question.part, offers.iter().find(|it| is_theirs(it))) {
+        (Part::Piece(hash, number), Some(offer)) => offer.piece(hash, number),
+        (Part::Index, Some(offer)) if offer.made_for.serial == question.serial => Ok(wire::encode(&offer.index)),
+        _ => {
+            offers.retain(|it| !is_theirs(it));
+            offers.truncate(MAX_OFFERS - 1);
+            offers.push_front(Offer::of(game, dir, question)?);
+            answer(game, dir, offers, question)
+        }
+    }
+}
+
+impl Offer {
+    fn of(game: &'static dyn Game, dir: &Path, made_for: Collector) -> Result<Self> {
+        let (mut folder, mut contents) = (open_folder(game, dir)?, BTreeMap::new());
+        let mut add = |bytes: Bytes| {
+            let name = Blob::Bytes(bytes.clone()).name();
+            contents.insert(name.hash, bytes);
+            name
+        };
+        let snapshots = redacted(std::mem::take(&mut folder.snapshots))?;
+        let index = Index {
+            snapshots: snapshots.into_iter().map(|it| (it.cell, it.age(), add(wire::encode(&it)))).collect(),
+            records: Sharing::Public.select(&folder.own_records).into_iter().map(|(key, it)| (key, add(it))).collect(),
+        };
+        Ok(Self { made_for, index: add(wire::encode(&index)), contents, folder })
+    }
+
+    fn piece(&self, hash: Hash, number: u32) -> Result<Bytes> {
+        let whole = self.contents.get(&hash).map_or_else(|| self.folder.chunk(hash), |it| Ok(Some(it.clone())))?;
+        let piece = whole.as_ref().and_then(|it| it.chunks(PIECE as usize).nth(number as usize));
+        Ok(piece.map(Bytes::copy_from_slice).unwrap_or_default())
+    }
+}

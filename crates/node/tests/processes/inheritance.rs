@@ -1,0 +1,159 @@
+//! What a successor and a backup keep beside the cells, and what they must not.
+
+use std::fs;
+use std::time::Duration;
+
+use api::Admission;
+use rustix::process::Signal;
+
+use crate::command_line::assert_fails;
+use crate::moderation::ok;
+use crate::successors::{news, say, succeed};
+use crate::world::{World, eventually, fresh};
+
+fn file(world: &World, name: &str) -> String {
+    world.folder(0).with_file_name(name).to_str().unwrap().to_owned()
+}
+
+async fn until_admission(world: &World, peer: usize, is_it: fn(&Admission) -> bool) {
+    let admission = async || Some(world.client(peer).status().await.ok()?.admission).filter(is_it);
+    eventually("a change of standing", admission).await;
+}
+
+#[tokio::test]
+async fn a_takeover_that_no_cell_has_taken_up_holds_in_a_successor_whether_its_signer_founds_that_or_follows() {
+    for founder in [1, 2] {
+        let mut world = World::of(3).await;
+        let (key, heir) = (file(&world, "recovery.txt"), world.client(1).player());
+        ok(&world, 0, &["recovery", "new", &key]).await;
+        eventually("the news", async || world.client(1).moderate(None).await.ok()?.recovery_key).await;
+        world.settled(0).await;
+        world.kill(&[0, 2]).await;
+        ok(&world, 1, &["recovery", "use", "--stolen", &key]).await;
+        world.stop(1, Signal::TERM).await;
+
+        world.start(founder, &["refound"]);
+        world.reconnect_in_successor(founder).await;
+        (founder != 1).then(|| world.start(1, &["follow"]));
+        let staff = async || world.client(founder).moderate(None).await.ok();
+        eventually("the takeover", async || staff().await.filter(|it| (it.founder, it.count) == (Some(heir), 1))).await;
+    }
+}
+
+#[tokio::test]
+async fn a_friends_old_backup_lifts_no_ban_and_has_neither_her_mutes_nor_the_inbox() {
+    let mut world = World::of(3).await;
+    let (backup, [_, moderator, troll]) = (file(&world, "old.backup"), [0, 1, 2].map(|it| world.client(it).player()));
+    ok(&world, 0, &["recovery", "new", &file(&world, "recovery.txt")]).await;
+    ok(&world, 0, &["mute", &wire::PeerId([7; 32]).to_string()]).await;
+    ok(&world, 1, &["report", &troll.to_string(), "a secret complaint"]).await;
+    world.settled(0).await;
+    world.stop(0, Signal::TERM).await;
+    ok(&world, 0, &["backup", &backup]).await;
+    world.start(0, &["run"]);
+    world.settled(0).await;
+    ok(&world, 0, &["appoint", &moderator.to_string()]).await;
+    eventually("the appointment", async || world.client(1).moderate(None).await.ok()?.may_ban.then_some(())).await;
+    ok(&world, 1, &["ban", &troll.to_string()]).await;
+
+    succeed(&mut world, 1, &["refound", "--from", &backup]).await;
+    let has = |wanted: &[u8]| fs::read(&backup).unwrap().windows(wanted.len()).any(|it| it == wanted);
+    let list = world.client(1).moderate(None).await.unwrap();
+    assert_eq!((list.count, list.muted.len(), has(&[7; 32]), has(b"a secret complaint")), (1, 0, false, false));
+}
+
+#[tokio::test]
+async fn a_key_that_a_thief_had_expelled_can_found_a_successor() {
+    let mut world = World::of(3).await;
+    let key = file(&world, "recovery.txt");
+    ok(&world, 0, &["recovery", "new", &key]).await;
+    world.settled(0).await;
+    ok(&world, 0, &["expel", "P2", "--yes"]).await;
+    until_admission(&world, 2, |it| matches!(it, Admission::Expelled { .. })).await;
+    ok(&world, 1, &["recovery", "use", "--stolen", &key]).await;
+    world.stop(2, Signal::TERM).await;
+    world.start(2, &["run"]);
+    until_admission(&world, 2, |it| *it == Admission::Admitted).await;
+    succeed(&mut world, 2, &["refound"]).await;
+    say(&world, 2, "back in").await;
+}
+
+#[tokio::test]
+async fn a_player_whose_new_invite_a_frozen_world_cannot_confirm_founds_a_successor_with_the_members() {
+    let mut world = World::of(2).await;
+    let (key, founder) = (file(&world, "key"), world.client(0).player());
+    world.settled(0).await;
+    world.stop(0, Signal::TERM).await;
+    world.kill(&[1]).await;
+    fs::write(&key, ok(&world, 1, &["key", "export", "--anyway"]).await).unwrap();
+    let profile = store::read_profile(&world.folder(1), &rules::Driftmoor).unwrap().unwrap();
+    fs::remove_dir_all(world.folder(1)).unwrap();
+    ok(&world, 1, &["key", "import", &key]).await;
+    world.start(0, &["run"]);
+    let invite = eventually("an invite", async || world.client(0).invite().await.ok()).await;
+    world.start(1, &["join", &invite, "--listen", &profile.listen.to_string(), "--http", &profile.http.to_string()]);
+    until_admission(&world, 1, |it| *it == Admission::Admitted).await;
+
+    succeed(&mut world, 1, &["refound"]).await;
+    assert_eq!(world.client(1).moderate(None).await.unwrap().founder, Some(founder));
+    assert_eq!(news(&world, 0).await.world, world.client(1).world().id);
+}
+
+#[tokio::test]
+async fn a_key_with_only_a_friends_backup_founds_no_world_without_the_members_unless_its_owner_says_so() {
+    let (old, mut new) = (World::of(2).await, World::empty());
+    let [backup, key] = ["backup", "key"].map(|name| file(&old, name));
+    ok(&old, 0, &["backup", &backup]).await;
+    fs::write(&key, ok(&old, 1, &["key", "export", "--anyway"]).await).unwrap();
+    ok(&new, 0, &["key", "import", &key]).await;
+    let ran = new.cli(0, &["refound", "--from", &backup, "--listen", "127.0.0.1:0"]).await;
+    assert_fails(ran, 1, "Let a friend found it");
+    new.add(&["refound", "--partial", "--from", &backup]).await;
+    say(&old, 1, "the same key plays on in its own folder").await;
+}
+
+#[tokio::test]
+async fn an_islands_clock_has_run_on_in_a_new_world() {
+    let (mut old, mut new) = (World::of(1).await, World::empty());
+    let tick = async |world: &World| {
+        say(world, 0, "what time is it?").await;
+        fresh(world.client(0)).await.tick.0
+    };
+    let before = tick(&old).await;
+    old.stop(0, Signal::TERM).await;
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    new.add(&["new", "--from", old.folder(0).to_str().unwrap()]).await;
+    assert!(tick(&new).await >= before + 5 * wire::Tick::PER_SECOND);
+}
+
+#[tokio::test]
+async fn a_guest_who_has_founded_a_successor_keeps_the_use_of_his_invite_without_his_log_or_the_old_world() {
+    let mut world = World::of(1).await;
+    let invite = world.client(0).invite().await.unwrap();
+    world.add(&["join", &invite]).await;
+    world.join(0).await;
+    world.settled(0).await;
+    succeed(&mut world, 1, &["refound"]).await;
+    for peer in [0, 2] {
+        succeed(&mut world, peer, &["follow"]).await;
+    }
+    world.settled(0).await;
+    world.stop(1, Signal::TERM).await;
+    assert!(store::read_profile(&world.folder(1), &rules::Driftmoor).unwrap().unwrap().invite.is_some());
+    fs::remove_file(world.folder(1).join(store::LOG_FILE)).unwrap();
+    fs::remove_dir_all(world.folder(1).join(store::ANCESTORS_DIR)).unwrap();
+    world.start(1, &["join", &invite]);
+    say(&world, 1, "back").await;
+}
+
+#[tokio::test]
+async fn copies_of_an_ordinary_world_are_not_passed_off_as_a_sandbox() {
+    let mut world = World::of(1).await;
+    world.stop(0, Signal::TERM).await;
+    let mut profile = store::read_profile(&world.folder(0), &rules::Driftmoor).unwrap().unwrap();
+    profile.world.sandbox = false;
+    store::Folder::lock(&world.folder(0)).unwrap().save_profile(&profile).unwrap();
+    let ran =
+        world.cli(1, &["new", "--sandbox", "--listen=127.0.0.1:0", "--from", world.folder(0).to_str().unwrap()]).await;
+    assert_fails(ran, 1, "Leave out --sandbox");
+}

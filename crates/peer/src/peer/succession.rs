@@ -1,0 +1,65 @@
+//! What a shell asks of its peer on the way to a successor.
+
+use protocol::{Reply, Tag};
+use wire::{Data, encode};
+
+use crate::cell::tree;
+use crate::friends::is_online;
+use crate::genesis::lineage_record;
+use crate::inquiries::{Collect, Subject};
+use crate::message::Message;
+use crate::{ClientId, Peer};
+
+impl Peer {
+    /// Before the first input: it has come only to collect. It takes no seat and does not log in, so its folder can be thrown
+    /// away, and another folder of the same key loses nothing by it.
+    pub fn only_visit(&mut self) {
+        self.is_visitor = true;
+        self.player.stand_by();
+    }
+
+    pub(super) fn is_concerned_by(&self, message: &Message) -> bool {
+        use Message::{Admission, Bans, Chunk, Copies, Friends, Order, Overlay, Successor};
+        !self.is_visitor
+            || matches!(
+                message,
+                Overlay(_) | Admission(_) | Bans(_) | Order(_) | Friends { .. } | Successor(_) | Copies(_) | Chunk(..)
+            )
+    }
+
+    /// Before the first input: the shell keeps copies of cells beside the replicas. Once the peer
+    /// [knows of a successor](Self::knows_of_a_successor), it shows that only after [`CopiesRead`](crate::Input::CopiesRead).
+    pub fn expect_copies(&mut self) {
+        self.successors.expect_copies();
+    }
+
+    /// Whether its world is a successor that this key has founded.
+    pub fn has_refounded(&self) -> bool {
+        self.announcer.as_ref().is_some_and(|it| it.founder() == Some(self.env.net.me.id))
+    }
+
+    pub fn knows_of_a_successor(&self) -> bool {
+        self.successors.notices(&self.env.net.lineages.expulsions).next().is_some()
+    }
+
+    /// Has the peers of any successor tell of it again, since this folder may be from before they did.
+    pub fn ask_for_successors(&mut self) {
+        self.successors.ask_again();
+    }
+
+    pub(super) fn collect(&mut self, client: ClientId, tag: Tag, what: Collect) {
+        let net = &mut self.env.net;
+        let data = match what {
+            Collect::Friends => {
+                self.successors.ask_again();
+                let mut friends = net.overlay.contacts();
+                friends.retain(|it| is_online(net, it.id) && net.lineages.is_admitted(it.id));
+                encode(&friends)
+            }
+            Collect::Lineage => encode(&net.lineages.own.as_ref().map(lineage_record)),
+            Collect::Uptime => encode(&(net.now - net.booted)),
+            _ => return self.inquiries.begin(net, client, tag, tree::ROOT, Subject::Collect(Box::new(what))),
+        };
+        net.reply(client, Reply::Read { tag, data: Data(data) });
+    }
+}

@@ -1,0 +1,57 @@
+//! Which of a peer's own records reach a successor, and whose.
+
+use wire::Bytes;
+
+use crate::Key;
+use crate::disk::Record;
+use crate::lineages::Bans;
+
+/// How far a record travels. Each goes as far as those before it, too.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sharing {
+    /// It is about the old world's disk, groups or logins.
+    Dropped,
+    /// A successor takes it from its own player's folder alone.
+    Private,
+    /// It is in a backup, and counts in any backup or folder that the player names.
+    BackedUp,
+    /// Any member may collect it. It is signed, or as good as the copies of cells that come with it.
+    Public,
+}
+
+impl Sharing {
+    fn of(key: Key) -> Self {
+        match Record::of(key) {
+            Some(
+                Record::Stamp
+                | Record::Anchor
+                | Record::FormerCells
+                | Record::Whereabouts
+                | Record::LastSeen
+                | Record::Shown
+                | Record::Spared
+                | Record::Habit
+                | Record::Hidden,
+            ) => Self::Dropped,
+            Some(
+                Record::Lineage
+                | Record::Contacts
+                | Record::AddressBook
+                | Record::Friends
+                | Record::HostNames
+                | Record::Providers
+                | Record::Announcements,
+            ) => Self::BackedUp,
+            Some(Record::Order | Record::Expulsions | Record::Successors | Record::Clocks) => Self::Public,
+            None if Bans::is_record_of_pages(key) => Self::Public,
+            None if Bans::is_record_of_muted(key) => Self::Private,
+            None if Bans::is_record(key) => Self::BackedUp,
+            None => Self::Dropped,
+        }
+    }
+
+    /// Those that travel at least so far.
+    pub fn select<'a>(self, records: impl IntoIterator<Item = &'a (Key, Bytes)>) -> Vec<(Key, Bytes)> {
+        records.into_iter().filter(|(key, _)| Self::of(*key) >= self).cloned().collect()
+    }
+}
