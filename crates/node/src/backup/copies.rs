@@ -52,10 +52,10 @@ impl Keeping {
     /// On a thread of its own, since it reads the disk and replays logs. It ends with the peer.
     pub fn start(self) -> std::io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let work = async move {
+        let work = async move || {
             tokio::select! { () = self.run() => {}, () = self.count_events() => {}, () = self.mail.closed() => {} }
         };
-        std::thread::Builder::new().name("copies".into()).spawn(move || runtime.block_on(work)).map(drop)
+        std::thread::Builder::new().name("copies".into()).spawn(move || runtime.block_on(work())).map(drop)
     }
 
     async fn run(&self) {
@@ -107,7 +107,7 @@ impl Keeping {
         let (kept, hosted) = (newest(copies.snapshots()?), BTreeSet::from_iter(status.hosted.iter().map(|it| it.cell)));
         let look = || anyhow::Ok(newest(Source::open(self.folder.path(), game)?.snapshots));
         let mut gathering =
-            Gathering { game, world, client, newest: look()?, passed_over: BTreeSet::new(), purpose: Purpose::Copies };
+            Gathering { game, world, newest: look()?, passed_over: BTreeSet::new(), purpose: Purpose::Copies };
         if !is_small(&gathering.survey()?) {
             return Ok(Size::Large);
         }
@@ -121,7 +121,7 @@ impl Keeping {
                 wanted.extend(gathering.newest.values().filter(lags).map(|it| it.cell));
             }
             wanted.extend(gathering.survey()?.behind());
-            gathering.refresh(wanted, is_small).await?;
+            gathering.refresh(client, wanted, is_small).await?;
             if !is_small(&gathering.survey()?) {
                 return Ok(Size::Large);
             }

@@ -82,6 +82,11 @@ pub async fn refound(app: App, dir: &Path, from: &[PathBuf], consent: Consent, o
     old.go_on(&report).await
 }
 
+/// Whether `refound` is still asking friends, in a folder that has only a key.
+pub fn is_visiting(dir: &Path) -> bool {
+    Folder::is_in_use(&dir.join(VISITORS_DIR))
+}
+
 fn no_avatar(dir: &Path) -> String {
     let advice = Reader::of(dir).either(
         "Bring it to an empty folder with `key import`, or play as a newcomer with `new --from`",

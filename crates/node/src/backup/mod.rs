@@ -33,10 +33,9 @@ const COPYING: Duration = Duration::from_secs(5);
 const MAX_LISTED: usize = 12;
 
 /// Snapshots that are being brought up to date through a running peer.
-struct Gathering<'a> {
+struct Gathering {
     game: &'static dyn Game,
     world: World,
-    client: &'a Client,
     newest: BTreeMap<CellId, Snapshot>,
     /// These are not asked for again.
     passed_over: BTreeSet<CellId>,
@@ -51,14 +50,28 @@ enum Purpose {
     Copies,
 }
 
-impl Gathering<'_> {
+impl Gathering {
     fn survey(&self) -> Result<Survey> {
         Ok(Survey::of(self.game, self.world, self.newest.values())?)
     }
 
     /// Gets these cells afresh, and then any that have fallen behind them. Returns the cells that are still behind.
     /// It gives up once the survey shows that the world no longer `fits`.
-    async fn refresh(&mut self, mut wanted: BTreeSet<CellId>, fits: fn(&Survey) -> bool) -> Result<BTreeSet<CellId>> {
+    async fn refresh(
+        &mut self,
+        client: &Client,
+        wanted: BTreeSet<CellId>,
+        fits: fn(&Survey) -> bool,
+    ) -> Result<BTreeSet<CellId>> {
+        self.refresh_by(async |this, cell| this.fetch(client, cell).await, wanted, fits).await
+    }
+
+    async fn refresh_by(
+        &mut self,
+        fetch: impl AsyncFn(&Self, CellId) -> Option<Snapshot>,
+        mut wanted: BTreeSet<CellId>,
+        fits: fn(&Survey) -> bool,
+    ) -> Result<BTreeSet<CellId>> {
         let (began, limit) =
             (Instant::now(), if matches!(self.purpose, Purpose::Copies) { COPYING } else { Duration::MAX });
         for round in 0..MAX_ROUNDS {
@@ -66,7 +79,7 @@ impl Gathering<'_> {
             let (this, mut has_moved) = (&*self, round == 0 && wanted.is_subset(&self.passed_over));
             let cells = from_anywhere(Vec::from_iter(&wanted - &self.passed_over)).into_iter();
             let asked = stream::iter(cells.take_while(|_| began.elapsed() < limit))
-                .map(|cell| async move { (cell, this.fetch(cell).await) });
+                .map(async |cell| (cell, fetch(this, cell).await));
             for (cell, snapshot) in asked.buffer_unordered(ASKED_AT_ONCE).collect::<Vec<_>>().await {
                 match snapshot {
                     Some(snapshot) if self.is_news(&snapshot) => _ = self.newest.insert(cell, snapshot),
@@ -84,12 +97,12 @@ impl Gathering<'_> {
         Ok(wanted)
     }
 
-    async fn fetch(&self, cell: CellId) -> Option<Snapshot> {
+    async fn fetch(&self, client: &Client, cell: CellId) -> Option<Snapshot> {
         let snapshot: Snapshot = match self.purpose {
-            Purpose::Backup => wire::decode(&self.client.snapshot(cell).await.ok()?).ok()?,
+            Purpose::Backup => wire::decode(&client.snapshot(cell).await.ok()?).ok()?,
             Purpose::Copies => {
                 let old = self.newest.get(&cell).map(wire::encode).unwrap_or_default();
-                let patch = self.client.copy(cell, wire::encode(&Outline::of(&old))).await.ok()?;
+                let patch = client.copy(cell, wire::encode(&Outline::of(&old))).await.ok()?;
                 wire::decode(&wire::decode::<Patch>(&patch).ok()?.apply(&old)?).ok()?
             }
         };
@@ -124,4 +137,19 @@ fn from_anywhere<T>(mut all: Vec<T>) -> Vec<T> {
 pub fn some_of<T: ToString>(all: impl ExactSizeIterator<Item = T>) -> String {
     let more = (all.len() > MAX_LISTED).then(|| format!("and {} more", all.len() - MAX_LISTED));
     list(all.take(MAX_LISTED).map(|it| it.to_string()).chain(more))
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_round_of_copying_ends_in_time_though_fetches_are_slow_and_a_backup_goes_on() {
+    for (purpose, ends_early) in [(Purpose::Copies, true), (Purpose::Backup, false)] {
+        let (world, began, (newest, passed_over)) = (World::new([1; 32], 2, 1000), Instant::now(), Default::default());
+        let mut gathering = Gathering { game: &rules::Driftmoor, world, newest, passed_over, purpose };
+        let slowly = async |_: &Gathering, _| {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            None
+        };
+        gathering.refresh_by(slowly, (0..1000).map(CellId).collect(), |_| true).await.unwrap();
+        assert_eq!(began.elapsed() < Duration::from_secs(10), ends_early);
+    }
 }

@@ -70,15 +70,22 @@ fn serve(game: &'static dyn Game, dir: &Path, questions: &Receiver<Collector>, m
 
 fn answer(game: &'static dyn Game, dir: &Path, offers: &mut VecDeque<Offer>, question: Collector) -> Result<Bytes> {
     let is_theirs = |offer: &Offer| offer.made_for.friend.id == question.friend.id;
-    match (question.part, offers.iter().find(|it| is_theirs(it))) {
-        (Part::Piece(hash, number), Some(offer)) => offer.piece(hash, number),
-        (Part::Index, Some(offer)) if offer.made_for.serial == question.serial => Ok(wire::encode(&offer.index)),
-        _ => {
-            offers.retain(|it| !is_theirs(it));
-            offers.truncate(MAX_OFFERS - 1);
-            offers.push_front(Offer::of(game, dir, question)?);
-            answer(game, dir, offers, question)
+    let known = match question.part {
+        Part::Index => offers.iter().position(|it| is_theirs(it) && it.made_for.serial == question.serial),
+        // Any offer has the chunks.
+        Part::Piece(hash, _) => {
+            offers.iter().position(|it| it.contents.contains_key(&hash)).or(offers.front().map(|_| 0))
         }
+    };
+    if known.is_none() {
+        offers.retain(|it| !is_theirs(it));
+        offers.truncate(MAX_OFFERS - 1);
+        offers.push_front(Offer::of(game, dir, question)?);
+    }
+    let offer = &offers[known.unwrap_or(0)];
+    match question.part {
+        Part::Index => Ok(wire::encode(&offer.index)),
+        Part::Piece(hash, number) => offer.piece(hash, number),
     }
 }
 

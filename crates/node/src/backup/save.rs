@@ -65,8 +65,8 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     if let Some(client) = &client {
         let passed_over = waiting_cells(client).await?;
         let mut gathering =
-            Gathering { game, world, client, newest: newest(snapshots.clone()), passed_over, purpose: Purpose::Backup };
-        silent = gathering.refresh(gathering.newest.keys().copied().collect(), |_| true).await?;
+            Gathering { game, world, newest: newest(snapshots.clone()), passed_over, purpose: Purpose::Backup };
+        silent = gathering.refresh(client, gathering.newest.keys().copied().collect(), |_| true).await?;
         silent.extend(gathering.passed_over);
         // An avatar that is missing from the newest copies may be in an older one.
         snapshots.retain(|older| !silent.is_empty() && gathering.newest[&older.cell] != *older);

@@ -14,9 +14,10 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use tokio::process::{ChildStdin, Command};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::folders::Number;
+use crate::backup::founding::is_visiting;
 use crate::cli::Client;
 
 /// A new key takes some seconds of work, and a full disk is waited for.
@@ -78,10 +79,16 @@ impl Peers {
                 sleep(GLANCE).await;
             }
         };
-        tokio::select! {
-            () = answer => Ok(()),
-            _ = timeout(START_WITHIN, ended(life)) => bail!("{}", self.last_words(number)),
-        }
+        // Collecting from friends takes as long as their lines need, and ends by itself.
+        let too_long = async {
+            let mut since = Instant::now();
+            while since.elapsed() < START_WITHIN {
+                sleep(GLANCE).await;
+                since = if is_visiting(dir) { Instant::now() } else { since };
+            }
+        };
+        tokio::select! { () = answer => return Ok(()), () = too_long => {}, () = ended(life) => {} }
+        bail!("{}", self.last_words(number))
     }
 
     pub async fn stop(&self, number: Number) {

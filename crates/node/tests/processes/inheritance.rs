@@ -41,6 +41,20 @@ async fn a_takeover_that_no_cell_has_taken_up_holds_in_a_successor_whether_its_s
 }
 
 #[tokio::test]
+async fn orders_that_were_given_while_nobody_played_hold_in_a_successor() {
+    let (mut world, moderator) = (World::of(1).await, wire::Identity::from_secret([5; 32]).id().to_string());
+    ok(&world, 0, &["appoint", &moderator]).await;
+    say(&world, 0, "the island has that order").await;
+    world.stop(0, Signal::TERM).await;
+    world.start(0, &["run", "--always-on"]);
+    eventually("a dismissal", async || (world.cli(0, &["dismiss", &moderator]).await.code == 0).then_some(())).await;
+    ok(&world, 0, &["recovery", "new", &file(&world, "recovery.txt")]).await;
+    succeed(&mut world, 0, &["refound"]).await;
+    let staff = world.client(0).moderate(None).await.unwrap();
+    assert!(staff.recovery_key.is_some() && staff.moderators.is_empty(), "{staff:?}");
+}
+
+#[tokio::test]
 async fn a_friends_old_backup_lifts_no_ban_and_has_neither_her_mutes_nor_the_inbox() {
     let mut world = World::of(3).await;
     let (backup, [_, moderator, troll]) = (file(&world, "old.backup"), [0, 1, 2].map(|it| world.client(it).player()));
