@@ -61,7 +61,7 @@ test("a backup on a fresh machine asks for the key, and a friend's invite to it 
   expect((await laptop.say("back")).player).toBe(players[0]);
 
   await bo.fill("Join a world", { Invite: await laptop.invite("Again") });
-  await button(bo.page.getByRole("dialog"), "Join").click();
+  await bo.page.locator("dialog form .primary").click();
   await bo.page.getByRole("dialog", { name: "Follow to the successor?" }).getByText("Your avatar is there").waitFor();
   await bo.submit();
   expect(await bo.say("me too")).toEqual({ player: players[1], chat: ["mine", "ours", "back", "me too"] });
@@ -76,7 +76,7 @@ test("an invite to a successor says what following would leave behind, and the p
   expect((await ada.post("worlds/1/succeed", "refound")).succeeded).toBe(true);
 
   await bo.fill("Join a world", { Invite: await ada.invite("Skyhaven") });
-  await button(bo.page.getByRole("dialog"), "Join").click();
+  await bo.page.locator("dialog form .primary").click();
   const choice = bo.page.getByRole("dialog", { name: "Follow to the successor?" });
   await choice.getByText(/It lacks the last .*that you have/).waitFor();
   await bo.screenshot("successor-choice");

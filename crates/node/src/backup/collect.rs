@@ -10,6 +10,7 @@ use futures_util::{TryStreamExt, future};
 use game::Game;
 use peer::backup::{Age, Snapshot, Survey};
 use peer::succession::{Collect, Sharing};
+use serde::de::DeserializeOwned;
 use store::{Draft, Source};
 use tokio::time::{Instant, sleep};
 use wire::{CellId, ChunkRef, Contact, Hash, PeerId};
@@ -39,16 +40,20 @@ impl Collected {
     }
 }
 
+async fn ask_own<T: DeserializeOwned>(client: &Client, question: Collect) -> Result<T> {
+    Ok(wire::decode(&client.collect(wire::encode(&question)).await?)?)
+}
+
 pub async fn uptime(client: &Client) -> Result<Duration> {
     let advice =
         "the running peer cannot collect for a successor. If it is of an earlier release, restart it with this one";
-    Ok(wire::decode(&client.collect(wire::encode(&Collect::Uptime)).await.context(advice)?)?)
+    ask_own(client, Collect::Uptime).await.context(advice)
 }
 
 /// Those who are online, once all who are `known` are, or else at the `deadline`.
 pub async fn friends(client: &Client, known: &[Contact], deadline: Instant) -> Result<Vec<Contact>> {
     loop {
-        let online: Vec<Contact> = wire::decode(&client.collect(wire::encode(&Collect::Friends)).await?)?;
+        let online: Vec<Contact> = ask_own(client, Collect::Friends).await?;
         if known.iter().all(|known| online.iter().any(|it| it.id == known.id)) || Instant::now() >= deadline {
             return Ok(online);
         }
@@ -81,10 +86,17 @@ pub async fn collect(
         online.retain(|it| !tried.contains(&it.id) && tried.len() < peer::SMALL_WORLD);
     }
     all.take_what_may_fit().await?;
-    let shortfalls = all.shortfalls()?;
+    let mut shortfalls = all.shortfalls()?;
+    // A peer that has just started may hear only now that one is banned, and then stops listening to it.
+    for peer in Vec::from_iter(shortfalls.keys().copied()) {
+        if ask_own(client, Collect::IsOut(peer)).await? {
+            shortfalls.remove(&peer);
+            asked -= 1;
+        }
+    }
 
     let Collection { mut draft, snapshots, .. } = all;
-    draft.own_records.extend(wire::decode::<Option<_>>(&client.collect(wire::encode(&Collect::Lineage)).await?)?);
+    draft.own_records.extend(ask_own::<Option<_>>(client, Collect::Lineage).await?);
     draft.finish(game.id(), sources[0].world, snapshots)?;
     Ok(Collected { asked, shortfalls })
 }

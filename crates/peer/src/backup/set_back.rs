@@ -12,8 +12,10 @@ use super::survey::latest;
 use super::{Snapshot, Survey, UnreadableCell};
 use crate::cell::{Proposal, State, tree};
 
-/// The most play that a cell loses, from the first entry that is left out to the last.
+/// The most play that a cell loses. The time for which it slept does not count.
 const MAX_SET_BACK: Duration = Duration::from_secs(300);
+/// A cell in which somebody plays has an entry at least this often, or else goes to sleep.
+const LONGEST_GAP: u64 = 5 * Tick::PER_SECOND;
 
 impl Survey {
     /// As [`of`](Self::of), but without some of the newest copies, if the rest then lose nothing that they have.
@@ -36,13 +38,18 @@ impl Survey {
     /// How much play this survey of the copies that are `used` lacks, of a `newer` copy that ends in `state`.
     fn play_until(&self, newer: &Snapshot, state: &State, used: &[&Snapshot]) -> Duration {
         let kept = self.cells.get(&newer.cell).map_or(Tick(0), |it| it.state().game.tick());
-        // The cell may have slept for long before its next entry. Only a log that still has that entry can show it.
-        let shared = newest(used, newer.cell).map_or(0, |it| it.end().0).checked_sub(newer.checkpoint.index.0);
-        let resumed = newer.entries.iter().skip(shared.map_or(usize::MAX, |it| it as usize)).find_map(|entry| {
+        let (shared, checkpoint) = (newest(used, newer.cell).map_or(0, |it| it.end().0), newer.checkpoint.index.0);
+        let logged = newer.entries.iter().skip(shared.saturating_sub(checkpoint) as usize).filter_map(|entry| {
             let Payload::Data(data) = &entry.payload else { return None };
             Some(wire::decode::<Proposal>(data).ok()?.tick)
         });
-        Duration::from_secs(state.game.tick().0.saturating_sub(resumed.unwrap_or(kept).0).div_ceil(Tick::PER_SECOND))
+        let ticks = Vec::from_iter(logged.chain([state.game.tick()]));
+        let awake =
+            |from: Tick, to: Tick, entries: u64| to.0.saturating_sub(from.0).min(entries.saturating_mul(LONGEST_GAP));
+        // The entries that a checkpoint has replaced can only be counted.
+        let replaced = awake(kept, ticks[0], checkpoint.saturating_sub(shared));
+        let all = ticks.windows(2).map(|pair| awake(pair[0], pair[1], 1)).fold(replaced, u64::saturating_add);
+        Duration::from_secs(all.div_ceil(Tick::PER_SECOND))
     }
 
     /// The copies that are ahead. If none is, those that have sent away an avatar which no copy has received.

@@ -437,7 +437,7 @@ fn a_new_founders_orders_outrank_the_old_worlds_though_that_had_a_recovery_key()
 }
 
 #[test]
-fn a_cell_is_set_back_by_five_minutes_of_play_at_most_however_few_entries_those_have_and_however_long_it_had_slept() {
+fn a_cell_is_set_back_by_five_minutes_of_play_at_most_though_it_was_quiet_and_however_long_it_had_slept() {
     let set_back = |seed, slept: u64, played: u64| {
         let mut history = History::new(seed, true).play(STEPS);
         let mut copies = Vec::from_iter(history.cells.iter().map(|log| log.latest.clone()));
@@ -453,7 +453,8 @@ fn a_cell_is_set_back_by_five_minutes_of_play_at_most_however_few_entries_those_
         })?;
         let group::Payload::Data(data) = &arrival.payload else { return None };
         let (Proposal { tick, commands }, mut newer) = (decode(data).unwrap(), copies[cell.0 as usize].clone());
-        for (seconds, commands) in [(slept, commands), (slept + played, Vec::new())] {
+        let quiet = (2..=played).step_by(2).map(|second| (slept + second, Vec::new()));
+        for (seconds, commands) in [(slept, commands)].into_iter().chain(quiet) {
             let proposal = Proposal { tick: Tick(tick.0 + seconds * Tick::PER_SECOND), commands };
             newer.entries.push(Entry { payload: group::Payload::Data(encode(&proposal)), ..arrival });
         }
@@ -462,7 +463,7 @@ fn a_cell_is_set_back_by_five_minutes_of_play_at_most_however_few_entries_those_
         Some(new.losses.set_back_cells.contains(&cell).then_some(new.set_back_by.as_secs()))
     };
     let seed = (0..200).find(|&seed| set_back(seed, 0, 1).is_some()).unwrap();
-    let outcomes = [(0, 300), (0, 301), (86_400, 20)].map(|(slept, played)| set_back(seed, slept, played).unwrap());
+    let outcomes = [(0, 300), (0, 302), (86_400, 20)].map(|(slept, played)| set_back(seed, slept, played).unwrap());
     assert_eq!(outcomes, [Some(300), None, Some(20)]);
 }
 

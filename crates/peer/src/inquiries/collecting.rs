@@ -26,12 +26,14 @@ pub enum Collect {
     Lineage,
     /// How long it has had to find its friends.
     Uptime,
+    /// Whether that peer is known to be banned or expelled.
+    IsOut(PeerId),
 }
 
 impl Collect {
     pub(super) fn ask(self, net: &mut Net, serial: Tag) {
         match self {
-            Self::Friends | Self::Lineage | Self::Uptime => {}
+            Self::Friends | Self::Lineage | Self::Uptime | Self::IsOut(_) => {}
             Self::Part(friend, part) => net.send(&friend, Message::Copies(CopyTalk::CollectPart { serial, part })),
             Self::Tips(friend) => net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell: None })),
             Self::Log(friend, cell) => {

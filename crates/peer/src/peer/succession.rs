@@ -58,6 +58,7 @@ impl Peer {
             }
             Collect::Lineage => encode(&net.lineages.own.as_ref().map(lineage_record)),
             Collect::Uptime => encode(&(net.now - net.booted)),
+            Collect::IsOut(peer) => encode(&net.lineages.of(peer).is_some_and(|it| net.lineages.is_out(it))),
             _ => return self.inquiries.begin(net, client, tag, tree::ROOT, Subject::Collect(Box::new(what))),
         };
         net.reply(client, Reply::Read { tag, data: Data(data) });
