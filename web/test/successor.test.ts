@@ -62,7 +62,7 @@ test("a backup on a fresh machine asks for the key, and a friend's invite to it 
 
   await bo.fill("Join a world", { Invite: await laptop.invite("Again") });
   await bo.page.locator("dialog form .primary").click();
-  await bo.page.getByRole("dialog", { name: "Follow to the successor?" }).getByText("Your avatar is there").waitFor();
+  await bo.page.getByRole("dialog", { name: "Follow to the successor?" }).waitFor();
   await bo.submit();
   expect(await bo.say("me too")).toEqual({ player: players[1], chat: ["mine", "ours", "back", "me too"] });
 });

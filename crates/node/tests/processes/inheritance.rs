@@ -47,6 +47,8 @@ async fn orders_that_were_given_while_nobody_played_hold_in_a_successor() {
     say(&world, 0, "the island has that order").await;
     world.stop(0, Signal::TERM).await;
     world.start(0, &["run", "--always-on"]);
+    // Until every cell sleeps.
+    tokio::time::sleep(Duration::from_secs(10)).await;
     eventually("a dismissal", async || (world.cli(0, &["dismiss", &moderator]).await.code == 0).then_some(())).await;
     ok(&world, 0, &["recovery", "new", &file(&world, "recovery.txt")]).await;
     succeed(&mut world, 0, &["refound"]).await;
