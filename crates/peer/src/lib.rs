@@ -30,6 +30,7 @@
 
 mod admission;
 mod alarms;
+mod authority;
 pub mod backup;
 mod cell;
 mod chunks;

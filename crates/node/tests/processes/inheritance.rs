@@ -42,18 +42,17 @@ async fn a_takeover_that_no_cell_has_taken_up_holds_in_a_successor_whether_its_s
 
 #[tokio::test]
 async fn orders_that_were_given_while_nobody_played_hold_in_a_successor() {
-    let (mut world, moderator) = (World::of(1).await, wire::Identity::from_secret([5; 32]).id().to_string());
-    ok(&world, 0, &["appoint", &moderator]).await;
-    say(&world, 0, "the island has that order").await;
-    world.stop(0, Signal::TERM).await;
-    world.start(0, &["run", "--always-on"]);
-    // Until every cell sleeps.
-    tokio::time::sleep(Duration::from_secs(10)).await;
-    eventually("a dismissal", async || (world.cli(0, &["dismiss", &moderator]).await.code == 0).then_some(())).await;
+    let (world, moderator) = (World::empty(), wire::Identity::from_secret([5; 32]).id());
+    let addr = format!("{}:0", world.ip(0));
+    let _peer = world.spawn(0, &["new", "--local", "--always-on", "--listen", &addr, "--http", &addr]);
+    // Until the root sleeps.
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    let appoint = async || (world.cli(0, &["appoint", &moderator.to_string()]).await.code == 0).then_some(());
+    eventually("an appointment", appoint).await;
     ok(&world, 0, &["recovery", "new", &file(&world, "recovery.txt")]).await;
-    succeed(&mut world, 0, &["refound"]).await;
-    let staff = world.client(0).moderate(None).await.unwrap();
-    assert!(staff.recovery_key.is_some() && staff.moderators.is_empty(), "{staff:?}");
+    ok(&world, 0, &["refound"]).await;
+    let staff = crate::Client::in_folder(world.folder(0)).await.unwrap().moderate(None).await.unwrap();
+    assert!(staff.recovery_key.is_some() && staff.moderators == [moderator], "{staff:?}");
 }
 
 #[tokio::test]

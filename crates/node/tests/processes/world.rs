@@ -79,7 +79,7 @@ impl World {
     }
 
     /// Each peer has a loopback address of its own, so nobody takes its ports while it is down. Wine has only one.
-    fn ip(&self, peer: usize) -> Ipv4Addr {
+    pub fn ip(&self, peer: usize) -> Ipv4Addr {
         if self.windows.contains(&peer) {
             return Ipv4Addr::LOCALHOST;
         }

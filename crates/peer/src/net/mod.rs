@@ -1,6 +1,5 @@
 //! The peer's voice: sending to others and to itself, lookups, and effects for the shell.
 
-mod authority;
 mod backlog;
 mod census;
 mod costs;
@@ -21,7 +20,6 @@ use overlay::{Key, LookupId, Overlay};
 use protocol::Reply;
 use wire::{Blob, CellId, Contact, Hash, Identity, Lineage, Map, PeerId, Reach, Rng, Set, Time, World, encode};
 
-pub(crate) use self::authority::Authority;
 pub(crate) use self::backlog::Backlog;
 pub(crate) use self::census::Census;
 pub(crate) use self::costs::Costs;

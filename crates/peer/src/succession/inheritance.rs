@@ -11,12 +11,13 @@ use super::Sharing;
 use super::announcer::{Announcement, MAX_PEERS};
 use super::heard::{Heard, describe};
 use crate::Key;
+use crate::authority::Authority;
 use crate::backup::{MAX_COPIED_CELLS, NewWorld};
 use crate::cell::Clocks;
 use crate::disk::Record;
 use crate::genesis::order_record;
 use crate::message::{Inventory, News, Notice};
-use crate::net::{Authority, Orders};
+use crate::net::Orders;
 
 /// A friend who has missed more successions than this needs an invite.
 const MAX_ANCESTORS: usize = 4;

@@ -122,7 +122,8 @@ impl Group {
         let until = |end: At| self.shifts[first..].iter().take_while(move |shift| shift.since <= end);
         let mut ran: BTreeSet<_> = until(span.end).flat_map(|shift| &shift.voters).collect();
         // A promotion counts for the entries behind it in the log, which its member may write before any disk shows it.
-        let learners = &self.learners[self.learners.partition_point(|(since, _)| *since <= span.start).saturating_sub(1)..];
+        let learners =
+            &self.learners[self.learners.partition_point(|(since, _)| *since <= span.start).saturating_sub(1)..];
         let learners = learners.iter().take_while(|(since, _)| *since <= span.end).flat_map(|(_, learners)| learners);
         ran.extend(learners.filter(|seat| self.voters.contains(seat)).map(|(_, who)| who));
         // Those turns may also have committed the removal of one voter, which the disks show only later.

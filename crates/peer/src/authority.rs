@@ -2,10 +2,10 @@
 
 use wire::{Bytes, PeerId, World, decode};
 
-use super::Orders;
 use crate::Key;
 use crate::disk::Record;
 use crate::lineages::{Bans, Expulsions, Lineages};
+use crate::net::Orders;
 
 pub(crate) struct Authority {
     pub orders: Orders,
