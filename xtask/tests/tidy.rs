@@ -22,8 +22,8 @@ const GAME: [&str; 3] = ["rules", "bot", "api"];
 /// These know nothing of any game, so of our crates they import only `wire`.
 const PLUMBING: [&str; 3] = ["link", "overlay", "group"];
 /// The modules of `peer`, likewise: each may import only those before it.
-const PEER_MODULES: &str = "io sizes placement cell backup figures message lineages net disk authority routes chunks feed env \
-    alarms friends discovery coordinator player host admission inquiries overview stored succession genesis peer \
+const PEER_MODULES: &str = "io sizes placement cell backup figures message lineages net disk authority routes chunks feed \
+    env alarms friends discovery coordinator player host admission inquiries overview stored succession genesis peer \
     lies formats";
 
 /// Libraries that have been read for I/O, clocks and randomness, as the core uses them. Read a new one before adding it.

@@ -4,8 +4,8 @@ use protocol::{Reply, Tag};
 use wire::{Data, encode};
 
 use crate::cell::tree;
+use crate::disk::Record;
 use crate::friends::is_online;
-use crate::genesis::lineage_record;
 use crate::inquiries::{Collect, Subject};
 use crate::message::Message;
 use crate::{ClientId, Peer};
@@ -56,7 +56,9 @@ impl Peer {
                 friends.retain(|it| is_online(net, it.id) && net.lineages.is_admitted(it.id));
                 encode(&friends)
             }
-            Collect::Lineage => encode(&net.lineages.own.as_ref().map(lineage_record)),
+            Collect::Lineage => {
+                encode(&net.lineages.own.as_ref().map(|it| (Record::Lineage.key(), encode(&it.chain()))))
+            }
             Collect::Uptime => encode(&(net.now - net.booted)),
             Collect::IsOut(peer) => encode(&net.lineages.of(peer).is_some_and(|it| net.lineages.is_out(it))),
             _ => return self.inquiries.begin(net, client, tag, tree::ROOT, Subject::Collect(Box::new(what))),

@@ -15,7 +15,6 @@ use crate::authority::Authority;
 use crate::backup::{MAX_COPIED_CELLS, NewWorld};
 use crate::cell::Clocks;
 use crate::disk::Record;
-use crate::genesis::order_record;
 use crate::message::{Inventory, News, Notice};
 use crate::net::Orders;
 
@@ -73,7 +72,7 @@ impl Inheritance {
     /// Gives `new` the old world's members, and returns its founder's own records. `None` if the founder cannot show that it
     /// is one of them, and `new` is then left as it is.
     pub fn found(self, new: &mut NewWorld, founder: &Identity, name: &str, date: Duration) -> Option<Records> {
-        self.with(&new.order.as_ref().map(order_record)).announce(new, founder, name, date)
+        self.with(&new.order.as_ref().map(|it| (Record::Order.key(), encode(it)))).announce(new, founder, name, date)
     }
 
     fn announce(&self, new: &mut NewWorld, founder: &Identity, name: &str, date: Duration) -> Option<Records> {
