@@ -1,5 +1,7 @@
 //! Whole peers with real sockets and disks, whose turns the test gives them.
 
+use std::time::Instant;
+
 use std::cell::Cell;
 
 use peer::{Boot, Origin};
