@@ -6,7 +6,7 @@
 //! * A coordinator does leave its epoch for one member in a later one, who could not follow it otherwise. But it does so ever more seldom.
 //!   And it first commits an entry, which shows that the rest are still with it, so that it can stand again at once.
 //! * A member without a coordinator lets each fellow raise its epoch, or put off its campaign, about as often as an honest one needs to.
-//! * No word raises an epoch by much, however many say it, since epochs could be used up.
+//! * No one word raises an epoch by much, since epochs could be used up. A member that is far behind asks the other voters too.
 //! * Only the coordinator and certificates show what is committed.
 
 use std::time::Duration;
@@ -17,7 +17,7 @@ use crate::log::Tip;
 use crate::message::Body;
 use crate::{Era, Group, Liveness, Message, Standing};
 
-/// More elections than a member misses before it is replaced. One that has missed more needs a few words to catch up.
+/// More elections than a member misses before it is replaced. One that has missed more needs the word of several.
 const MAX_LEAP: u64 = 32;
 /// The same in a small group, whose members may be away for months.
 const MAX_LEAP_AMONG_FEW: u64 = 1024;
@@ -135,6 +135,10 @@ impl Credit {
         self.accounts.shrink_to_fit();
     }
 
+    pub fn bars(&self, now: Time, member: MemberId) -> bool {
+        self.accounts.iter().any(|it| it.member == member && now < it.barred)
+    }
+
     /// It gets no vote until then, unless the group cannot do without it.
     pub fn bar(&mut self, member: MemberId, until: Time) {
         let barred = &mut self.of(member).barred;
@@ -179,6 +183,11 @@ impl Group {
             Body::Vouch { .. } | Body::Fetched(_) => self.may_raise_epoch(now, &message, peers),
             Body::Appended { .. } | Body::Mismatch { .. } | Body::HeartbeatReply { .. } | Body::Ballot { .. } => {
                 !self.takes_part() || self.may_raise_epoch(now, &message, peers)
+            }
+            // It raises no epoch, but bears out another's word.
+            Body::NotCoordinating if message.epoch.0 > self.epoch().0 + MAX_LEAP => {
+                self.credit.of(message.from).shown = message.epoch;
+                true
             }
             _ => true,
         };
@@ -234,7 +243,7 @@ impl Group {
     }
 
     fn is_barred(&self, now: Time, member: MemberId, peers: &impl Liveness) -> bool {
-        self.credit.accounts.iter().any(|it| it.member == member && now < it.barred)
+        self.credit.bars(now, member)
             && self.can_do_without(member, peers)
             && self.adrift_since().is_none_or(|since| now - since < DESPERATE)
     }
@@ -277,13 +286,12 @@ impl Group {
             return true;
         }
         let is_barred = self.is_barred(now, message.from, peers);
-        let limit = Epoch(self.epoch().0 + MAX_LEAP);
-        if message.epoch <= limit {
-            self.credit.of(message.from).shown = message.epoch;
-            if !is_barred && self.is_widely_shown(message.epoch, peers) {
-                return true;
-            }
+        self.credit.of(message.from).shown = message.epoch;
+        if !is_barred && self.is_widely_shown(message.epoch, peers) {
+            return true;
         }
+        let shown = self.credit.accounts.iter().map(|it| it.shown).filter(|&it| self.is_widely_shown(it, peers));
+        let limit = Epoch(shown.fold(self.epoch(), Epoch::max).0 + MAX_LEAP);
         let is_needed = !self.can_do_without(message.from, peers);
         let may = match self.has_coordinator_up(peers) {
             _ if is_barred => false,
@@ -311,6 +319,8 @@ impl Group {
         }
         if may && message.epoch > limit {
             self.enter_epoch(now, limit);
+            // Their answers show their epochs.
+            self.others().into_iter().for_each(|member| self.ask_if_seated(member));
         }
         may && message.epoch <= limit
     }

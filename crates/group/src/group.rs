@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use wire::{Bug, Bytes, Contact, Epoch, Index, MemberId, PeerId, Planted, Rng, Time};
 
-use crate::certificate::{CertificateLog, Evidence, Exchange, Round};
+use crate::certificate::{CertificateLog, Evidence, Exchange, Newcomers, Round};
 use crate::credit::Credit;
 use crate::election::Candidacy;
 use crate::handover::SignedOrder;
@@ -52,6 +52,7 @@ pub struct Group {
     pub(crate) signer: Signer,
     pub(crate) chain: CertificateLog,
     pub(crate) exchange: Exchange,
+    pub(crate) newcomers: Newcomers,
     pub(crate) allegiance: Allegiance,
     pub(crate) credit: Credit,
     pub(crate) signed_order: Option<Box<SignedOrder>>,
@@ -106,6 +107,7 @@ impl Group {
             signer,
             chain,
             exchange: Exchange::default(),
+            newcomers: Newcomers::default(),
             allegiance: Allegiance::default(),
             credit: Credit::default(),
             signed_order: None,
@@ -197,8 +199,13 @@ impl Group {
             self.keep_countersignature(sender, message.from, &countersigned);
         }
         certificate.iter().for_each(|it| self.seek_proof_of_age(Some(it)));
+        let (from, believed) = (message.from, self.certified().index);
         self.obey(now, sender, message, peers);
         self.certify_commits();
+        if self.chain.is_yet_to_begin() && self.certified().index > believed {
+            // It has taken that on trust, but others may need the certificates from it.
+            self.tell(from, Body::WantPast);
+        }
         if let Some(certificate) =
             certificate.filter(|it| it.index == self.checkpoint().index && !self.has_certified_checkpoint())
             && certificate.hash == self.checkpoint().hash()
@@ -483,7 +490,8 @@ impl Group {
     }
 
     pub(crate) fn contact(&self, id: MemberId) -> Option<Contact> {
-        self.config().get(id).or_else(|| self.certified().get(id)).map(|member| member.contact)
+        let member = self.config().get(id).or_else(|| self.certified().get(id));
+        member.map(|member| member.contact).or_else(|| self.newcomer(id))
     }
 
     pub(crate) fn envelope(&self, to: MemberId, epoch: Epoch, body: Body) -> Message {

@@ -1,4 +1,4 @@
-//! What a group lacks in order to commit, as far as one member can tell. It is only for telling people.
+//! What a group lacks in order to commit, as far as one member can tell.
 //!
 //! A voter that is online may still be of no use: its seat may be vacant, or it may be unconfirmed or suspended. Each says
 //! so in the messages that it sends anyway.
@@ -162,6 +162,15 @@ impl Group {
             hopeless => hopeless.clone(),
         }
         .or_else(|| self.needs_word().then_some(Lack::Word))
+    }
+
+    /// Whether this member and those of the certified voters who are `in_reach` could commit by themselves. One that gets no vote
+    /// from this member does not count: it may be the only one whose log could win.
+    pub fn could_commit_with(&self, now: Time, in_reach: impl Fn(PeerId) -> bool) -> bool {
+        let config = self.certified();
+        let counts = |it: &&Member| it.id == self.me || in_reach(it.contact.id) && !self.credit.bars(now, it.id);
+        let voters = config.voters().filter(counts).map(|it| (self.fitness(now, config, it, Presence::Online), it.id));
+        can_commit(config, &Vec::from_iter(voters))
     }
 
     /// The others have answered, and it goes on waiting.

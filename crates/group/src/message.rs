@@ -138,6 +138,9 @@ pub(crate) enum Body {
     },
     /// This member's word is ending my epoch.
     UnseatedBy(MemberId),
+
+    /// The sender has taken changes on trust. Answered by `Past`, if there are any certificates.
+    WantPast,
 }
 
 impl Body {
@@ -267,6 +270,11 @@ impl Message {
         matches!(self.body, Body::RequestVote { .. } | Body::ProbeCoordinator { .. } | Body::Confirm { .. })
     }
 
+    /// Whether only a coordinator would send it.
+    pub fn is_of_a_coordinator(&self) -> bool {
+        matches!(self.body, Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_))
+    }
+
     /// Whether the whole cell waits for it, and nothing follows it that would show its loss.
     pub fn is_handover(&self) -> bool {
         matches!(self.body, Body::HandOver { .. })
@@ -301,6 +309,11 @@ impl Message {
             _ => return None,
         };
         Some(self.answer(body))
+    }
+
+    /// The answer of a seat whose log is kept, and does not run. It is not vacant, but nobody may go on following it.
+    pub fn answer_asleep(&self) -> Option<Self> {
+        matches!(self.body, Body::ProbeCoordinator { .. }).then(|| self.answer(Body::NotCoordinating))
     }
 
     /// What a peer would answer if it took an empty disk for a member's. Only for the planted bug.

@@ -1,6 +1,6 @@
 //! The certificates that a replica keeps, to show to those who have been away.
 
-use wire::{Bytes, Index, decode, encode};
+use wire::{Bytes, Index, PeerId, decode, encode};
 
 use super::proof::Step;
 use super::{CheckpointCertificate, Link, Proof, Standpoint};
@@ -82,7 +82,12 @@ impl CertificateLog {
 
     /// Whether the log was stored before there were certificates, and has seen none since.
     pub fn is_yet_to_begin(&self) -> bool {
-        self.unsigned.is_some() && self.links.is_empty() && self.checkpoint.is_none()
+        self.lacks_first_checkpoint() && self.links.is_empty()
+    }
+
+    /// The same, but it may have seen those of changes.
+    pub fn lacks_first_checkpoint(&self) -> bool {
+        self.unsigned.is_some() && self.checkpoint.is_none()
     }
 
     pub fn believe(&mut self, configs: impl IntoIterator<Item = Configuration>) {
@@ -182,6 +187,11 @@ impl Group {
     /// The applied configuration, and the certified ones after it.
     pub(crate) fn believed(&self) -> impl Iterator<Item = &Configuration> {
         [self.config()].into_iter().chain(&self.chain.ahead)
+    }
+
+    /// Whether `peer` votes in any of them.
+    pub fn is_known_voter(&self, peer: PeerId) -> bool {
+        self.believed().any(|config| config.on_peer(peer).is_some_and(|it| it.voter))
     }
 
     /// Whether certificates show that the group has gone on without this member.

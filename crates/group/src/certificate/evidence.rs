@@ -38,10 +38,12 @@ pub(crate) struct Exchange {
     shown: Vec<(MemberId, Index)>,
     /// Of changes that are not committed yet.
     signatures: Vec<(Statement, MemberId, Signature)>,
-    /// Recruits whose snapshots had only the last links.
+    /// Recruits whose snapshots had only the last links, and members that have caught up without any.
     recruits: Vec<MemberId>,
     /// Whom a proof was last sent to, and from which configuration.
     proved: Option<(MemberId, Index)>,
+    /// The last member found to be behind all that could be proved to it.
+    beyond_proof: Option<MemberId>,
 }
 
 /// A change that is in the log.
@@ -70,6 +72,7 @@ impl Evidence {
 impl Exchange {
     pub fn hear(&mut self, member: MemberId, config: Option<Index>) {
         if self.believed_by(member) != config {
+            self.beyond_proof.take_if(|it| *it == member);
             self.heard.retain(|&(id, _)| id != member);
             self.heard.drain(..self.heard.len().saturating_sub(Configuration::MAX));
             self.heard.extend(config.map(|config| (member, config)));
@@ -79,6 +82,7 @@ impl Exchange {
     /// A follower hears only from its coordinator, so what it knows of the others would be ever more out of date.
     pub fn forget_all_but(&mut self, coordinator: Option<MemberId>) {
         self.heard.retain(|&(id, _)| Some(id) == coordinator);
+        self.beyond_proof = None;
     }
 
     /// Returns what it had been shown before.
@@ -227,6 +231,12 @@ impl Group {
         earliest.map_or(0, |config| self.chain.count_after(config))
     }
 
+    pub(super) fn owe_chain(&mut self, member: MemberId) {
+        if self.chain.last_link().is_some() && !self.exchange.recruits.contains(&member) {
+            self.exchange.recruits.push(member);
+        }
+    }
+
     /// Recruits that have filled their seats get the rest of the chain, once no copy waits for the uplink.
     pub(crate) fn hand_down_chain(&mut self, peers: &impl Liveness) {
         if self.exchange.recruits.is_empty() || peers.is_copying() {
@@ -270,13 +280,22 @@ impl Group {
                 }
             }
             // It has been away for longer than our chain reaches. It keeps its log, and can be given a new seat.
-            None if self.node.is_leader()
-                && self.chain.last_link() > Some(from.config)
-                && self.has_certified_checkpoint() =>
-            {
-                self.on_vacant(from.member)
+            None if self.chain.last_link() > Some(from.config) && self.has_certified_checkpoint() => {
+                self.note_beyond_proof(from.member)
             }
             None => {}
         }
+    }
+
+    pub(super) fn note_beyond_proof(&mut self, member: MemberId) {
+        self.exchange.beyond_proof = Some(member);
+        if self.node.is_leader() {
+            self.on_vacant(member);
+        }
+    }
+
+    /// Whether it has shown this member that it is too far behind to be brought up to date. A coordinator takes its seat for vacant.
+    pub fn is_beyond_proof(&self, member: MemberId) -> bool {
+        self.exchange.beyond_proof == Some(member)
     }
 }

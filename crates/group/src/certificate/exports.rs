@@ -112,11 +112,6 @@ impl ExportCertificate {
 }
 
 impl Group {
-    /// Whether an earlier release stored this log, and no majority has signed anything of it yet.
-    pub fn predates_certificates(&self) -> bool {
-        self.chain.is_yet_to_begin()
-    }
-
     /// The entries that follow `index`, committed or not, as far as they follow the checkpoint.
     pub fn entries_after(&self, index: Index) -> impl Iterator<Item = (Index, &Entry)> {
         let log = self.node.store();

@@ -21,6 +21,7 @@ mod exports;
 mod own_signatures;
 mod proof;
 mod screening;
+mod stored_logs;
 
 use std::sync::Arc;
 
@@ -34,6 +35,7 @@ pub(crate) use self::evidence::{Evidence, Exchange};
 pub use self::exports::{Attestation, ExportCertificate, Subject};
 pub(crate) use self::proof::Link;
 pub use self::proof::{Proof, Standpoint};
+pub(crate) use self::stored_logs::Newcomers;
 use crate::Configuration;
 use crate::mandate::End;
 

@@ -3,6 +3,8 @@
 //! * Only a member of a believed configuration is heard.
 //! * A change is taken for committed only with its certificate, and so is a dismissal.
 //! * A snapshot's state is taken only with its checkpoint's certificate, or our own signature. Without that its entries may still be of use.
+//!
+//! [`stored_logs`](super::stored_logs) has the exceptions.
 
 use wire::{Contact, Index, PeerId};
 
@@ -10,7 +12,6 @@ use super::Proof;
 use super::Standpoint;
 use crate::history::{LogAnchor, Relation};
 use crate::log::Tip;
-use crate::mandate::SAFE_FROM_A_LIAR;
 use crate::message::Body;
 use crate::{Entry, Group, LogSnapshot, Message, Notable, Output, Payload};
 
@@ -29,7 +30,7 @@ impl Group {
             Relation::Compatible => {}
             Relation::Irrelevant => return false,
             Relation::TooOld => {
-                self.node.is_leader().then(|| self.on_vacant(message.from));
+                self.note_beyond_proof(message.from);
                 return false;
             }
             Relation::Forked => {
@@ -41,7 +42,7 @@ impl Group {
         if self.passes_for_another(sender.id, message) || self.is_from_an_earlier_era(message) {
             return false;
         }
-        if self.contact(message.from).is_none() {
+        if self.contact(message.from).is_none() && !self.trust_newcomer(sender, message) {
             self.turn_away(sender, message);
             return false;
         }
@@ -49,6 +50,7 @@ impl Group {
         match &message.body {
             Body::Unproven(from) if from.member == message.from => self.on_unproven(sender, from),
             Body::Proof => message.evidence.iter().for_each(|evidence| self.take_skipped(&evidence.proof)),
+            Body::WantPast => self.owe_chain(message.from),
             Body::Unproven(_) | Body::Past => {}
             _ => return self.is_borne_out_by_certificates(sender, message),
         }
@@ -117,10 +119,7 @@ impl Group {
             }
             return self.is_dismissed();
         }
-        if self.takes_on_trust(message) {
-            return true;
-        }
-        if !is_beyond && self.commits_only_what_is_certified(message) {
+        if self.chain.is_yet_to_begin() || !is_beyond && self.commits_only_what_is_certified(message) {
             if !self.keep_own_state_unless_certified(message) {
                 self.ask_for_skipped(sender, message);
                 return false;
@@ -143,18 +142,6 @@ impl Group {
         };
         *committed = self.committed();
         true
-    }
-
-    /// A stored log that is behind cannot be shown what it missed until a majority has signed, and may be needed for that majority.
-    /// In a group too small to be safe from a liar, it catches up from a fellow voter unchecked.
-    fn takes_on_trust(&self, message: &Message) -> bool {
-        self.chain.is_yet_to_begin()
-            && self.config().voters().count() < SAFE_FROM_A_LIAR
-            && self.config().get(message.from).is_some_and(|it| it.voter)
-            && matches!(
-                message.body,
-                Body::Append { .. } | Body::Heartbeat { .. } | Body::Install(_) | Body::Fetched(_)
-            )
     }
 
     fn commits_only_what_is_certified(&self, message: &Message) -> bool {
@@ -204,7 +191,7 @@ impl Group {
         }
         let shared = theirs.index.max(self.applied());
         if shared > self.applied() && !self.node.has_entry(Tip { epoch: theirs.epoch, index: theirs.index }) {
-            return false;
+            return self.chain.lacks_first_checkpoint();
         }
         let LogSnapshot { checkpoint, mut entries, .. } = self.snapshot();
         entries.truncate((shared.0 - checkpoint.index.0) as usize);

@@ -10,7 +10,7 @@ use crate::crew::{Crew, Disk, Letter, contact, seat, signer};
 const A_WHILE: Duration = Duration::from_secs(20);
 
 /// In the present epoch, which A coordinates. Of a later one, nothing would be taken without votes.
-fn tell(crew: &mut Crew, liar: char, victim: char, lie: Message) {
+pub fn tell(crew: &mut Crew, liar: char, victim: char, lie: Message) {
     let epoch = crew.group(liar).epoch();
     crew.deliver(Letter { from: liar, to: victim, message: lie.forged_as(seat(liar), epoch) });
     crew.run_for(Duration::from_secs(1));
@@ -28,14 +28,14 @@ fn signed_by(names: &str, before: &Configuration, change: Change) -> Proof {
     Proof::forged(before, Index(before.index.0 + 100), change, &Vec::from_iter(names.chars().map(signer)))
 }
 
-fn call_for_checkpoint(crew: &mut Crew, name: char) {
+pub fn call_for_checkpoint(crew: &mut Crew, name: char) {
     let (now, home) = (crew.now, crew.home(name));
     home.group.as_mut().unwrap().call_for_checkpoint(now, &home.peers);
     crew.drive(name);
     crew.run_for(Duration::from_secs(5));
 }
 
-fn recruit(crew: &mut Crew, coordinator: char, name: char) {
+pub fn recruit(crew: &mut Crew, coordinator: char, name: char) {
     let admit = crew.invite(name, seat(name));
     crew.change(coordinator, admit);
     crew.run_for(Duration::from_secs(1));
@@ -191,7 +191,7 @@ fn one_voter_brings_two_up_to_date_though_all_other_signers_have_gone() {
 }
 
 /// Far more changes than a chain holds.
-fn flap(crew: &mut Crew, coordinator: char, member: MemberId) {
+pub fn flap(crew: &mut Crew, coordinator: char, member: MemberId) {
     for _ in 0..150 {
         [Change::Demote(member), Change::Promote(member)].into_iter().for_each(|it| crew.change(coordinator, it));
     }
@@ -295,7 +295,7 @@ fn nobody_signs_for_a_pair_that_a_liar_has_made_up() {
 }
 
 /// Its disks lose all that disk format 16 did not have.
-fn store_without_certificates(crew: &mut Crew, names: &str) {
+pub fn store_without_certificates(crew: &mut Crew, names: &str) {
     crew.crash(names);
     names.chars().for_each(|name| crew.home(name).disk.retain(|slot, _| *slot < 3 || (8..1 << 60).contains(slot)));
 }
@@ -317,7 +317,7 @@ fn a_stored_change_that_only_one_knew_to_be_committed_needs_no_certificate() {
 }
 
 /// The last of these has missed a change, and a checkpoint.
-fn stored_with_one_behind(names: &str) -> Crew {
+pub fn stored_with_one_behind(names: &str) -> Crew {
     let mut crew = Crew::of(names);
     crew.crash(&names[names.len() - 1..]);
     crew.change('A', Change::Demote(seat('B')));
@@ -328,21 +328,7 @@ fn stored_with_one_behind(names: &str) -> Crew {
 }
 
 #[test]
-fn among_five_a_stored_voter_that_is_behind_waits_for_the_others_to_sign() {
-    let mut crew = stored_with_one_behind("ABCDE");
-    crew.restart("ABE");
-    let before = crew.group('E').snapshot();
-    crew.run_for(A_WHILE);
-    assert_eq!(crew.group('E').snapshot(), before, "that a log is old is no way round a certificate");
-    crew.restart("C");
-    let coordinator = crew.coordinator_among("ABC");
-    assert!(!crew.group(coordinator).has_certified_checkpoint());
-    call_for_checkpoint(&mut crew, coordinator);
-    crew.assert_agreed("ABCE");
-}
-
-#[test]
-fn among_fewer_it_takes_the_word_of_a_stored_voter_until_it_has_seen_a_certificate() {
+fn a_stored_voter_that_is_behind_takes_the_word_of_another_until_it_has_seen_a_certificate() {
     let mut crew = stored_with_one_behind("ABC");
     crew.restart("AC");
     crew.assert_agreed("AC");

@@ -12,6 +12,7 @@ mod draw;
 mod hermits;
 mod laggards;
 mod leap;
+mod majority;
 mod open_peer;
 mod shrink;
 mod shut_out;

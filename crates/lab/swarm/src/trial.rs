@@ -19,7 +19,7 @@ use wire::{CellId, Planted};
 use crate::blows::Blows;
 use crate::truth::{self, Watch};
 use crate::waiver::{Excuse, Waiver, cells, serving};
-use crate::{laggards, leap, open_peer, successor};
+use crate::{laggards, leap, majority, open_peer, successor};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// After the scenario's own settling, every group must be whole and every player in play within this many seconds.
@@ -125,6 +125,7 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
     let is_tidy = truth::complaint(&sim, &sound).is_none();
     let leap = leap::find(&sim, |peer, cell| sim.shelf(peer, cell)).map(Failure::Leap);
     let successor = (!waiver.cells.is_empty()).then(|| successor::go_on(&sim)).flatten();
+    let recovered = recovered.and_then(|()| majority::resumes(&sim, &waiver));
     let report = sim.finish().expect("nothing is recorded");
     // The audit is not put off for a complaint to pass, so that is waited for in a second run.
     let lasting = || truth::lasting_complaint(&mut live_through(scenario, planted).0, &sound);

@@ -23,6 +23,8 @@ const SMALL_AT_ONCE: usize = 4;
 const ASK_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a holder that was busy, or lacked a chunk, is left alone.
 const SHUN: Duration = Duration::from_millis(500);
+/// A holder that lacked a chunk may have mended it by now. The others have had time to answer.
+const LACK_LASTS: Duration = Duration::from_secs(15);
 /// A holder that would take longer than this to begin a chunk sends its asker to the others.
 const BUSY: Duration = Duration::from_millis(500);
 
@@ -70,7 +72,7 @@ impl Chunks {
         let is_alike = |copy: &Copy| copy.cell == cell && copy.witness.is_some() == witness.is_some();
         let earlier = self.copies.iter().position(is_alike).map(|at| self.copies.remove(at));
         let (mut missing, mut lacks) = earlier.map(|copy| (copy.missing, copy.lacks)).unwrap_or_default();
-        lacks.retain(|(_, peer)| holders.iter().any(|holder| holder.id == *peer));
+        lacks.retain(|(_, peer), _| holders.iter().any(|holder| holder.id == *peer));
         missing.extend(chunks.iter().filter(|chunk| !self.has(chunk.hash)));
         missing.sort();
         missing.dedup();
@@ -111,7 +113,7 @@ impl Chunks {
                 self.store(net, chunk, body.clone());
             }
             // That is no reason to leave it alone: it may be the only holder of all the rest.
-            _ if asked && matches!(talk, ChunkTalk::Lack) && self.note_lack(hash, from.id) => {}
+            _ if asked && matches!(talk, ChunkTalk::Lack) && self.note_lack(net.now, hash, from.id) => {}
             _ if asked => self.shunned.push(Shun {
                 holder: from.id,
                 until: net.now + SHUN,
@@ -123,10 +125,10 @@ impl Chunks {
     }
 
     /// Returns whether every copy that wants the chunk will refrain from asking this holder again.
-    fn note_lack(&mut self, hash: Hash, holder: PeerId) -> bool {
+    fn note_lack(&mut self, now: Time, hash: Hash, holder: PeerId) -> bool {
         let mut is_noted = true;
         for copy in self.copies.iter_mut().filter(|copy| copy.missing.iter().any(|chunk| chunk.hash == hash)) {
-            copy.lacks.extend(copy.witness.map(|_| (hash, holder)));
+            copy.lacks.extend(copy.witness.map(|_| ((hash, holder), now)));
             is_noted &= copy.witness.is_some();
         }
         is_noted
@@ -159,6 +161,7 @@ impl Chunks {
                 let (lost, missing): (Vec<_>, _) = copy.missing.iter().copied().partition(is_lost);
                 lost.iter().for_each(|chunk| self.losses.note(now, copy.cell, chunk.hash));
                 copy.missing = missing;
+                copy.lacks.retain(|_, said| now - *said < LACK_LASTS);
             }
             net.signals.extend(copy.missing.is_empty().then_some(Signal::Copied(copy.cell)));
             !copy.missing.is_empty()
@@ -214,8 +217,9 @@ impl Chunks {
                 if is_second_best && copy.lacks.is_empty() {
                     continue;
                 }
-                let lacks = |chunk: &ChunkRef, holder: &Contact| copy.lacks.contains(&(chunk.hash, holder.id));
-                let is_rare = |chunk| copy.holders.iter().all(|it| lacks(chunk, it) || !is_good(net, it));
+                let lacks = |chunk: &ChunkRef, holder: &Contact| copy.lacks.contains_key(&(chunk.hash, holder.id));
+                let is_better = |it: &&Contact| it.id != holder.id && is_good(net, it);
+                let is_rare = |chunk| copy.holders.iter().filter(is_better).all(|it| lacks(chunk, it));
                 // A holder whose line has turned out to be overrun may not even get its `Busy` out in time.
                 let is_awaited = |ask: &Ask| !is_good(net, holder) || !net.vitals(ask.holder.id).is_strained();
                 let wanted = |chunk: &ChunkRef| {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use group::Standing;
 use link::Class;
-use wire::{Blob, CellId, ChunkRef, Contact, Hash, Map, PackedMap, PeerId, Set, Time};
+use wire::{Blob, CellId, ChunkRef, Contact, Hash, Map, PackedMap, PeerId, Time};
 
 use self::losses::Losses;
 use crate::message::{ChunkTalk, Message};
@@ -105,12 +105,13 @@ struct Copy {
     turn: usize,
     /// Whoever named the chunks, if the copy may do without one that this peer and all running holders lack.
     witness: Option<PeerId>,
-    lacks: Set<(Hash, PeerId)>,
+    /// Who has said that it lacks which chunk, and when.
+    lacks: Map<(Hash, PeerId), Time>,
 }
 
 impl Copy {
     fn is_lost(&self, net: &Net, hash: Hash) -> bool {
-        let lacks = |peer| peer == net.me.id || self.lacks.contains(&(hash, peer));
+        let lacks = |peer| peer == net.me.id || self.lacks.contains_key(&(hash, peer));
         self.witness.is_some_and(lacks)
             && self.holders.iter().all(|holder| lacks(holder.id) || net.standing(holder.id) == Standing::Down)
     }

@@ -58,7 +58,8 @@ impl Host {
                 self.seats.renew(env.net.now, cell, member);
                 self.stir_sleeping(Some(cell), from.id);
                 if self.can_be_woken(cell, member) {
-                    return;
+                    let answer = message.answer_asleep().filter(|_| !env.net.is_backed_up());
+                    return answer.into_iter().for_each(|it| env.net.send(&from, Message::Group(cell, it)));
                 }
                 message.snapshot().is_some()
                     && (self.seats.keeps(cell, member) || amnesiac)

@@ -20,7 +20,7 @@ fn at_play() -> (Sim, PeerNo, CellId, PeerNo) {
     (sim, player, cell, coordinator)
 }
 
-fn is_distrusted(sim: &Sim, peer: PeerNo) -> bool {
+pub fn is_distrusted(sim: &Sim, peer: PeerNo) -> bool {
     sim.peers().filter_map(|it| sim.peer(it)).any(|it| it.distrusts(sim.id(peer)))
 }
 

@@ -152,9 +152,13 @@ impl Host {
         let works = |own: Hint| {
             !own.is_stranded() && (may_wait || own.coordinator.is_some_and(|it| net.standing(it.id) == Standing::Up))
         };
-        let is_gainsaid = !self.has_member(cell, from) && self.hint(net, cell).is_some_and(works);
+        // A replica that is behind has the certificates long before it has the log.
+        let has_joined =
+            |it: &Group| it.certified().on_peer(from).is_some() || it.coordinator().is_some_and(|it| it.id == from);
+        let is_member = self.has_member(cell, from) || self.replicas.get(&cell).is_some_and(|it| has_joined(&it.group));
+        let is_gainsaid = !is_member && self.hint(net, cell).is_some_and(works);
         if is_gainsaid {
-            self.touch(cell).into_iter().for_each(|replica| replica.group.probe_coordinator());
+            self.touch(cell).into_iter().for_each(|replica| replica.probe_coordinator(net.now));
         }
         is_gainsaid
     }

@@ -36,8 +36,7 @@ impl Replica {
         }
         // One that is agreed, and waits only for its chunks, goes first. Or a slow disk would never save any.
         self.save_agreed(env);
-        let is_busy = self.awake.as_ref().is_some_and(|it| it.sealed.draft().is_some_and(|it| it.verdict.is_some()));
-        let Some(index) = self.group.checkpoint_due().filter(|_| !is_busy) else { return };
+        let Some(index) = self.group.checkpoint_due().filter(|_| !self.is_saving_checkpoint()) else { return };
         if self.draft_at(env, index).is_none() {
             return self.halt(env, Trouble::Unreadable);
         }
@@ -46,6 +45,18 @@ impl Replica {
             draft.verdict = self.group.take_verdict();
         }
         self.save_agreed(env);
+    }
+
+    fn is_saving_checkpoint(&self) -> bool {
+        self.awake.as_ref().is_some_and(|it| it.sealed.draft().is_some_and(|it| it.verdict.is_some()))
+    }
+
+    /// For a replica that is [outrun](Self::is_outrun). Each call for a checkpoint replaces the last, so one that is behind may reach
+    /// none of them. Unless it only waits for its own disk, it needs the coordinator's.
+    pub fn skip_ahead(&mut self) {
+        if !self.is_saving_checkpoint() {
+            self.group.ask_for_snapshot();
+        }
     }
 
     /// `None` if the log cannot be read.

@@ -5,6 +5,7 @@ mod changes;
 mod checkpoints;
 mod complaints;
 mod outputs;
+mod probes;
 mod receipts;
 mod signing;
 mod sleep;
@@ -72,6 +73,8 @@ pub(super) struct Replica {
     partners: Vec<PeerId>,
     pinned: ChunkList,
     probe_at: Time,
+    /// When its coordinator was first probed, since one was last heard.
+    unanswered_since: Option<Time>,
     /// Who is to be sent a receipt for which entry.
     owed: Option<Box<receipts::Owed>>,
     callers: Option<Box<callers::Callers>>,
@@ -81,6 +84,7 @@ pub(super) struct Replica {
     ousting: Ousting,
     /// Recruits whose lineages the coordinator has shown.
     introduced: Vec<PeerId>,
+    proposals: changes::Proposals,
     complaints: Option<Box<complaints::Complaints>>,
     vetting: vetting::Vetting,
     travellers: travellers::Travellers,
@@ -139,11 +143,13 @@ impl Replica {
             pinned: ChunkList::default(),
             ousting: Ousting::default(),
             introduced: Vec::new(),
+            proposals: Default::default(),
             complaints: None,
             vetting: Default::default(),
             travellers: Default::default(),
             held: HeldRequests::default(),
             probe_at: now + PROBE_EVERY + PROBE_EVERY * env.net.rng.u32(..100) / 100,
+            unanswered_since: None,
             called_in: Epoch(0),
             signing: None,
             owed: None,
@@ -234,6 +240,7 @@ impl Replica {
         if self.ousting.ignores(env.net.now, &self.group, from.id) {
             return;
         }
+        self.unanswered_since.take_if(|_| message.is_of_a_coordinator());
         let Some(message) = self.vet(env, from, message) else { return };
         self.probe_at = self.probe_at.max(env.net.now + PROBE_EVERY);
         self.group.step(env.net.now, from, message, &Peers { net: &env.net, crowd: self.crowd() });
@@ -283,7 +290,7 @@ impl Replica {
         }
         if now >= self.probe_at {
             self.probe_at = now + PROBE_EVERY;
-            self.group.probe_coordinator();
+            self.probe_coordinator(now);
             self.mend(env);
         } else if !env.chunks.losses.due(now, self.cell).is_empty() {
             self.mend(env);

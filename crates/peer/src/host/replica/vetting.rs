@@ -6,6 +6,10 @@
 //! * If one of them has the entry, it is taken. Either that voter or the sender is honest, and an honest log has only what some honest
 //!   voter found sound. So a wrong clock or an old release costs a member a round trip, and no more.
 //! * If a majority doubts the same sender, each of them ignores it for a spell, and they elect another.
+//! * Those who have a checkpoint in the entry's place cannot second it. So a doubt that lasts asks for a snapshot.
+//! * If that does not end it, and those who answer could go on without the sender, the sender gets no more votes.
+//! * If they could not, the follower *yields*: it takes what an honest sender could have. A liar can abuse that, but otherwise an
+//!   honest majority would wait for good.
 //!
 //! The voters are those of the latest certified configuration. Those in the log of a member that is behind may all have left.
 //!
@@ -13,7 +17,7 @@
 
 use std::time::Duration;
 
-use group::{Configuration, Entry, Role, Standing};
+use group::{Change, Configuration, Entry, Role, Standing};
 use link::Condition;
 use wire::{Contact, Hash, Index, PeerId, Tick, Time, encode};
 
@@ -24,8 +28,16 @@ use crate::message::{Message, VettingTalk};
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
 const ASK_AGAIN: Duration = Duration::from_millis(400);
-/// A sender that still cares repeats its message sooner.
-const HELD_FOR: Duration = Duration::from_secs(3);
+/// A sender that still cares repeats its message sooner, even a snapshot.
+const HELD_FOR: Duration = Duration::from_secs(15);
+/// For a second voter's clock.
+const CLOCK_CHECK: Duration = Duration::from_secs(3);
+/// For a recruit's lineage to pass a full line. A coordinator that commits nothing resigns a second later.
+const LINEAGE_WITHIN: Duration = Duration::from_secs(3);
+/// Time to hear a source's witnesses, and for absent voters to come back from a restart.
+const YIELD_AFTER: Duration = Duration::from_secs(10);
+/// Time for the sender to be elected again, and to send all that it has.
+const YIELD_FOR: Duration = Duration::from_secs(20);
 /// A voter that has answered none of so many questions takes no part in the group.
 const ANSWERED_WITHIN: Duration = Duration::from_secs(2);
 /// Time for an election.
@@ -43,6 +55,8 @@ pub(super) struct Vetting {
     voters: Vec<[u8; 16]>,
     case: Option<Box<Case>>,
     ignored: Option<Box<(PeerId, Time)>>,
+    /// To whom, and until when.
+    yielding: Option<Box<(PeerId, Time)>>,
     clock_check: Option<Box<ClockCheck>>,
 }
 
@@ -61,10 +75,17 @@ struct Case {
     /// The latest in the message.
     tick: Tick,
     fellow_doubters: Vec<PeerId>,
-    answerers: Vec<PeerId>,
+    /// Each with the time of its last answer.
+    answerers: Vec<(PeerId, Time)>,
     since: Time,
     ask_at: Time,
     until: Time,
+}
+
+impl Case {
+    fn last_answer_of(&self, voter: PeerId) -> Option<Time> {
+        self.answerers.iter().find(|it| it.0 == voter).map(|it| it.1)
+    }
 }
 
 impl Vetting {
@@ -73,6 +94,10 @@ impl Vetting {
         self.voters.retain(|it| !present.contains(it));
         let former = self.voters.len().saturating_sub(MAX_VOTERS.saturating_sub(present.len()));
         self.voters = [&self.voters[former..], &present].concat();
+    }
+
+    fn yields_to(&self, now: Time, peer: PeerId) -> bool {
+        self.yielding.as_ref().is_some_and(|it| it.0 == peer && now < it.1)
     }
 
     fn has_voted(&self, peer: PeerId) -> bool {
@@ -176,7 +201,9 @@ impl Replica {
             || self.clock.tolerates(tick, env.net.now) && self.depends_on(env, sender);
         is_timely
             && commands.iter().all(|command| match command {
-                Command::Import(import) => self.is_well_signed(env, sender, import),
+                Command::Import(import) => {
+                    self.vetting.yields_to(env.net.now, sender) || self.is_well_signed(env, sender, import)
+                }
                 _ => !command.is_obsolete() || self.group.predates_certificates() && self.depends_on(env, sender),
             })
     }
@@ -187,9 +214,10 @@ impl Replica {
         let case = self.vetting.case.as_ref();
         let case = case
             .filter(|it| it.sender.id == peer && !it.doubted.is_empty() && env.net.now >= it.since + ANSWERED_WITHIN);
-        let is_silent = |voter| voter != env.net.me.id && case.is_some_and(|it| !it.answerers.contains(&voter));
+        let is_silent = |voter| voter != env.net.me.id && case.is_some_and(|it| it.last_answer_of(voter).is_none());
         let is_able = |&voter: &PeerId| voter != peer && env.net.standing(voter) != Standing::Down && !is_silent(voter);
         self.group.role() == Role::Unconfirmed
+            || self.vetting.yields_to(env.net.now, peer)
             || self.group.certified().voters().map(|it| it.contact.id).filter(is_able).count()
                 < self.group.certified().majority()
     }
@@ -201,7 +229,7 @@ impl Replica {
     /// An honest signer signs only for a cell that it hosts, and only beside that cell's true voters.
     fn is_well_signed(&self, Env { net, routes, .. }: &mut Env, sender: PeerId, import: &Import) -> bool {
         let Import { from, certificate, endorsement, .. } = import;
-        let is_second = |peer| peer != sender && (self.vetting.has_voted(peer) || self.is_fellow_voter(peer));
+        let is_second = |peer| peer != sender && (self.vetting.has_voted(peer) || self.group.is_known_voter(peer));
         let is_known = certificate.signers().any(is_second)
             || endorsement.as_ref().is_some_and(|it| {
                 is_second(it.by) && it.signers.cover(certificate) && it.is_genuine(&net.world, *from)
@@ -228,19 +256,23 @@ impl Replica {
         if self
             .vetting
             .clock_check
-            .take_if(|it| now >= it.asked + ASK_AGAIN && it.first_answer.is_none() || now >= it.asked + HELD_FOR)
+            .take_if(|it| now >= it.asked + ASK_AGAIN && it.first_answer.is_none() || now >= it.asked + CLOCK_CHECK)
             .is_some()
         {
             self.check_clock(env);
         }
         self.vetting.case.take_if(|it| now >= it.until);
+        self.vetting.yielding.take_if(|it| now >= it.1);
+        self.vetting.case.iter_mut().for_each(|it| it.doubted.retain(|&(index, _)| index > self.group.applied()));
         let Some(case) = &self.vetting.case else { return Time::NEVER };
         if case.doubted.is_empty() {
             return case.until;
         }
-        let sender = case.sender.id;
+        let (sender, age) = (case.sender.id, now - case.since);
+        let answers = |voter| case.last_answer_of(voter).is_some_and(|at| now - at < YIELD_AFTER);
+        let is_needed = !self.group.could_commit_with(now, answers);
         let is_shared = case.fellow_doubters.len() + 1 >= self.group.config().majority();
-        if is_shared && now >= case.since + ASK_AGAIN && !self.depends_on(env, sender) {
+        if is_shared && age >= self.patience_with(case) && !is_needed && !self.depends_on(env, sender) {
             tracing::warn!(cell = %self.cell, peer = ?sender, "a majority refuses this peer's entries");
             self.vetting.case = None;
             self.stop_backing(env, sender);
@@ -251,7 +283,36 @@ impl Replica {
         }
         self.tell_voters(env, usize::MAX, VettingTalk::Doubt(sender, case.doubted.clone()));
         self.vetting.case.iter_mut().for_each(|it| it.ask_at = now + ASK_AGAIN);
+        self.seek_way_out(now, sender, age, is_needed);
         now + ASK_AGAIN
+    }
+
+    /// How long a majority's doubt must last before the sender is deposed.
+    fn patience_with(&self, case: &Case) -> Duration {
+        let mut changes = case.message.iter().flat_map(|it| self.group.uncertified_changes(it));
+        let is_promotion = changes.any(|(index, _, it)| index == case.doubted[0].0 && matches!(it, Change::Promote(_)));
+        if is_promotion { LINEAGE_WITHIN } else { ASK_AGAIN }
+    }
+
+    /// For a doubt that no fellow has ended.
+    fn seek_way_out(&mut self, now: Time, sender: PeerId, age: Duration, is_needed: bool) {
+        let coordinator = self.group.coordinator().map(|it| it.id);
+        let held = self.vetting.case.as_ref().and_then(|it| Some((it.doubted[0].0, it.message.as_ref()?.progress()?)));
+        let is_said_committed = held.is_some_and(|(doubted, (_, committed))| doubted <= committed);
+        if age >= ANSWERED_WITHIN && coordinator == Some(sender) && is_said_committed {
+            self.group.ask_for_snapshot();
+        }
+        if age < YIELD_AFTER || self.vetting.yields_to(now, sender) {
+            return;
+        }
+        // A learner may have been elected by a promotion that is among the entries.
+        let is_member = self.group.certified().on_peer(sender).is_some() || self.group.predates_certificates();
+        if is_needed && is_member {
+            tracing::warn!(cell = %self.cell, peer = ?sender, "takes this peer's entries unchecked, since no majority answers without it");
+            self.vetting.yielding = Some(Box::new((sender, now + YIELD_FOR)));
+        } else if coordinator.is_none() {
+            self.group.withhold_votes(now, sender);
+        }
     }
 
     /// It is deposed only if a majority does the same.
@@ -308,7 +369,7 @@ impl Replica {
             VettingTalk::Neglects(epoch) if is_voter => self.on_accusation(env, from.id, epoch),
             // One whose removal is being kept from it would take our silence for absence, and then believe the sender alone.
             VettingTalk::Doubt(sender, entries)
-                if self.group.config().on_peer(from.id).is_some() || self.vetting.has_voted(from.id) =>
+                if is_voter || self.group.config().on_peer(from.id).is_some() || self.vetting.has_voted(from.id) =>
             {
                 self.on_doubt(env, (from, is_voter), sender, entries)
             }
@@ -317,9 +378,8 @@ impl Replica {
                     self.compare_clocks(env.net.now, from.id, tick);
                 }
                 let case = self.vetting.case.as_mut().filter(|it| it.sender.id != from.id)?;
-                if !case.answerers.contains(&from.id) {
-                    case.answerers.push(from.id);
-                }
+                case.answerers.retain(|it| it.0 != from.id);
+                case.answerers.push((from.id, env.net.now));
                 self.clock.observe(tick.min(case.tick), env.net.now);
                 case.seconded.extend(case.doubted.extract_if(.., |it| held.contains(it)));
                 case.seconded.truncate(MAX_SECONDED);
@@ -345,7 +405,7 @@ impl Replica {
         }
         if is_voter
             && sender == env.net.me.id
-            && self.vetting.clock_check.as_ref().is_none_or(|it| env.net.now >= it.asked + HELD_FOR)
+            && self.vetting.clock_check.as_ref().is_none_or(|it| env.net.now >= it.asked + CLOCK_CHECK)
         {
             self.check_clock(env);
         }

@@ -145,8 +145,12 @@ impl Host {
         let cost = |entry| cost_of_entry(env.game, entry);
         let more = message.entries().iter().map(cost).sum::<u64>();
         let Some((epoch, committed)) = message.progress().filter(|_| more > 0) else { return false };
-        if is_outrun || !self.is_brimful(&env.chunks, more / LOG_COPIES) {
-            return is_outrun;
+        if is_outrun {
+            self.touch(cell).into_iter().for_each(Replica::skip_ahead);
+            return true;
+        }
+        if !self.is_brimful(&env.chunks, more / LOG_COPIES) {
+            return false;
         }
         // If a whole epoch has committed nothing, the group may have come to need this peer while it was behind.
         let ignored = self.allowance.ignored.entry(cell).or_insert((epoch, committed));
