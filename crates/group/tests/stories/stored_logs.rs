@@ -63,13 +63,13 @@ fn one_that_has_caught_up_on_trust_can_prove_the_changes_since_the_upgrade_to_an
     crew.assert_agreed("AFGH");
     call_for_checkpoint(&mut crew, 'A');
     crew.crash("H");
-    "FG".chars().for_each(|name| crew.change('A', Change::Remove(seat(name))));
+    recruit(&mut crew, 'A', 'I');
     crew.restart("E");
     crew.assert_agreed("AE");
     crew.run_for(Duration::from_secs(2));
-    crew.crash("AFG");
+    crew.crash("AFGI");
     crew.restart("H");
-    crew.assert_agreed("EH");
+    crew.until("H believes in the recruit", |crew| crew.group('H').certified().get(seat('I')).is_some());
 }
 
 #[test]

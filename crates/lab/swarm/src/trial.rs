@@ -111,10 +111,14 @@ fn live_through(scenario: &Scenario, planted: Planted) -> (Sim, Waiver, Result<(
     let mut sim = Sim::new(scenario, setup, Options { planted, ..Options::default() }).expect("nothing is recorded");
     let mut blows = Blows::default();
     let mut watch = Watch::default();
-    blows.play(&mut sim, |sim| watch.glance(sim));
+    let (moment, mut resumed) = (majority::moment(scenario), None);
+    blows.play(&mut sim, |sim| {
+        watch.glance(sim);
+        (sim.now() >= moment).then(|| resumed.get_or_insert_with(|| majority::resumes(sim)));
+    });
     let (waiver, recovered) = recover(&mut sim, &blows);
     sim.run_for(REST);
-    (sim, waiver, recovered, watch.lie)
+    (sim, waiver, recovered.and(resumed.unwrap_or(Ok(()))), watch.lie)
 }
 
 fn play(scenario: &Scenario, planted: Planted) -> Trial {
@@ -125,7 +129,7 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
     let is_tidy = truth::complaint(&sim, &sound).is_none();
     let leap = leap::find(&sim, |peer, cell| sim.shelf(peer, cell)).map(Failure::Leap);
     let successor = (!waiver.cells.is_empty()).then(|| successor::go_on(&sim)).flatten();
-    let recovered = recovered.and_then(|()| majority::resumes(&sim, &waiver));
+    let recovered = recovered.and_then(|()| majority::resumes(&sim));
     let report = sim.finish().expect("nothing is recorded");
     // The audit is not put off for a complaint to pass, so that is waited for in a second run.
     let lasting = || truth::lasting_complaint(&mut live_through(scenario, planted).0, &sound);

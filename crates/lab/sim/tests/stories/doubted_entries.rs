@@ -10,6 +10,7 @@ use stage::scenario::DiskFate;
 use stage::{Order, PeerNo};
 use wire::CellId;
 
+use crate::laggards::friends;
 use crate::lying_voters::is_distrusted;
 use crate::telling::{Telling, secs};
 
@@ -34,6 +35,11 @@ fn far_apart() -> (Sim, PeerNo, CellId) {
     (sim, traveller, cell)
 }
 
+fn has_logged(sim: &Sim, host: PeerNo, cell: CellId, traveller: PeerNo) -> bool {
+    let (_, audit) = stage::judging::logged_audit(sim.population().world(), &sim.shelf(host, cell)).unwrap();
+    audit.ledger.avatars.contains(&sim.id(traveller))
+}
+
 #[track_caller]
 fn resumes_with_only(sim: &mut Sim, back: &[PeerNo], disk: DiskFate, cell: CellId, seconds: u64) {
     sim.peers().for_each(|peer| sim.crash(peer, disk));
@@ -56,10 +62,7 @@ fn a_majority_takes_an_arrival_that_only_its_endorser_holds() {
             from == coordinator && kind == "Body Append" && first.get().is_some_and(|&it| it != to)
         });
         sim.saves(traveller, Action::Sail { cell });
-        let has_logged = |sim: &Sim, peer| {
-            let (_, audit) = stage::judging::logged_audit(sim.population().world(), &sim.shelf(peer, cell)).unwrap();
-            audit.ledger.avatars.contains(&sim.id(traveller))
-        };
+        let has_logged = |sim: &Sim, peer| has_logged(sim, peer, cell, traveller);
         sim.within(3, "the endorser logs the arrival", |sim| endorser.get().is_some_and(|&it| has_logged(sim, it)));
         let mut back = Vec::from_iter(sim.voters(cell).into_iter().filter(|&it| !has_logged(&sim, it)).take(others));
         back.extend(endorser.get());
@@ -116,7 +119,7 @@ fn a_fifth_voter_that_only_coordinators_know_to_be_lost_is_shed_by_the_second_of
 
 #[test]
 fn a_coordinator_is_not_blamed_for_a_recruit_whose_lineage_comes_late() {
-    let (mut sim, cell) = (Sim::story("peers.online = 7\nworld.cells_per_peer = 0.14\nworld.cell_kb = 10"), CellId(0));
+    let (mut sim, cell) = (friends(7), CellId(0));
     sim.run_for(secs(25));
     let (coordinator, is_doubted) = (sim.coordinator(cell).unwrap(), Arc::new(OnceLock::new()));
     let (recruit, doubt) = (PeerNo(7), is_doubted.clone());
@@ -131,4 +134,23 @@ fn a_coordinator_is_not_blamed_for_a_recruit_whose_lineage_comes_late() {
     sim.within(3, "the recruit votes", |sim| sim.voters(cell).contains(&recruit));
     assert!(!is_distrusted(&sim, coordinator));
     sim.assert_promises_kept();
+}
+
+#[test]
+fn a_voter_gets_past_an_arrival_that_its_fellows_have_replaced_by_a_checkpoint() {
+    let (mut sim, traveller, cell) = far_apart();
+    let (coordinator, source) = (sim.coordinator(cell).unwrap(), sim.voters(sim.cell_of(traveller).unwrap()));
+    let [endorser, behind, ..] = sim.majority_of(cell, &[coordinator])[..] else { unreachable!() };
+    let rule = move |from, to, kind: &str| {
+        kind == "VettingTalk Endorse" && to != endorser || kind == "Body RequestVote" && from != endorser
+    };
+    drop_where(&mut sim, move |from, to, kind| rule(from, to, kind) || to == behind && kind == "Message Group");
+    sim.saves(traveller, Action::Sail { cell });
+    sim.within(10, "the traveller arrives", |sim| sim.cell_of(traveller) == Some(cell));
+    sim.saves(traveller, Action::Write { data: wire::Data(vec![1; 16_000].into()) });
+    sim.run_for(secs(1));
+    source.into_iter().chain([coordinator]).for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.within(10, "the endorser coordinates", |sim| sim.coordinator(cell) == Some(endorser));
+    drop_where(&mut sim, rule);
+    sim.within(6, "it catches up", |sim| has_logged(sim, behind, cell, traveller));
 }

@@ -1,5 +1,7 @@
 //! A member that is far behind catches up, and its player plays meanwhile.
 
+use std::time::Duration;
+
 use driftmoor_sim::Sim;
 use peer::stored;
 use rules::Action;
@@ -19,7 +21,7 @@ fn bulk(number: u32) -> Data {
     Data(number.to_le_bytes().repeat(4000).into())
 }
 
-fn friends(count: usize) -> Sim {
+pub fn friends(count: usize) -> Sim {
     let mut sim = Sim::story(&format!("world.start = 'founded'\npeers.online = 1\nworld.cells_per_peer = 1\n{QUICK}"));
     for _ in 1..count {
         let friend = sim.join(PeerNo(0));
@@ -29,14 +31,14 @@ fn friends(count: usize) -> Sim {
     sim
 }
 
-#[test]
-fn a_far_voter_that_falls_many_megabytes_behind_still_makes_up_a_majority() {
+/// One of three voters saves 14 MB of murals. Returns that one, the near voter and the far one.
+fn after_a_burst(delay: Duration) -> (Sim, [PeerNo; 3]) {
     let mut sim = Sim::story(&format!("peers.online = 3\nworld.cells_per_peer = 2\nworld.cell_kb = 10\n{QUICK}"));
     sim.run_for(secs(15));
     let cell = (0..6).map(CellId).find(|&it| sim.peers().all(|peer| sim.cell_of(peer) != Some(it))).unwrap();
     let painter = sim.coordinator(cell).unwrap();
     let [near, far] = sim.all_but(&[painter])[..] else { unreachable!() };
-    sim.condition(far, |it| it.delay = secs(1) / 10);
+    sim.condition(far, |it| it.delay = delay);
     sim.travel(painter, cell);
     sim.run_for(secs(10));
     let mut saved = 0;
@@ -46,6 +48,21 @@ fn a_far_voter_that_falls_many_megabytes_behind_still_makes_up_a_majority() {
         saved += ids.iter().filter(|&&id| sim.outcome(painter, id).is_some_and(is_saved)).count();
     }
     assert!(saved > 800, "only {saved} murals were saved");
+    (sim, [painter, near, far])
+}
+
+#[test]
+fn a_far_voter_that_falls_many_megabytes_behind_catches_up() {
+    let (mut sim, [painter, _, far]) = after_a_burst(secs(1) / 40);
+    let (cell, last) = (sim.cell_of(painter).unwrap(), sim.look(painter).view.mural);
+    sim.run_for(secs(14));
+    let (_, log) = stage::judging::logged_audit(sim.population().world(), &sim.shelf(far, cell)).unwrap();
+    assert_eq!(log.view.mural, last);
+}
+
+#[test]
+fn so_does_a_farther_one_as_soon_as_the_majority_needs_it() {
+    let (mut sim, [painter, near, _]) = after_a_burst(secs(1) / 10);
     sim.run_for(secs(8));
     sim.crash(near, DiskFate::Kept);
     sim.gets_through(30, painter);
