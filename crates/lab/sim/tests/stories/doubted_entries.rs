@@ -140,17 +140,23 @@ fn a_coordinator_is_not_blamed_for_a_recruit_whose_lineage_comes_late() {
 fn a_voter_gets_past_an_arrival_that_its_fellows_have_replaced_by_a_checkpoint() {
     let (mut sim, traveller, cell) = far_apart();
     let (coordinator, source) = (sim.coordinator(cell).unwrap(), sim.voters(sim.cell_of(traveller).unwrap()));
-    let [endorser, behind, ..] = sim.majority_of(cell, &[coordinator])[..] else { unreachable!() };
-    let rule = move |from, to, kind: &str| {
-        kind == "VettingTalk Endorse" && to != endorser || kind == "Body RequestVote" && from != endorser
-    };
-    drop_where(&mut sim, move |from, to, kind| rule(from, to, kind) || to == behind && kind == "Message Group");
+    // One whose player is in the source would know its signers.
+    let is_a_stranger = |&it: &PeerNo| it != coordinator && sim.cell_of(it) != sim.cell_of(traveller);
+    let (behind, endorser) = (sim.voters(cell).into_iter().rfind(is_a_stranger).unwrap(), Arc::new(OnceLock::new()));
+    let first = endorser.clone();
+    drop_where(&mut sim, move |from, to, kind| {
+        (to == coordinator && kind == "VettingTalk Endorsed").then(|| first.set(from));
+        to == behind && ["Message Group", "VettingTalk Endorse"].contains(&kind)
+    });
     sim.saves(traveller, Action::Sail { cell });
     sim.within(10, "the traveller arrives", |sim| sim.cell_of(traveller) == Some(cell));
     sim.saves(traveller, Action::Write { data: wire::Data(vec![1; 16_000].into()) });
     sim.run_for(secs(1));
+    let endorser = *endorser.get().unwrap();
+    let is_rival = move |from, kind: &str| kind == "Body RequestVote" && from != endorser;
+    drop_where(&mut sim, move |from, to, kind| is_rival(from, kind) || to == behind && kind == "Message Group");
     source.into_iter().chain([coordinator]).for_each(|peer| sim.crash(peer, DiskFate::Kept));
     sim.within(10, "the endorser coordinates", |sim| sim.coordinator(cell) == Some(endorser));
-    drop_where(&mut sim, rule);
+    drop_where(&mut sim, move |from, _, kind| is_rival(from, kind));
     sim.within(6, "it catches up", |sim| has_logged(sim, behind, cell, traveller));
 }
