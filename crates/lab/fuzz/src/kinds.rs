@@ -8,7 +8,7 @@ use crate::tape::{self, NEXT};
 
 /// A variant's number is among a message's first bytes, and is below this.
 const HEAD: usize = 200;
-const VARIANTS: u8 = 32;
+const VARIANTS: u8 = 40;
 const OF_A_KIND: usize = 3;
 
 /// The message in a tape's last step, and who sent it by which lane.
