@@ -8,6 +8,7 @@
 //! - [`restart::marked`]: its original catches up from another member, and is not confirmed.
 //! - [`restart::receipts`]: a watcher counts that group's acknowledgments itself, and shows only what is kept.
 //! - [`restart::thaw`]: a custodian gives that group a successor, and nothing is lost or forked.
+//! - [`restart::verdict`]: what one cell shows of a disk stops the lone voters of the others.
 //! - [`ring`]: custodians that are in each other's care never wait for each other.
 //! - [`certificates`]: signatures show only committed changes of a group, and every commit yields them.
 //! - [`mandates`]: one lying voter cannot have a saved entry dropped in an election.
@@ -43,6 +44,7 @@ impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::marked::CatchingUp {}
 impl Checkable for restart::receipts::Receipts {}
 impl Checkable for restart::thaw::Thaws {}
+impl Checkable for restart::verdict::Verdicts {}
 impl Checkable for ring::Ring {}
 impl Checkable for switch::Switches {}
 impl Checkable for transfer::Transfers {}

@@ -22,6 +22,7 @@ mod steps;
 mod symmetry;
 pub mod thaw;
 pub mod variant;
+pub mod verdict;
 
 use stateright::{Model, Property};
 
