@@ -75,6 +75,7 @@ pub struct Group {
     pub(crate) renunciation: Option<Box<Renunciation>>,
     /// It neither stands nor is a witness until its peer has polled: see [`await_poll`](Self::await_poll).
     pub(crate) awaits_poll: bool,
+    pub(crate) refutations: Vec<crate::Refutation>,
     /// Until then it takes the word of a member of a later configuration that a majority is in reach.
     pub(crate) summoned_until: Time,
     pub(crate) rng: Rng,
@@ -120,6 +121,7 @@ impl Group {
             is_suspended: false,
             renunciation: None,
             awaits_poll: false,
+            refutations: Vec::new(),
             summoned_until: Time(0),
             rng,
             planted,
@@ -244,7 +246,7 @@ impl Group {
             Body::Fetched(snapshot) if self.doubt().is_none() => self.on_candidates_log(now, message.epoch, *snapshot),
             Body::Vouch { tip, committed, is_witness } if self.is_better_unheard(from, tip, committed, is_witness) => {}
             Body::Vouch { tip, is_witness, .. } => self.on_vouch(now, &message, tip, is_witness),
-            Body::Fetched(snapshot) => self.on_fetched(now, from, message.epoch, *snapshot),
+            Body::Fetched(snapshot) => self.on_fetched(now, sender.id, from, message.epoch, *snapshot),
             Body::Vacant => self.on_vacant(from),
             Body::Unfilled if !self.node.is_leader() => self.on_unwoken_founder(now, from),
             Body::Unbound { config } => self.on_unbound(&message, config),

@@ -68,7 +68,7 @@ pub use lack::{Lack, Presence};
 pub use log::{Entry, LogSnapshot, Payload};
 pub use message::Message;
 pub use receipt::Receipt;
-pub use restart::Doubt;
+pub use restart::{Doubt, Refutation};
 pub use succession::Rank;
 #[cfg(doc)]
 use wire::MemberId;

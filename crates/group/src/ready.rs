@@ -141,6 +141,7 @@ impl Group {
     fn take_ready(&mut self, now: Time, prompt: &mut Vec<(Contact, Message)>) -> u64 {
         let ready = self.node.take_ready();
         self.store(ready.entries);
+        self.release_withheld(now, prompt);
         prompt.extend(ready.prompt.into_iter().filter_map(|message| self.address(now, message)));
         for message in ready.once_written {
             // A pre-vote binds nobody. Held for a slow disk, it would come after the next candidate's turn.
@@ -153,6 +154,8 @@ impl Group {
         }
         ready.committed.into_iter().for_each(|(index, entry)| self.apply(now, index, entry));
         self.node.on_applied();
+        // A learner may just have been given a vote.
+        self.release_withheld(now, prompt);
         ready.number
     }
 
@@ -171,9 +174,10 @@ impl Group {
         }
     }
 
-    fn address(&mut self, now: Time, Outgoing { to, epoch, body }: Outgoing) -> Option<(Contact, Message)> {
+    pub(crate) fn address(&mut self, now: Time, Outgoing { to, epoch, body }: Outgoing) -> Option<(Contact, Message)> {
         let body = match body {
             Some(body) if epoch == self.epoch() => {
+                let body = self.withhold(to, body)?;
                 self.batch(now, to, body).and_then(|body| self.without_repeats(now, to, body))?
             }
             Some(body) => body,

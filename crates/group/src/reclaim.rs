@@ -30,6 +30,11 @@ impl Message {
         self.bounce(false).map(|vacant| Self { body: Body::Reclaim, ..vacant })
     }
 
+    /// Whether its sender asks to be confirmed, and is in doubt, as one is that has taken its seat back.
+    pub fn is_of_a_doubted_disk(&self) -> bool {
+        matches!(self.body, Body::Confirm { disk: crate::restart::DiskClaim::Doubted })
+    }
+
     /// The snapshot in the answer to that, if the seat is `peer`'s and is one that may be taken back.
     pub fn reclaimed_by(&self, peer: PeerId) -> Option<&LogSnapshot> {
         let Body::Fetched(snapshot) = &self.body else { return None };

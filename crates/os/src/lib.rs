@@ -107,6 +107,11 @@ pub fn fingerprint(file: &Path) -> io::Result<[u64; 3]> {
     system::fingerprint(file)
 }
 
+/// Whether this can be the file that had that [`fingerprint`]: it has its number, and was neither made nor written since.
+pub fn may_have_had(file: &Path, fingerprint: [u64; 3]) -> io::Result<bool> {
+    system::may_have_had(file, fingerprint)
+}
+
 /// A file's number, and when it was made and last written. Unlike its [`fingerprint`], that outlasts a change of its
 /// permissions, owner or links. `None` if the file system does not know when it was made.
 pub fn origin(file: &Path) -> io::Result<Option<[u64; 3]>> {

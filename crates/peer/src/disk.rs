@@ -46,6 +46,9 @@ pub(crate) enum Record {
     Order,
     /// Whether the peer last found itself behind a router that lets no stranger in.
     Hidden,
+    Verdict,
+    /// Those that have come since [`Self::Clocks`] was written.
+    NewClocks,
 }
 
 impl Record {
@@ -77,6 +80,11 @@ impl Stamp {
         ours >> 64 == kept >> 64 && ours >= kept
     }
 
+    /// Batches are numbered on through every [`branch`](Self::branch).
+    pub fn precedes(self, mark: Mark) -> bool {
+        self.counter.batch < u128::from_le_bytes(mark.0) as u64
+    }
+
     /// What speaks against a folder with this stamp. `None` if it is proven current.
     pub fn doubt(self, guard: Guard) -> Option<Doubt> {
         match guard.mark {
@@ -86,7 +94,8 @@ impl Stamp {
             Some(mark) if mark.0[8..] == self.lineage => Some(Doubt::Outdated),
             // Another copy has been started here, which may have been the older one.
             Some(_) => Some(Doubt::Copied),
-            None => Some(if guard.copied { Doubt::Copied } else { Doubt::Unproven }),
+            None if guard.copied => Some(Doubt::Copied),
+            None => Some(if guard.suspect { Doubt::Contested } else { Doubt::Unproven }),
         }
     }
 

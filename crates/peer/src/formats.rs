@@ -11,7 +11,7 @@ use crate::cell::{
 };
 use crate::disk::Stamp;
 use crate::feed::EventBatch;
-use crate::host::{FormerCells, Prepared, SetAside, SleepingRecord};
+use crate::host::{FormerCells, Prepared, SetAside, SleepingRecord, Verdict};
 use crate::message::Message;
 
 #[test]
@@ -28,8 +28,12 @@ fn records_change_only_with_their_version() {
         .with::<Vec<Contact>>()
         .with::<(Whereabouts, u32, group::Era)>()
         .with::<Prepared>();
-    let schema =
-        schema.with::<SetAside>().with::<SleepingRecord>().with::<FormerCells>().with::<crate::backup::Snapshot>();
+    let schema = schema
+        .with::<SetAside>()
+        .with::<SleepingRecord>()
+        .with::<FormerCells>()
+        .with::<crate::backup::Snapshot>()
+        .with::<Verdict>();
     let schema = schema.with::<Vec<protocol::Friend>>().with::<crate::player::LastSeen>();
     let schema = schema.with::<Vec<(CellId, crate::player::Extent)>>();
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();

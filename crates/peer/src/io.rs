@@ -46,12 +46,14 @@ pub struct Guard {
     pub counter: Option<Counter>,
     /// The folder or its files have been copied, moved or written over since the peer last ran.
     pub copied: bool,
+    /// They bear a trace that a restore leaves, but so does a change of their permissions, and no counter tells which it was.
+    pub suspect: bool,
 }
 
 impl Guard {
     /// Takes in that `batch` is durable.
     pub fn keep(&mut self, batch: &Batch) {
-        *self = Self { mark: Some(batch.mark), counter: batch.counter.or(self.counter), copied: false };
+        *self = Self { mark: Some(batch.mark), counter: batch.counter.or(self.counter), ..Self::default() };
     }
 }
 

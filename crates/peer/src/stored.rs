@@ -30,8 +30,12 @@ pub fn copies(records: &[(Key, Bytes)]) -> impl Iterator<Item = Snapshot> {
 
 /// How many of a folder's cells have no majority without it. None counts in a world that it has shared with nobody.
 pub fn cells_that_depend_on(records: &[(Key, Bytes)]) -> usize {
-    let depends = |(me, it): &(MemberId, Group)| it.voters.len() <= 2 && it.voters.iter().any(|(id, _)| id == me);
-    if is_only_copy(records) { 0 } else { groups(records).filter(depends).count() }
+    if is_only_copy(records) { 0 } else { records.iter().filter(|(key, value)| is_needed_seat(*key, value)).count() }
+}
+
+/// Whether this is the record of a group that has no majority without the peer.
+pub fn is_needed_seat(key: Key, value: &[u8]) -> bool {
+    config(key, value).is_some_and(|(me, config)| config.depends_on(me))
 }
 
 /// Whether a folder has a world that it has shared with nobody.
@@ -91,8 +95,16 @@ pub fn outlives_the_log(key: Key) -> bool {
 
 /// The mark that goes with these records, if `kept` proves them. A crash may have come between a write and its mark.
 pub fn mark(records: &[(Key, Bytes)], kept: Mark) -> Option<Mark> {
-    let (_, stamp) = records.iter().rfind(|(key, _)| *key == Record::Stamp.key())?;
-    wire::decode::<Stamp>(stamp).ok().filter(|stamp| stamp.reaches(kept)).map(Stamp::mark)
+    stamp(records).filter(|stamp| stamp.reaches(kept)).map(Stamp::mark)
+}
+
+/// Whether the records are from before the batch that had this mark.
+pub fn falls_short_of(records: &[(Key, Bytes)], mark: Mark) -> bool {
+    stamp(records).is_some_and(|stamp| stamp.precedes(mark))
+}
+
+fn stamp(records: &[(Key, Bytes)]) -> Option<Stamp> {
+    wire::decode(&records.iter().rfind(|(key, _)| *key == Record::Stamp.key())?.1).ok()
 }
 
 /// Reads a record, if it is a [`group_key`]'s: whose replica this is, and its group.

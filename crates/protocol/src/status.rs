@@ -193,7 +193,7 @@ pub enum Restored {
     Copied,
     /// A later copy of it has run.
     Outdated,
-    /// Another peer says so, without proof. The owner's word overrules that.
+    /// Another peer says so, or the files suggest it, without proof. The owner's word overrules a peer that is out of reach.
     Contested,
 }
 

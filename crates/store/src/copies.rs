@@ -72,7 +72,7 @@ impl Copies {
         let earlier = path.with_extension(EARLIER);
         if !earlier.exists() && self.quota.has_slack_for(2 * Limits::on_disk(body.len() as u64)) {
             // The cell has its copy all the while. Without room it only loses the earlier.
-            let link = |draft: &Path| fs::hard_link(&path, draft).or_else(|_| fs::copy(&path, draft).map(drop));
+            let link = |draft: &Path| link_or_copy(&path, draft);
             if let Some(file) = files::if_found(path.metadata())? {
                 let _ = self.add(&earlier, file.len() as usize, link);
             }
@@ -107,9 +107,8 @@ impl Copies {
             return Ok(false);
         }
         let hosted = hosted.path(chunk.hash);
-        let linked = self.add(&self.chunks().path(chunk.hash), chunk.len as usize, |draft| {
-            fs::hard_link(&hosted, draft).or_else(|_| fs::copy(&hosted, draft).map(drop))
-        });
+        let linked =
+            self.add(&self.chunks().path(chunk.hash), chunk.len as usize, |draft| link_or_copy(&hosted, draft));
         files::if_found(linked).map(|linked| linked.is_some())
     }
 
@@ -134,7 +133,11 @@ impl Copies {
             return Err(io::ErrorKind::QuotaExceeded.into());
         }
         self.place.iter().try_for_each(Place::check)?;
+        let is_first = !self.dir().exists();
         self.chunks().create_dir()?;
+        if is_first {
+            files::sync_dir(&self.dir()).and_then(|()| files::sync_dir(&self.folder))?;
+        }
         // One that a crash has left may be a link, which must not be written through.
         self.remove(&draft)?;
         self.quota.resize(0, size)?;
@@ -144,7 +147,9 @@ impl Copies {
             let _ = fs::remove_file(&draft);
         }
         self.quota.resize(if written.is_ok() { replaced } else { size }, 0)?;
-        written
+        written?;
+        // A name that stayed would be taken for durable.
+        files::sync_dir(path.parent().unwrap_or(path)).inspect_err(|_| _ = (replaced == 0).then(|| self.remove(path)))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
@@ -166,6 +171,10 @@ impl Copies {
     }
 }
 
+fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
+    fs::hard_link(from, to).or_else(|_| files::write(to, &fs::read(from)?)?.sync_data())
+}
+
 fn snapshot_in(path: &Path) -> Option<Snapshot> {
     let bytes = fs::read(path).ok()?;
     let (hash, body) = bytes.split_first_chunk()?;
@@ -175,6 +184,15 @@ fn snapshot_in(path: &Path) -> Option<Snapshot> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_copy_counts_as_kept_only_once_its_name_is_durable() {
+        let dir = tempfile::tempdir().unwrap();
+        let (copies, hash) = (Copies::of(dir.path()), Hash::of(b"mural"));
+        copies.keep_chunk(Hash::of(b"pages"), b"pages").unwrap();
+        files::FAIL_NEXT_SYNC.set(true);
+        assert!(copies.keep_chunk(hash, b"mural").is_err() && !copies.has_chunk(hash));
+    }
 
     #[test]
     fn copies_stop_at_half_of_the_limit_and_give_back_what_they_took() {

@@ -46,8 +46,20 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
     os::sync_dir(dir)
 }
 
+/// After an error either file may have the name.
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    #[cfg(test)]
+    if let Some(takes_effect) = FAIL_NEXT_RENAME.take() {
+        takes_effect.then(|| os::rename(from, to));
+        return Err(io::ErrorKind::Other.into());
+    }
+    os::rename(from, to)
+}
+
 #[cfg(test)]
 thread_local! {
+    /// With whether it takes effect all the same.
+    pub static FAIL_NEXT_RENAME: std::cell::Cell<Option<bool>> = const { std::cell::Cell::new(None) };
     pub static FAIL_NEXT_SYNC: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 

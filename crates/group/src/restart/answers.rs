@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use wire::{Epoch, MemberId, Time};
+use wire::{Epoch, MemberId, PeerId, Time};
 
-use super::Doubt;
+use super::{Doubt, Refutation};
 use crate::election::Candidacy;
 use crate::group::Phase;
 use crate::log::Tip;
@@ -105,7 +105,14 @@ impl Group {
         self.weigh_answers(now, false);
     }
 
-    pub(crate) fn on_fetched(&mut self, now: Time, holder: MemberId, epoch: Epoch, snapshot: LogSnapshot) {
+    pub(crate) fn on_fetched(
+        &mut self,
+        now: Time,
+        peer: PeerId,
+        holder: MemberId,
+        epoch: Epoch,
+        snapshot: LogSnapshot,
+    ) {
         // A deposed coordinator's leavings can end in a later epoch than an entry that was committed after them.
         let committed = self.committed();
         let better = snapshot.tip() > self.tip() && snapshot.has(committed.index, committed.epoch);
@@ -118,6 +125,7 @@ impl Group {
         // Once it has caught up, no poll could show that any more.
         if is_old {
             self.doubt_disk(Doubt::Contested);
+            self.refutations.push(Refutation::Log(peer, snapshot.committed));
         }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         if !better {

@@ -1,18 +1,31 @@
 //! What others say against a disk.
 //!
 //! Anybody could make up a later entry, log or incarnation. So those only *contest* a disk: it waits, and is no witness, until
-//! the other voters confirm it or its owner overrules them. It is outdated only if it is also shown a certificate that it has
+//! the other voters confirm it or its owner vouches for it. It is outdated only if it is also shown a certificate that it has
 //! signed itself, for an entry that its log lacks.
+
+use wire::{Index, PeerId};
 
 use super::Doubt;
 use crate::Group;
 use crate::certificate::CheckpointCertificate;
 use crate::group::Phase;
 
+/// What has shown a member that its disk went back. The peer must hold it against its other replicas too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refutation {
+    /// Its own, on an entry no later than this one.
+    Signature(Index),
+    /// That peer's, which is committed up to here.
+    Log(PeerId, Index),
+    /// A later one of its own.
+    Incarnation,
+}
+
 impl Group {
     /// The owner says that the disk holds all that was last written. Returns whether this member has use for that: no word
     /// counts for a disk that is known to be a copy. Nor does it outweigh hearsay that only comes later, and that the
-    /// owner could not know of.
+    /// owner could not know of. A later entry contests the disk again whenever it is shown.
     pub fn take_owners_word(&mut self) -> bool {
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return false };
         if confirmation.doubt == Doubt::Contested {
@@ -30,20 +43,19 @@ impl Group {
 
     /// Looks for this member's signature on an entry beyond its log, in its chain and in `checkpoint`.
     pub(crate) fn seek_proof_of_age(&mut self, checkpoint: Option<&CheckpointCertificate>) {
-        let is_proven = matches!(self.doubt(), Some(doubt) if doubt < Doubt::Outdated)
-            && (self.has_signed_a_later_change() || checkpoint.is_some_and(|it| self.has_signed_later_checkpoint(it)));
-        if !is_proven {
+        if self.doubt().is_none_or(|doubt| doubt == Doubt::Outdated) {
             return;
         }
-        self.doubt_disk(Doubt::Outdated);
-        if let Phase::Unconfirmed(confirmation) = &mut self.phase {
-            confirmation.has_untold_proof = true;
+        let change = self.chain.last_link().filter(|_| self.has_signed_a_later_change());
+        let checkpoint = checkpoint.filter(|it| self.has_signed_later_checkpoint(it)).map(|it| it.index);
+        if let Some(index) = change.max(checkpoint) {
+            self.doubt_disk(Doubt::Outdated);
+            self.refutations.push(Refutation::Signature(index));
         }
     }
 
-    /// Whether its own signature has shown the disk to be outdated, since this was last asked.
-    pub fn take_proof_of_age(&mut self) -> bool {
-        let Phase::Unconfirmed(confirmation) = &mut self.phase else { return false };
-        std::mem::take(&mut confirmation.has_untold_proof)
+    /// All since this was last asked.
+    pub fn take_refutations(&mut self) -> Vec<Refutation> {
+        std::mem::take(&mut self.refutations)
     }
 }

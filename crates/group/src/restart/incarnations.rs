@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wire::{MemberId, Rng, Time};
 
-use super::Doubt;
+use super::{Doubt, Refutation};
 use crate::certificate::Statement;
 use crate::group::Phase;
 use crate::message::Body;
@@ -167,6 +167,10 @@ impl Group {
             return self.begin_incarnation();
         }
         let before = self.doubt();
+        // A replica that is in doubt already expects this. One that has taken part since its start has a twin.
+        if stage != Stage::Refuted && before.map_or(self.awaits_poll, |doubt| doubt == Doubt::Unproven) {
+            self.refutations.push(Refutation::Incarnation);
+        }
         self.unconfirm(now);
         if let Phase::Unconfirmed(confirmation) = &mut self.phase {
             confirmation.doubt = before.unwrap_or(Doubt::Contested).max(Doubt::Contested);

@@ -34,11 +34,13 @@
 mod answers;
 mod hearsay;
 mod incarnations;
+mod withholding;
 
 use serde::{Deserialize, Serialize};
-use wire::{MemberId, PeerId, Time};
+use wire::{Index, MemberId, PeerId, Time};
 
 use self::answers::Answer;
+pub use self::hearsay::Refutation;
 pub(crate) use self::incarnations::Incarnations;
 use crate::group::Phase;
 use crate::message::Body;
@@ -56,7 +58,8 @@ pub(crate) struct Confirmation {
     has_word: bool,
     /// The word was given while the disk was [`Doubt::Contested`].
     overrules_hearsay: bool,
-    has_untold_proof: bool,
+    /// Where the log ended before it took anybody else's, if nothing beyond that could be committed without it.
+    own_end: Option<Index>,
     /// The other voters have answered, and are too few, or too few of them are witnesses.
     needs_poll: bool,
     /// Only while nothing is known against the disk.
@@ -125,6 +128,8 @@ impl Group {
     }
 
     fn withdraw(&mut self, now: Time, mark: Option<CatchUp>) {
+        let is_needed = self.configs().iter().all(|config| config.has_needed(self.me));
+        let own_end = self.own_end().or(is_needed.then(|| self.node.last_index()));
         self.awaits_poll = false;
         self.renunciation.iter_mut().for_each(|it| it.begin_anew());
         self.step_down();
@@ -141,7 +146,7 @@ impl Group {
             doubt: Doubt::Unproven,
             has_word: false,
             overrules_hearsay: false,
-            has_untold_proof: false,
+            own_end,
             needs_poll: false,
             mark,
         };
@@ -167,9 +172,6 @@ impl Group {
 
     /// Takes evidence against the disk. Unless it is hearsay, it stands until the member is confirmed.
     pub fn doubt_disk(&mut self, doubt: Doubt) {
-        if doubt == Doubt::Contested && self.overrules_hearsay() {
-            return;
-        }
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.doubt = confirmation.doubt.max(doubt);
         if doubt > Doubt::Unproven && confirmation.mark.take().is_some() {
@@ -191,6 +193,12 @@ impl Group {
         self.awaits_poll || matches!(&self.phase, Phase::Unconfirmed(it) if it.needs_poll || it.mark.is_some())
     }
 
+    /// Of an unconfirmed member that its group needs. If its disk is current, no later entry is committed, whatever log it has
+    /// taken meanwhile.
+    pub fn own_end(&self) -> Option<Index> {
+        if let Phase::Unconfirmed(confirmation) = &self.phase { confirmation.own_end } else { None }
+    }
+
     /// For a replica that has just been read from disk. It has no effect where the others could go on without it.
     pub fn await_poll(&mut self) {
         let (configs, is_needed) = (self.configs(), |config: &Configuration| config.depends_on(self.me));
@@ -203,17 +211,11 @@ impl Group {
 
     /// Somebody tells of an entry beyond this log. Returns whether the disk is old if that is true. If not, the others may
     /// have committed it by themselves, and only this replica has to hear from them.
-    ///
-    /// A replica that is already known to be old says nothing of the others on its disk. It may be a seat that was taken back
-    /// from a stale member, or be left over from a copy whose other replicas have been confirmed since.
     pub fn on_later_entry(&mut self, now: Time) -> bool {
-        if self.overrules_hearsay() {
-            return false;
-        }
-        let is_news = self.doubt() < Some(Doubt::Copied);
         let is_catching_up = matches!(&self.phase, Phase::Unconfirmed(it) if it.mark.is_some() && !it.needs_poll);
         let has_yet_to_hear = self.awaits_poll || is_catching_up;
-        let is_old = self.configs().iter().all(|it| it.depends_on(self.me) && !(it.unsettled && has_yet_to_hear));
+        let is_old = self.own_end().is_some()
+            || self.configs().iter().all(|it| it.depends_on(self.me) && !(it.unsettled && has_yet_to_hear));
         if !is_old && self.awaits_poll && self.doubt().is_none() {
             self.catch_up(now);
         }
@@ -229,12 +231,19 @@ impl Group {
             self.discount_mark(now);
         }
         self.seek_proof_of_age(None);
-        is_old && is_news
+        is_old
     }
 
     /// A later copy of the disk may have run, so a replica that has yet to take part must be confirmed first.
     pub fn discount_mark(&mut self, now: Time) {
         if self.awaits_poll && self.doubt().is_none() {
+            self.unconfirm(now);
+        }
+    }
+
+    /// The same for one that went on because a poll had found nothing, unless it has other voters by now.
+    pub fn stop_if_alone(&mut self, now: Time) {
+        if self.doubt().is_none() && self.config().has_only(self.me) {
             self.unconfirm(now);
         }
     }

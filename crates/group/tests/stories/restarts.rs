@@ -548,10 +548,10 @@ fn a_later_entry_does_not_show_a_disk_to_be_old_if_a_logged_third_voter_could_ha
     }
 }
 
-/// Seeds 1050010442 and 1050010769.
+/// The replica may have been confirmed since the disk's snapshot.
 #[test]
-fn nor_if_the_replica_is_known_to_be_older_than_the_rest_of_its_disk() {
-    for (doubt, shows) in [(Doubt::Contested, true), (Doubt::Copied, false), (Doubt::Outdated, false)] {
+fn but_it_does_whatever_was_known_against_the_replica_before() {
+    for doubt in [Doubt::Contested, Doubt::Copied, Doubt::Outdated] {
         let mut crew = Crew::of("ABC");
         crew.change('A', Change::Demote(seat('C')));
         crew.rest();
@@ -559,7 +559,7 @@ fn nor_if_the_replica_is_known_to_be_older_than_the_rest_of_its_disk() {
         crew.reboot("B");
         let now = crew.now;
         crew.with_group('B', |group| group.doubt_disk(doubt));
-        assert_eq!(crew.with_group('B', |group| group.on_later_entry(now)), shows);
+        assert!(crew.with_group('B', |group| group.on_later_entry(now)));
         assert_eq!(crew.group('B').doubt(), Some(doubt));
     }
 }

@@ -96,9 +96,10 @@ pub fn restored(why: Restored, reader: &Reader) -> String {
              confirm it. If it was the last to leave there are none."
         }
         Restored::Contested => {
-            "Another player's peer says that this folder is an old copy, but has shown no proof. It saves nothing until other \
-             voters confirm it. If its disk has not been restored, and no clone of it has run, `driftmoor vouch` overrules \
-             that peer. Otherwise put the newest copy back, or go on in a successor world with `driftmoor refound`."
+            "Another player's peer says that this folder is an old copy, or its files suggest so, but there is no proof. It \
+             saves nothing until other voters confirm it. If its disk has not been restored, and no clone of it has run, \
+             `driftmoor vouch` opens it, once any peer that says otherwise is offline or expelled. Otherwise put the newest \
+             copy back, if there is one."
         }
         Restored::Outdated => {
             "This folder is an old copy, or has lost its log. It saves nothing until other voters confirm it. Put the \

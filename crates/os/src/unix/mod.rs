@@ -80,6 +80,13 @@ pub fn fingerprint(file: &Path) -> io::Result<[u64; 3]> {
     file.metadata().map(|file| [file.ino(), file.ctime() as u64, file.ctime_nsec() as u64])
 }
 
+pub fn may_have_had(file: &Path, [number, seconds, nanos]: [u64; 3]) -> io::Result<bool> {
+    let (about, then) = (file.metadata()?, std::time::Duration::new(seconds, (nanos % 1_000_000_000) as u32));
+    let is_earlier =
+        |time: std::time::SystemTime| time.duration_since(std::time::UNIX_EPOCH).is_ok_and(|it| it <= then);
+    Ok(about.ino() == number && is_earlier(about.modified()?) && made_at(file).is_none_or(is_earlier))
+}
+
 pub fn is_touched(path: &Path) -> io::Result<bool> {
     path.metadata().map(|it| (it.ctime(), it.ctime_nsec()) != (it.mtime(), it.mtime_nsec()))
 }

@@ -125,6 +125,11 @@ pub fn fingerprint(file: &Path) -> io::Result<[u64; 3]> {
     Ok([id, times.ChangeTime as u64, times.CreationTime as u64])
 }
 
+pub fn may_have_had(file: &Path, [id, changed, made]: [u64; 3]) -> io::Result<bool> {
+    let ([id_now, _, made_now], times) = (fingerprint(file)?, times(&open_with(file, FILE_READ_ATTRIBUTES)?)?);
+    Ok((id_now, made_now) == (id, made) && times.LastWriteTime as u64 <= changed)
+}
+
 pub fn made_at(file: &Path) -> Option<std::time::SystemTime> {
     file.metadata().ok()?.created().ok()
 }

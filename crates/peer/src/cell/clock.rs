@@ -84,6 +84,30 @@ pub(crate) struct Clocks {
     pub ticks: Vec<(CellId, Tick)>,
 }
 
+/// The cells whose clocks have come since all were last written down. A peer may host too many to do that for each.
+#[derive(Default)]
+pub(crate) struct NewClocks {
+    cells: Vec<CellId>,
+    saved: usize,
+}
+
+impl NewClocks {
+    pub fn note(&mut self, cell: CellId) {
+        self.cells.push(cell);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty()
+    }
+
+    /// All of them, if any has come since this was last asked.
+    pub fn take_unsaved(&mut self, date: Duration, tick: impl Fn(CellId) -> Option<Tick>) -> Option<Clocks> {
+        let ticks = self.cells.iter().filter_map(|&cell| Some((cell, tick(cell)?)));
+        (std::mem::replace(&mut self.saved, self.cells.len()) < self.cells.len())
+            .then(|| Clocks { date, ticks: ticks.collect() })
+    }
+}
+
 impl Clocks {
     /// What they would read at another date.
     pub fn at(self, date: Duration) -> impl Iterator<Item = (CellId, Tick)> {

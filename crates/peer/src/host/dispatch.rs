@@ -91,6 +91,7 @@ impl Host {
             return;
         }
         self.reclaim(env, from, cell, &message);
+        self.tell_clock(env, from, cell, &message);
         message.snapshot().inspect(|snapshot| self.make_way(env, cell, message.addressee(), snapshot));
         if let Some(snapshot) = message.snapshot().filter(|_| !self.replicas.contains_key(&cell)) {
             let (now, member) = (env.net.now, message.addressee());

@@ -29,13 +29,14 @@ use self::recovery::sleeping::SleepingLogs;
 #[cfg(test)]
 pub(crate) use self::recovery::sleeping::{SetAside, SleepingRecord};
 pub(crate) use self::recovery::sleeping::{sleeping_seats, superseded_log};
+pub(crate) use self::recovery::verdict::Verdict;
 use self::replica::{Fate, Replica};
 use self::storage::limits::Allowance;
 use self::storage::snapshots::PendingSnapshots;
 use self::thaw::deposits::Deposits;
 use self::thaw::promises::Promises;
 pub(crate) use self::thaw::promises::bond_key;
-use crate::cell::{Clock, Instance, State, tree};
+use crate::cell::{Clock, Instance, NewClocks, State, tree};
 use crate::env::Env;
 use crate::message::{Hint, Message, OfferTalk};
 use crate::net::{Net, Quest};
@@ -43,8 +44,7 @@ use crate::sizes::{AWAITED, ENDANGERED};
 
 #[derive(Default)]
 pub(crate) struct Host {
-    /// Of a replica that has come since the clocks were last written down.
-    pub has_new_clock: bool,
+    pub new_clocks: NewClocks,
     replicas: BTreeMap<CellId, Box<Replica>>,
     sleeping: SleepingLogs,
     seats: Seats,
@@ -56,6 +56,7 @@ pub(crate) struct Host {
     deposits: Deposits,
     allowance: Allowance,
     polling: Polling,
+    pub verdict: Verdict,
     former: FormerCells,
     dirty: Vec<CellId>,
     /// Each replica's `wake`, unless that is never.
@@ -79,6 +80,14 @@ impl Host {
         self.replicas.values().map(|replica| (replica.cell, replica.clock.tick_at(now))).collect()
     }
 
+    /// A replica's clock is dated on the disk no later than the replica itself.
+    pub fn save_new_clocks(&mut self, env: &mut Env) {
+        let tick = |cell| Some(self.replicas.get(&cell)?.clock.tick_at(env.net.now));
+        if let Some(clocks) = self.new_clocks.take_unsaved(env.net.date(), tick) {
+            env.disk.put_casually(crate::disk::Record::NewClocks, wire::encode(&clocks));
+        }
+    }
+
     pub fn set_clocks(&mut self, now: Time, ticks: impl Iterator<Item = (CellId, wire::Tick)>) {
         for (cell, tick) in ticks {
             self.replicas.get_mut(&cell).into_iter().for_each(|replica| replica.clock.observe(tick, now));
@@ -95,7 +104,7 @@ impl Host {
     fn insert(&mut self, env: &mut Env, cell: CellId, group: Group, clock: Clock) -> &mut Replica {
         let mut replica = Box::new(Replica::new(env, cell, group, clock));
         replica.mend(env);
-        self.has_new_clock = true;
+        self.new_clocks.note(cell);
         self.replicas.insert(cell, replica);
         self.touch(cell).expect("it has just been inserted")
     }
@@ -121,6 +130,7 @@ impl Host {
             }
             replica.erase(env);
             self.promises.forget(env, cell);
+            self.verdict.acquit(cell);
             self.seats.restore(env, cell);
         }
     }
@@ -257,22 +267,6 @@ impl Host {
         );
     }
 
-    /// What is known against one replica's disk is known against all.
-    fn doubt_disk(&mut self, doubt: Doubt) {
-        self.touch_where(|it| it.group.doubt().is_some_and(|held| held < doubt), |it| it.group.doubt_disk(doubt));
-    }
-
-    /// The owner says that the disk is current. Returns the cells that had use for that.
-    pub fn take_owners_word(&mut self, env: &mut Env) -> Vec<CellId> {
-        self.seats.revise_doubts(env, |doubt| if doubt == Doubt::Contested { Doubt::Unproven } else { doubt });
-        let mut cells = Vec::new();
-        self.touch_where(
-            |it| it.group.doubt().is_some(),
-            |it| cells.extend(it.group.take_owners_word().then_some(it.cell)),
-        );
-        cells
-    }
-
     /// The gravest that any replica is still in.
     pub fn doubt(&self) -> Option<Doubt> {
         self.replicas.values().filter_map(|replica| replica.group.doubt()).max()
@@ -315,6 +309,7 @@ impl Host {
             self.begin_poll(env);
             self.drive_replicas(env);
         }
+        self.save_verdict(env);
     }
 
     fn drive_replicas(&mut self, env: &mut Env) {
@@ -334,7 +329,8 @@ impl Host {
                 None => env.disk.take_part(),
                 Some(_) => {}
             }
-            let is_outdated = replica.group.take_proof_of_age();
+            let refutations = replica.group.take_refutations();
+            let is_settled = replica.group.doubt().is_none() || matches!(fate, Fate::Removed);
             match fate {
                 // Moving a timer with every message costs far less than waking the process in vain.
                 Fate::WakeAt(time) if time != replica.wake => {
@@ -347,8 +343,9 @@ impl Host {
                     self.search_again(cell);
                 }
             }
-            if is_outdated {
-                self.discredit_disk(env, Doubt::Outdated);
+            self.hear_refutations(env, cell, refutations);
+            if is_settled {
+                self.verdict.acquit(cell);
             }
         }
     }

@@ -149,7 +149,9 @@ impl Message {
                 SeatTalk::Invite { .. } | SeatTalk::Prepare { .. } | SeatTalk::Wake { .. } => Needs::Seat,
             },
             Self::Offer(_, talk) => match talk {
-                OfferTalk::Woken { .. } | OfferTalk::Retiring | OfferTalk::Room { .. } => Needs::Seat,
+                OfferTalk::Woken { .. } | OfferTalk::Retiring | OfferTalk::Room { .. } | OfferTalk::Clock(_) => {
+                    Needs::Seat
+                }
                 OfferTalk::Willing { .. } | OfferTalk::Unwilling | OfferTalk::Full | OfferTalk::Busy { .. } => {
                     Needs::Admission
                 }

@@ -48,4 +48,6 @@ pub(crate) enum OfferTalk {
     Room {
         bytes: u32,
     },
+    /// Unasked, to a member that may have taken its seat back: the cell's tick.
+    Clock(wire::Tick),
 }

@@ -127,8 +127,11 @@ impl Peer {
         };
         let former = record(Record::FormerCells).and_then(|former| decode(former).ok()).unwrap_or_default();
         let mut host = Host::load(&mut env, cells, former, doubt)?;
-        let clocks: Clocks = record(Record::Clocks).and_then(|clocks| decode(clocks).ok()).unwrap_or_default();
-        host.set_clocks(now, clocks.at(date));
+        host.verdict = record(Record::Verdict).and_then(|verdict| decode(verdict).ok()).unwrap_or_default();
+        for clocks in [Record::Clocks, Record::NewClocks] {
+            let clocks: Clocks = record(clocks).and_then(|clocks| decode(clocks).ok()).unwrap_or_default();
+            host.set_clocks(now, clocks.at(date));
+        }
         if matches!(origin, Origin::Found) && records.is_empty() {
             host.found(&mut env);
             super::orders::begin_with_latest_rules(&mut env);

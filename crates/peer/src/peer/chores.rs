@@ -73,7 +73,7 @@ impl Peer {
             self.save_contacts_and_clocks();
         } else if self.rounds.is_multiple_of(5) {
             disk.hurry();
-            self.host.has_new_clock.then(|| self.save_clocks());
+            (!self.host.new_clocks.is_empty()).then(|| self.save_clocks());
         }
         self.save_reach();
         self.remember((self.rounds + 1).is_multiple_of(5));
@@ -101,7 +101,9 @@ impl Peer {
     fn save_clocks(&mut self) {
         let clocks = Clocks { date: self.env.net.date(), ticks: self.host.ticks(self.env.net.now) };
         self.env.disk.put_casually(Record::Clocks, encode(&clocks));
-        self.host.has_new_clock = false;
+        if !std::mem::take(&mut self.host.new_clocks).is_empty() {
+            self.env.disk.put_casually(Record::NewClocks, encode(&Clocks::default()));
+        }
     }
 
     pub(super) fn save_contacts_and_clocks(&mut self) {

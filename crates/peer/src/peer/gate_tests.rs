@@ -29,7 +29,7 @@ const OPEN: [(&str, &str); 6] = [
     ),
     (
         "only from a member of the configuration",
-        "Group, Append Share, Append Shared, Offer Retiring, Offer Room, Feed Watchers, Feed Notify, Feed Receipt, \
+        "Group, Append Share, Append Shared, Offer Retiring, Offer Room, Offer Clock, Feed Watchers, Feed Notify, Feed Receipt, \
         Signing Sign, Signing Signed, Signing Dial, Vetting Endorse, Vetting Endorsed, Vetting Doubt, Vetting Opinion, Vetting Overdue, \
         Vetting Unanswered, Vetting Recruit, Vetting Neglects",
     ),

@@ -210,6 +210,7 @@ impl Peer {
         self.fire_timers();
         loop {
             self.settle();
+            self.host.save_new_clocks(&mut self.env);
             let Some(batch) = self.env.disk.take_batch(now) else { break };
             if !self.env.planted.has(Bug::SkipFsync) {
                 // First, so that the disk works while the packets go out.

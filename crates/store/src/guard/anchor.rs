@@ -7,15 +7,20 @@
 //! writing, and at the end, and an older log names a file that is gone. Two names take turns, since a backup tool
 //! fails on a name that vanishes. The next anchor is durable before the log names it, and the last is replaced only
 //! afterwards, so a power cut at any moment leaves the log with the anchor that it names.
+//!
+//! Some traces are left both by a restore and by a change of permissions. Those only make a folder [`Finding::Suspect`].
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 
+use super::last_commit;
 use crate::files;
 
 const PREFIX: &str = "anchor-";
+/// An empty file that keeps the trace of a move until the log has what follows from it.
+const MOVE_FILE: &str = "suspect";
 const FIRST_LINE: &str = "This file shows that the folder is no copy.\n";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -24,6 +29,16 @@ pub struct Anchor {
     /// For a file system that knows no origins.
     fingerprint: [u64; 3],
     origin: Option<[u64; 3]>,
+    /// Whether whoever wrote the log keeps [`last_commit`] too. If not, that file is of some other log.
+    pub notes_commits: bool,
+}
+
+/// What a folder's files show.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Finding {
+    Original,
+    Suspect,
+    Copy,
 }
 
 /// A new file that is to be the anchor, and is not durable yet.
@@ -33,10 +48,14 @@ pub struct Unsynced {
 }
 
 impl Anchor {
-    /// Disk format 16 had no origin.
+    /// Disk formats 17 and 16 each had one field fewer.
     pub fn decode(record: &[u8]) -> Option<Self> {
-        let earlier = |(number, fingerprint)| Self { number, fingerprint, origin: None };
-        wire::decode(record).or_else(|_| wire::decode(record).map(earlier)).ok()
+        let of_17 = |(number, fingerprint, origin)| Self { number, fingerprint, origin, notes_commits: false };
+        let of_16 = |(number, fingerprint)| of_17((number, fingerprint, None));
+        wire::decode(record)
+            .or_else(|_| wire::decode(record).map(of_17))
+            .or_else(|_| wire::decode(record).map(of_16))
+            .ok()
     }
 
     /// Puts a new file in place of every anchor but `kept`.
@@ -52,10 +71,15 @@ impl Anchor {
         Ok(Unsynced { folder: folder.to_owned(), number })
     }
 
-    pub fn holds(&self, folder: &Path) -> io::Result<bool> {
+    pub fn check(&self, folder: &Path) -> io::Result<Finding> {
         let path = path(folder, self.number);
-        let Some(fingerprint) = files::if_found(os::fingerprint(&path))? else { return Ok(false) };
-        Ok(fingerprint == self.fingerprint || self.origin.is_some() && os::origin(&path)? == self.origin)
+        let Some(fingerprint) = files::if_found(os::fingerprint(&path))? else { return Ok(Finding::Copy) };
+        Ok(match self.origin {
+            _ if fingerprint == self.fingerprint => Finding::Original,
+            Some(_) if os::origin(&path)? == self.origin => Finding::Original,
+            None if os::may_have_had(&path, self.fingerprint)? => Finding::Suspect,
+            _ => Finding::Copy,
+        })
     }
 }
 
@@ -63,22 +87,27 @@ impl Unsynced {
     pub fn sync(self) -> io::Result<Anchor> {
         fs::File::options().write(true).open(path(&self.folder, self.number))?.sync_all()?;
         files::sync_dir(&self.folder)?;
-        self.as_it_is()
+        Ok(Anchor { notes_commits: true, ..self.as_it_is()? })
     }
 
     pub fn as_it_is(&self) -> io::Result<Anchor> {
         let path = path(&self.folder, self.number);
-        Ok(Anchor { number: self.number, fingerprint: os::fingerprint(&path)?, origin: os::origin(&path)? })
+        Ok(Anchor {
+            number: self.number,
+            fingerprint: os::fingerprint(&path)?,
+            origin: os::origin(&path)?,
+            notes_commits: false,
+        })
     }
 }
 
 /// A folder that was set aside and renamed back has its anchor intact. The only trace is one that the next new file in
-/// it wipes out, so this must come first, and removes the anchor.
+/// it wipes out, so this must come first.
 pub fn notice_a_move(folder: &Path) -> io::Result<()> {
     if !os::is_touched(folder)? || !os::may_have_moved(folder)? {
         return Ok(());
     }
-    // A change of permissions leaves the same trace. But that reaches the files too, or else shows in the folder's own.
+    // A change of permissions leaves the same trace. But mostly that reaches the files too, or shows in the folder's own.
     let (anchors, contents) = (all_in(folder)?, contents(folder)?);
     for anchor in anchors.iter().filter(|anchor| anchor.metadata().is_ok_and(|it| it.len() > 0)) {
         if os::is_touched(anchor)?
@@ -87,8 +116,16 @@ pub fn notice_a_move(folder: &Path) -> io::Result<()> {
             return Ok(());
         }
     }
-    anchors.iter().try_for_each(fs::remove_file)?;
+    files::write(&folder.join(MOVE_FILE), b"")?;
     files::sync_dir(folder)
+}
+
+pub fn may_have_moved(folder: &Path) -> bool {
+    folder.join(MOVE_FILE).exists()
+}
+
+pub fn forget_a_move(folder: &Path) -> io::Result<()> {
+    files::if_found(fs::remove_file(folder.join(MOVE_FILE))).map(drop)
 }
 
 fn contents(folder: &Path) -> io::Result<String> {
@@ -97,7 +134,9 @@ fn contents(folder: &Path) -> io::Result<String> {
 
 fn all_in(folder: &Path) -> io::Result<Vec<PathBuf>> {
     let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
-    let is_anchor = |name: &&std::ffi::OsString| name.to_str().is_some_and(|name| name.starts_with(PREFIX));
+    let is_anchor = |name: &&std::ffi::OsString| {
+        name.to_str().is_some_and(|name| name.starts_with(PREFIX) && name != last_commit::FILE)
+    };
     Ok(names.iter().filter(is_anchor).map(|name| folder.join(name)).collect())
 }
 

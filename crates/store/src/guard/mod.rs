@@ -5,8 +5,10 @@
 //! | [`MarkFile`] | in memory | current, or old | the machine reboots |
 //! | [`CounterFile`] | on disk, outside the folder | old | it is lost, or restored with the folder |
 //! | [`anchor`] | in the folder | a copy | the whole disk is rolled back |
+//! | [`last_commit`] | in the folder | a copy, however recent | the same |
 
 mod anchor;
+mod last_commit;
 mod outside;
 #[cfg(all(test, unix))]
 mod tests;
@@ -16,13 +18,14 @@ use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use anchor::Finding;
 pub(crate) use anchor::{Anchor, notice_a_move};
 pub use outside::{CounterFile, MarkFile, Marks};
 use peer::{Counter, Edit, Guard, Key, Mark, stored};
 use wire::{Bytes, encode};
 
-/// How much writing a restore into the old files can undo unseen, after a crash. Each renewal costs two fsyncs, for
-/// which no commit waits.
+/// How much writing a restore into the old files can undo unseen, if a power cut has also undone [`last_commit`]. Each
+/// renewal costs two fsyncs, for which no commit waits.
 const RENEW_ANCHOR: Duration = Duration::from_secs(5);
 
 /// The files outside the folder, as far as this machine has a place for them.
@@ -42,6 +45,8 @@ pub(crate) struct RollbackGuard {
     spare: Option<JoinHandle<io::Result<Anchor>>>,
     /// The next, until the log names it.
     next: Option<Anchor>,
+    /// A witness could not be written at the last commit.
+    is_lagging: bool,
 }
 
 impl RollbackGuard {
@@ -49,17 +54,23 @@ impl RollbackGuard {
     pub fn open(folder: &Path, outside: Outside, records: &mut Vec<(Key, Bytes)>) -> io::Result<(Self, Guard)> {
         let recorded = records.extract_if(.., |(key, _)| *key == stored::anchor_key()).last();
         let recorded = recorded.and_then(|(_, anchor)| Anchor::decode(&anchor));
+        let finding = recorded.map_or(Ok(Finding::Original), |anchor| anchor.check(folder))?;
+        if recorded.is_none_or(|anchor| !anchor.notes_commits) {
+            last_commit::forget(folder)?;
+        }
+        let has_trace = finding == Finding::Suspect || recorded.is_some() && anchor::may_have_moved(folder);
         let guard = Guard {
             mark: outside.mark.as_ref().and_then(MarkFile::read),
             counter: outside.counter.as_ref().and_then(CounterFile::read),
-            copied: !recorded.map_or(Ok(false), |anchor| anchor.holds(folder))?,
+            copied: finding == Finding::Copy || last_commit::shows_a_restore(folder, records),
+            suspect: has_trace && !outside.counter.as_ref().is_some_and(CounterFile::is_undisturbed),
         };
         // The peer is about to vouch for all that it finds, so a backup with less must not pass from now on.
         if let Some((file, mark)) = outside.mark.as_ref().zip(guard.mark.and_then(|mark| stored::mark(records, mark))) {
             file.keep(mark)?;
         }
         let next = Some(Anchor::create(folder, recorded)?.sync()?);
-        Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next }, guard))
+        Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next, is_lagging: false }, guard))
     }
 
     /// What the peer's next commit must include. Its first records every doubt that the old anchor cast, so no earlier
@@ -86,8 +97,11 @@ impl RollbackGuard {
     /// Follows each commit. It fails only for the mark, which would vouch for an old backup if it were left behind.
     pub fn keep(&mut self, mark: Mark, counter: Option<Counter>) -> io::Result<()> {
         self.outside.mark.as_ref().map_or(Ok(()), |file| file.keep(mark))?;
-        if let Some((file, counter)) = self.outside.counter.as_mut().zip(counter) {
-            file.keep(counter).unwrap_or_else(|error| tracing::debug!(%error, "the rollback counter lags"));
+        let counted = self.outside.counter.as_mut().zip(counter).map_or(Ok(()), |(file, counter)| file.keep(counter));
+        let forgotten = if self.named.is_none() { anchor::forget_a_move(&self.folder) } else { Ok(()) };
+        let kept = last_commit::note(&self.folder, mark).and(counted).and(forgotten);
+        if let (false, Err(error)) = (std::mem::replace(&mut self.is_lagging, kept.is_err()), kept) {
+            tracing::error!(%error, "cannot write the rollback guard, so an old backup may pass for this folder; check the disks");
         }
         if self.next.is_some() || self.spare.is_none() && self.is_due() {
             self.renew_anchor();

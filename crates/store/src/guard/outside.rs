@@ -89,6 +89,7 @@ impl MarkFile {
 pub struct CounterFile {
     file: Arc<File>,
     synced_run: Option<u64>,
+    was_touched: bool,
 }
 
 impl CounterFile {
@@ -98,8 +99,13 @@ impl CounterFile {
 
     pub fn open(state: &Path, peer: PeerId, world: Hash) -> io::Result<Self> {
         os::create_private_dir(state)?;
-        let file = os::open_private(&state.join(format!("{world:.16}-{peer:.16}.counter")))?;
-        Ok(Self { file: file.into(), synced_run: None })
+        let path = state.join(format!("{world:.16}-{peer:.16}.counter"));
+        Ok(Self { file: os::open_private(&path)?.into(), synced_run: None, was_touched: os::is_touched(&path)? })
+    }
+
+    /// Whether it is as a peer last wrote it, and so was not lost or restored with the folder.
+    pub(super) fn is_undisturbed(&self) -> bool {
+        !self.was_touched && self.read().is_some()
     }
 
     pub fn read(&self) -> Option<Counter> {

@@ -13,6 +13,7 @@ struct Run {
     log: Log,
     witnesses: RollbackGuard,
     copied: bool,
+    suspect: bool,
 }
 
 impl Run {
@@ -21,7 +22,7 @@ impl Run {
         let (log, records) = Log::open(folder).unwrap();
         let (witnesses, guard) =
             RollbackGuard::open(folder, Outside::default(), &mut Vec::from_iter(records.0)).unwrap();
-        Self { log, witnesses, copied: guard.copied }
+        Self { log, witnesses, copied: guard.copied, suspect: guard.suspect }
     }
 
     /// One that is made when a new anchor is due. The power may fail before [`RollbackGuard::keep`].
@@ -74,7 +75,7 @@ fn other_permissions_owners_or_links_make_no_copy() {
         drop(run);
         files_in(&folder).iter().filter(|_| is_recursive).chain([&folder]).for_each(|path| change(path));
         fs::create_dir(neighbour).unwrap();
-        assert!(!Run::start(&folder).copied);
+        assert!(matches!(Run::start(&folder), Run { copied: false, suspect: false, .. }));
     }
 }
 
@@ -110,7 +111,7 @@ fn a_folder_that_was_renamed_back_is_caught() {
     let (_root, [folder, aside], run) = running();
     drop(run);
     fs::rename(&folder, &aside).and_then(|()| fs::rename(&aside, &folder)).unwrap();
-    assert!(Run::start(&folder).copied);
+    assert!(Run::start(&folder).suspect);
 }
 
 #[test]
@@ -130,13 +131,30 @@ fn a_crash_between_any_two_steps_makes_no_copy() {
     }
 }
 
-#[test]
-fn the_anchor_of_the_last_release_holds() {
-    let (_root, [folder, _], mut run) = running();
+/// A stopped peer's folder with an anchor of disk format 16, and a name for its backup.
+fn without_an_origin() -> (TempDir, [PathBuf; 2]) {
+    let (root, [folder, backup], mut run) = running();
     let path = folder.join("anchor-00000000000000ff");
     fs::write(&path, "This file shows that the folder is no copy.\n").unwrap();
     let record = encode(&(255u64, os::fingerprint(&path).unwrap()));
     run.log.commit(&[Edit::Put(stored::anchor_key(), record)]).unwrap();
-    drop(run);
+    thread::sleep(A_WHILE);
+    (root, [folder, backup])
+}
+
+#[test]
+fn the_anchor_of_the_last_release_holds() {
+    let (_root, [folder, _]) = without_an_origin();
     assert!(!Run::start(&folder).copied && !Run::start(&folder).copied);
+}
+
+#[test]
+fn an_anchor_without_an_origin_tells_new_permissions_from_a_copy() {
+    let (_root, [folder, backup]) = without_an_origin();
+    files_in(&folder).iter().for_each(|path| fs::set_permissions(path, Permissions::from_mode(0o700)).unwrap());
+    assert!(matches!(Run::start(&folder), Run { copied: false, suspect: true, .. }));
+    copy(&folder, &backup);
+    fs::remove_dir_all(&folder).unwrap();
+    copy(&backup, &folder);
+    assert!(Run::start(&folder).copied);
 }

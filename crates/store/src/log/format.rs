@@ -4,7 +4,7 @@
 //! file   "driftlog" | version u16 | salt u64 | checksum u64 | frame... | seal
 //! watermark in the next sector: an offset u64 before which all was durable | checksum u64 of (salt, both offsets)
 //! seal   an empty frame | the file's first four fields again
-//! frame  length u32 | check u32 of (salt, offset, length) | checksum u64 of the body | body: edits, in postcard, masked
+//! frame  length u32 | check u32 of (salt, offset, length) | checksum u64 of the body | body: edits in postcard, any padding, masked
 //! ```
 //!
 //! The check ties a frame to its place in its file, so nothing that a player writes can pass for a frame, and so that
@@ -15,7 +15,8 @@
 
 use std::io;
 
-use wire::{DISK_VERSION, DISK_VERSIONS};
+use peer::Edit;
+use wire::{Bytes, DISK_VERSION, DISK_VERSIONS, Malformed};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::medium::{Medium, SECTOR};
@@ -174,6 +175,17 @@ impl Salt {
         let place = u128::from(offset) << 32 | u128::from(len);
         (xxh3_64_with_seed(&place.to_le_bytes(), self.0) as u32).to_le_bytes()
     }
+}
+
+/// Given the offset of its frame, it is padded so that the frame ends with a sector.
+pub fn body(edits: &[Edit], padded_from: Option<u64>) -> Bytes {
+    let body = wire::encode(edits);
+    let Some(end) = padded_from.map(|offset| offset as usize + HEAD + body.len()) else { return body };
+    [&body[..], &vec![0; end.next_multiple_of(SECTOR) - end]].concat().into()
+}
+
+pub fn edits(body: &[u8]) -> Result<Vec<Edit>, Malformed> {
+    wire::decode_head(body).map(|(edits, _padding)| edits)
 }
 
 /// `None` if the file ends too soon.

@@ -11,6 +11,9 @@
 //! records is safe, and one with a hole in them is not. The file is set aside, and a new world can be made of what is left
 //! in it ([`salvage`]).
 //!
+//! **A torn sector.** A power cut may spoil all of a sector that is being written. So while any cell cannot do without this
+//! peer, each frame is padded to the end of its sector, and the next commit touches nothing that was acknowledged.
+//!
 //! **Compaction.** A thread of its own writes the records, from memory, as the snapshot of a new file. The next commit adds
 //! the few edits that came meanwhile, and renames the new file over the old. Under a limit on the disk the log pays for
 //! that second file in advance, since compacting is its way out when there is no room.
@@ -18,6 +21,8 @@
 //! It never reads the old file. So damage that a running peer [finds](Log::scrub) costs nothing: it compacts at once.
 //! So it does before its first commit to a log of an earlier format, which no earlier program may then take for its own.
 
+#[cfg(test)]
+mod faults;
 mod format;
 mod read;
 pub(crate) mod salvage;
@@ -31,7 +36,7 @@ use std::thread::{self, JoinHandle};
 
 use format::{HEAD, Header, SEAL, START, Salt};
 use os::Positioned;
-use peer::{Edit, Key, Limits};
+use peer::{Edit, Key, Limits, stored};
 use read::Cursor;
 pub use read::read_whole;
 pub use read::{News, Tail};
@@ -59,7 +64,8 @@ pub struct Log {
     records: Records,
     compact_at: u64,
     compaction: Option<Compaction>,
-    name: Name,
+    /// Nothing is committed until the name is durable.
+    is_renamed: bool,
     quota: Quota,
     /// What it has taken of the quota.
     share: u64,
@@ -70,14 +76,6 @@ pub struct Log {
     needs_rewrite: bool,
 }
 
-/// How far the file that is being written is from being the log that a start would find. Nothing is committed until it is.
-#[derive(Clone, Copy, PartialEq)]
-enum Name {
-    Draft,
-    Renamed,
-    Durable,
-}
-
 /// One log file, open for writing.
 struct Segment {
     file: File,
@@ -86,6 +84,8 @@ struct Segment {
     end: u64,
     /// Zeros have been written up to here.
     room: u64,
+    /// Some cell has depended on this peer since the file was begun.
+    pads_frames: bool,
 }
 
 /// A new file that is being written, and what has been committed since it was begun.
@@ -144,7 +144,7 @@ impl Log {
             records: records.clone(),
             compact_at,
             compaction: None,
-            name: Name::Durable,
+            is_renamed: false,
             quota: Quota::default(),
             has_waste: true,
             needs_rewrite,
@@ -161,14 +161,14 @@ impl Log {
     /// Makes the edits durable, all or none. After an error, call it again with the same edits.
     pub fn commit(&mut self, edits: &[Edit]) -> io::Result<()> {
         self.place.check()?;
-        if self.needs_rewrite {
-            self.rewrite()?;
-        }
         if let Err(error) = self.compact() {
             tracing::warn!(%error, "could not compact the log; will try again later");
         }
+        if self.needs_rewrite {
+            self.rewrite()?;
+        }
         self.settle_name()?;
-        let body = wire::encode(edits);
+        let body = self.segment.body_for(edits);
         self.take_room(body.len())?;
         self.has_waste = true;
         self.segment.append(&body)?;
@@ -204,13 +204,9 @@ impl Log {
     }
 
     fn settle_name(&mut self) -> io::Result<()> {
-        if self.name == Name::Draft {
-            os::rename(&draft_path(&self.folder), &self.folder.join(LOG_FILE))?;
-            self.name = Name::Renamed;
-        }
-        if self.name == Name::Renamed {
+        if self.is_renamed {
             files::sync_dir(&self.folder).inspect_err(|_| self.needs_rewrite = true)?;
-            self.name = Name::Durable;
+            self.is_renamed = false;
         }
         Ok(())
     }
@@ -219,15 +215,17 @@ impl Log {
     /// one that makes backups, commits go on in the old log.
     fn switch_to(&mut self, compacted: Segment) -> io::Result<()> {
         let (path, compact_at) = (self.folder.join(LOG_FILE), 2 * compacted.end + SLACK);
-        let Segment { file, salt, end, room } = std::mem::replace(&mut self.segment, compacted);
+        let Segment { file, salt, end, room, pads_frames } = std::mem::replace(&mut self.segment, compacted);
         drop(file);
-        self.name = Name::Renamed;
-        if let Err(error) = os::rename(&draft_path(&self.folder), &path) {
-            if let Ok(file) = File::options().read(true).write(true).open(&path) {
-                self.segment = Segment { file, salt, end, room };
-                return Err(error);
+        self.is_renamed = true;
+        if let Err(error) = files::rename(&draft_path(&self.folder), &path) {
+            let is_the_old = |file: &File| matches!(Header::read(file), Ok(Header::Sound(it)) if it == salt);
+            match File::options().read(true).write(true).open(&path).ok().filter(is_the_old) {
+                Some(file) => self.segment = Segment { file, salt, end, room, pads_frames },
+                // The rename may have taken effect all the same.
+                None => self.needs_rewrite = true,
             }
-            self.name = Name::Draft;
+            return Err(error);
         }
         self.compact_at = compact_at;
         Ok(())
@@ -251,7 +249,7 @@ impl Log {
     fn compact(&mut self) -> io::Result<()> {
         match &self.compaction {
             Some(compaction) if compaction.is_finished() => self.finish_compaction(),
-            None if self.name != Name::Draft && self.segment.end >= self.compact_at => self.begin_compaction(),
+            None if self.segment.end >= self.compact_at => self.begin_compaction(),
             _ => Ok(()),
         }
     }
@@ -270,7 +268,8 @@ impl Log {
         let finish = || {
             let mut segment = thread.join().map_err(|_| io::ErrorKind::Other)??;
             if !edits.is_empty() {
-                segment.append(&wire::encode(&edits))?;
+                let body = segment.body_for(&edits);
+                segment.append(&body)?;
             }
             self.switch_to(segment)
         };
@@ -292,10 +291,11 @@ impl Segment {
     /// A durable new file, which does not have the log's name yet.
     fn draft(folder: &Path, records: Records) -> io::Result<Self> {
         let salt = Salt::draw()?;
-        let bytes = snapshot(salt, records.0)?;
+        let pads_frames = is_depended_on(&records);
+        let bytes = snapshot(salt, records.0, pads_frames)?;
         let file = files::write(&draft_path(folder), &bytes)?;
         file.sync_data()?;
-        Ok(Self { file, salt, end: bytes.len() as u64, room: bytes.len() as u64 })
+        Ok(Self { file, salt, end: bytes.len() as u64, room: bytes.len() as u64, pads_frames })
     }
 
     /// `None` if the file is damaged. It also says whether it has no more than a compaction writes, in which case the sync
@@ -306,7 +306,8 @@ impl Segment {
         if cursor.next == START || salt.is_vouched_for(&file, cursor.next)? {
             return Ok(None);
         }
-        let mut segment = Self { file, salt, end: cursor.next, room: cursor.next };
+        let mut segment =
+            Self { file, salt, end: cursor.next, room: cursor.next, pads_frames: is_depended_on(&records) };
         if segment.salt.body_at(&segment.file, cursor.next)?.is_none() && cursor.last > START {
             // With no seal, the last commit's fsync may have failed, which leaves it readable but never to be written.
             let body = salt.body_at(&segment.file, cursor.last)?.ok_or(io::ErrorKind::InvalidData)?;
@@ -323,6 +324,12 @@ impl Segment {
             next += (HEAD + body.len()) as u64;
         }
         Ok(next == self.end && matches!(Header::read(file)?, Header::Sound(salt) if salt == self.salt))
+    }
+
+    fn body_for(&mut self, edits: &[Edit]) -> Bytes {
+        self.pads_frames |=
+            edits.iter().any(|it| matches!(it, Edit::Put(key, value) if stored::is_needed_seat(*key, value)));
+        format::body(edits, self.pads_frames.then_some(self.end))
     }
 
     /// Writes at the same place after a failure, because a failed fsync forgets what it was asked to write.
@@ -352,11 +359,16 @@ const fn share(len: u64) -> u64 {
 
 /// The bytes of a log that holds these records.
 pub(crate) fn image(records: Vec<(Key, Bytes)>) -> io::Result<Vec<u8>> {
-    snapshot(Salt::draw()?, records)
+    snapshot(Salt::draw()?, records, false)
 }
 
-fn snapshot(salt: Salt, records: impl IntoIterator<Item = (Key, Bytes)>) -> io::Result<Vec<u8>> {
-    let body = wire::encode(&records.into_iter().map(|(key, value)| Edit::Put(key, value)).collect::<Vec<_>>());
+fn is_depended_on(records: &Records) -> bool {
+    records.0.iter().any(|(key, value)| stored::is_needed_seat(*key, value))
+}
+
+fn snapshot(salt: Salt, records: impl IntoIterator<Item = (Key, Bytes)>, is_padded: bool) -> io::Result<Vec<u8>> {
+    let edits = Vec::from_iter(records.into_iter().map(|(key, value)| Edit::Put(key, value)));
+    let body = format::body(&edits, is_padded.then_some(START));
     Ok([salt.header(), salt.frame(START, &body)?].concat())
 }
 

@@ -31,7 +31,7 @@ impl Cursor {
         while self.next < limit
             && let Some(body) = self.salt.body_at(file, self.next)?.filter(|body| !body.is_empty())
         {
-            let edits = wire::decode::<Vec<Edit>>(&body);
+            let edits = super::format::edits(&body);
             into.extend(edits.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?);
             (self.last, self.next) = (self.next, self.next + (HEAD + body.len()) as u64);
             self.frames += 1;

@@ -38,7 +38,7 @@ impl Remains {
             match salt.body_at(&file, next)?.filter(|body| !body.is_empty()) {
                 Some(body) => {
                     next += (HEAD + body.len()) as u64;
-                    run.extend(wire::decode::<Vec<Edit>>(&body).unwrap_or_default());
+                    run.extend(super::format::edits(&body).unwrap_or_default());
                 }
                 None => {
                     let Some(sound) = salt.frame_after(&file, next)? else { break };
@@ -72,21 +72,16 @@ impl Remains {
         self.records().0.into_iter().filter(|(key, _)| stored::outlives_the_log(*key)).collect()
     }
 
-    /// The chunks of each cell whose group may have nobody else.
-    fn rare_chunks(&self) -> Vec<ChunkRef> {
-        let (records, mut snapshots) = (self.records(), self.salvage().snapshots);
-        snapshots.retain(|snapshot| {
-            let key = stored::group_key(snapshot.cell);
-            records.0.get(&key).and_then(|config| stored::group(key, config)).is_none_or(|it| it.1.voters.len() <= 2)
-        });
-        snapshots.iter().flat_map(Snapshot::chunks).collect()
+    /// However large a cell's group was, all the others may be gone.
+    fn chunks(&self) -> Vec<ChunkRef> {
+        self.salvage().snapshots.iter().flat_map(Snapshot::chunks).collect()
     }
 }
 
 /// Those of the `stored` chunks that must stay for as long as the logs that were set aside do. Of one that cannot be
 /// read just now, that may be any.
 pub fn chunks_to_keep(folder: &Path, stored: &[ChunkRef]) -> Vec<ChunkRef> {
-    let of_log = |log: PathBuf| Remains::of(&log).map_or_else(|_| stored.to_vec(), |remains| remains.rare_chunks());
+    let of_log = |log: PathBuf| Remains::of(&log).map_or_else(|_| stored.to_vec(), |remains| remains.chunks());
     let named: BTreeSet<_> = set_aside_in(folder).flat_map(of_log).collect();
     stored.iter().copied().filter(|chunk| named.contains(chunk)).collect()
 }
@@ -108,6 +103,7 @@ pub fn set_aside(folder: &Path) -> io::Result<PathBuf> {
         os::create_private_dir(&folder.join(DAMAGED_DIR))?;
         let number = set_aside_in(folder).count() as u32;
         os::rename(&aside, &earlier(folder, number))?;
+        files::sync_dir(&folder.join(DAMAGED_DIR)).and_then(|()| files::sync_dir(folder))?;
     }
     os::rename(&path, &aside).map(|()| aside)
 }

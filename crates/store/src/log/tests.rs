@@ -3,11 +3,11 @@ use tempfile::{TempDir, tempdir};
 
 use super::*;
 
-fn put(slot: u64, len: usize) -> Edit {
+pub(super) fn put(slot: u64, len: usize) -> Edit {
     Edit::Put(Key { shelf: 1, slot }, vec![slot as u8 + 1; len].into())
 }
 
-fn slots(records: &Records) -> Vec<u64> {
+pub(super) fn slots(records: &Records) -> Vec<u64> {
     records.0.keys().map(|key| key.slot).collect()
 }
 
@@ -282,7 +282,7 @@ fn commits_go_on_in_the_old_log_while_another_program_keeps_it_from_being_replac
     assert_ne!(log.segment.salt, salt);
 }
 
-fn await_compaction(log: &Log) {
+pub(super) fn await_compaction(log: &Log) {
     while log.compaction.as_ref().is_some_and(|compaction| !compaction.is_finished()) {
         thread::yield_now();
     }

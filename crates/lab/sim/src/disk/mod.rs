@@ -185,7 +185,8 @@ impl Disk {
         }
         self.work = Work::default();
         if fate != DiskFate::Kept {
-            self.guard = Guard { mark: None, counter: None, copied: self.guard.copied || fate == DiskFate::Old };
+            self.guard =
+                Guard { mark: None, counter: None, copied: self.guard.copied || fate == DiskFate::Old, suspect: false };
         }
         match fate {
             DiskFate::Kept | DiskFate::UnsyncedLost => return,

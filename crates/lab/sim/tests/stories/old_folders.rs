@@ -18,7 +18,7 @@ use crate::telling::{Telling, is_saved, secs};
 const ANN: PeerNo = PeerNo(0);
 const BO: PeerNo = PeerNo(1);
 
-fn vouch(sim: &mut Sim, peer: PeerNo) -> Vec<CellId> {
+pub fn vouch(sim: &mut Sim, peer: PeerNo) -> Vec<CellId> {
     match sim.ask(peer, |tag| Request::Vouch { tag, accept_loss: false }) {
         Reply::Vouched { cells, .. } => cells,
         other => panic!("{peer} could not vouch: {other:?}"),
@@ -208,7 +208,7 @@ fn a_peer_that_was_never_admitted_cannot_have_the_only_copy_taken_for_an_old_one
 }
 
 #[test]
-fn a_guest_who_goes_on_calling_the_only_copy_old_is_overruled_by_its_owner() {
+fn a_guest_who_goes_on_calling_the_only_copy_old_is_overruled_by_its_owner_once_expelled() {
     for has_rebooted in [false, true] {
         let mut sim = founded(1, 1);
         let guest = guest_of(&mut sim, ANN);
@@ -222,6 +222,8 @@ fn a_guest_who_goes_on_calling_the_only_copy_old_is_overruled_by_its_owner() {
         claim_a_later_log(&mut sim, guest, &asked, 15);
         assert_eq!((sim.status(ANN).restored, coordinates(&mut sim, ANN)), (Some(Restored::Contested), false));
 
+        assert_eq!(vouch(&mut sim, ANN), [], "an honest friend would say just the same");
+        assert!(crate::invitations::expel(&mut sim, ANN, guest));
         assert_eq!(vouch(&mut sim, ANN), [CellId(0)]);
         claim_a_later_log(&mut sim, guest, &asked, 10);
         assert_eq!(sim.status(ANN).restored, None);
@@ -250,7 +252,7 @@ fn hearsay_from_before_a_lone_voter_opened_does_not_keep_its_own_player_out() {
 }
 
 /// Ann has stayed longer before, so she votes alone, and Bo follows her log.
-fn a_voter_and_a_learner() -> Sim {
+pub fn a_voter_and_a_learner() -> Sim {
     let mut sim = founded(1, 25);
     sim.run_for(secs(200));
     sim.leave(ANN);
@@ -262,18 +264,24 @@ fn a_voter_and_a_learner() -> Sim {
     sim
 }
 
+/// The first packet with these words is the last to arrive.
+pub fn drop_all_after(sim: &mut Sim, words: &'static [u8]) {
+    let has_passed = AtomicBool::new(false);
+    sim.intercept(move |_, _, _, packet| {
+        let has_words = packet.head.windows(words.len()).any(|bytes| bytes == words);
+        if has_passed.fetch_or(has_words, Ordering::Relaxed) { Verdict::Drop } else { Verdict::Pass }
+    });
+}
+
+/// No power cut loses that much, and nothing shows that it was the last.
 #[test]
-fn a_lone_voter_whose_last_write_was_lost_in_a_power_cut_takes_it_from_a_friend_without_a_vote() {
+fn a_lone_voter_that_has_lost_one_saved_action_takes_it_from_a_friend_without_a_vote_and_waits() {
     let mut sim = a_voter_and_a_learner();
     let elsewhere = (0..25).map(CellId).find(|cell| Some(*cell) != sim.cell_of(ANN)).expect("there are many");
     sim.within(20, "Bo has sailed", |sim| is_saved(sim.act(BO, Action::Sail { cell: elsewhere })));
     sim.run_for(secs(10));
     // Bo gets the entry, and never hears that it is committed.
-    let has_passed = AtomicBool::new(false);
-    sim.intercept(move |_, _, _, packet| {
-        let has_words = packet.head.windows(10).any(|bytes| bytes == b"last words");
-        if has_passed.fetch_or(has_words, Ordering::Relaxed) { Verdict::Drop } else { Verdict::Pass }
-    });
+    drop_all_after(&mut sim, b"last words");
     sim.back_up(ANN);
     assert!(is_saved(sim.say(ANN, "the last words")));
     sim.crash_leaving(ANN, DiskFate::Old, |_| Guard::default());
@@ -282,6 +290,11 @@ fn a_lone_voter_whose_last_write_was_lost_in_a_power_cut_takes_it_from_a_friend_
 
     sim.intercept(|_, _, _, _| Verdict::Pass);
     [BO, ANN].into_iter().for_each(|peer| sim.restart(peer));
+    sim.run_for(secs(20));
+    assert_eq!((sim.status(ANN).restored, coordinates(&mut sim, ANN)), (Some(Restored::Contested), false));
+
+    sim.crash(BO, DiskFate::Kept);
+    sim.within(20, "her word is taken", |sim| !vouch(sim, ANN).is_empty());
     sim.gets_through(20, ANN);
     assert!(has_heard(&mut sim, ANN, "the last words"));
     sim.assert_promises_kept();

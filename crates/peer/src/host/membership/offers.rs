@@ -126,6 +126,7 @@ impl Host {
             OfferTalk::Woken { child } => {
                 replica.coordinate(env, |parent, desk| parent.on_woken(desk, from.id, child));
             }
+            OfferTalk::Clock(tick) => self.on_clock(env, from.id, cell, tick),
             OfferTalk::Retiring | OfferTalk::Room { .. } if replica.group.config().on_peer(from.id).is_none() => {}
             offer => {
                 replica

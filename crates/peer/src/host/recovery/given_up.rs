@@ -26,10 +26,11 @@ impl Replica {
         self.state().map(&look).or_else(|| replay().as_ref().map(&look))
     }
 
-    /// With the entries that are not known to be committed.
-    pub(super) fn state_at_the_end(&self, env: &Env) -> Option<State> {
+    /// With the entries up to `end`, whether or not they are known to be committed.
+    pub(super) fn state_at(&self, env: &Env, end: wire::Index) -> Option<State> {
         let (group, out) = (&self.group, &mut Applied::default());
-        State::replay(env.game, &env.net.world, env.planted, group.checkpoint(), group.entries(), out)
+        let entries = group.entries().take(end.0.saturating_sub(group.checkpoint().index.0) as usize);
+        State::replay(env.game, &env.net.world, env.planted, group.checkpoint(), entries, out)
     }
 
     /// [`State::first_era_of`], if that is after `era`.

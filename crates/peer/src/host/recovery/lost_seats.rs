@@ -4,14 +4,14 @@
 use std::collections::VecDeque;
 
 use group::{Configuration, Doubt, Era, Group, LogSnapshot};
-use wire::{CellId, Contact, Hash, Index, MemberId, PeerId};
+use wire::{CellId, Contact, Hash, Index, MemberId, PeerId, Tick};
 
 use super::orphans::ORPHANED;
 use super::sleeping::Reason;
 use crate::cell::Clock;
 use crate::env::Env;
 use crate::host::Host;
-use crate::message::Message;
+use crate::message::{Message, OfferTalk};
 use crate::net::Net;
 
 /// A seat that is pushed out is called again within seconds.
@@ -74,7 +74,28 @@ impl Host {
         {
             self.put_to_sleep(env, cell, Reason::Superseded);
             self.insert(env, cell, group, Clock::new(now));
+            self.verdict.note_taken_back(cell);
             self.seats.vacate(env, cell);
+        }
+    }
+
+    /// A log does not show how long its cell has slept since. So a member that may have taken its seat back is told the time.
+    pub(in crate::host) fn tell_clock(&self, env: &mut Env, to: Contact, cell: CellId, message: &group::Message) {
+        if message.is_of_a_doubted_disk() && self.has_member(cell, to.id) {
+            let tick = self.replicas[&cell].clock.tick_at(env.net.now);
+            env.net.send(&to, Message::Offer(cell, OfferTalk::Clock(tick)));
+        }
+    }
+
+    /// Only a seat that was taken back heeds it, as it has its log from the same members.
+    pub(in crate::host) fn on_clock(&mut self, env: &Env, from: PeerId, cell: CellId, tick: Tick) {
+        let now = env.net.now;
+        if self.verdict.is_taken_back(cell)
+            && self.has_member(cell, from)
+            && self.replicas[&cell].clock.tolerates(tick, now)
+        {
+            self.set_clocks(now, [(cell, tick)].into_iter());
+            self.new_clocks.note(cell);
         }
     }
 

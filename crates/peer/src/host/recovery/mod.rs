@@ -6,3 +6,4 @@ pub(super) mod orphans;
 pub(super) mod poll;
 pub(super) mod sleeping;
 pub(super) mod unborn;
+pub(super) mod verdict;

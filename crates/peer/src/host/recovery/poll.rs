@@ -6,17 +6,18 @@
 //! since nothing is committed without it. What is known of an earlier [`Era`] than the log's does not count: its owner gave that up.
 //!
 //! A mark does not spare it the poll, since the later copy may have run on another machine. Only admitted peers are heard.
-//! No answer is signed, so it only contests the disk, and the owner can overrule it (`group/src/restart/hearsay.rs`).
+//! No answer is signed, so it only contests the disk: see [`super::verdict`].
 //!
 //! Nobody's silence proves anything, so the poll is only one of the rollback guard's witnesses (see [`crate::Guard`]).
 //! It is repeated for as long as a replica waits, which is how an old copy finds those who have gone on without it.
 
 use std::collections::VecDeque;
 
-use group::{Doubt, Era, Position};
+use group::{Doubt, Era, Group, Position};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Index, PeerId, Version, encode};
 
+use super::verdict::Shortfall;
 use crate::disk::Record;
 use crate::env::Env;
 use crate::host::Host;
@@ -28,6 +29,8 @@ use crate::net::Quest;
 const ROUNDS: u32 = 5;
 /// One cell is enough to show a disk to be old, so neither the notes of former cells nor an answer need be complete.
 const MAX_CELLS: usize = 256;
+/// Of the cells that could have gone on without this peer. They must leave room in an answer for the others.
+const MAX_LARGER_GROUPS: usize = MAX_CELLS / 4;
 
 /// How far this peer's replicas had got when it gave them up, the latest last.
 #[derive(Default, Serialize, Deserialize)]
@@ -60,6 +63,8 @@ pub(in crate::host) enum Polling {
 pub(in crate::host) struct Poll {
     nonce: u64,
     cells: Vec<(CellId, Era, Index)>,
+    /// Those of them that waited for it from its beginning.
+    waiting: Vec<CellId>,
     answered: Vec<PeerId>,
     rounds: u32,
 }
@@ -74,11 +79,21 @@ impl Polling {
 
 impl Host {
     pub(in crate::host) fn begin_poll(&mut self, env: &mut Env) {
-        let waiting = self.replicas.values().filter(|replica| replica.group.needs_poll());
-        let cells: Vec<_> = waiting.map(|it| (it.cell, it.group.era(), it.group.last_index())).collect();
-        self.polling = match cells.is_empty() {
+        let all = || self.replicas.values();
+        let can_be_contradicted = all().filter(|it| claimed_end(&it.group).is_some());
+        let others = all().filter(|it| claimed_end(&it.group).is_none() && it.group.doubt().is_some());
+        let asked = can_be_contradicted.chain(others.take(MAX_LARGER_GROUPS));
+        let cells = asked.map(|it| (it.cell, it.group.era(), it.group.own_end().unwrap_or(it.group.last_index())));
+        let waiting = Vec::from_iter(all().filter(|it| it.group.needs_poll()).map(|it| it.cell));
+        self.polling = match waiting.is_empty() {
             true => Polling::Idle,
-            false => Polling::Open(Poll { nonce: env.net.rng.u64(..), cells, answered: Vec::new(), rounds: 0 }),
+            false => Polling::Open(Poll {
+                nonce: env.net.rng.u64(..),
+                cells: cells.collect(),
+                waiting,
+                answered: Vec::new(),
+                rounds: 0,
+            }),
         };
         self.ask_the_silent(env);
     }
@@ -109,9 +124,16 @@ impl Host {
     }
 
     fn close_poll(&mut self, env: &mut Env) {
-        if let Polling::Open(poll) = std::mem::replace(&mut self.polling, Polling::Closed) {
-            for (cell, ..) in poll.cells {
-                self.touch(cell).into_iter().for_each(|replica| replica.group.on_polled(env.net.now));
+        let Polling::Open(poll) = std::mem::replace(&mut self.polling, Polling::Closed) else { return };
+        for cell in self.dirty.clone() {
+            let refutations = self.replicas.get_mut(&cell).map(|it| it.group.take_refutations());
+            self.hear_refutations(env, cell, refutations.unwrap_or_default());
+        }
+        for cell in poll.waiting {
+            let Some(group) = self.touch(cell).map(|it| &mut it.group).filter(|it| it.needs_poll()) else { continue };
+            group.on_polled(env.net.now);
+            if group.doubt().is_none() && group.config().has_only(group.me()) {
+                self.verdict.note_unchallenged(cell);
             }
         }
     }
@@ -153,13 +175,11 @@ impl Host {
         let now = env.net.now;
         poll.answered.extend((!has_more).then_some(from));
         let is_complete = env.net.overlay.contacts().iter().all(|contact| poll.answered.contains(&contact.id));
+        self.on_poll_answered_by(from);
         for &(cell, known) in known.iter().take(MAX_CELLS) {
-            if !self.is_behind(env, cell, known) {
-                continue;
-            }
-            let is_disk_old = self.touch(cell).is_some_and(|replica| replica.group.on_later_entry(now));
-            if is_disk_old {
-                self.discredit_disk(env, Doubt::Contested);
+            let Some(shortfall) = self.shortfall(env, cell, known) else { continue };
+            if self.touch(cell).is_some_and(|replica| replica.group.on_later_entry(now)) {
+                self.on_shortfall(env, cell, shortfall, Some(from));
             }
             let is_doubted = self.replicas[&cell].group.doubt() > Some(Doubt::Unproven);
             if is_doubted && matches!(known, Known::Hosted(_)) {
@@ -174,30 +194,30 @@ impl Host {
         }
     }
 
-    /// A later copy of the folder has run, or is said to have.
-    pub(in crate::host) fn discredit_disk(&mut self, env: &mut Env, doubt: Doubt) {
-        let now = env.net.now;
-        self.touch_where(|it| it.group.needs_poll(), |it| it.group.discount_mark(now));
-        self.doubt_disk(doubt);
-        self.seats.revise_doubts(env, |held| held.max(doubt));
-    }
-
-    /// A lone voter's last write may be damaged, and look as if it had never been finished. A learner that has it is asked
-    /// again, which gives the replica time to take its log.
+    /// Whoever has a longer log is asked again, which gives the replica time to take it. A larger group's may show the disk
+    /// to be old. A learner's may have a lone voter's last write, which is damaged and looks as if it had never been finished.
     fn has_yet_to_fetch(&self, cell: CellId, from: PeerId, known: Known) -> bool {
         self.replicas.get(&cell).map(|it| &it.group).is_some_and(|group| {
-            let is_alone = group.doubt() == Some(Doubt::Unproven) && group.config().voters().count() == 1;
             let is_longer = matches!(known, Known::Logged(last) if last > group.last_index());
-            is_alone && is_longer && group.config().on_peer(from).is_some()
+            let is_undoubted = group.doubt() == Some(Doubt::Unproven);
+            is_undoubted && is_longer && group.config().on_peer(from).is_some()
         })
     }
 
-    fn is_behind(&self, env: &Env, cell: CellId, known: Known) -> bool {
-        let Some(replica) = self.replicas.get(&cell).filter(|it| it.group.needs_poll()) else { return false };
+    fn shortfall(&self, env: &Env, cell: CellId, known: Known) -> Option<Shortfall> {
+        let replica = self.replicas.get(&cell)?;
+        let (end, none) = (claimed_end(&replica.group)?, Shortfall::default());
         match known {
-            Known::Hosted(applied) | Known::Formerly(applied) => applied > replica.group.last_index(),
-            Known::Logged(_) => false,
-            Known::Seen(version) => replica.state_at_the_end(env).is_some_and(|state| version > state.version),
+            Known::Hosted(index) | Known::Formerly(index) => (index > end).then_some(Shortfall { index, ..none }),
+            Known::Logged(_) => None,
+            Known::Seen(version) => {
+                (version > replica.state_at(env, end)?.version).then_some(Shortfall { version, ..none })
+            }
         }
     }
+}
+
+/// The entry beyond which none should be committed, for a replica that can say so.
+fn claimed_end(group: &Group) -> Option<Index> {
+    group.own_end().or(group.needs_poll().then(|| group.last_index()))
 }
