@@ -54,7 +54,7 @@ impl Run {
             self.peer.flush(self.now, &mut effects);
             match effects.drain(..).find_map(|it| if let Effect::Write(batch) = it { Some(batch) } else { None }) {
                 Some(batch) => break batch,
-                None => self.now = self.now + Duration::from_millis(100),
+                None => self.now += Duration::from_millis(100),
             }
         };
         self.disk.write(vec![batch]);

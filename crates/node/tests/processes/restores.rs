@@ -127,13 +127,15 @@ async fn assert_saves_nothing(world: &World, says: &str) {
 }
 
 const COPIED: &str = "has been copied, moved or restored";
+const SUSPECT: &str = "its files suggest so";
 const OUTDATED: &str = "is an old copy";
 
 async fn waits_with_nobody_to_ask(how: Restore, counter: Counter) -> World {
     let mut friends = Friends::after_a_backup(how).await;
     leave_in_turn(&mut friends.world, &[0, 1, LAST]).await;
     friends.restore(counter);
-    assert_saves_nothing(&friends.world, if counter == Counter::Survives { OUTDATED } else { COPIED }).await;
+    let by_its_files = if matches!(how, Restore::RenamedBack) { SUSPECT } else { COPIED };
+    assert_saves_nothing(&friends.world, if counter == Counter::Survives { OUTDATED } else { by_its_files }).await;
     friends.world
 }
 
