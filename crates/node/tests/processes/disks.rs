@@ -266,3 +266,22 @@ async fn nothing_is_called_saved_while_most_disks_are_full() {
     scribe.check(world.client(1), cell).await;
     belongings.check(world.client(2)).await;
 }
+
+#[tokio::test]
+async fn a_log_that_was_set_aside_keeps_its_chunks_though_its_group_has_three_voters() {
+    let mut world = World::of(3).await;
+    world.settled(0).await;
+    fill_logbook(world.client(0), 64).await;
+    let folder = world.folder(0);
+    let named = || {
+        let records = Vec::from_iter(store::read_whole(&folder).ok()?.0);
+        Some(Vec::from_iter(peer::stored::copies(&records).flat_map(|it| it.chunks()))).filter(|it| !it.is_empty())
+    };
+    eventually("a checkpoint to name a page", async || named()).await;
+    world.kill(&[0, 1, 2]).await;
+    let named = named().unwrap();
+    fs::rename(folder.join(store::LOG_FILE), folder.join(store::DAMAGED_LOG_FILE)).unwrap();
+    let (_, contents) =
+        store::Disk::open(&store::Folder::lock(&folder).unwrap(), Default::default(), None, drop).unwrap();
+    assert!(named.iter().all(|chunk| contents.kept.contains(chunk)));
+}

@@ -81,15 +81,3 @@ async fn its_backup_and_its_key_found_a_world() {
     assert_eq!(fresh(world.client(0)).await.satchel.items.len(), 1);
     save(world.client(0), Action::Say { text: "hello again".into() }).await;
 }
-
-#[test]
-fn a_log_that_was_set_aside_keeps_its_chunks_though_its_group_has_three_voters() {
-    let dir = tempfile::tempdir().unwrap();
-    copy_folder(&released("Ada"), dir.path());
-    assert_eq!(peer::stored::cells_that_depend_on(&Vec::from_iter(store::read_whole(dir.path()).unwrap().0)), 0);
-    fs::rename(dir.path().join(store::LOG_FILE), dir.path().join(store::DAMAGED_LOG_FILE)).unwrap();
-    let folder = store::Folder::lock(dir.path()).unwrap();
-    let (_, contents) = store::Disk::open(&folder, Default::default(), None, drop).unwrap();
-    assert!(!contents.chunks.is_empty());
-    assert_eq!(contents.kept, contents.chunks);
-}
