@@ -10,4 +10,4 @@
 
 **Cost.** They count towards `--max-disk` until the owner deletes `log.damaged`, even once the cell has gone on.
 
-**Tests.** `this_release::a_log_that_was_set_aside_keeps_its_chunks_…`, and `copies::tests::a_copy_counts_as_kept_…`. Both failed before.
+**Tests.** `disks::a_log_that_was_set_aside_keeps_its_chunks_…`, and `copies::tests::a_copy_counts_as_kept_…`. Both failed before.
