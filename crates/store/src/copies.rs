@@ -143,7 +143,11 @@ impl Copies {
             return Err(io::ErrorKind::QuotaExceeded.into());
         }
         self.place.iter().try_for_each(Place::check)?;
+        let is_first = !self.dir().exists();
         self.chunks().create_dir()?;
+        if is_first {
+            files::sync_dir(&self.dir()).and_then(|()| files::sync_dir(&self.folder))?;
+        }
         // One that a crash has left may be a link, which must not be written through.
         self.remove(&draft)?;
         self.quota.resize(0, size)?;
@@ -153,7 +157,9 @@ impl Copies {
             let _ = fs::remove_file(&draft);
         }
         self.quota.resize(if written.is_ok() { replaced } else { size }, 0)?;
-        written
+        written?;
+        // A name that stayed would be taken for durable.
+        files::sync_dir(path.parent().unwrap_or(path)).inspect_err(|_| _ = (replaced == 0).then(|| self.remove(path)))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
@@ -188,6 +194,15 @@ fn snapshot_in(path: &Path) -> Option<Snapshot> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_copy_counts_as_kept_only_once_its_name_is_durable() {
+        let dir = tempfile::tempdir().unwrap();
+        let (copies, hash) = (Copies::of(dir.path()), Hash::of(b"mural"));
+        copies.keep_chunk(Hash::of(b"pages"), b"pages").unwrap();
+        files::FAIL_NEXT_SYNC.set(true);
+        assert!(copies.keep_chunk(hash, b"mural").is_err() && !copies.has_chunk(hash));
+    }
 
     #[test]
     fn copies_stop_at_half_of_the_limit_and_give_back_what_they_took() {

@@ -95,7 +95,7 @@ impl Turns {
         self.waiting.remove(&replica.cell);
         std::mem::take(&mut pacing.to_greet).into_iter().for_each(|peer| replica.group.greet(peer));
         if std::mem::take(&mut pacing.must_probe) {
-            replica.group.probe_coordinator();
+            replica.probe_coordinator(net.now);
         }
         true
     }

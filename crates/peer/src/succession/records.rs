@@ -25,6 +25,8 @@ impl Sharing {
             Some(
                 Record::Stamp
                 | Record::Anchor
+                | Record::Verdict
+                | Record::NewClocks
                 | Record::FormerCells
                 | Record::Whereabouts
                 | Record::LastSeen
