@@ -133,7 +133,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     if let Start::Refound(refounding) = start {
         let founder = Contact::new(identity.id(), addr);
         let report = refounding.write(folder.path(), &identity, &profile, founder, &marks)?;
-        let _ = writeln!(std::io::stdout(), "{report}");
+        crate::cli::print(&report);
     }
     let state = options.state.or_else(CounterFile::default_dir);
     let outside = open_outside(&folder, identity.id(), &profile.world, marks, state)?;

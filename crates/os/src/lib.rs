@@ -41,6 +41,16 @@ pub fn create_private(path: &Path) -> io::Result<File> {
     system::open_private(path, true)
 }
 
+/// While the result is open, nobody can delete, rename or replace this file. Only Windows can see to that.
+pub fn pin(file: &Path) -> io::Result<Option<File>> {
+    system::pin(file)
+}
+
+/// Opens a directory so that it can be locked, on the systems that cannot [`pin`] a file.
+pub fn open_dir_to_lock(dir: &Path) -> io::Result<Option<File>> {
+    cfg!(unix).then(|| File::open(dir)).transpose()
+}
+
 /// Creates a directory and its parents, as far as they are missing, for their owner alone.
 pub fn create_private_dir(path: &Path) -> io::Result<()> {
     system::create_private_dir(path)
@@ -75,6 +85,18 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
 /// Makes a backup as durable as its disk allows. On macOS a network share may refuse the full sync that a log must have.
 pub fn sync_backup(file: &File) -> io::Result<()> {
     system::sync_backup(file)
+}
+
+/// If standard output is a file, makes it durable. On Linux, which says where the file is, that goes for its name too.
+pub fn sync_output() -> io::Result<()> {
+    let file = system::output()?;
+    if !file.metadata().is_ok_and(|it| it.is_file() && it.len() > 0) {
+        return Ok(());
+    }
+    sync_backup(&file)?;
+    let path = std::fs::read_link("/proc/self/fd/1").unwrap_or_default();
+    // Whoever opened the file for us may see folders that we cannot.
+    path.parent().filter(|dir| File::open(dir).is_ok()).map_or(Ok(()), sync_dir)
 }
 
 /// Makes durable a directory and everything under it.

@@ -62,7 +62,8 @@ pub enum Dht {
 #[derive(Debug)]
 pub struct Folder {
     path: PathBuf,
-    _lock: File,
+    /// The lock file, which is all that earlier releases know, and what keeps the folder ours if somebody would delete that.
+    _locks: [Option<File>; 3],
     /// From then on a file may have the right contents under a name that is not durable.
     has_failed_a_sync: AtomicBool,
 }
@@ -72,21 +73,21 @@ impl Folder {
     pub fn lock(path: &Path) -> Result<Self, Error> {
         os::create_private_dir(path).at(path)?;
         let path = path.canonicalize().at(path)?;
-        let lock = os::open_private(&path.join(LOCK_FILE)).at(&path)?;
-        let give_up_at = Instant::now() + OUTWAIT_A_LOOK;
-        loop {
-            match lock.try_lock() {
-                Ok(()) => return Ok(Self { path, _lock: lock, has_failed_a_sync: false.into() }),
-                Err(TryLockError::Error(cause)) => return Err(Error::Io { path, cause }),
-                Err(_) if Self::is_in_use(&path) || Instant::now() > give_up_at => return Err(Error::InUse(path)),
-                Err(TryLockError::WouldBlock) => std::thread::sleep(OUTWAIT_A_LOOK / 100),
-            }
+        let file = os::open_private(&path.join(LOCK_FILE)).at(&path)?;
+        let pin = os::pin(&path.join(LOCK_FILE)).at(&path)?;
+        take(&file, &path)?;
+        let dir = os::open_dir_to_lock(&path).at(&path)?;
+        // Any other error is from a file system that cannot lock a directory, such as NFS.
+        if let Some(Err(in_use @ Error::InUse(_))) = dir.as_ref().map(|dir| take(dir, &path)) {
+            return Err(in_use);
         }
+        Ok(Self { path, _locks: [dir, pin, Some(file)], has_failed_a_sync: false.into() })
     }
 
-    /// It looks by sharing the lock for a moment, which [`Self::lock`] waits out. So it keeps no peer from starting.
+    /// It looks by sharing the locks for a moment, which [`Self::lock`] waits out. So it keeps no peer from starting.
     pub fn is_in_use(path: &Path) -> bool {
-        File::open(path.join(LOCK_FILE)).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))
+        let locks = [File::open(path.join(LOCK_FILE)).ok(), os::open_dir_to_lock(path).ok().flatten()];
+        locks.iter().flatten().any(is_taken)
     }
 
     pub fn path(&self) -> &Path {
@@ -129,6 +130,22 @@ impl Folder {
         files::replace(&path, bytes).at(&path)?;
         files::sync_dir(&self.path).inspect_err(|_| self.has_failed_a_sync.store(true, Ordering::Relaxed)).at(&path)
     }
+}
+
+fn take(lock: &File, folder: &Path) -> Result<(), Error> {
+    let give_up_at = Instant::now() + OUTWAIT_A_LOOK;
+    loop {
+        match lock.try_lock() {
+            Ok(()) => return Ok(()),
+            Err(TryLockError::Error(cause)) => return Err(cause).at(folder),
+            Err(_) if is_taken(lock) || Instant::now() > give_up_at => return Err(Error::InUse(folder.into())),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(OUTWAIT_A_LOOK / 100),
+        }
+    }
+}
+
+fn is_taken(lock: &File) -> bool {
+    matches!(lock.try_lock_shared().map(|()| lock.unlock()), Err(TryLockError::WouldBlock))
 }
 
 /// Gives the folder its world, in one step. Its first cells must be durable. After an error, call it again.

@@ -103,7 +103,7 @@ impl Command {
                 if json {
                     let array = serde_json::to_string(&Vec::from_iter(tree.invites.values().flatten()))?;
                     let Some(gap) = tree.gap() else { return Ok(array) };
-                    _ = writeln!(std::io::stdout(), "{array}");
+                    super::print(&array);
                     bail!(gap);
                 }
                 let (mut sheet, top) = (Sheet::default(), tree.top);

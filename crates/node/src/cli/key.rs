@@ -44,6 +44,17 @@ impl Command {
     }
 }
 
+/// Makes a new file with a key in it, durable under its name, or else leaves none.
+pub(super) fn write(path: &Path, key: &KeyText) -> std::io::Result<()> {
+    let mut file = os::create_private(path)?;
+    let mut fill = || {
+        writeln!(file, "{}", key.0)?;
+        os::sync_backup(&file)?;
+        path.canonicalize()?.parent().map_or(Ok(()), os::sync_dir)
+    };
+    fill().inspect_err(|_| _ = std::fs::remove_file(path))
+}
+
 /// The text of a file that should hold a key, or else of standard input.
 pub(super) fn read(file: Option<PathBuf>) -> Result<String> {
     let source: Box<dyn Read> = match file {

@@ -6,6 +6,7 @@ pub mod key;
 mod moderation;
 mod names;
 mod orders;
+mod output;
 pub(crate) mod overview;
 mod plain;
 pub mod players;
@@ -17,13 +18,13 @@ pub mod text;
 mod vouch;
 pub mod waiting;
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
+pub use self::output::{complain, print, report_lost_output};
 pub use self::plain::Plain;
 use self::reader::Reader;
 use crate::backup::refound::{Members, Refounding, read_sources};
@@ -182,7 +183,18 @@ const MAX_CELLS: i64 = 1 << 30;
 pub fn main<P: Play>(app: App) -> ExitCode {
     os::share_one_heap();
     crate::panics::abort_unless_contained();
-    let cli = Cli::<P>::from_arg_matches(&grammar::<P>(app).get_matches()).unwrap_or_else(|error| error.exit());
+    let status = match grammar::<P>(app).try_get_matches().and_then(|words| Cli::<P>::from_arg_matches(&words)) {
+        Ok(cli) => start(app, cli),
+        Err(usage) if usage.use_stderr() => usage.exit(),
+        Err(help) => {
+            output::note(help.print());
+            ExitCode::SUCCESS
+        }
+    };
+    if report_lost_output() { ExitCode::FAILURE } else { status }
+}
+
+fn start<P: Play>(app: App, cli: Cli<P>) -> ExitCode {
     let Some(dir) = cli.dir.or_else(|| os::data_dir(app.name)) else {
         complain("there is no home directory. Name a data folder with --dir");
         return ExitCode::FAILURE;
@@ -256,7 +268,11 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         Command::Doctor => return Ok(doctor::doctor(&dir, app.game).await),
         Command::Vouch { wants_rollback } => print(&vouch::vouch(&dir, wants_rollback).await?),
         Command::Backup { file } => return save(app.game, &dir, &file).await,
-        Command::Key(command) => print(&command.run(&dir).await?),
+        Command::Key(command) => {
+            print(&command.run(&dir).await?);
+            // Its owner may now give up the only other copy.
+            output::note(os::sync_output());
+        }
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut grammar::<P>(app), app.name, &mut script);
@@ -264,13 +280,4 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         }
     }
     Ok(ExitCode::SUCCESS)
-}
-
-/// Unlike `println!`, does not panic when the reader has gone, as `head` does.
-pub fn print(text: &str) {
-    let _ = writeln!(std::io::stdout(), "{}", text.trim_end());
-}
-
-pub fn complain(message: &str) {
-    let _ = writeln!(std::io::stderr(), "error: {}", text::plain(message));
 }

@@ -1,6 +1,5 @@
 //! The commands by which a world is moderated, but for the game's own. See docs/MODERATION.md.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -172,8 +171,7 @@ impl Recovery {
                 ensure!(!file.exists(), "{} exists already. Name a new file", file.display());
                 // It is on the disk before it is named, since that cannot be undone.
                 let key = client.draw_key().await?;
-                let save = |mut file: std::fs::File| writeln!(file, "{}", key.0).and_then(|()| os::sync_backup(&file));
-                os::create_private(&file).and_then(save).with_context(|| format!("cannot write {}", file.display()))?;
+                super::key::write(&file, &key).with_context(|| format!("cannot write {}", file.display()))?;
                 let done =
                     format!("Whoever has {} can take this world over, so move it off this machine", file.display());
                 (done, Moderation::NameRecoveryKey { key })

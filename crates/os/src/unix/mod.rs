@@ -8,7 +8,7 @@ mod shared_memory;
 use std::fs::{DirBuilder, File};
 use std::io;
 use std::net::UdpSocket;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -23,6 +23,10 @@ pub const ABOUT_ONE_DATAGRAM: [i32; 1] = [libc::ECONNREFUSED];
 
 pub fn open_private(path: &Path, truncate: bool) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(truncate).mode(0o600).open(path)
+}
+
+pub fn pin(_: &Path) -> io::Result<Option<File>> {
+    Ok(None)
 }
 
 pub fn create_private_dir(path: &Path) -> io::Result<()> {
@@ -54,6 +58,10 @@ pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
 
 pub fn sync_dir(dir: &Path) -> io::Result<()> {
     sync_or_fall_back(&File::open(dir)?, File::sync_all)
+}
+
+pub fn output() -> io::Result<File> {
+    io::stdout().as_fd().try_clone_to_owned().map(File::from)
 }
 
 pub fn sync_backup(file: &File) -> io::Result<()> {

@@ -1,7 +1,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::windows::fs::{FileExt, OpenOptionsExt};
-use std::os::windows::io::{AsRawHandle, FromRawHandle};
+use std::os::windows::io::{AsHandle, AsRawHandle, FromRawHandle};
 use std::path::Path;
 use std::ptr::null_mut;
 use std::time::Duration;
@@ -42,6 +42,10 @@ pub fn open_private(path: &Path, truncate: bool) -> io::Result<File> {
         file.set_len(0)?;
     }
     Ok(file)
+}
+
+pub fn pin(file: &Path) -> io::Result<Option<File>> {
+    File::options().read(true).share_mode(FILE_SHARE_READ | FILE_SHARE_WRITE).open(file).map(Some)
 }
 
 pub fn create_private_dir(path: &Path) -> io::Result<()> {
@@ -100,6 +104,10 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+pub fn output() -> io::Result<File> {
+    io::stdout().as_handle().try_clone_to_owned().map(File::from)
 }
 
 pub fn sync_backup(file: &File) -> io::Result<()> {
