@@ -112,6 +112,8 @@ async def letters_from_wrong_clocks(stage):
 
     for number in range(8):
         await post(f"ahead {number}", now + 10**10 + number)
+    await mailbox()  # Unread, they would leave no room.
+    await sleep(2)
     for text, sent in (("right", now), ("behind", 1), ("same moment", now)):
         await cy.end()
         cy.start()

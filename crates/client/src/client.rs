@@ -172,6 +172,13 @@ impl<D: Dialect> Client<D> {
         Ok(*scene)
     }
 
+    /// The cell that takes this player's post. Unlike a `peek`, it counts letters as shown only up to these writers and dates.
+    pub async fn mailbox(&self, shown: Vec<(PlayerId, u64)>) -> Result<D::Scene, Error> {
+        let reply = self.question(|tag| Request::Mailbox { tag, shown }).await?;
+        let Reply::Peek { scene, .. } = reply else { return Err(amiss()) };
+        Ok(*scene)
+    }
+
     /// Sends an action to a player who may be anywhere. It is saved unless a breach is named.
     pub async fn post(&self, to: PlayerId, action: D::Action) -> Result<Option<D::Breach>, Error> {
         let nonce = |tag| Some(self.nonce.wrapping_add(u64::from(tag)));

@@ -123,6 +123,11 @@ pub trait Game: Send + Sync {
     fn is_local(&self, _action: &[u8]) -> bool {
         false
     }
+
+    /// The letters in the private part of a [`Cell::glimpse`]: each writer's together, in the order in which they came.
+    fn letters(&self, _private: &[u8]) -> Vec<Letter> {
+        Vec::new()
+    }
 }
 
 impl dyn Game + '_ {
@@ -202,6 +207,12 @@ pub trait Cell: Send + Sync {
         Ok(())
     }
 
+    /// If to [`receive`](Self::receive) this would push out the oldest of the [letters](Game::letters) from that writer, the
+    /// breach for which it is to be refused until the reader has been shown that one.
+    fn lacks_room(&self, _from: PlayerId, _to: PlayerId, _action: &[u8]) -> Option<Breach> {
+        None
+    }
+
     /// Does an action that a moderator has signed for this cell, or else changes nothing. The moderator may be anywhere.
     fn intervene(&mut self, _action: &[u8], _out: &mut Effects) -> Result<(), Breach> {
         Ok(())
@@ -272,6 +283,16 @@ impl Effects {
         self.chunks.push((name, contents));
         name
     }
+}
+
+/// Something that was posted, and that must stay until its reader has been shown it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Letter {
+    pub from: PlayerId,
+    /// Its date, by which a client says that it has shown it.
+    pub sent: u64,
+    /// Of its writer and all that it says.
+    pub hash: wire::Hash,
 }
 
 /// Tables that have been checked.

@@ -102,6 +102,7 @@ impl<A: Serialize> Request<A> {
             }
             Self::Post { tag, to, action, nonce } => Request::Post { tag, to, action: encode(&action), nonce },
             Self::Peek { tag, cell } => Request::Peek { tag, cell },
+            Self::Mailbox { tag, shown } => Request::Mailbox { tag, shown },
             Self::Subscribe { resume, seen } => Request::Subscribe { resume, seen },
             Self::Look { tag } => Request::Look { tag },
             Self::Audit { tag, cell } => Request::Audit { tag, cell },

@@ -86,11 +86,20 @@ pub enum Request<A = Bytes> {
         cell: CellId,
     },
     /// A cell from afar, as one of its hosts last knew it. A cell that
-    /// nobody has entered does not answer. With no `cell`, it is the one that takes this player's post.
+    /// nobody has entered does not answer. With no `cell`, it is the one that takes this player's post, and
+    /// the letters in the answer count as shown, so that newer ones may push them out.
     Peek {
         tag: Tag,
         #[serde(default)]
         cell: Option<CellId>,
+    },
+    /// Answered as a `peek` with no `cell` is. But a friend's letters count as shown only up to the one that `shown` names, by
+    /// its writer and its date.
+    Mailbox {
+        tag: Tag,
+        #[serde(default)]
+        #[ts(type = "Array<[PeerId, number]>")]
+        shown: Vec<(PlayerId, u64)>,
     },
     /// Sends an action to another player, wherever they are. After an error it may or may not have been saved, and
     /// sending it again with the same `nonce` is safe.

@@ -339,7 +339,7 @@ pub enum Breach {
     Unsettled,
     #[error("that ground has been settled meanwhile")]
     AlreadySettled,
-    #[error("that mailbox has no room for another friend")]
+    #[error("that mailbox has no room for another friend, or for more of your letters until they are read")]
     MailboxFull,
     #[error("that is not done on an island, but posted")]
     NeedsPosting,

@@ -280,6 +280,10 @@ impl Cell {
         self.mail.receive(from, to, action)
     }
 
+    pub(crate) fn pushes_a_letter_out(&self, from: PlayerId, to: PlayerId, action: &Action) -> bool {
+        self.mail.pushes_one_out(from, to, action)
+    }
+
     /// The mailbox of a player whose post comes here.
     pub fn friends_of(&self, player: PlayerId) -> Vec<PenFriend> {
         self.mail.of(player)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
-use wire::{CellId, PlayerId};
+use wire::{CellId, Hash, PlayerId, encode};
 
 use crate::decide::{nameable, require, sayable};
 use crate::limits::{MAX_CORRESPONDENTS, MAX_LETTERS, MAX_MAIL};
@@ -37,6 +37,14 @@ pub struct PenFriend {
     pub sent: Vec<Letter>,
 }
 
+impl PenFriend {
+    /// Those that were received, without the calling card.
+    pub(crate) fn letters(&self) -> impl Iterator<Item = game::Letter> {
+        let (from, written) = (self.player, self.received.iter().filter(|letter| !letter.text.is_empty()));
+        written.map(move |it| game::Letter { from, sent: it.sent, hash: Hash::of(&encode(&(from, it))) })
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mailboxes {
     friends: BTreeMap<PlayerId, Vec<PenFriend>>,
@@ -46,6 +54,19 @@ pub(crate) struct Mailboxes {
 impl Mailboxes {
     pub fn of(&self, player: PlayerId) -> Vec<PenFriend> {
         self.friends.get(&player).cloned().unwrap_or_default()
+    }
+
+    pub fn pushes_one_out(&self, from: PlayerId, to: PlayerId, action: &Action) -> bool {
+        let Action::Letter { letter, nonce, .. } = action else { return false };
+        let thread = Thread { owner: to, friend: from, is_own: false };
+        !letter.text.is_empty()
+            && self
+                .friends
+                .get(&to)
+                .into_iter()
+                .flatten()
+                .any(|it| it.player == from && it.letters().count() >= MAX_LETTERS)
+            && matches!(self.receipts.novelty(thread, Receipt::of(letter, *nonce)), Novelty::New)
     }
 
     pub fn receive(&mut self, from: PlayerId, to: PlayerId, action: &Action) -> Result<(), Breach> {

@@ -148,6 +148,10 @@ impl Game for Driftmoor {
     fn is_local(&self, action: &[u8]) -> bool {
         decode::<Action>(action).is_ok_and(|action| action.is_local())
     }
+
+    fn letters(&self, private: &[u8]) -> Vec<game::Letter> {
+        decode::<Private>(private).unwrap_or_default().friends.iter().flat_map(PenFriend::letters).collect()
+    }
 }
 
 impl game::Cell for Cell {
@@ -219,6 +223,10 @@ impl game::Cell for Cell {
 
     fn receive(&mut self, from: PlayerId, to: PlayerId, action: &[u8]) -> Result<(), game::Breach> {
         Ok(self.receive(from, to, &decode(action).map_err(|_| Breach::Malformed)?)?)
+    }
+
+    fn lacks_room(&self, from: PlayerId, to: PlayerId, action: &[u8]) -> Option<game::Breach> {
+        self.pushes_a_letter_out(from, to, &decode(action).ok()?).then(|| Breach::MailboxFull.into())
     }
 
     fn intervene(&mut self, action: &[u8], out: &mut game::Effects) -> Result<(), game::Breach> {

@@ -160,6 +160,11 @@ export class Client {
     return (await this.question({ type: "peek", tag: ++this.lastTag, cell })).scene;
   }
 
+  /** Unlike `peek()`, it counts a friend's letters as shown only up to the one whose writer and date are in `shown`. */
+  async mailbox(shown: [Api.PeerId, number][] = []): Promise<Scene> {
+    return (await this.question({ type: "mailbox", tag: ++this.lastTag, shown }, "peek")).scene;
+  }
+
   /** Sends a letter or the like to a player who may be anywhere, again and again until it is answered or `patienceMs` ends. */
   async post(to: Api.PeerId, action: Action, { patienceMs = PATIENCE_MS } = {}): Promise<Posted> {
     const nonce = drawNonce();

@@ -2,6 +2,9 @@
 //!
 //! It goes to the addressee's home cell, which exists from their first login on and which anybody can work out from their
 //! key. The sender needs no avatar there, so the platform keeps no record of it, and the game must take repeats in its stride.
+//!
+//! A *read mark* is mail that no game can read. All that it leaves is its postmark, which says that a letter has been shown to
+//! its reader. Without one, a coordinator proposes nothing that would push that letter out.
 
 use std::collections::BTreeMap;
 
@@ -9,10 +12,14 @@ use game::Breach;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, Hash, Identity, PlayerId, Signature, World, encode};
 
+use super::State;
+
 const SIGNED_MAIL: &str = "driftmoor mail";
 /// Copies of one request are seconds apart, or minutes if its client has lost its connection. So many of the latest are
 /// always known, and as many from before.
 const POSTMARKS: usize = 512;
+/// Begins a read mark. No number is encoded so, and so no action is.
+const READ_MARK: [u8; 11] = [0xff; 11];
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Mail {
@@ -29,8 +36,47 @@ impl Mail {
         Self { to, nonce, signature: sender.sign(SIGNED_MAIL, &encode(&(world, to, &action, nonce))), action }
     }
 
+    pub fn read_mark(sender: &Identity, world: &World, reader: PlayerId, letter: Hash) -> Self {
+        Self::signed(sender, world, reader, read_mark(letter), 0)
+    }
+
+    pub fn is_read_mark(&self) -> bool {
+        self.action.starts_with(&READ_MARK)
+    }
+
     pub fn is_from(&self, sender: PlayerId, world: &World) -> bool {
         sender.signed(SIGNED_MAIL, &encode(&(world, self.to, &self.action, self.nonce)), &self.signature)
+    }
+}
+
+fn read_mark(letter: Hash) -> Bytes {
+    [&READ_MARK[..], &letter.0].concat().into()
+}
+
+/// The last of each writer's letters. Its read mark stands for those before it too.
+pub(crate) fn last_of_each(letters: &[game::Letter]) -> impl Iterator<Item = Hash> {
+    letters.chunk_by(|a, b| a.from == b.from).filter_map(|thread| Some(thread.last()?.hash))
+}
+
+fn request(sender: PlayerId, to: PlayerId, action: &Bytes, nonce: [u8; 8]) -> Bytes {
+    encode(&(sender, to, action, nonce))
+}
+
+fn digest(request: &[u8]) -> [u8; 8] {
+    Hash::of(request).short().to_le_bytes()
+}
+
+impl State {
+    pub fn letters_to(&self, reader: PlayerId) -> Vec<game::Letter> {
+        self.game.cell().glimpse(reader).map(|(_, private)| self.game.rules().letters(&private)).unwrap_or_default()
+    }
+
+    pub fn has_read_mark(&self, sender: PlayerId, reader: PlayerId, letter: Hash) -> bool {
+        self.postmarks.find(&request(sender, reader, &read_mark(letter), [0; 8])).is_some()
+    }
+
+    pub fn has_had(&self, sender: PlayerId, mail: &Mail) -> bool {
+        self.postmarks.find(&request(sender, mail.to, &mail.action, mail.nonce)).is_some()
     }
 }
 
@@ -48,7 +94,12 @@ struct Postmark {
 
 impl Postmarks {
     pub fn once(&mut self, sender: PlayerId, mail: &Mail, apply: impl FnOnce() -> Option<Breach>) -> Option<Breach> {
-        self.once_for(sender, &encode(&(sender, mail.to, &mail.action, mail.nonce)), apply)
+        self.once_for(sender, &request(sender, mail.to, &mail.action, mail.nonce), apply)
+    }
+
+    fn find(&self, request: &[u8]) -> Option<&Postmark> {
+        let request = digest(request);
+        self.0.iter().find(|known| known.request == request)
     }
 
     pub fn once_for(
@@ -57,12 +108,11 @@ impl Postmarks {
         request: &[u8],
         apply: impl FnOnce() -> Option<Breach>,
     ) -> Option<Breach> {
-        let request = Hash::of(request).short().to_le_bytes();
-        if let Some(known) = self.0.iter().find(|known| known.request == request) {
+        if let Some(known) = self.find(request) {
             return known.breach;
         }
         let breach = apply();
-        self.0.push(Postmark { sender: sender.0.as_chunks().0[0], request, breach });
+        self.0.push(Postmark { sender: sender.0.as_chunks().0[0], request: digest(request), breach });
         if self.0.len() > 2 * POSTMARKS {
             self.forget_one();
         }

@@ -52,6 +52,9 @@ impl Coordinator {
                 Question::SessionRequest { login, asked, config, .. } => {
                     self.send_session_reply(desk, asker, login, asked, config)
                 }
+                Question::EndOfTurn(kind) => _ = self.under_way.remove(&kind),
+                Question::Login { login, asked, signature } => self.log_in(desk, asker, login, asked, signature),
+                Question::Mail(serial, mail) => self.judge_mail(desk, asker, serial, mail, true),
                 Question::Inbox(serial) => self.show_inbox(desk, asker, serial),
                 Question::Invites { serial, maker } => self.list_invites(desk, asker, serial, maker),
                 Question::Admission(maker, code) => self.answer_application(desk, asker, maker, code),

@@ -17,6 +17,7 @@ mod drafts;
 mod exports;
 mod imports;
 mod invites;
+mod mail;
 mod moderation;
 mod neighbours;
 mod outbox;
@@ -29,6 +30,7 @@ mod switch;
 mod thaw;
 mod transfers;
 mod tree;
+mod turns;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -80,6 +82,9 @@ enum Repeatable {
     SessionRequest(PlayerId, u32),
     Reservation(PlayerId),
     Arrival(CellId, TransferNumber),
+    Takeover(PlayerId),
+    /// From, and to.
+    Mail(PlayerId, PlayerId),
 }
 
 /// A question that changes nothing, and so needs no command. But its answer must be current, so it waits until an entry
@@ -91,6 +96,9 @@ enum Question {
     Invites { serial: u32, maker: PeerId },
     Admission(PeerId, wire::CodeId),
     Inbox(Tag),
+    EndOfTurn(Repeatable),
+    Mail(Tag, Box<crate::cell::Mail>),
+    Login { login: Login, asked: u32, signature: Box<wire::Signature> },
 }
 
 /// What a question waits for.
@@ -227,7 +235,7 @@ impl Coordinator {
         match request {
             // Only a peer with altered code sends these.
             CellRequest::Act { action, .. } if desk.env.game.check_length(&action, false).is_err() => {}
-            CellRequest::Mail(_, mail) if desk.env.game.check_length(&mail.action, true).is_err() => {}
+            CellRequest::Mail(_, mail, _) if desk.env.game.check_length(&mail.action, true).is_err() => {}
             CellRequest::Act { login, key, action, is_astray, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
                 if let Some(way) = way.filter(|_| fresh && desk.state.session(from.id).is_some())
@@ -241,10 +249,7 @@ impl Coordinator {
                     crossing.count_in(&desk.env.net, Duration::from_millis(waited_ms.into()));
                 }
             }
-            CellRequest::Goodbye => {
-                self.audience.on_goodbye(&mut desk.env.net, from.id);
-                self.log_out(desk, from.id);
-            }
+            CellRequest::Goodbye(login) => self.on_goodbye(desk, from, login.0),
             CellRequest::Stay if desk.state.session(from.id).is_none() => self.redirect(desk, from),
             CellRequest::Stay => self.audience.hear(&mut desk.env.net, from),
             CellRequest::Enter(entrance) if self.costs_nothing(desk, from, &entrance) => {
@@ -271,15 +276,7 @@ impl Coordinator {
                     >= MAX_AUDITS => {}
             CellRequest::Audit(tag) => self.ask(now, from, Question::Audit(tag)),
             CellRequest::Snapshot(tag) => self.ask(now, from, Question::Snapshot(tag)),
-            CellRequest::Mail(serial, mail) => {
-                let members = desk.group.config().members.len() - 1;
-                if desk.state.lead_to(mail.to).is_some()
-                    && (self.audience.len() <= 1
-                        || self.budget.admits(&desk.env.net, from.id, mail.action.len(), members))
-                {
-                    self.submit(now, Command::Mail(from, serial, mail));
-                }
-            }
+            CellRequest::Mail(serial, mail, login) => self.on_mail(desk, from, serial, mail, login.0),
             CellRequest::Thaw(ward, ThawTalk::Ask) if ward == self.cell => {
                 if desk.group.config().on_peer(from.id).is_some() {
                     self.propose_by = now;

@@ -1,13 +1,13 @@
 //! Opening and closing players' sessions with the cell.
 
 use link::Vitals;
-use wire::{Bug, CellId, Contact, Index, PeerId, PlayerId};
+use wire::{Bug, CellId, Contact, Index, PeerId, PlayerId, Signature};
 
 use super::budget::{ARRIVAL_BYTES, SESSION_BYTES};
 use super::{Coordinator, Desk, FULL_QUEUE, Question, Repeatable};
 use crate::cell::{Command, Login, SessionRecord, State, tree as family};
 use crate::env::Env;
-use crate::message::{Answer, Entrance, Hint, SessionReply};
+use crate::message::{Answer, Entrance, Hint, SessionReply, ShowsLogins};
 
 /// About how big a view is: in itself, and for each avatar in it.
 const VIEW_BYTES: (usize, usize) = (4_000, 75);
@@ -47,7 +47,7 @@ impl Coordinator {
             }
             return match is_in(desk.state, player, login) {
                 true => self.ask(now, player, Question::SessionRequest { login, asked, config, fresh_at }),
-                false => self.submit(now, Command::Login { player, login, asked, signature: Box::new(signature) }),
+                false => self.log_in(desk, player, login, asked, Box::new(signature)),
             };
         }
         let is_home = family::home_of(&desk.env.net.world, player.id) == self.cell;
@@ -66,6 +66,39 @@ impl Coordinator {
                 self.redirect(desk, player)
             }
             _ => self.redirect(desk, player),
+        }
+    }
+
+    /// A new login first logs the old one out. An event names no login, so only the avatar's leaving and return can tell the
+    /// old run that the events from there on are not its own.
+    pub(super) fn log_in(
+        &mut self,
+        desk: &mut Desk,
+        player: Contact,
+        login: Login,
+        asked: u32,
+        signature: Box<Signature>,
+    ) {
+        let (now, kind) = (desk.env.net.now, Repeatable::Takeover(player.id));
+        match desk.state.session(player.id) {
+            Some((token, session)) if session.login != login && !session.login.bars(login) => {
+                if !self.is_its_turn(desk, kind) {
+                    return self.ask(now, player, Question::Login { login, asked, signature });
+                }
+                self.submit(now, Command::Logout(token));
+                self.submit(now, Command::Login { player, login, asked, signature });
+                self.take_turn(desk, player, kind);
+            }
+            _ => self.submit(now, Command::Login { player, login, asked, signature }),
+        }
+    }
+
+    /// An earlier release names no login, and is known by its address.
+    pub(super) fn on_goodbye(&mut self, desk: &mut Desk, player: Contact, login: Option<Login>) {
+        let is_its_own = |session: &SessionRecord| login.map_or(session.addr == player.addr, |it| it == session.login);
+        if desk.state.session(player.id).is_none_or(|(_, session)| is_its_own(session)) {
+            self.audience.on_goodbye(&mut desk.env.net, player.id);
+            self.log_out(desk, player.id);
         }
     }
 
@@ -182,5 +215,6 @@ pub(super) fn reply_in(
         private: state.game.cell().private(player),
         last_action: session.last_action(),
         hint: desk.env.net.hint_of(desk.group).beyond(config),
+        shows_logins: ShowsLogins.into(),
     }
 }

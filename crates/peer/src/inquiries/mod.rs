@@ -3,6 +3,8 @@
 
 mod changes;
 mod collecting;
+mod posting;
+mod reading;
 
 use std::time::Duration;
 
@@ -11,13 +13,15 @@ use wire::{Blob, CellId, Data, Epoch, Hash, PeerId, Time};
 
 use self::changes::Changes;
 pub use self::collecting::Collect;
+use self::reading::ReadMarks;
+pub(crate) use self::reading::Reading;
 use crate::ClientId;
 use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{Mail, tree};
 use crate::env::Env;
-use crate::message::{CellRequest, ChunkTalk, CopyTalk, Message, ModerationRequest, RouteTalk};
+use crate::message::{Appended, CellRequest, ChunkTalk, CopyTalk, MarksRead, Message, ModerationRequest, RouteTalk};
 use crate::net::Net;
-use crate::player::Player;
+use crate::player::{Clearance, Player};
 
 /// A player's read is served like the repair of a group that is down to this many voters.
 const URGENCY: usize = crate::sizes::SHED_FLOOR;
@@ -38,6 +42,7 @@ pub(crate) struct Inquiries {
     serial: Tag,
     wake: Option<Time>,
     pub changes: Changes,
+    pub read_marks: ReadMarks,
 }
 
 struct Inquiry {
@@ -51,6 +56,8 @@ struct Inquiry {
     behind: usize,
     /// The coordinator, as a follower that was asked for the mailbox has named it.
     named: Option<PeerId>,
+    /// What the next copy of a post waits for.
+    clearance: Option<Clearance>,
     next: Time,
     deadline: Time,
 }
@@ -70,7 +77,7 @@ pub(crate) enum Subject {
     /// Of all cells.
     Changes,
     Chunk(Hash),
-    StaleRead,
+    StaleRead(Reading),
     Mail(Box<Mail>),
     Collect(Box<Collect>),
     Moderation(ModerationRequest),
@@ -104,6 +111,7 @@ impl Inquiries {
             tries: 0,
             behind: 0,
             named: None,
+            clearance: None,
             next,
             deadline,
         });
@@ -118,8 +126,7 @@ impl Inquiries {
 
     pub fn on_audit(&mut self, net: &mut Net, player: &mut Player, serial: Tag, epoch: Epoch, audit: Box<Audit>) {
         if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Audit, serial, audit.cell) {
-            player.on_audit(audit.cell, epoch, audit.version);
-            net.reply(client, Reply::Audit { tag, audit });
+            player.show_audit(net, client, tag, epoch, audit);
         }
     }
 
@@ -138,7 +145,7 @@ impl Inquiries {
 
     pub fn on_stale_read(
         &mut self,
-        net: &mut Net,
+        Env { net, game, .. }: &mut Env,
         player: &mut Player,
         from: PeerId,
         serial: Tag,
@@ -146,7 +153,7 @@ impl Inquiries {
         mut scene: Box<Scene>,
     ) {
         let is_answered =
-            |it: &Inquiry| it.subject == Subject::StaleRead && (it.serial, it.cell) == (serial, scene.cell);
+            |it: &Inquiry| matches!(it.subject, Subject::StaleRead(_)) && (it.serial, it.cell) == (serial, scene.cell);
         let Some(at) = self.open.iter().position(is_answered) else { return };
         let inquiry = &mut self.open[at];
         if let Some(named) = scene.coordinator.filter(|&it| it != from && inquiry.wants_first_hand(net)) {
@@ -156,7 +163,9 @@ impl Inquiries {
             return;
         }
         scene.stale.get_or_insert(Staleness::OutOfTouch);
-        if player.show_from_afar(net, inquiry.client, inquiry.tag, proposals, scene) {
+        let Subject::StaleRead(reading) = &inquiry.subject else { return };
+        let read = reading.among(game.letters(&scene.private));
+        if player.show_from_afar(net, inquiry.client, inquiry.tag, proposals, scene, read) {
             self.open.remove(at);
             return;
         }
@@ -167,6 +176,7 @@ impl Inquiries {
     }
 
     pub fn on_posted(&mut self, net: &mut Net, serial: Tag, cell: CellId, breach: Option<game::Breach>) {
+        self.read_marks.on_posted(net, serial, cell);
         if let Some(Inquiry { client, tag, .. }) = self.close(|it| matches!(it, Subject::Mail(_)), serial, cell) {
             net.reply(client, Reply::Posted { tag, breach });
         }
@@ -203,13 +213,16 @@ impl Inquiries {
     }
 
     pub fn wake(&self) -> Time {
-        self.wake.unwrap_or(Time::NEVER)
+        self.wake.unwrap_or(Time::NEVER).min(self.read_marks.wake())
     }
 
     /// A peer that has been `turned_away` meanwhile gives that as the reason for a silence.
-    pub fn tend(&mut self, env: &mut Env, turned_away: Option<String>) {
+    pub fn tend(&mut self, env: &mut Env, player: &mut Player, turned_away: Option<String>) {
         let now = env.net.now;
-        for Inquiry { client, tag, cell, .. } in self.open.extract_if(.., |inquiry| now >= inquiry.deadline) {
+        self.hold_posts(env, player);
+        self.read_marks.tend(env, player, &mut self.serial);
+        for Inquiry { client, tag, cell, tries, clearance, .. } in self.open.extract_if(.., |it| now >= it.deadline) {
+            let cell = player.cell().filter(|_| tries == 0 && clearance.is_some()).unwrap_or(cell);
             let silence = || format!("the hosts of cell {cell} did not answer, or do not have that; try again later");
             fail(&mut env.net, client, tag, turned_away.clone().unwrap_or_else(silence));
         }
@@ -224,20 +237,24 @@ impl Inquiries {
                 Subject::Audit => _ = env.request(inquiry.cell, CellRequest::Audit(inquiry.serial)),
                 Subject::Snapshot => _ = env.request(inquiry.cell, CellRequest::Snapshot(inquiry.serial)),
                 Subject::Mail(ref mail) => {
-                    _ = env.request(inquiry.cell, CellRequest::Mail(inquiry.serial, mail.clone()))
+                    _ = env.request(
+                        inquiry.cell,
+                        CellRequest::Mail(inquiry.serial, mail.clone(), Appended(player.login())),
+                    )
                 }
                 Subject::Moderation(ref request) => {
                     _ = env.request(inquiry.cell, CellRequest::Moderation(inquiry.serial, request.clone()))
                 }
                 // Each asker keeps to a voter of its own, so that a cell at which a whole world looks has nine uplinks.
-                Subject::StaleRead if !unknown => {
+                Subject::StaleRead(_) if !unknown => {
                     let turn = usize::from(env.net.me.id.0[0]) + inquiry.tries;
                     let wants_latest =
                         inquiry.wants_first_hand(&env.net) || inquiry.behind > 0 && inquiry.tries % 3 == 1;
                     let named = voters.iter().copied().find(|voter| Some(voter.id) == inquiry.named);
                     let ahead = named.or(env.routes.coordinator(inquiry.cell)).filter(|_| wants_latest);
                     let voter = ahead.unwrap_or(voters[turn % voters.len()]);
-                    env.net.send(&voter, Message::Route(inquiry.cell, RouteTalk::Afar(inquiry.serial)));
+                    env.net
+                        .send(&voter, Message::Route(inquiry.cell, RouteTalk::Afar(inquiry.serial, MarksRead.into())));
                 }
                 Subject::Chunk(hash) if env.chunks.has(hash) => {
                     let me = env.net.me;
@@ -252,7 +269,7 @@ impl Inquiries {
                     let question = CopyTalk::Want { cell: inquiry.cell, serial: inquiry.serial, have: outline.clone() };
                     env.net.send(&first.unwrap_or(voters[turn % voters.len()]), Message::Copies(question));
                 }
-                Subject::StaleRead | Subject::Copy(_) => {}
+                Subject::StaleRead(_) | Subject::Copy(_) => {}
                 Subject::Chunk(_) if unknown => {}
                 Subject::Chunk(hash) => {
                     let holder = voters[(hash.short() as usize).wrapping_add(inquiry.tries) % voters.len()];
@@ -265,10 +282,10 @@ impl Inquiries {
                 // A late copy says nothing against the coordinator.
                 Subject::Copy(_) => env.routes.search(&mut env.net, inquiry.cell),
                 // Looking at a cell is no reason for it to be born, and one that was not found is sought only once.
-                Subject::StaleRead if inquiry.tries == 0 || inquiry.named.is_some() => {
+                Subject::StaleRead(_) if inquiry.tries == 0 || inquiry.named.is_some() => {
                     env.routes.search(&mut env.net, inquiry.cell)
                 }
-                Subject::StaleRead => env.routes.warm(&mut env.net, inquiry.cell),
+                Subject::StaleRead(_) => env.routes.warm(&mut env.net, inquiry.cell),
                 _ => env.doubt(inquiry.cell),
             }
             let patience = match inquiry.subject {

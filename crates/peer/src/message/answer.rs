@@ -5,7 +5,7 @@ use protocol::{Outcome, Rejection, Tag};
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Epoch, Tick, Version};
 
-use super::{Admittance, Hint, ModerationAnswer, Ticket, Wants};
+use super::{Admittance, Appended, Hint, ModerationAnswer, Ticket, Wants};
 use crate::backup::{Patch, Snapshot};
 use crate::cell::{Listing, Login, Report, RequestKey, Whereabouts};
 
@@ -18,7 +18,7 @@ pub(crate) enum Answer {
     /// This copy of the action was not proposed, for want of room.
     Overloaded(RequestKey),
     /// I coordinate, and you are not among my watchers: enter.
-    Lead(Epoch),
+    Lead(Epoch, Appended<ShowsLogins>),
     /// Your avatar has gone there, or with `None`, this cell knows nothing of it.
     Elsewhere(Option<(Whereabouts, Hint)>),
     /// You are about to cross into that cell, and these are its voters.
@@ -29,6 +29,7 @@ pub(crate) enum Answer {
     StaleRead {
         crossings: u64,
         scene: Box<protocol::Scene>,
+        login: Appended<Login>,
     },
     Audit(Tag, Epoch, Box<protocol::Audit>),
     /// To a newcomer: I am in this cell.
@@ -71,6 +72,12 @@ pub(crate) enum Answer {
     Listed(bool),
 }
 
+impl Answer {
+    pub fn lead(epoch: Epoch) -> Self {
+        Self::Lead(epoch, ShowsLogins.into())
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Greeting {
     pub hint: Hint,
@@ -93,4 +100,9 @@ pub(crate) struct SessionReply {
     pub private: Bytes,
     pub last_action: ActionId,
     pub hint: Hint,
+    pub shows_logins: Appended<ShowsLogins>,
 }
+
+/// Under this coordinator, an avatar leaves and returns whenever another login takes it over.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ShowsLogins;

@@ -4,6 +4,7 @@
 mod admission;
 mod answer;
 mod append;
+mod appended;
 mod bans;
 mod chunk;
 mod comparison;
@@ -29,8 +30,9 @@ use wire::{Bytes, CellId, Hash};
 pub(crate) use self::admission::{
     AdmissionTalk, Admittance, Application, Expulsion, ExpulsionId, InviteRequest, MAX_EXPULSION_BYTES, Ticket, Turn,
 };
-pub(crate) use self::answer::{Answer, Greeting, SessionReply};
+pub(crate) use self::answer::{Answer, Greeting, SessionReply, ShowsLogins};
 pub(crate) use self::append::{AppendTalk, SIGNED_APPEND};
+pub(crate) use self::appended::Appended;
 pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, Ruling};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
@@ -43,7 +45,7 @@ pub(crate) use self::order::OrderTalk;
 pub(crate) use self::overview::{OverviewTalk, Walk};
 pub(crate) use self::poll::{Known, PollTalk};
 pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
-pub(crate) use self::route::{Footing, Hint, RouteTalk, Stall};
+pub(crate) use self::route::{Footing, Hint, MarksRead, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
 pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Inventory, News, Notice, SuccessorTalk};
@@ -128,7 +130,7 @@ impl Message {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou { .. } => {
                     Needs::Nothing
                 }
-                RouteTalk::Peek | RouteTalk::Afar(_) | RouteTalk::Stalled(_) | RouteTalk::WhyStalled => {
+                RouteTalk::Peek | RouteTalk::Afar(..) | RouteTalk::Stalled(_) | RouteTalk::WhyStalled => {
                     Needs::Admission
                 }
             },

@@ -8,7 +8,7 @@ use protocol::Tag;
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature, Version};
 
-use super::{Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
+use super::{Appended, Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
 use crate::cell::{Complaint, Delivery, Departure, Export, Login, RequestKey, Start, TransferNotice, Whereabouts};
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
@@ -34,7 +34,7 @@ pub(crate) enum CellRequest {
     },
     /// Still watching.
     Stay,
-    Goodbye,
+    Goodbye(Appended<Login>),
     /// This relay has gone quiet.
     Starved(PeerId),
     Audit(Tag),
@@ -50,7 +50,8 @@ pub(crate) enum CellRequest {
     /// From a watcher in a crowd, whose uplink is no longer what it said.
     Gauged(Vitals),
     Snapshot(Tag),
-    Mail(Tag, Box<crate::cell::Mail>),
+    /// With the sender's login, unless it has yet to log in.
+    Mail(Tag, Box<crate::cell::Mail>, Appended<Login>),
     /// To the home of an invite's maker: let me in.
     Apply(Box<Application>),
     /// With a number that comes back in the answer.
@@ -103,7 +104,7 @@ impl CellRequest {
                 ThawTalk::Ask | ThawTalk::Copying | ThawTalk::Held { .. } => Needs::Admission,
                 ThawTalk::Running | ThawTalk::Woken | ThawTalk::Claim(..) => Needs::Admission,
             },
-            Self::Enter(_) | Self::Act { .. } | Self::Stay | Self::Goodbye | Self::Starved(_) => Needs::Admission,
+            Self::Enter(_) | Self::Act { .. } | Self::Stay | Self::Goodbye(_) | Self::Starved(_) => Needs::Admission,
             Self::Audit(_) | Self::CreateChild(..) | Self::IsBorn(_) | Self::Gauged(_) | Self::Snapshot(_) => {
                 Needs::Admission
             }

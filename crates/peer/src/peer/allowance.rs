@@ -119,7 +119,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         | Message::Request(_, CellRequest::Thaw(..) | CellRequest::IsBorn(_))
         | Message::Request(
             _,
-            CellRequest::CreateChild(..) | CellRequest::Starved(_) | CellRequest::Goodbye | CellRequest::Gauged(_),
+            CellRequest::CreateChild(..) | CellRequest::Starved(_) | CellRequest::Goodbye(_) | CellRequest::Gauged(_),
         ) => 20,
         Message::Request(_, CellRequest::Enter(_) | CellRequest::Audit(_) | CellRequest::Snapshot(_)) => 50,
         // A lineage to send or to check, which for the most part has been checked before.
@@ -143,7 +143,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Compare(_, Comparison::History(..) | Comparison::RollCall { .. }) => 1,
         // A few kilobytes, and a write.
         Message::Friends { .. } => 250,
-        Message::Route(_, RouteTalk::Afar(_)) | Message::Request(_, CellRequest::Mail(..)) => 100,
+        Message::Route(_, RouteTalk::Afar(..)) | Message::Request(_, CellRequest::Mail(..)) => 100,
         // A cell to hash. What is sent of it is paced as chunks are.
         Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { cell: Some(_), .. }) => 20,
         // A look at every replica.

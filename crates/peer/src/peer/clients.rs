@@ -14,7 +14,7 @@ use wire::{Code, Contact, Invite, Permit, Reach, Terms};
 use super::invites::Task;
 use crate::admission::Walk;
 use crate::cell::{Mail, tree};
-use crate::inquiries::Subject;
+use crate::inquiries::{Reading, Subject};
 use crate::player::Asked;
 use crate::{ClientId, Peer};
 
@@ -47,11 +47,11 @@ impl Peer {
 
     pub(super) fn tend_inquiries(&mut self) {
         let why = self.why_turned_away();
-        self.inquiries.tend(&mut self.env, why);
+        self.inquiries.tend(&mut self.env, &mut self.player, why);
     }
 
     pub(super) fn on_request(&mut self, client: ClientId, request: Request) {
-        if let Request::Peek { tag, .. } | Request::Post { tag, .. } = request
+        if let Request::Peek { tag, .. } | Request::Mailbox { tag, .. } | Request::Post { tag, .. } = request
             && let Some(message) = self.why_turned_away()
         {
             return self.env.net.reply(client, Reply::Error { tag: Some(tag), message });
@@ -86,17 +86,14 @@ impl Peer {
                 Err(error) => env.net.reply(client, Reply::Error { tag: Some(tag), message: error.to_string() }),
             },
             Request::Changes { tag } => self.inquiries.begin(&mut env.net, client, tag, tree::ROOT, Subject::Changes),
-            Request::Peek { tag, cell } => {
-                let cell = cell.unwrap_or(tree::home_of(&env.net.world, env.net.me.id));
-                self.inquiries.begin(&mut env.net, client, tag, cell, Subject::StaleRead)
+            Request::Peek { tag, cell: Some(cell) } => {
+                self.inquiries.begin(&mut env.net, client, tag, cell, Subject::StaleRead(Reading::UpTo(Vec::new())))
             }
+            Request::Peek { tag, cell: None } => self.read_mailbox(client, tag, Reading::All),
+            Request::Mailbox { tag, shown } => self.read_mailbox(client, tag, Reading::UpTo(shown)),
             Request::Post { tag, to, action, nonce } => {
                 if let Err(breach) = env.game.check_length(&action, true) {
                     return env.net.reply(client, Reply::Posted { tag, breach: Some(breach) });
-                }
-                if self.player.is_fenced() {
-                    let message = "that was not posted: this key has logged in somewhere else".into();
-                    return env.net.reply(client, Reply::Error { tag: Some(tag), message });
                 }
                 if action.len() > game::MAX_ACTION {
                     let message = format!("that was not posted: it has over {} bytes", game::MAX_ACTION);
@@ -155,6 +152,11 @@ impl Peer {
                 self.env.net.reply(client, Reply::Vouched { tag, cells });
             }
         }
+    }
+
+    fn read_mailbox(&mut self, client: ClientId, tag: protocol::Tag, reading: Reading) {
+        let net = &mut self.env.net;
+        self.inquiries.begin(net, client, tag, tree::home_of(&net.world, net.me.id), Subject::StaleRead(reading))
     }
 
     pub(super) fn invite_with(&self, code: Code, permit: Permit) -> Invite {

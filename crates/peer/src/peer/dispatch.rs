@@ -188,7 +188,7 @@ impl Peer {
             }
             Message::Answer(cell, Answer::Copy(serial, it)) => self.inquiries.on_copy(&mut env.net, serial, cell, &it),
             Message::Answer(cell, Answer::Afar(serial, proposals, scene)) if scene.cell == cell => {
-                self.inquiries.on_stale_read(&mut env.net, &mut self.player, from.id, serial, proposals, scene)
+                self.inquiries.on_stale_read(env, &mut self.player, from.id, serial, proposals, scene)
             }
             Message::Answer(cell, Answer::Posted(serial, breach)) => {
                 self.inquiries.on_posted(&mut env.net, serial, cell, breach)
@@ -202,14 +202,20 @@ impl Peer {
                 env.routes.on_born(&mut env.net, from, cell, child, hint)
             }
             Message::Answer(cell, Answer::Unborn(child)) => env.routes.on_unborn(env.net.now, cell, child),
-            Message::Answer(cell, answer) => self.player.on_answer(env, from, cell, answer),
+            Message::Answer(cell, answer) => {
+                self.player.on_answer(env, from, cell, answer);
+                self.inquiries.on_news_of_login(env.net.now, &self.player);
+            }
             Message::Route(cell, RouteTalk::Where { doubt, config }) => {
                 host.offer_to_witness(&mut env.net, from, cell, config);
                 host.on_where(env, from, cell, doubt, config)
             }
             Message::Copies(talk) => self.on_copy_talk(from, talk),
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
-            Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
+            Message::Route(cell, RouteTalk::Afar(tag, marks_read)) => {
+                host.on_peek(env, from, cell, Some(tag));
+                marks_read.0.is_none().then(|| host.mark_read_for(env, from.id, cell));
+            }
             Message::Route(cell, RouteTalk::Here(hint)) => {
                 let is_hearsay = hint.config == wire::Index(0);
                 host.on_hint(env, from, cell, hint);

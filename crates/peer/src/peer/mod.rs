@@ -311,6 +311,7 @@ impl Peer {
                 || self.player.is_checking_a_start()
             {
                 self.player.tend(&mut self.env);
+                self.inquiries.read_marks.add(self.env.net.now, self.player.take_letters_read());
             }
             if self.env.net.now >= self.inquiries.wake() {
                 self.tend_inquiries();

@@ -67,7 +67,9 @@ impl Peer {
             Message::Vetting(_, VettingTalk::Unanswered(player, Some(it))) => {
                 *player == from.id && self.is_barred(from.id, &it.action)
             }
-            Message::Request(_, CellRequest::Mail(_, mail)) => self.is_barred(from.id, &mail.action),
+            Message::Request(_, CellRequest::Mail(_, mail, _)) => {
+                !mail.is_read_mark() && self.is_barred(from.id, &mail.action)
+            }
             _ => false,
         };
         let net = &mut self.env.net;

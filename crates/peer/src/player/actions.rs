@@ -14,6 +14,7 @@ use wire::{ActionId, Bytes, CellId, Hash, Time, World};
 use super::complaints::{COMPLAIN_AFTER, Complainant};
 use super::crossing::Surroundings;
 use super::ids::Ids;
+use super::islands::Islands;
 use super::pace::Pace;
 use super::recent::Recent;
 use super::standby::Standby;
@@ -51,6 +52,7 @@ pub(crate) struct Asked {
 pub(super) struct Actions {
     open: BTreeMap<RequestKey, Open>,
     pub ids: Ids,
+    pub islands: Islands,
     pub recent: Recent,
     pub surroundings: Surroundings,
     pub standby: Option<Standby>,
@@ -64,8 +66,6 @@ pub(super) struct Actions {
     failing: Option<(Time, Time)>,
     /// Where the last crossing led, if that could not be reached.
     pub unreached: Option<CellId>,
-    /// The cell that a client has been told that it has left, until the player has followed.
-    told_left: Option<CellId>,
     /// Requests whose ids cannot be judged yet. Their refusals wait, or a client that tried again would use up its ids.
     early: Vec<(ClientId, ActionId, Outcome, Time)>,
 }
@@ -137,6 +137,7 @@ impl Actions {
         Self {
             open: BTreeMap::new(),
             ids: Ids::new(seed),
+            islands: Islands::default(),
             recent: Recent::default(),
             surroundings: Surroundings::default(),
             standby: None,
@@ -146,7 +147,6 @@ impl Actions {
             taken: 0,
             failing: None,
             unreached: None,
-            told_left: None,
             early: Vec::new(),
         }
     }
@@ -203,6 +203,10 @@ impl Actions {
         }
         let key = self.ids.key_of(client, &asked);
         let has_a_past = asked.retry || self.ids.has_a_past(key);
+        let is_local = env.game.is_local(&asked.action);
+        // Even if it is refused here, since its client may not hear that, and retry.
+        let meant_for = asked.cell.or_else(|| is_local.then(|| self.islands.bind(key, has_a_past))?);
+        self.ids.is_in_reach(id).then(|| self.islands.on_request(id));
         let refusal = |why| if has_a_past { Outcome::Unknown } else { Outcome::Refused { why } };
         // A crossing may wait for seconds, while later actions are saved and push its id out of the session record.
         let is_pressed = |open: &Open| open.way.is_some() && self.taken - open.number >= MAX_OPEN;
@@ -227,10 +231,10 @@ impl Actions {
                 let twin = self.open.get_mut(&RequestKey { is_any_sender: !key.is_any_sender, ..key });
                 twin.into_iter().for_each(|twin| twin.has_a_past = true);
                 let open = Open {
-                    is_local: env.game.is_local(&asked.action),
+                    is_local,
                     action: asked.action,
                     way: intent.way,
-                    meant_for: asked.cell.or(self.ids.meant_for(key)),
+                    meant_for,
                     askers: vec![client],
                     number: self.taken,
                     taken: net.now,
@@ -268,29 +272,12 @@ impl Actions {
         if open.can_be_refused() {
             self.ids.came_to_nothing(key);
         }
-        if let (Some(_), Outcome::Saved { cell, .. }) = (open.way, outcome) {
-            self.leave_behind(cell);
-            self.told_left = Some(cell);
-        }
-        // Its retry may come after any number of crossings.
-        if let (Outcome::Unknown, true, Some(cell)) = (outcome, open.is_local, open.meant_for.or(open.put_to[0])) {
-            self.ids.bind(key, cell);
+        if let (Some(way), Outcome::Saved { cell, version }) = (open.way, outcome)
+            && let Some(to) = way.end(Grid::of(&net.world), cell)
+        {
+            self.islands.on_crossed(cell, version, to);
         }
         open.askers.into_iter().for_each(|asker| net.reply(asker, Reply::Outcome { id: key.id, outcome }));
-    }
-
-    /// The avatar is no longer in `cell`. It may have left by a crossing that had ended unknown, or have been sent home.
-    pub fn on_departure(&mut self, cell: CellId) {
-        if self.told_left.take() != Some(cell) {
-            self.leave_behind(cell);
-        }
-    }
-
-    /// What was asked of a cell before the client could know that it had left must not be done to the next.
-    fn leave_behind(&mut self, cell: CellId) {
-        for (key, open) in self.open.iter_mut().filter(|(_, open)| open.is_local && open.put_to[0] == Some(cell)) {
-            self.ids.bind(*key, *open.meant_for.get_or_insert(cell));
-        }
     }
 
     pub fn on_outcome(&mut self, net: &mut Net, key: RequestKey, outcome: Outcome) {
@@ -303,7 +290,7 @@ impl Actions {
         }
     }
 
-    /// An event of the player's own says that an action with this id was saved.
+    /// An event of the avatar says that an action with this id was saved. Unless it `is_of_this_login`, it may be another run's.
     pub fn witness(
         &mut self,
         game: &dyn Game,
@@ -311,10 +298,11 @@ impl Actions {
         cell: CellId,
         id: ActionId,
         committed: &protocol::Committed,
+        is_of_this_login: bool,
     ) {
         self.ids.last = self.ids.last.max(id);
         for key in self.keys_of(id).collect::<Vec<_>>() {
-            if self.ids.is_sole(key) && game.answers(&committed.event, &self.open[&key].action) {
+            if is_of_this_login && self.ids.is_sole(key) && game.answers(&committed.event, &self.open[&key].action) {
                 // One that was sent before it was lost on the way.
                 let sent = self.open[&key].sent.filter(|_| self.open[&key].is_unacknowledged);
                 self.open
@@ -377,6 +365,9 @@ impl Actions {
         let deadlines = self.open.values().filter(|open| open.way.is_some()).map(|open| open.deadline());
         let (mut crossings, most_pressing) = (0, deadlines.min());
         for (&key, open) in &mut self.open {
+            if open.is_local && open.meant_for.is_none() {
+                open.meant_for = self.islands.bind(key, false);
+            }
             // The avatar is in play until it departs, but a second crossing starts from where the first ends.
             let crossing = open.way.is_some();
             crossings += usize::from(crossing);

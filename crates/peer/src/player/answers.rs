@@ -7,7 +7,7 @@ use super::standby::Standby;
 use super::{Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
 use crate::cell::Whereabouts;
 use crate::env::Env;
-use crate::message::{Answer, SessionReply};
+use crate::message::{Answer, Appended, SessionReply};
 
 impl Player {
     pub fn on_answer(&mut self, env: &mut Env, from: Contact, cell: CellId, answer: Answer) {
@@ -38,7 +38,8 @@ impl Player {
             Answer::Neighbours(coordinators) if self.cell() == Some(cell) => {
                 self.actions.surroundings.learn(env, from.id, coordinators)
             }
-            Answer::Lead(epoch) if self.cell() == Some(cell) => {
+            Answer::Lead(epoch, shows_logins) if self.cell() == Some(cell) => {
+                self.are_logins_shown &= shows_logins.0.is_some();
                 env.routes.learn_coordinator(&mut env.net, cell, epoch, from);
                 env.feeds.recognise(&mut env.net, cell, epoch, from.id);
                 if self
@@ -70,6 +71,8 @@ impl Player {
                     reply.asked = reply.asked.max(self.first_sent.unwrap_or(0));
                 }
                 self.seen.on_session_reply(cell, &reply);
+                self.clearances.on_session_reply(reply.asked);
+                self.are_logins_shown = reply.shows_logins.0.is_some();
                 if reply.asked == self.asked {
                     let seen = match &self.place {
                         Place::In(visit) if visit.cell == cell => visit.counted(),
@@ -108,10 +111,10 @@ impl Player {
                     *request = SessionRequest { at: now, unanswered: REQUESTS_A_HOME - 1 };
                 }
             }
-            Answer::Fenced(login) if concerned && login.fences(self.login) && self.logged_in => {
-                (self.place, self.session_request) =
-                    (Place::Out(Refusal::PlayingElsewhere, Wait::PlayingElsewhere), None);
-                self.interrupt(now, true);
+            Answer::Fenced(login) | Answer::StaleRead { login: Appended(Some(login)), .. }
+                if concerned && login.fences(self.login) && self.logged_in =>
+            {
+                self.on_fenced(now)
             }
             Answer::Fenced(login) if concerned && login.bars(self.login) && !self.logged_in => {
                 self.login.number = login.number.saturating_add(1);
@@ -120,7 +123,12 @@ impl Player {
             // It may come before the order does.
             Answer::StaleRead { scene, .. }
                 if env.game.load_view(&scene.view).is_ok_and(|view| view.rules() > env.game.id().version) => {}
-            Answer::StaleRead { crossings, scene } if scene.cell == cell => self.on_stale_read(crossings, *scene),
+            Answer::StaleRead { crossings, scene, .. } if scene.cell == cell => {
+                if self.cell() == Some(cell) && scene.stale == Some(Staleness::NoMajority) {
+                    self.clearances.on_frozen(now);
+                }
+                self.on_stale_read(crossings, *scene)
+            }
             _ => {}
         }
     }
@@ -148,9 +156,8 @@ impl Player {
         if matches!(self.place, Place::Out(..)) {
             return;
         }
-        let left = self.cell().filter(|&cell| cell != lead.cell);
-        left.inspect(|&cell| self.actions.on_departure(cell));
-        self.interrupt(env.net.now, left.is_some());
+        self.actions.islands.on_moved(lead.cell);
+        self.interrupt(env.net.now, self.cell().is_some_and(|cell| cell != lead.cell));
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, stale_read: None });
         self.session_reply.take_if(|(_, reply, _)| reply.crossings < lead.crossings);
         env.feeds.follow(&mut env.net, lead.cell);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use protocol::{FREE_IDS, ID_STRIDE};
-use wire::{ActionId, CellId, Hash, encode};
+use wire::{ActionId, Hash, encode};
 
 use super::actions::Asked;
 use crate::ClientId;
@@ -32,8 +32,6 @@ struct Taken {
     client: ClientId,
     /// False once it has certainly come to nothing.
     may_be_saved: bool,
-    /// The cell that it was left behind in.
-    meant_for: Option<CellId>,
 }
 
 impl Ids {
@@ -65,7 +63,7 @@ impl Ids {
 
     pub fn note(&mut self, key: RequestKey, client: ClientId, may_be_saved: bool) {
         self.last = self.last.max(key.id);
-        self.taken.entry(key).or_insert(Taken { client, may_be_saved, meant_for: None }).may_be_saved |= may_be_saved;
+        self.taken.entry(key).or_insert(Taken { client, may_be_saved }).may_be_saved |= may_be_saved;
         if self.taken.len() > REMEMBERED {
             self.forgotten = self.forgotten.max(self.taken.pop_first().map(|(key, _)| key.id));
         }
@@ -73,14 +71,6 @@ impl Ids {
 
     pub fn came_to_nothing(&mut self, key: RequestKey) {
         self.taken.entry(key).and_modify(|taken| taken.may_be_saved = false);
-    }
-
-    pub fn bind(&mut self, key: RequestKey, cell: CellId) {
-        self.taken.entry(key).and_modify(|taken| taken.meant_for = Some(cell));
-    }
-
-    pub fn meant_for(&self, key: RequestKey) -> Option<CellId> {
-        self.under(key.id).filter(|(it, _)| it.fingerprint == key.fingerprint).find_map(|(_, taken)| taken.meant_for)
     }
 
     /// Whether this very request may have been sent on before.
@@ -93,8 +83,7 @@ impl Ids {
         self.under(key.id).any(|(other, taken)| taken.may_be_saved && other.fingerprint != key.fingerprint)
     }
 
-    /// Whether an event with this request's id can be no other's. Those of earlier runs came before this run's session
-    /// reply.
+    /// Whether an event with this request's id can be no other's of this run.
     pub fn is_sole(&self, key: RequestKey) -> bool {
         Some(key.id) > self.forgotten && !self.has_a_rival(key)
     }

@@ -1,8 +1,8 @@
 //! What the player last saw, kept on disk in a small world, to be shown as stale when nobody else is there to ask.
 
-use protocol::{Scene, Tag};
+use protocol::{Audit, Reply, Scene, Tag};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, Epoch, Time, Version, decode, encode};
+use wire::{Bytes, Epoch, Hash, Time, decode, encode};
 
 use super::shown::Extent;
 use super::{Place, Player};
@@ -84,14 +84,22 @@ impl Player {
         tag: Tag,
         proposals: u64,
         scene: Box<Scene>,
+        read: Vec<Hash>,
     ) -> bool {
         self.wake = net.now;
-        self.viewers.peek(net, client, tag, proposals, scene)
+        self.viewers.peek(net, client, tag, proposals, scene, read)
     }
 
-    /// A client has been given an audit, which has a view too.
-    pub fn on_audit(&mut self, cell: CellId, epoch: Epoch, version: Version) {
-        self.viewers.shown.note(cell, Extent::new(epoch, version, 0));
+    /// Those that were `read` in the answers which have been sent since the last call.
+    pub fn take_letters_read(&mut self) -> Vec<Hash> {
+        std::mem::take(&mut self.viewers.shown.letters_read)
+    }
+
+    /// An audit has a view too.
+    pub fn show_audit(&mut self, net: &mut Net, client: ClientId, tag: Tag, epoch: Epoch, audit: Box<Audit>) {
+        self.wake = net.now;
+        self.viewers.shown.note(audit.cell, Extent::new(epoch, audit.version, 0));
+        self.viewers.shown.hold(net, client, Reply::Audit { tag, audit }, Vec::new());
     }
 
     /// What others see the avatar as, while it is in sight.

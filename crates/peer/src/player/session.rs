@@ -67,6 +67,7 @@ impl Player {
         match &mut self.place {
             Place::In(visit) if visit.version >= reply.version => {
                 visit.fresh = visit.fresh.max(reply.asked);
+                visit.doubt.take_if(|since| *since <= reply.version);
                 if visit.fresh >= self.asked {
                     (visit.stale, visit.heard, self.session_request) = (None, now, None);
                     visit.moved = visit.moved.max(self.asked_at);
@@ -76,6 +77,7 @@ impl Player {
             Place::Seeking { landed, .. } => {
                 let had_landed = std::mem::replace(landed, true);
                 if !had_landed {
+                    self.actions.islands.on_landed(cell, reply.version);
                     self.actions.send_afresh();
                     env.disk.put_casually(Record::Whereabouts, encode(&(lead, self.login.number, self.era)));
                 }
@@ -147,9 +149,7 @@ impl Player {
             env.doubt(home);
         }
         if matches!(self.place, Place::Seeking { .. }) && self.lead.is_some() && self.viewers.would_settle(now) {
-            for voter in env.routes.hint(cell).map(|hint| hint.voters.clone()).unwrap_or_default() {
-                env.net.send(&voter, Message::Route(cell, RouteTalk::Peek));
-            }
+            ask_for_stale_reads(env, cell);
             if let Some(LastSeen { crossings, scene }) = self.last_seen.as_deref().filter(|_| !self.logged_in) {
                 self.on_stale_read(*crossings, Scene { coordinator: None, ..scene.clone() });
             }
@@ -165,7 +165,7 @@ impl Player {
         let shown = if let Place::In(visit) = &self.place { Some(visit).filter(|it| it.cell == cell) } else { None };
         self.seen.on_session_request(cell, self.asked, shown.map(|visit| visit.version));
         let seen = self.seen.position(cell);
-        let is_fresh = |it: &&Visit| it.fresh >= self.asked && it.stale.is_none() && !it.is_out_of_sight();
+        let is_fresh = |it: &&Visit| it.fresh >= self.asked && it.stale.is_none() && !it.needs_reply();
         // Only a call or an assignment tells the feed whose batches to believe.
         let is_called = env.routes.hint(cell).is_some_and(|hint| env.feeds.believes_coordinator_of(cell, hint));
         let fresh_at = shown.filter(is_fresh).filter(|_| env.routes.is_in_a_crowd() && is_called).map(|it| it.version);
@@ -179,5 +179,11 @@ impl Player {
             env.feeds.subscribe_ahead(&mut env.net, cell, coordinator);
         }
         self.spoke = env.net.now;
+    }
+}
+
+pub(super) fn ask_for_stale_reads(env: &mut Env, cell: CellId) {
+    for voter in env.routes.hint(cell).map(|hint| hint.voters.clone()).unwrap_or_default() {
+        env.net.send(&voter, Message::Route(cell, RouteTalk::Peek));
     }
 }

@@ -2,16 +2,16 @@
 //!
 //! A subscriber says what it has seen when it comes back. A client that only looks cannot, since it may be a new process
 //! each time. So its answer waits until the disk knows how far it went. So does every `peek`, since `seen` cannot speak of a mailbox,
-//! and every stale look.
+//! every audit and every stale look. What a subscriber is told meanwhile waits behind an answer that it would overtake.
 
 use std::cmp::{Ordering, Reverse};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use group::Era;
 use protocol::Reply;
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Epoch, Time, Version, encode};
+use wire::{CellId, Epoch, Hash, Time, Version, encode};
 
 use crate::ClientId;
 use crate::disk::{Disk, Record, Waiter};
@@ -22,6 +22,8 @@ pub(super) const MAX_SEEN: usize = 1024;
 const MAX_WRITTEN: usize = 64;
 /// By then the disk counts as stalled, and the client is told so. A subscriber goes on seeing its cell.
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
+/// No answer holds a subscriber's events up for longer.
+const LONGEST_HOLD_UP: Duration = Duration::from_secs(1);
 const MAX_HELD: usize = 256;
 
 /// A place in a cell's history. Letters make no events, so only `proposals` orders two states of a mailbox.
@@ -67,8 +69,20 @@ pub(super) struct Shown {
     has_news: bool,
     /// The batch that has the last that was written.
     written: u64,
-    /// Each with the batch that it waits for, once there is one, and its deadline.
-    held: VecDeque<(ClientId, Reply, Option<u64>, Time)>,
+    held: VecDeque<Held>,
+    pub letters_read: Vec<Hash>,
+}
+
+struct Held {
+    client: ClientId,
+    reply: Reply,
+    /// The letters that count as shown once it is sent.
+    read: Vec<Hash>,
+    /// The one that it waits for, once there is one.
+    batch: Option<u64>,
+    deadline: Time,
+    /// Whatever its client is told later must wait for it.
+    is_in_the_way: bool,
 }
 
 impl Shown {
@@ -101,15 +115,42 @@ impl Shown {
         }
     }
 
-    pub fn hold(&mut self, net: &mut Net, client: ClientId, reply: Reply) {
-        self.held.push_back((client, reply, None, net.now + LONGEST_HOLD + net.slowness_of(net.me.id)));
-        if let Some((client, reply, ..)) = (self.held.len() > MAX_HELD).then(|| self.held.pop_front()).flatten() {
+    /// Sends an answer once the disk knows all that has been noted.
+    pub fn hold(&mut self, net: &mut Net, client: ClientId, reply: Reply, read: Vec<Hash>) {
+        let deadline = net.now + LONGEST_HOLD + net.slowness_of(net.me.id);
+        self.enqueue(net, Held { client, reply, read, batch: None, deadline, is_in_the_way: false });
+    }
+
+    /// Sends a subscriber what needs no disk. It must have its answers about a cell before anything later of it.
+    pub fn tell(&mut self, net: &mut Net, client: ClientId, reply: Reply) {
+        let patience = if net.condition() == link::Condition::Sick { Duration::ZERO } else { LONGEST_HOLD_UP };
+        let mut must_wait = false;
+        for held in self.held.iter_mut().filter(|held| held.client == client) {
+            if reach(&held.reply).zip(reach(&reply)).is_some_and(|(old, new)| old.0 == new.0 && old.1 < new.1) {
+                (held.is_in_the_way, held.deadline) = (true, held.deadline.min(net.now + patience));
+            }
+            must_wait |= held.is_in_the_way;
+        }
+        if must_wait {
+            self.enqueue(
+                net,
+                Held { client, reply, read: Vec::new(), batch: Some(0), deadline: Time::NEVER, is_in_the_way: true },
+            );
+        } else {
+            net.reply(client, reply);
+        }
+    }
+
+    fn enqueue(&mut self, net: &mut Net, held: Held) {
+        self.held.push_back(held);
+        if let Some(Held { client, reply, .. }) = (self.held.len() > MAX_HELD).then(|| self.held.pop_front()).flatten()
+        {
             net.reply(client, withhold(reply, "too many requests are waiting; try again"));
         }
     }
 
     pub fn must_write(&self) -> bool {
-        self.has_news && self.held.back().is_some_and(|(.., batch, _)| batch.is_none())
+        self.has_news && self.held.iter().any(|held| held.batch.is_none())
     }
 
     pub fn write(&mut self, disk: &mut Disk) {
@@ -125,35 +166,49 @@ impl Shown {
 
     /// Sends the answers that need wait no longer, and returns when the next will not.
     pub fn release(&mut self, net: &mut Net, disk: &mut Disk) -> Time {
-        let mut unassigned = self.held.iter_mut().filter(|(.., batch, _)| batch.is_none()).peekable();
+        let mut unassigned = self.held.iter_mut().filter(|held| held.batch.is_none()).peekable();
         if unassigned.peek().is_some() && self.written > disk.durable() {
             disk.hurry();
             disk.wait(Waiter::Player);
         }
-        unassigned.for_each(|(.., batch, _)| *batch = Some(self.written));
-        let (now, durable) = (net.now, Some(disk.durable()));
-        while let Some((client, reply, batch, _)) =
-            self.held.pop_front_if(|(.., batch, by)| *batch <= durable || now >= *by)
-        {
-            let why = "this peer's disk is full or stalled, so it cannot note how far you have seen. Make room";
-            net.reply(client, if batch <= durable { reply } else { withhold(reply, why) });
+        unassigned.for_each(|held| held.batch = Some(self.written));
+        let mut held_up = BTreeSet::new();
+        for held in std::mem::take(&mut self.held) {
+            let is_durable = held.batch <= Some(disk.durable());
+            if held_up.contains(&held.client) || !is_durable && net.now < held.deadline {
+                held_up.extend(held.is_in_the_way.then_some(held.client));
+                self.held.push_back(held);
+            } else if is_durable {
+                net.reply(held.client, held.reply);
+                self.letters_read.extend(held.read);
+            } else {
+                let why = "this peer's disk is full or stalled, so it cannot note how far you have seen. Make room";
+                net.reply(held.client, withhold(held.reply, why));
+            }
         }
-        self.held.front().map_or(Time::NEVER, |&(.., by)| by)
+        self.held.iter().map(|held| held.deadline).filter(|&by| by > net.now).min().unwrap_or(Time::NEVER)
     }
+}
 
-    /// A subscriber must have its answers about a cell before anything later of it.
-    pub fn release_to(&mut self, net: &mut Net, cell: CellId, is_to_be_told: impl Fn(ClientId) -> bool) {
-        self.held.retain(|(client, reply, ..)| {
-            let is_about = matches!(reply, Reply::Look { scene, .. } | Reply::Peek { scene, .. } if scene.cell == cell);
-            (is_about && is_to_be_told(*client)).then(|| net.reply(*client, reply.clone())).is_none()
-        });
+/// How far a reply shows which cell.
+fn reach(reply: &Reply) -> Option<(CellId, Version)> {
+    match reply {
+        Reply::View { scene } | Reply::Look { scene, .. } | Reply::Peek { scene, .. } => {
+            Some((scene.cell, scene.version))
+        }
+        Reply::Audit { audit, .. } => Some((audit.cell, audit.version)),
+        Reply::Events { cell, events, .. } => Some((*cell, events.last()?.version)),
+        Reply::Resumed { cell, through, .. } => Some((*cell, *through)),
+        _ => None,
     }
 }
 
 /// A scene that the disk does not know of could be followed by an older one, after a crash.
 fn withhold(reply: Reply, why: &str) -> Reply {
     match reply {
-        Reply::Look { tag, .. } | Reply::Peek { tag, .. } => Reply::Error { tag: Some(tag), message: why.into() },
+        Reply::Look { tag, .. } | Reply::Peek { tag, .. } | Reply::Audit { tag, .. } => {
+            Reply::Error { tag: Some(tag), message: why.into() }
+        }
         other => other,
     }
 }

@@ -114,7 +114,15 @@ impl Viewers {
     }
 
     /// Answers with a cell from afar, unless that would take the client back.
-    pub fn peek(&mut self, net: &mut Net, client: ClientId, tag: Tag, proposals: u64, scene: Box<Scene>) -> bool {
+    pub fn peek(
+        &mut self,
+        net: &mut Net,
+        client: ClientId,
+        tag: Tag,
+        proposals: u64,
+        scene: Box<Scene>,
+        read: Vec<wire::Hash>,
+    ) -> bool {
         let position = Position { cell: scene.cell, version: scene.version };
         let extent = Extent::new(scene.epoch, scene.version, proposals);
         if !extent.includes(self.shown.ever(scene.cell))
@@ -123,7 +131,7 @@ impl Viewers {
             return false;
         }
         self.shown.note(scene.cell, extent);
-        self.shown.hold(net, client, Reply::Peek { tag, scene });
+        self.shown.hold(net, client, Reply::Peek { tag, scene }, read);
         true
     }
 
@@ -140,12 +148,9 @@ impl Viewers {
 
     pub fn pass_on(&mut self, net: &mut Net, cell: CellId, epoch: Epoch, tick: Tick, events: &Arc<[Committed]>) {
         events.last().inspect(|last| self.shown.note(cell, Extent::new(epoch, last.version, 0)));
-        if !events.is_empty() {
-            self.shown.release_to(net, cell, |client| self.subscribers.contains_key(&client));
-        }
         for (&client, _) in self.subscribers.iter().filter(|(_, subscriber)| matches!(subscriber.feed, Feed::Following))
         {
-            net.reply(client, Reply::Events { cell, epoch, tick, events: events.clone() });
+            self.shown.tell(net, client, Reply::Events { cell, epoch, tick, events: events.clone() });
         }
     }
 
@@ -189,13 +194,6 @@ impl Viewers {
     /// Serves whoever can be served, and returns when to be called again. `lapse` is why a view would be stale.
     pub fn serve(&mut self, net: &mut Net, showing: Option<Showing>, wait: Wait, lapse: Staleness) -> Time {
         let now = net.now;
-        if let Some(showing) = &showing {
-            let wants = |it: &Subscriber, client| {
-                matches!(it.feed, Feed::Wanting { .. }) || self.looks.iter().any(|&(asker, ..)| asker == client)
-            };
-            let is_to_be_told = |client| self.subscribers.get(&client).is_some_and(|it| wants(it, client));
-            self.shown.release_to(net, showing.position.cell, is_to_be_told);
-        }
         let followed = showing.as_ref().map_or(Some(lapse), |showing| showing.stale);
         // A cell that has opened a session with this run has all that was committed before, unless it has been set
         // back.
@@ -245,16 +243,16 @@ impl Viewers {
                 };
             // A subscription shows as much as a current look, but may stay behind a stale one.
             if subscriber.is_some() && !matches!(&answer, Reply::Look { scene, .. } if scene.stale.is_some()) {
-                net.reply(client, answer);
+                self.shown.tell(net, client, answer);
             } else {
-                self.shown.hold(net, client, answer);
+                self.shown.hold(net, client, answer, Vec::new());
             }
             false
         });
 
         for (&client, subscriber) in &mut self.subscribers {
             let Feed::Wanting { request, resume, told } = &mut subscriber.feed else {
-                subscriber.mark(net, client, followed);
+                subscriber.mark(net, &mut self.shown, client, followed);
                 continue;
             };
             let request = *request;
@@ -277,9 +275,14 @@ impl Viewers {
                         .filter(|(from, history, _)| *from >= history.since)
                     {
                         Some((version, History { replicated, .. }, missed)) => {
-                            net.reply(client, Reply::Resumed { cell, version, through: showing.position.version });
+                            self.shown.tell(
+                                net,
+                                client,
+                                Reply::Resumed { cell, version, through: showing.position.version },
+                            );
                             for recent in missed {
-                                net.reply(
+                                self.shown.tell(
+                                    net,
                                     client,
                                     Reply::Events {
                                         cell,
@@ -292,7 +295,7 @@ impl Viewers {
                         }
                         None => {
                             let scene = show(net, showing, stale);
-                            net.reply(client, Reply::View { scene });
+                            self.shown.tell(net, client, Reply::View { scene });
                         }
                     }
                     subscriber.showing = Some((cell, stale.is_some()));
@@ -317,10 +320,10 @@ impl Viewers {
                         subscriber.showing.is_none_or(|(to, _)| why != Wait::Joining && why != Wait::InTransit { to });
                     if is_news && *told != Some(why) && now >= request.since + EXPLAIN {
                         *told = Some(why);
-                        net.reply(client, Reply::Waiting { why });
+                        self.shown.tell(net, client, Reply::Waiting { why });
                     }
                     if now >= request.since + GIVE_WARNING {
-                        subscriber.mark(net, client, Some(lapse));
+                        subscriber.mark(net, &mut self.shown, client, Some(lapse));
                     }
                 }
             }
@@ -331,10 +334,10 @@ impl Viewers {
 }
 
 impl Subscriber {
-    fn mark(&mut self, net: &mut Net, client: ClientId, why: Option<Staleness>) {
+    fn mark(&mut self, net: &mut Net, shown: &mut Shown, client: ClientId, why: Option<Staleness>) {
         if let Some((cell, marked)) = self.showing.as_mut().filter(|(_, marked)| *marked != why.is_some()) {
             *marked = why.is_some();
-            net.reply(client, Reply::Stale { cell: *cell, why });
+            shown.tell(net, client, Reply::Stale { cell: *cell, why });
         }
     }
 }

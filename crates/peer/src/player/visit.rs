@@ -21,6 +21,8 @@ pub(super) struct Visit {
     pub tick: Tick,
     opened: Tick,
     present: bool,
+    /// The avatar last left or returned at this version, perhaps for another login, and no session reply has reached it yet.
+    pub doubt: Option<Version>,
     private: Bytes,
     /// The last session request whose reply we have caught up with.
     pub fresh: u32,
@@ -49,6 +51,7 @@ impl Visit {
             tick: Tick(0),
             opened,
             present,
+            doubt: None,
             private,
             fresh: asked,
             heard: now,
@@ -65,6 +68,7 @@ impl Visit {
         replicated: &ReplicatedView,
         actions: &mut Actions,
         viewers: &mut Viewers,
+        are_logins_shown: bool,
     ) -> Progress {
         let Some(missed) = replicated.since(self.version) else { return Progress::Gap };
         for recent in missed {
@@ -78,7 +82,7 @@ impl Visit {
                 match game.follow(net.me.id, &mut self.private, committed.tick, &committed.event) {
                     Concern::None => {}
                     Concern::Acted => own.push(committed),
-                    Concern::Present(present) => self.present = present,
+                    Concern::Present(present) => (self.present, self.doubt) = (present, Some(committed.version)),
                     Concern::Departed(to) => {
                         own.push(committed);
                         departure = Some((index, to));
@@ -90,7 +94,7 @@ impl Visit {
             viewers.pass_on(net, self.cell, replicated.epoch, recent.tick, &shown);
             (self.tick, self.heard, self.moved) = (recent.tick, net.now, net.now);
             for (id, committed) in own.into_iter().filter_map(|it| Some((it.action?, it))) {
-                actions.witness(game, net, self.cell, id, committed);
+                actions.witness(game, net, self.cell, id, committed, are_logins_shown && self.doubt.is_none());
             }
             if let Some((_, to)) = departure {
                 return Progress::Departed(to);
@@ -110,6 +114,11 @@ impl Visit {
 
     pub fn is_out_of_sight(&self) -> bool {
         !self.present
+    }
+
+    /// Whether only a session reply can show that the avatar is this run's, and in play.
+    pub fn needs_reply(&self) -> bool {
+        !self.present || self.doubt.is_some()
     }
 
     pub fn scene(
@@ -168,6 +177,7 @@ mod tests {
             tick,
             opened: tick,
             present: true,
+            doubt: None,
             private,
             fresh: 1,
             heard: now,

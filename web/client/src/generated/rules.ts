@@ -68,7 +68,7 @@ export const breaches: Record<Breach, string> = {
   "hiding": "that creature is not about at this hour",
   "letter_too_old": "the mailbox can no longer tell whether it has had a letter of that date. If this one is new, write it again",
   "logbook_full": "this island's logbook is full. Write on another island",
-  "mailbox_full": "that mailbox has no room for another friend",
+  "mailbox_full": "that mailbox has no room for another friend, or for more of your letters until they are read",
   "malformed": "that is no action of this game",
   "missing_items": "you do not have all that this takes",
   "needs_moderator": "that is not done by an avatar, but by a moderator's intervention",

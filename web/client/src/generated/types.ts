@@ -798,7 +798,7 @@ nonce?: number,
 /**
  * Where the action is meant to happen. It is refused if the avatar is in another cell by then.
  */
-cell?: CellId, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "peek", tag: number, cell: CellId | null, } | { "type": "post", tag: number, to: PeerId, action: Action,
+cell?: CellId, } | { "type": "look", tag: number, } | { "type": "audit", tag: number, cell: CellId, } | { "type": "peek", tag: number, cell: CellId | null, } | { "type": "mailbox", tag: number, shown: Array<[PeerId, number]>, } | { "type": "post", tag: number, to: PeerId, action: Action,
 /**
  * Drawn at random for each request, and the same when it is sent again.
  */

@@ -64,6 +64,7 @@ struct Machine {
     process: Option<Peer>,
     wake: Time,
     replies: Vec<Reply>,
+    is_online: bool,
 }
 
 impl Machine {
@@ -98,7 +99,8 @@ impl Machine {
 impl Loopback {
     /// Nobody runs yet.
     pub fn new(date: Duration, folders: impl IntoIterator<Item = Folder>) -> Self {
-        let machine = |folder| Machine { folder, process: None, wake: Time::NEVER, replies: Vec::new() };
+        let machine =
+            |folder| Machine { folder, process: None, wake: Time::NEVER, replies: Vec::new(), is_online: true };
         Self {
             date,
             machines: folders.into_iter().map(machine).collect(),
@@ -112,7 +114,7 @@ impl Loopback {
         &self.machines[peer].folder
     }
 
-    fn date(&self) -> Duration {
+    pub fn date(&self) -> Duration {
         self.date + (self.now - Time(0))
     }
 
@@ -153,6 +155,16 @@ impl Loopback {
             (self.machines[peer].process, self.machines[peer].wake) = (None, Time::NEVER);
         }
         self.under_way.retain(|(_, to, _)| !peers.contains(to));
+    }
+
+    /// The process stays, until it is killed.
+    pub fn say_goodbye(&mut self, peer: usize) {
+        self.step(peer, Some(Delivery::Input(Input::Leave)));
+    }
+
+    /// While a machine is offline, all datagrams to it and from it are lost.
+    pub fn set_online(&mut self, peer: usize, is_online: bool) {
+        self.machines[peer].is_online = is_online;
     }
 
     /// Gives a stopped peer an address that nobody knows.
@@ -208,7 +220,7 @@ impl Loopback {
                 Effect::Transmit { to, datagram } => self
                     .machines
                     .iter()
-                    .position(|it| it.folder.addr == to)
+                    .position(|it| it.folder.addr == to && it.is_online && self.machines[peer].is_online)
                     .zip(Some(Delivery::Datagram(from, datagram))),
                 effect => self.machines[peer].carry_out(effect).map(|input| (peer, Delivery::Input(input))),
             };

@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use api::{Admission, Outcome, Refusal, Scene, Staleness};
-use driftmoor::cli::{complain, print};
+use driftmoor::cli::{complain, print, report_lost_output};
 use rules::{
     Action, Approach, Breach, Brush, BuildingId, Design, Direction, Item, ItemId, Kind, Letter, NodeId, OfferId, Spot,
     Surface, Tile,
@@ -179,6 +179,13 @@ enum Unsent {
 }
 
 pub async fn act(dir: &Path, verb: Verb, json: bool) -> ExitCode {
+    let status = act_and_tell(dir, verb, json).await;
+    // The status says what became of the action, or a script would do it twice.
+    report_lost_output();
+    status
+}
+
+async fn act_and_tell(dir: &Path, verb: Verb, json: bool) -> ExitCode {
     let outcome = match attempt(dir, verb).await {
         Ok(Some(Outcome::AgainstRules { why: why @ Breach::NotInCatalog })) => {
             complain(&why.to_string());
@@ -255,13 +262,16 @@ async fn carry_out(client: &Client, mut deadline: Instant, verb: Verb) -> Result
         let Outcome::AgainstRules { why: Breach::TooFar | Breach::StillWorking } = outcome else {
             return Ok(Some(outcome));
         };
-        let Scene { view, satchel, tick, .. } = by(deadline, client.look()).await?;
+        let Scene { cell, view, satchel, tick, .. } = by(deadline, client.look()).await?;
+        _ = looked_at.set(cell);
         match view.approach(client.player(), &satchel, tick, &action) {
-            Approach::Walk(to) => match client.act_within(deadline - Instant::now(), Action::Walk { to }).await {
-                Outcome::Saved { .. } => {}
-                Outcome::Unknown => return Err(Unsent::Unreachable(client::Error::TimedOut)),
-                other => return Ok(Some(other)),
-            },
+            Approach::Walk(to) => {
+                match client.act_in(looked_at.get().copied(), deadline - Instant::now(), Action::Walk { to }).await {
+                    Outcome::Saved { .. } => {}
+                    Outcome::Unknown => return Err(Unsent::Unreachable(client::Error::TimedOut)),
+                    other => return Ok(Some(other)),
+                }
+            }
             Approach::Wait(ticks) => {
                 let wait = Duration::from_millis((ticks + 1) * 1000 / Tick::PER_SECOND);
                 deadline += wait;
@@ -276,13 +286,15 @@ async fn by<T>(deadline: Instant, answer: impl Future<Output = Result<T, client:
 }
 
 async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Result<Option<Outcome>, Unsent> {
-    let (scene, mailbox) = (by(deadline, client.look()).await?, by(deadline, client.peek(None)).await?);
-    let mut known: BTreeMap<_, _> = present(&scene).collect();
-    known.extend(mailbox.friends.iter().map(|friend| (friend.player, friend.name.as_str())));
+    let (scene, mailbox) = (by(deadline, client.look()).await?, by(deadline, client.mailbox(Vec::new())).await?);
+    // A mailbox has the name under which a friend last wrote.
+    let names = || mailbox.friends.iter().map(|friend| (friend.player, friend.name.as_str())).chain(present(&scene));
+    let mut known: BTreeMap<_, _> = names().collect();
     let name = known.remove(&client.player()).unwrap_or("A drifter").to_owned();
     // A mailbox is always marked, since it comes from afar. Without a majority it may be far behind.
     let stale = scene.stale.or(mailbox.stale.filter(|&why| why == api::Staleness::NoMajority));
-    let friend = player_called(known.clone().into_iter(), to).map_err(|unsent| stale.map_or(unsent, Unsent::Stale))?;
+    let others = names().filter(|(player, _)| *player != client.player());
+    let friend = player_called(others, to).map_err(|unsent| stale.map_or(unsent, Unsent::Stale))?;
     let sent = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
     let letter = Letter { sent, text, home: home_to_tell(&scene, &mailbox), festival: None };
     let nonce = Some(RandomState::new().hash_one(sent));
@@ -434,15 +446,22 @@ fn present(scene: &Scene) -> impl Iterator<Item = (PlayerId, &str)> {
 /// As many as `look` shows. A word that is shorter may begin a key by chance.
 const SHORTEST_KEY: usize = 8;
 
-/// Anybody can take any name, so one that fits two players is refused.
+/// Anybody can take any name, so one that fits two players is refused. A player may be listed again, by a later name.
 fn player_called<'a>(among: impl Iterator<Item = (PlayerId, &'a str)>, name: &str) -> Result<PlayerId, Unsent> {
     let begins = |key: &PlayerId| name.len() >= SHORTEST_KEY && key.to_string().starts_with(name);
-    let mut fitting = among.filter(|(player, called)| *called == name && !name.is_empty() || begins(player));
-    match (fitting.next(), fitting.next()) {
-        (Some((player, _)), None) => Ok(player),
-        (None, _) => Err(Unsent::Breach(Breach::NoSuchPartner)),
-        _ => Err(Unsent::Usage(format!("more than one player here fits {name:?}. Use a key from `driftmoor look`"))),
+    let all = Vec::from_iter(among);
+    let fits = |player| begins(&player) || !name.is_empty() && all.contains(&(player, name));
+    let fitting = BTreeMap::from_iter(all.iter().copied().filter(|&(player, _)| fits(player)));
+    if fitting.len() > 1 {
+        let who = Vec::from_iter(fitting.iter().map(|(player, called)| format!("{called} ({player:.8})"))).join(", ");
+        let why = if fitting.iter().all(|(player, called)| *called == name || begins(player)) {
+            ""
+        } else {
+            ", by the name here or that in your mailbox"
+        };
+        return Err(Unsent::Usage(format!("more than one player here fits {name:?}{why}: {who}. Use a key")));
     }
+    fitting.into_keys().next().ok_or(Unsent::Breach(Breach::NoSuchPartner))
 }
 
 #[cfg(test)]

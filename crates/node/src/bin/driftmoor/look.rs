@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -10,11 +11,15 @@ use driftmoor::cli::reader::Reader;
 use driftmoor::cli::silence::Silence;
 use driftmoor::cli::text::{Sheet, list};
 use driftmoor::cli::waiting;
+use driftmoor::cli::{print, report_lost_output};
 use rules::{Building, Item, Kind, Spot, View};
 use serde_json::{Value, json};
 use wire::{PlayerId, Tick};
 
 use crate::Client;
+
+/// The peer goes on marking letters as shown when the command has ended.
+const MARK_WITHIN: std::time::Duration = std::time::Duration::from_secs(1);
 
 /// Longer than the peer takes to settle for a stale view, if it has one.
 const NOTHING_TO_SHOW: Duration = Duration::from_secs(5);
@@ -49,9 +54,10 @@ pub async fn look(dir: &Path, as_json: bool) -> Result<String> {
     })
 }
 
-pub async fn letters(client: &Client) -> Result<String> {
-    let mut sheet = Sheet::default();
-    let Scene { friends, stale, .. } = client.peek(None).await?;
+/// Prints them, and only then tells the peer that they have been shown.
+pub async fn letters(client: &Client) -> Result<ExitCode> {
+    let (mut sheet, mut shown) = (Sheet::default(), Vec::new());
+    let Scene { friends, stale, .. } = client.mailbox(Vec::new()).await?;
     let muted = client.moderate(None).await?.muted;
     for friend in friends.into_iter().filter(|it| !muted.contains(&it.player)) {
         let home = friend.received.last().and_then(|letter| letter.home).map(|home| format!(", of cell {home}"));
@@ -59,6 +65,7 @@ pub async fn letters(client: &Client) -> Result<String> {
         let mut letters: Vec<_> =
             friend.received.iter().map(|it| (it, '<')).chain(friend.sent.iter().map(|it| (it, '>'))).collect();
         letters.sort();
+        shown.extend(friend.received.iter().map(|letter| (friend.player, letter.sent)));
         for (letter, way) in letters.into_iter().filter(|(letter, _)| !letter.text.is_empty()) {
             let festival = letter.festival.map(|cell| format!(" (at cell {cell})"));
             sheet.line(&format!("  {way} {}{}", letter.text, festival.unwrap_or_default()));
@@ -72,7 +79,13 @@ pub async fn letters(client: &Client) -> Result<String> {
         _ => "This is your mailbox as one of its hosts last knew it. It may be stale, and lack the latest letters."
             .into(),
     });
-    Ok(sheet.0)
+    print(&sheet.0);
+    if report_lost_output() {
+        return Ok(ExitCode::FAILURE);
+    }
+    // If this fails, they only keep their place for longer.
+    _ = tokio::time::timeout(MARK_WITHIN, client.mailbox(shown)).await;
+    Ok(ExitCode::SUCCESS)
 }
 
 /// On the island, in its logbook's open page and in the mailbox.
@@ -86,7 +99,7 @@ pub async fn names(client: &Client, names: &mut Vec<(PlayerId, String)>) -> Resu
 
     let entries = rules::read_page(&client.audit(cell).await?.ledger.open_page.0).unwrap_or_default();
     names.extend(entries.into_iter().filter_map(|it| Some((it.player?, it.by))));
-    let writers = client.peek(None).await?.friends.into_iter().filter(|it| !it.received.is_empty());
+    let writers = client.mailbox(Vec::new()).await?.friends.into_iter().filter(|it| !it.received.is_empty());
     names.extend(writers.map(|it| (it.player, it.name)));
     Ok(())
 }

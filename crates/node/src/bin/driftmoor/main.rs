@@ -73,10 +73,7 @@ impl Play for Command {
                 print(&look::look(dir, json).await?);
                 Ok(ExitCode::SUCCESS)
             }
-            Self::Letters => {
-                print(&look::letters(&Client::in_folder(dir).await?).await?);
-                Ok(ExitCode::SUCCESS)
-            }
+            Self::Letters => look::letters(&Client::in_folder(dir).await?).await,
             Self::Read { cell, page } => {
                 print(&erase::read(dir, cell, page).await?);
                 Ok(ExitCode::SUCCESS)

@@ -51,6 +51,7 @@ impl Replica {
             None => state.session(player.id).map(|(_, session)| Answer::StaleRead {
                 crossings: session.crossings,
                 scene: scene((game.view(), game.private(player.id)), session.last_action()).into(),
+                login: session.login.into(),
             }),
         };
         answer.into_iter().for_each(|answer| env.net.answer(&player, cell, answer));

@@ -1,0 +1,81 @@
+//! Nothing is shown that a crash can take back.
+
+use api::{Reply, Request};
+use driftmoor_sim::Sim;
+use rules::Action;
+use stage::PeerNo;
+use stage::scenario::{Direction, DiskFate};
+use wire::ActionId;
+
+use crate::requests::{PLAYER, look, outcomes, tell, world};
+use crate::telling::{Telling, is_saved, secs};
+
+fn say(id: u64) -> Request {
+    Request::act(ActionId(id), Action::Say { text: "hello".into() }, false)
+}
+
+#[test]
+fn after_a_crash_a_look_shows_no_less_than_an_audit_did() {
+    let mut sim = world();
+    let cell = look(&mut sim).cell;
+    sim.tell(PLAYER, say(1).encode());
+    sim.within(2, "it is saved", |sim| outcomes(sim, 0, []).into_iter().any(is_saved));
+    sim.tell(PLAYER, Request::Audit { tag: 1, cell }.encode());
+    let mut audited = None;
+    sim.within(5, "the audit is answered", |sim| {
+        let version = |reply| if let Reply::Audit { audit, .. } = reply { Some(audit.version) } else { None };
+        audited = tell(sim, 0, []).into_iter().find_map(version);
+        audited.is_some()
+    });
+    sim.crash(PLAYER, DiskFate::UnsyncedLost);
+    sim.partition(&[PLAYER], Direction::Both);
+    sim.restart(PLAYER);
+    for reply in tell(&mut sim, 11, [Request::Look { tag: 2 }]) {
+        assert!(!matches!(reply, Reply::Look { scene, .. } if Some(scene.version) < audited));
+    }
+}
+
+/// The player subscribes, on the island that takes its post.
+fn at_home() -> Sim {
+    let mut sim = world();
+    let cell = peer::genesis::home_of(sim.population().world(), sim.id(PLAYER));
+    for peer in [PLAYER, PeerNo(1)] {
+        sim.tell(peer, Request::act(ActionId(1), Action::Sail { cell }, false).encode());
+    }
+    tell(&mut sim, 8, [Request::Subscribe { resume: None, seen: Vec::new() }]);
+    sim
+}
+
+#[test]
+fn a_subscriber_whose_disk_is_full_sees_its_island_but_no_newer_mailbox() {
+    let mut sim = at_home();
+    sim.condition(PLAYER, |it| it.disk_full = true);
+    sim.tell(PLAYER, Request::Peek { tag: 1, cell: None }.encode());
+    sim.run_for(secs(1));
+    sim.tell(PeerNo(1), say(2).encode());
+    let replies = tell(&mut sim, 14, [Request::Look { tag: 2 }]);
+    assert!(replies.iter().any(|reply| matches!(reply, Reply::Error { tag: Some(1), .. })));
+    assert!(replies.iter().any(|reply| matches!(reply, Reply::Events { events, .. } if !events.is_empty())));
+}
+
+#[test]
+fn on_a_sound_disk_each_peek_at_a_busy_island_is_answered_before_any_later_event() {
+    let mut sim = at_home();
+    for step in 0..400 {
+        let walk = Action::Walk { to: rules::Spot { x: 120 + (step % 9) as u8, y: 128 } };
+        sim.tell(PeerNo(1), Request::act(ActionId(u64::from(step) + 2), walk, false).encode());
+        if step % 20 == 0 {
+            sim.tell(PLAYER, Request::Peek { tag: step, cell: None }.encode());
+        }
+        sim.run_for(secs(1) / 70);
+    }
+    let (mut seen, mut peeks) = (wire::Version(0), 0);
+    for reply in tell(&mut sim, 5, []) {
+        match reply {
+            Reply::Events { events, .. } => seen = events.last().map_or(seen, |it| it.version),
+            Reply::Peek { scene, .. } if scene.version >= seen => peeks += 1,
+            _ => {}
+        }
+    }
+    assert_eq!(peeks, 20);
+}

@@ -1,0 +1,126 @@
+//! One key on two machines. The login of the new one fences the old one, which may not have heard of it.
+
+use std::time::Duration;
+
+use api::{Outcome, Reply, Request};
+use driftmoor_sim::{Folder, Loopback};
+use rules::{Action, Event, Letter};
+use stage::PeerNo;
+use wire::{ActionId, CellId, Data};
+
+use crate::telling::secs;
+
+const FRIEND: usize = 0;
+const OLD: usize = 1;
+const NEW: usize = 2;
+
+/// The friend has all the votes. The old machine plays, away from its mailbox, and the new one has only the key.
+fn world() -> Loopback {
+    let keys = "world.start = 'founded'\npeers.online = 2\nworld.cells_per_peer = 2";
+    let mut sim = driftmoor_sim::Sim::of_game(&rules::Driftmoor, keys);
+    sim.run_for(secs(20));
+    sim.leave(PeerNo(1));
+    let first = sim.copy_to_loopback(&[PeerNo(0), PeerNo(1)]);
+    let (records, chunks, guard) = Default::default();
+    let new = Folder { records, chunks, guard, ..first.folder(OLD).clone() };
+    let mut world = Loopback::new(first.date(), [first.folder(FRIEND).clone(), first.folder(OLD).clone(), new]);
+    world.move_house(NEW);
+    world.start(&[FRIEND, OLD]);
+    let home = home(&world);
+    if world.look(OLD).unwrap().cell == home {
+        world.save(OLD, Action::Sail { cell: CellId((home.0 + 1) % 4) }).unwrap();
+    }
+    world.look(OLD).unwrap();
+    world
+}
+
+fn home(world: &Loopback) -> CellId {
+    peer::genesis::home_of(&world.folder(OLD).world, world.id(OLD))
+}
+
+fn outcome(world: &Loopback, peer: usize, of: ActionId) -> Option<Outcome> {
+    world.replies(peer).iter().find_map(|reply| match *reply {
+        Reply::Outcome { id, outcome } if id == of => Some(outcome),
+        _ => None,
+    })
+}
+
+#[test]
+fn the_old_machine_does_not_take_the_new_ones_event_for_the_answer_to_its_own_action() {
+    for offline_ms in (0..4000).step_by(250) {
+        let mut world = world();
+        let id = world.look(OLD).unwrap().last_action.next();
+        let write = |nonce, text: &'static str| {
+            let action = Action::Write { data: Data(text.into()) };
+            Request::Act { id, action, retry: false, nonce: Some(nonce), cell: None }
+        };
+        world.set_online(OLD, false);
+        world.run_for(Duration::from_millis(offline_ms));
+        world.request(OLD, write(1, "old"));
+        world.start(&[NEW]);
+        world.look(NEW).unwrap();
+        world.request(NEW, write(2, "new"));
+        world.run_for(Duration::from_millis(200));
+        world.set_online(OLD, true);
+        world.run_for(secs(12));
+        let outcomes = [OLD, NEW].map(|peer| outcome(&world, peer, id).unwrap());
+        assert!(
+            matches!(outcomes, [Outcome::Unknown | Outcome::Refused { .. }, Outcome::Saved { .. }]),
+            "after {offline_ms} ms: {outcomes:?}"
+        );
+    }
+}
+
+#[test]
+fn what_the_old_machine_posts_before_it_has_heard_erases_no_letter() {
+    for is_at_home in [false, true] {
+        let mut world = world();
+        let (to, friend) = (world.id(OLD), world.id(FRIEND));
+        if is_at_home {
+            world.save(OLD, Action::Sail { cell: home(&world) }).unwrap();
+        }
+        let mailbox = |world: &mut Loopback, peer| {
+            let friends = |reply| if let Reply::Peek { scene, .. } = reply { Some(scene.friends) } else { None };
+            world.ask(peer, |tag| Request::Peek { tag, cell: None }, friends).unwrap()
+        };
+        assert_eq!(mailbox(&mut world, OLD), []);
+        world.set_online(OLD, false);
+        world.start(&[NEW]);
+        world.look(NEW).unwrap();
+        world.request(OLD, Request::Post { tag: 0, to, action: Action::Forget { friend }, nonce: None });
+        let letter = Letter { sent: 1, text: "welcome".into(), home: None, festival: None };
+        let action = Action::Letter { name: "Ann".into(), letter, nonce: None };
+        let is_posted = |reply| matches!(reply, Reply::Posted { breach: None, .. }).then_some(());
+        world.ask(FRIEND, |tag| Request::Post { tag, to, action: action.clone(), nonce: None }, is_posted).unwrap();
+        world.kill(&[NEW]);
+        world.set_online(OLD, true);
+        world.run_for(secs(13));
+        assert!(world.replies(OLD).iter().any(|reply| matches!(reply, Reply::Error { tag: Some(0), .. })));
+        assert_eq!(mailbox(&mut world, OLD).len(), 1);
+    }
+}
+
+#[test]
+fn the_old_machines_goodbye_does_not_log_the_new_one_out() {
+    // By the last it has heard that it is fenced.
+    for online_ms in [0, 50, 100, 150, 200, 300, 400, 600, 800, 1200, 8000] {
+        let mut world = world();
+        let cell = world.look(OLD).unwrap().cell;
+        if world.look(FRIEND).unwrap().cell != cell {
+            world.save(FRIEND, Action::Sail { cell }).unwrap();
+        }
+        world.set_online(OLD, false);
+        world.start(&[NEW]);
+        world.look(NEW).unwrap();
+        world.save(NEW, Action::Say { text: "I have moved".into() }).unwrap();
+        let since = world.replies(FRIEND).len();
+        world.set_online(OLD, true);
+        world.run_for(Duration::from_millis(online_ms));
+        world.say_goodbye(OLD);
+        world.run_for(secs(4));
+        for reply in &world.replies(FRIEND)[since..] {
+            let Reply::Events { events, .. } = reply else { continue };
+            assert!(!events.iter().any(|it| matches!(it.event, Event::Left { .. })), "after {online_ms} ms");
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Taking in what is posted to the players whose home this cell is.
+
+use protocol::Tag;
+use wire::{Contact, PlayerId};
+
+use super::{Coordinator, Desk, Question, Repeatable};
+use crate::cell::{Command, Login, Mail, last_of_each};
+use crate::message::Answer;
+
+impl Coordinator {
+    pub(super) fn on_mail(
+        &mut self,
+        desk: &mut Desk,
+        from: Contact,
+        serial: Tag,
+        mail: Box<Mail>,
+        login: Option<Login>,
+    ) {
+        let net = &mut desk.env.net;
+        if let Some((_, session)) = desk.state.session(from.id)
+            && login.is_some_and(|login| session.login.fences(login))
+        {
+            return net.answer(&from, self.cell, Answer::Fenced(session.login));
+        }
+        let members = desk.group.config().members.len() - 1;
+        if desk.state.lead_to(mail.to).is_some()
+            && (self.audience.len() <= 1 || self.budget.admits(net, from.id, mail.action.len(), members))
+        {
+            self.judge_mail(desk, from, serial, mail, false);
+        }
+    }
+
+    /// It is refused only once it `has_waited` for an entry, since a deposed coordinator may not know that it is saved.
+    pub(super) fn judge_mail(
+        &mut self,
+        desk: &mut Desk,
+        from: Contact,
+        serial: Tag,
+        mail: Box<Mail>,
+        has_waited: bool,
+    ) {
+        let (now, kind) = (desk.env.net.now, Repeatable::Mail(from.id, mail.to));
+        if from.id == mail.to {
+            return self.submit(now, Command::Mail(from, serial, mail));
+        }
+        match self.is_its_turn(desk, kind).then(|| lack_of_room(desk, from.id, &mail)) {
+            Some(None) => {
+                self.submit(now, Command::Mail(from, serial, mail));
+                self.take_turn(desk, from, kind);
+            }
+            Some(breach) if has_waited => desk.env.net.answer(&from, self.cell, Answer::Posted(serial, breach)),
+            _ => self.ask(now, from, Question::Mail(serial, mail)),
+        }
+    }
+
+    /// A peer of an earlier release posts no read marks. So what it is sent counts as shown, or its friends would be refused for good.
+    pub fn mark_read_for(&mut self, desk: &mut Desk, reader: PlayerId) {
+        let (net, letters) = (&desk.env.net, desk.state.letters_to(reader));
+        for letter in last_of_each(&letters).filter(|&it| !desk.state.has_read_mark(net.me.id, reader, it)) {
+            let mark = Mail::read_mark(&net.identity, &net.world, reader, letter);
+            self.submit(net.now, Command::Mail(net.me, 0, Box::new(mark)));
+        }
+    }
+}
+
+/// Why the mail must be refused, if it would push out a letter that has not been shown.
+fn lack_of_room(desk: &Desk, from: PlayerId, mail: &Mail) -> Option<game::Breach> {
+    let state = desk.state;
+    let breach = state.game.cell().lacks_room(from, mail.to, &mail.action)?;
+    let markers = || desk.group.config().members.iter().map(|it| it.contact.id).chain([mail.to]);
+    let is_read = |letter: &game::Letter| {
+        letter.from == from && markers().any(|by| state.has_read_mark(by, mail.to, letter.hash))
+    };
+    (!state.has_had(from, mail) && !state.letters_to(mail.to).iter().any(is_read)).then_some(breach)
+}

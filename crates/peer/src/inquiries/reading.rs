@@ -1,0 +1,84 @@
+//! Telling the player's mailbox which letters have been shown, so that newer ones may take their place.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use protocol::Tag;
+use wire::{CellId, Hash, PlayerId, Time};
+
+use super::{ASK_AGAIN, DEADLINE, MAX_OPEN};
+use crate::cell::{Mail, last_of_each, tree};
+use crate::env::Env;
+use crate::message::{Appended, CellRequest};
+use crate::net::Net;
+use crate::player::Player;
+
+/// A cell knows only its latest mail. So a letter that is shown again after this long is marked again.
+const RENEW: Duration = Duration::from_secs(600);
+
+/// Which of the letters in a stale read count as shown.
+#[derive(PartialEq)]
+pub(crate) enum Reading {
+    All,
+    /// Of each of these writers, those up to the one with that date.
+    UpTo(Vec<(PlayerId, u64)>),
+}
+
+impl Reading {
+    /// The letters to be marked.
+    pub(super) fn among(&self, mut letters: Vec<game::Letter>) -> Vec<Hash> {
+        if let Self::UpTo(shown) = self {
+            letters.retain(|letter| shown.contains(&(letter.from, letter.sent)));
+        }
+        last_of_each(&letters).collect()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ReadMarks {
+    unsaved: BTreeMap<Hash, Unsaved>,
+    /// With when each was, the oldest first.
+    saved: Vec<(Hash, Time)>,
+}
+
+struct Unsaved {
+    serial: Option<Tag>,
+    next: Time,
+    deadline: Time,
+}
+
+impl ReadMarks {
+    pub fn add(&mut self, now: Time, letters: Vec<Hash>) {
+        for letter in letters {
+            if !self.saved.iter().any(|&(it, at)| it == letter && now - at < RENEW) && self.unsaved.len() < MAX_OPEN {
+                self.unsaved.entry(letter).or_insert(Unsaved { serial: None, next: now, deadline: now + DEADLINE });
+            }
+        }
+    }
+
+    pub(super) fn on_posted(&mut self, net: &Net, serial: Tag, cell: CellId) {
+        if cell == tree::home_of(&net.world, net.me.id) {
+            let answered = self.unsaved.extract_if(.., |_, it| it.serial == Some(serial));
+            self.saved.extend(answered.map(|(letter, _)| (letter, net.now)));
+            self.saved.drain(..self.saved.len().saturating_sub(MAX_OPEN));
+        }
+    }
+
+    pub(super) fn wake(&self) -> Time {
+        self.unsaved.values().map(|it| it.next).min().unwrap_or(Time::NEVER)
+    }
+
+    pub(super) fn tend(&mut self, env: &mut Env, player: &Player, last_serial: &mut Tag) {
+        let (now, me) = (env.net.now, env.net.me.id);
+        self.unsaved.retain(|_, it| now < it.deadline && !player.is_fenced());
+        for (&letter, unsaved) in self.unsaved.iter_mut().filter(|(_, it)| now >= it.next) {
+            let serial = *unsaved.serial.get_or_insert_with(|| {
+                *last_serial = last_serial.wrapping_add(1);
+                *last_serial
+            });
+            let mark = Box::new(Mail::read_mark(&env.net.identity, &env.net.world, me, letter));
+            env.request(tree::home_of(&env.net.world, me), CellRequest::Mail(serial, mark, Appended(player.login())));
+            unsaved.next = now + ASK_AGAIN;
+        }
+    }
+}

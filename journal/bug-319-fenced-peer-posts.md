@@ -1,0 +1,15 @@
+# 319. A fenced peer still posted
+
+**Found by** a tester of the clients (a model), on real processes.
+
+**How it showed.** An old machine posted `forget` while offline, after the new one had logged in. When its network came back, a confirmed letter was erased.
+
+**Cause.** The only check was whether the peer had heard of the new login when it took the request.
+
+**Fix.** Each copy of a post waits for a session reply that was asked for after it became due (`player/clearance.rs`). If the avatar's cell is frozen, a host's stale read, which now names the login, stands for that. A post names its login too, which the mailbox's coordinator checks if the avatar is in that cell.
+
+**Cost.** A round trip and an entry in the avatar's cell for each post. Nothing is posted while no host of that cell is in reach.
+
+**Test.** `two_machines::what_the_old_machine_posts_before_it_has_heard_erases_no_letter`.
+
+**What is left.** A copy that was cleared before the new login may arrive after it. And a frozen cell's host may have missed the last login. Closing both takes a login in the mailbox's state, and so later rules.
