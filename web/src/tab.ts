@@ -27,10 +27,10 @@ interface News {
 
 let news: News | undefined;
 let line: Socket | undefined;
-/** Choices that the peer has yet to echo. */
-const unsaved = new Map<string, string>();
+/** Changes that the peer has yet to echo, which it does once they are on its disk. Null removes a preference. */
+const unsaved = new Map<string, string | null>();
 
-let onNews = () => {};
+const listeners: (() => void)[] = [];
 
 const isForOneRun = token?.startsWith("run-");
 
@@ -46,10 +46,10 @@ export function attend(): void {
   const socket = openSocket("/tab");
   socket.onmessage = ({ data }) => {
     news = JSON.parse(data);
-    unsaved.forEach((value, name) => news!.preferences[name] === value && unsaved.delete(name));
+    unsaved.forEach((value, name) => (news!.preferences[name] ?? null) === value && unsaved.delete(name));
     if (line !== socket) socket.send(JSON.stringify(Object.fromEntries(unsaved)));
     line = socket;
-    onNews();
+    listeners.forEach((listener) => listener());
   };
 }
 
@@ -62,10 +62,14 @@ export function linkTo(path: string): string {
 
 /** The player's small choices. The peer keeps them, since the browser's storage ends with each run. */
 export const preferences = {
-  loaded: new Promise<void>((resolve) => (onNews = resolve)),
-  get: (name: string): string | undefined => unsaved.get(name) ?? news?.preferences[name],
-  set(name: string, value: string): void {
-    if (preferences.get(name) === value) return;
+  loaded: new Promise<void>((resolve) => listeners.push(resolve)),
+  onNews: (listener: () => void): void => void listeners.push(listener),
+  /** Those that are on the peer's disk, and so outlast this tab. */
+  saved: (): Record<string, string> => news?.preferences ?? {},
+  get: (name: string): string | undefined =>
+    (unsaved.has(name) ? unsaved.get(name) : news?.preferences[name]) ?? undefined,
+  set(name: string, value: string | null): void {
+    if ((preferences.get(name) ?? null) === value) return;
     unsaved.set(name, value);
     line?.send(JSON.stringify({ [name]: value }));
   },

@@ -136,3 +136,48 @@ test("a double click forgets nobody", async () => {
   await click("Forget", "With all letters");
   await expect.poll(() => postsTo(ME)).toEqual([{ forget: { friend: BO } }]);
 });
+
+/** Returns what ends the stall. */
+function stallTheDisk(): () => void {
+  let resume!: () => void;
+  peer.disk = new Promise((resolve) => (resume = resolve));
+  return resume;
+}
+
+test("a letter is not shown as kept until the peer has it", async () => {
+  receive();
+  await click("Friends");
+  const resume = stallTheDisk();
+  await write("Hello");
+  const note = page.locator(".paper li", { hasText: "Hello" }).locator(".unsaved");
+  expect(await note.textContent()).toContain("Only in this tab");
+  await picture("unkept-letter");
+  resume();
+  await page.getByText("Not delivered yet").waitFor();
+});
+
+test("two tabs that write while their peer is stalled lose neither letter", async () => {
+  receive();
+  const other = await page.context().newPage();
+  await other.goto(peer.page);
+  for (const tab of [page, other]) await button(tab, "Friends").click();
+  const resume = stallTheDisk();
+  await write("One");
+  await other.getByLabel("Your letter").fill("Two");
+  await button(other, "Send").click();
+  resume();
+  for (const tab of [page, other]) await tab.getByText("Not delivered yet").waitFor();
+  await other.close();
+  await page.reload();
+  await click("Friends");
+  await page.getByText("Not delivered yet").first().waitFor();
+  expect(await page.locator(".paper li p").allTextContents()).toEqual(["Two", "One"]);
+});
+
+test("a letter counts as shown only once its window has been opened", async () => {
+  receive({ received: [{ ...card(), sent: 7, text: "Hello" }] });
+  await page.getByTitle("Unread letters").waitFor();
+  expect(peer.shown).toEqual([]);
+  await click("Friends");
+  await expect.poll(() => peer.shown).toEqual([[BO, 7]]);
+});

@@ -46,7 +46,11 @@ export class Puppet {
   readonly requests: Request[] = [];
   readonly alarms: Alarm[] = [];
   readonly waiting: Status["waiting"] = [];
-  private readonly preferences = {};
+  private readonly preferences: Record<string, string> = {};
+  /** The letters that the page last said that it has shown. */
+  shown?: [string, number][];
+  /** Changes of preferences wait for this. */
+  disk: Promise<void> = Promise.resolve();
   private readonly sight = new Sight();
   private readonly sockets: WebSocketServer;
   private readonly proven = new WeakSet<object>();
@@ -94,8 +98,9 @@ export class Puppet {
             ...request,
             status: { successors: [] as Status["successors"], alarms: this.alarms, waiting: this.waiting } as Status,
           });
-        if (request.type === "peek") {
-          const seen = this.afar.get(request.cell);
+        if (request.type === "mailbox") this.shown = request.shown;
+        if (request.type === "peek" || request.type === "mailbox") {
+          const seen = this.afar.get(request.type === "peek" ? request.cell : null);
           if (typeof seen === "string") return this.say({ type: "error", tag: request.tag, message: seen });
           return seen && this.say({ type: "peek", tag: request.tag, scene: { ...this.scene, ...seen } });
         }
@@ -118,7 +123,13 @@ export class Puppet {
 
   private attend(tab: WebSocket): void {
     const tell = () => tab.send(JSON.stringify({ page: this.page, token: "any", preferences: this.preferences }));
-    tab.on("message", (json) => (Object.assign(this.preferences, JSON.parse(String(json))), tell()));
+    tab.on("message", async (json) => {
+      await this.disk;
+      for (const [name, value] of Object.entries<string | null>(JSON.parse(String(json))))
+        if (value === null) delete this.preferences[name];
+        else this.preferences[name] = value;
+      tell();
+    });
     tell();
   }
 

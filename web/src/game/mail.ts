@@ -30,6 +30,7 @@ export class Mail {
   constructor(private readonly game: Game) {
     this.outbox = new Outbox(game.client, game.player);
     void this.outbox.restore().then((left) => left.forEach((outgoing) => this.send(outgoing)));
+    preferences.onNews(() => game.changed());
     evenWhileHidden(() => this.check(), 500);
   }
 
@@ -44,16 +45,28 @@ export class Mail {
     return [...friends.values()].filter(this.game.moderation.hears).map((friend) => this.game.asNamedHere(friend));
   }
 
-  stageOf(letter: Letter): Outgoing["stage"] {
-    return this.outbox.letters.find((it) => it.letter === letter)?.stage ?? "saved";
+  /** How far a letter has got, and whether what is left to do would outlast this tab. */
+  progressOf(letter: Letter): { stage: Outgoing["stage"]; isKept: boolean } {
+    const outgoing = this.outbox.letters.find((it) => it.letter === letter);
+    return { stage: outgoing?.stage ?? "saved", isKept: !outgoing || this.outbox.isKept(outgoing) };
   }
 
   /** A new friend counts as one letter, though they have only sent a card. */
   unread({ player, received }: PenFriend): number {
-    // By their own dates and not by the latest, since a friend's clock may have been set back.
-    const read = preferences.get(`read ${this.game.player} ${player}`)?.split(",");
-    const letters = received.filter(({ sent, text }) => text && !read?.includes(`${sent}`)).length;
+    const read = this.datesRead(player);
+    const letters = received.filter(({ sent, text }) => text && !read?.includes(sent)).length;
     return letters || Number(!read && received.length > 0);
+  }
+
+  /** Each letter's own, and not only the latest, since a friend's clock may have been set back. */
+  private datesRead(friend: PeerId): number[] | undefined {
+    return preferences.get(`read ${this.game.player} ${friend}`)?.split(",").filter(Boolean).map(Number);
+  }
+
+  /** Only these may be pushed out by newer letters. A date that a number cannot hold would spoil the whole request. */
+  private get shown(): [PeerId, number][] {
+    const dates = (friend: PeerId) => this.datesRead(friend)?.filter(Number.isSafeInteger) ?? [];
+    return (this.mailbox ?? []).flatMap(({ player }) => dates(player).map((sent): [PeerId, number] => [player, sent]));
   }
 
   markRead({ player, received }: PenFriend): void {
@@ -117,7 +130,7 @@ export class Mail {
     if (this.busy || !game.client.connected || performance.now() - this.checked < every) return;
     [this.busy, this.checked] = [true, performance.now()];
     try {
-      const { friends, stale } = await game.client.peek();
+      const { friends, stale } = await game.client.mailbox(this.shown);
       this.mailbox = friends;
       friends.forEach(meet);
       this.trouble = stale === "no_majority" ? sentence(stalenesses[stale]) : null;

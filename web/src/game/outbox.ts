@@ -3,6 +3,7 @@
  *
  * A letter is posted twice: to the friend's mailbox, and then as a copy to the writer's. Those are in two cells, and either
  * may be frozen for days. So a letter is kept, across reloads and restarts, until both have answered. Its nonce makes repeats harmless.
+ * Each is a preference of its own, which the peer carries on with while no tab is open (`crates/node/src/http/outbox.rs`).
  */
 
 import { type Action, type Client, drawNonce, type Letter, type PeerId, type Posted } from "@driftmoor/client";
@@ -35,25 +36,29 @@ export class Outbox {
   /** Takes over the letters that an earlier page left unsaved. */
   async restore(): Promise<Outgoing[]> {
     await preferences.loaded;
-    const left = this.stored();
+    const saved = preferences.saved();
+    const names = Object.keys(saved).filter((name) => name.startsWith(`post ${this.player} `));
+    // An earlier release kept them all in one preference.
+    const list = `outbox ${this.player}`;
+    const listed: Outgoing[] = JSON.parse(saved[list] ?? "[]");
+    const left: Outgoing[] = [...listed, ...names.sort().map((name) => JSON.parse(saved[name]!))];
     this.letters.unshift(...left);
+    listed.forEach((outgoing) => this.store(outgoing));
+    preferences.set(list, null);
     return left;
   }
 
   add({ player, name: theirs }: Person, name: string, letter: Letter): Outgoing {
     const outgoing: Outgoing = { friend: { player, name: theirs }, name, letter, nonce: drawNonce(), stage: "sending" };
     this.letters.push(outgoing);
-    void this.store(outgoing);
+    this.store(outgoing);
     return outgoing;
   }
 
   /** Takes a letter to its next stage, however long that takes. One that is refused is dropped. */
   async advance(outgoing: Outgoing): Promise<Posted> {
-    const { friend, name, letter, nonce, stage } = outgoing;
-    const [to, action]: [PeerId, Action] =
-      stage === "sending"
-        ? [friend.player, { letter: { name, letter, nonce } }]
-        : [this.player, { keep_copy: { friend: friend.player, name: friend.name, letter, nonce } }];
+    const { stage } = outgoing;
+    const { to, action } = this.postsLeft(outgoing)[0]!;
     const posted = await this.enqueue(to, async () => {
       let posted: Posted = "unknown";
       while (posted === "unknown" && this.letters.includes(outgoing) && !this.client.trouble)
@@ -62,7 +67,7 @@ export class Outbox {
     });
     if (posted === "posted") {
       outgoing.stage = stage === "sending" ? "delivered" : "saved";
-      void this.store(outgoing);
+      this.store(outgoing);
       if (outgoing.stage === "saved") setTimeout(() => this.drop(outgoing), MAILBOX_LAG_MS);
     } else if (posted !== "unknown") {
       this.drop(outgoing);
@@ -84,23 +89,30 @@ export class Outbox {
 
   private drop(outgoing: Outgoing): void {
     this.letters = this.letters.filter((it) => it !== outgoing);
-    void this.store(outgoing);
+    this.store(outgoing);
   }
 
-  private get preference(): string {
-    return `outbox ${this.player}`;
+  /** Whether it would outlast this tab. */
+  isKept(outgoing: Outgoing): boolean {
+    return this.preference(outgoing) in preferences.saved();
   }
 
-  private stored(): Outgoing[] {
-    return JSON.parse(preferences.get(this.preference) ?? "[]");
+  private postsLeft({ friend, name, letter, nonce, stage }: Outgoing): { to: PeerId; action: Action }[] {
+    const copy = {
+      to: this.player,
+      action: { keep_copy: { friend: friend.player, name: friend.name, letter, nonce } },
+    };
+    return stage === "sending" ? [{ to: friend.player, action: { letter: { name, letter, nonce } } }, copy] : [copy];
   }
 
-  /** Changes only that letter's record, since another tab may have letters of its own. */
-  private async store(outgoing: Outgoing): Promise<void> {
-    await preferences.loaded;
-    const records = new Map(this.stored().map((it) => [it.nonce, it]));
-    if (this.letters.includes(outgoing) && outgoing.stage !== "saved") records.set(outgoing.nonce, outgoing);
-    else records.delete(outgoing.nonce);
-    preferences.set(this.preference, JSON.stringify([...records.values()]));
+  /** These names sort as the letters were written. */
+  private preference({ letter, nonce }: Outgoing): string {
+    return `post ${this.player} ${letter.sent} ${nonce}`;
+  }
+
+  private store(outgoing: Outgoing): void {
+    const isOpen = this.letters.includes(outgoing) && outgoing.stage !== "saved";
+    const record = { ...outgoing, posts: this.postsLeft(outgoing) };
+    preferences.set(this.preference(outgoing), isOpen ? JSON.stringify(record) : null);
   }
 }

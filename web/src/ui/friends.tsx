@@ -1,6 +1,6 @@
 /** Friends, and letters to and from them. */
 
-import { type CellId, limits, type PeerId, type PenFriend } from "@driftmoor/client";
+import { type CellId, type Letter, limits, type PeerId, type PenFriend } from "@driftmoor/client";
 import { useState } from "preact/hooks";
 import { homeOf, letterTo } from "../game/mail";
 import { nameOf } from "../game/people";
@@ -9,6 +9,16 @@ import { useSearch, Who } from "./people";
 import { portrait } from "./pictures";
 
 const STAGES = { sending: "Not delivered yet.", delivered: "Delivered. Your own copy is not saved yet.", saved: "" };
+const UNKEPT = {
+  sending: "Only in this tab. Closing it now may lose this.",
+  delivered: "Delivered. Your own copy is only in this tab.",
+  saved: "",
+};
+
+function progress(game: Props["game"], letter: Letter): string {
+  const { stage, isKept } = game.mail.progressOf(letter);
+  return (isKept ? STAGES : UNKEPT)[stage];
+}
 
 export function Friends({ game }: Props) {
   const [chosen, choose] = useState<PeerId>();
@@ -69,7 +79,7 @@ function Letters({ game, friend }: Props & { friend: PenFriend }) {
   if (home !== null) void game.afar.look(home);
   const homeless = friend.received.length ? "Has no homestead" : "Their home shows once their game has answered";
   const card = friend.sent.findLast(({ text }) => !text);
-  const cardStage = card && STAGES[game.mail.stageOf(card)];
+  const cardStage = card && progress(game, card);
   return (
     <section class="letters">
       <footer>
@@ -86,7 +96,7 @@ function Letters({ game, friend }: Props & { friend: PenFriend }) {
           <li class={friend.sent.includes(letter) ? "mine" : ""}>
             <p>{letter.text}</p>
             <small>{new Date(letter.sent).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" })}</small>
-            <small class="unsaved">{STAGES[game.mail.stageOf(letter)]}</small>
+            <small class="unsaved">{progress(game, letter)}</small>
             {letter.festival !== null && <Voyage game={game} to={letter.festival} verb="Go there" />}
           </li>
         ))}

@@ -4,6 +4,7 @@ mod clients;
 pub mod guard;
 mod health;
 pub mod listener;
+mod outbox;
 pub mod page;
 pub mod site;
 mod socket;
@@ -23,6 +24,8 @@ use crate::App;
 use crate::mail::Mail;
 
 pub async fn serve(app: App, listener: Listener, tabs: Tabs, mail: mpsc::Sender<Mail>) {
+    let (tabs, clients) = (Arc::new(tabs), Arc::new(Clients::new(app, mail)));
+    tokio::spawn(outbox::keep_posting(Arc::downgrade(&tabs), clients.clone()));
     let sockets = |token: &str| {
         let routes = Router::new().route("/", get(socket::client)).route("/tab", get(socket::tab));
         routes.layer(Extension(Arc::<str>::from(token)))
@@ -30,12 +33,12 @@ pub async fn serve(app: App, listener: Listener, tabs: Tabs, mail: mpsc::Sender<
     let router = Router::new()
         .nest("/api", sockets(tabs.lasting_token()))
         .nest("/api/run", sockets(tabs.run_token()))
-        .layer(Extension(Arc::new(tabs)))
+        .layer(Extension(tabs))
         .route("/healthz", get(health::healthz))
         .route("/metrics", get(health::metrics))
         .fallback(async move |uri: Uri| page::respond(app, uri.path()))
         .layer(middleware::from_fn(guard::same_origin))
-        .with_state(Arc::new(Clients::new(app, mail)));
+        .with_state(clients);
     let service = router.into_make_service_with_connect_info::<Caller>();
     if let Err(error) = axum::serve(listener, service).await {
         tracing::error!(%error, "the client API has stopped; restart this peer to play again");

@@ -120,7 +120,7 @@ impl World {
         self.peers.iter().position(|peer| peer.client.player() == id).unwrap()
     }
 
-    fn command(&self, peer: usize, arguments: &[&str]) -> Command {
+    pub fn command(&self, peer: usize, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_driftmoor"));
         command.env("DRIFTMOOR_MARKS", self.root.path().join("marks"));
         if self.windows.contains(&peer) {
