@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use group::Group;
 use protocol::{ID_LIMIT, Refusal};
-use wire::{ActionId, Bytes, Contact, Hash, PlayerId, Signature, Tick, Time};
+use wire::{ActionId, Bytes, CellId, Contact, Hash, PlayerId, Signature, Tick, Time};
 
 use super::exports::{certify, gone_for_good, invented_delivery, neighbour_of, receipt_for};
 use crate::Falsehood::{self, *};
@@ -29,6 +29,7 @@ const DAY: u64 = 24 * 3600 * Tick::PER_SECOND;
 #[derive(Default)]
 pub(super) struct Entries {
     next: Time,
+    has_forged_receipt: bool,
     /// The platform cannot make up a game's actions.
     overheard: VecDeque<(Bytes, Signature)>,
     /// The nonces of logins.
@@ -42,6 +43,17 @@ impl Altered for Entries {
             self.overheard.push_front((action.clone(), *signature));
         }
         true
+    }
+
+    /// One that keeps a traveller has no other entry to put its false receipt in.
+    fn drives(&mut self, env: &mut Env, cell: CellId, group: &mut Group, state: Option<&State>) {
+        let is_due = env.may_tell(LogFalseReceipt) && !IGNORED.iter().any(|&it| env.may_tell(it));
+        if let Some(state) = state.filter(|_| is_due && group.is_open() && !self.has_forged_receipt)
+            && let Some(commands) = self.forge(env, group, state, LogFalseReceipt)
+        {
+            self.has_forged_receipt = env.tells(cell, LogFalseReceipt);
+            group.propose(wire::encode(&Proposal { tick: state.game.tick(), commands }));
+        }
     }
 
     fn proposes(&mut self, env: &mut Env, group: &Group, state: &State, proposal: &mut Proposal) {
