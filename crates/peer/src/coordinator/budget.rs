@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use link::HANDSHAKE_BYTES;
+use link::{Class, HANDSHAKE_BYTES};
 use wire::{Map, PeerId, PlayerId, Time};
 
 use crate::net::Net;
@@ -144,6 +144,13 @@ impl Budget {
         let wait =
             (self.sent_by - net.now).saturating_sub(BURST).max(if congested { CONGESTED } else { Duration::ZERO });
         self.spaced_until.max(net.now + wait)
+    }
+
+    /// The same while a much stronger successor is on its way. Entries that piled up would halve its snapshot's share of the
+    /// uplink, and then hold up the commits that give it a vote.
+    pub fn opens_beside_relief(&self, net: &Net) -> Time {
+        let queued = time_to_send(net, net.links.backlog(Class::Commit), 100);
+        self.opens_at(net).max(net.now + queued.saturating_sub(Duration::from_millis(ENTRY_BESIDE_RELIEF_MS as u64)))
     }
 
     pub fn is_swamped(&self, net: &Net) -> bool {

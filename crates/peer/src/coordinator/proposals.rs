@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wire::{Contact, Time, encode};
 
-use super::budget::entry_beside_relief;
+use super::budget::{Budget, entry_beside_relief};
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::cell::{Command, Proposal};
 use crate::net::Net;
@@ -64,7 +64,8 @@ impl Coordinator {
             .map_or(Time::NEVER, |due| desk.clock.time_of(due));
         let quiet = if self.audience.has_relays() { QUIET_RELAYED } else { self.tick_interval(&desk.env.net) };
         let ticking = if self.audience.is_empty() { Time::NEVER } else { due.min(last + quiet) };
-        self.propose_by.min(ticking).max(self.budget.opens_at(&desk.env.net))
+        let opens_at = if self.awaits_relief { Budget::opens_beside_relief } else { Budget::opens_at };
+        self.propose_by.min(ticking).max(opens_at(&self.budget, &desk.env.net))
     }
 
     pub(super) fn propose(&mut self, desk: &mut Desk) -> Time {

@@ -239,6 +239,11 @@ impl Coordinator {
         }
     }
 
+    /// A successor would have to make them again.
+    pub fn has_open_offers(&self) -> bool {
+        !self.crossings.is_empty()
+    }
+
     pub fn is_offering_to(&self, cell: CellId) -> bool {
         self.crossings.values().any(|crossing| crossing.to == cell)
     }

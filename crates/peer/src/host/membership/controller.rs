@@ -302,6 +302,8 @@ impl MembershipController {
             crowd < CROWD && coordinator.is_some_and(|it| it.candidates().any(is_slow))
         };
         self.compare = self.compare && !has_slow_watcher();
+        // Nor is it worth making a traveller begin again.
+        let has_traveller = crowd < CROWD && coordinator.is_some_and(Coordinator::has_open_offers);
         if group.can_change() && !group.is_handing_over() {
             match self.next_change(net, group, crowd) {
                 Some(change) if change.unseats(group.me()) => self.hand_over(net, group, crowd, |_| true),
@@ -314,7 +316,7 @@ impl MembershipController {
                 None if (self.compare || is_strained) && watchers == 0 && net.now < env.empty_handover_at => {
                     wake = env.empty_handover_at
                 }
-                None if (is_strained || self.compare && net.now >= self.handover_at)
+                None if (is_strained || self.compare && net.now >= self.handover_at && !has_traveller)
                     && (crowd >= CROWD || is_strained || self.recruiter.coming(net, group).next().is_none()) =>
                 {
                     let costs = self.costs(net, group, crowd);
