@@ -23,6 +23,6 @@ Entry 400 lies behind the promotion, so its group is those five. Three of them h
 
 **Fix.** The checker also notes which other members ran in an outage. One counts only if it ran after the action was sent, and that very seat has since been shown as a voter.
 
-**Cost.** None to the peer. The checker excuses one case more, and no other.
+**Cost.** None to the peer. The checker does not see the order of a log. So, as a second reader noted, it also counts such a member for an action that lay before its promotion, if that is shown by the time of the answer.
 
 **Test.** `majority::a_voter_whose_promotion_is_shown_late_has_its_turn_only_if_it_ran_after_the_action_was_sent`, which failed before the fix. Its twin, in which the learner stops before the action is sent, must still be convicted.
