@@ -66,6 +66,8 @@ pub(super) struct Shown {
     turn: u64,
     /// By earlier runs, the latest first. A session reply overrules these, since the cell may have been rolled back.
     earlier: Vec<(CellId, Extent)>,
+    /// What was last written. It has fewer cells than memory does.
+    recorded: Vec<(CellId, Extent)>,
     has_news: bool,
     /// The batch that has the last that was written.
     written: u64,
@@ -87,6 +89,7 @@ struct Held {
 
 impl Shown {
     pub fn recall(&mut self, earlier: Vec<(CellId, Extent)>) {
+        self.recorded.clone_from(&earlier);
         self.earlier = earlier;
     }
 
@@ -95,8 +98,7 @@ impl Shown {
     }
 
     pub fn ever(&self, cell: CellId) -> Extent {
-        let earlier = self.earlier.iter().find(|(of, _)| *of == cell).map(|&(_, extent)| extent);
-        self.in_this_run(cell).unwrap_or_default().with(earlier.unwrap_or_default())
+        self.in_this_run(cell).unwrap_or_default().with(extent_in(&self.earlier, cell))
     }
 
     /// The cell has vouched for a state that lacks some of what earlier runs showed.
@@ -105,7 +107,7 @@ impl Shown {
     }
 
     pub fn note(&mut self, cell: CellId, extent: Extent) {
-        self.has_news |= !self.ever(cell).includes(extent);
+        self.has_news |= !self.ever(cell).includes(extent) || !extent_in(&self.recorded, cell).includes(extent);
         let extent = self.in_this_run(cell).unwrap_or_default().with(extent);
         self.turn += 1;
         self.cells.insert(cell, (extent, self.turn));
@@ -159,7 +161,8 @@ impl Shown {
             latest.sort_by_key(|(_, (_, turn))| Reverse(*turn));
             let earlier = self.earlier.iter().copied().filter(|(cell, _)| !self.cells.contains_key(cell));
             let all = latest.into_iter().map(|(&cell, _)| (cell, self.ever(cell))).chain(earlier);
-            disk.put_casually(Record::Shown, encode(&Vec::from_iter(all.take(MAX_WRITTEN))));
+            self.recorded = all.take(MAX_WRITTEN).collect();
+            disk.put_casually(Record::Shown, encode(&self.recorded));
             self.written = disk.next();
         }
     }
@@ -190,6 +193,10 @@ impl Shown {
     }
 }
 
+fn extent_in(record: &[(CellId, Extent)], cell: CellId) -> Extent {
+    record.iter().find(|(of, _)| *of == cell).map(|&(_, extent)| extent).unwrap_or_default()
+}
+
 /// How far a reply shows which cell.
 fn reach(reply: &Reply) -> Option<(CellId, Version)> {
     match reply {
@@ -216,6 +223,21 @@ fn withhold(reply: Reply, why: &str) -> Reply {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_cell_that_has_dropped_out_of_the_record_is_written_again_when_it_is_shown_unchanged() {
+        let mut disk = Disk::new(crate::disk::Stamp::first(&mut wire::Rng::with_seed(0)), None);
+        let (mut shown, extent) = (Shown::default(), Extent::new(Epoch(1), Version(1), 1));
+        for cell in 0..=MAX_WRITTEN as u32 {
+            shown.note(CellId(cell), extent);
+            shown.write(&mut disk);
+        }
+        for (cell, is_news) in [(1, false), (0, true), (0, false)] {
+            shown.note(CellId(cell), extent);
+            assert_eq!(shown.has_news, is_news);
+            shown.write(&mut disk);
+        }
+    }
 
     #[test]
     fn what_was_shown_of_a_history_that_was_given_up_does_not_hold_up_the_next() {
