@@ -47,7 +47,8 @@ export function attend(): void {
   socket.onmessage = ({ data }) => {
     news = JSON.parse(data);
     unsaved.forEach((value, name) => (news!.preferences[name] ?? null) === value && unsaved.delete(name));
-    if (line !== socket) socket.send(JSON.stringify(Object.fromEntries(unsaved)));
+    // Together they may be longer than any message that the peer takes.
+    if (line !== socket) unsaved.forEach((value, name) => socket.send(JSON.stringify({ [name]: value })));
     line = socket;
     listeners.forEach((listener) => listener());
   };

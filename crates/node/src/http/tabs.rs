@@ -12,8 +12,8 @@ use store::Folder;
 use tokio::sync::watch;
 
 const PREFERENCES_FILE: &str = "preferences.json";
-/// Several times what a full mailbox needs in order to note which letters have been read.
-const MAX_PREFERENCES: usize = 256 << 10;
+/// Over two thousand waiting letters of full length. A tab is told all preferences in one message, so there must be a limit.
+const MAX_PREFERENCES: usize = 4 << 20;
 const SAVE_AGAIN: Duration = Duration::from_secs(1);
 
 type Preferences = BTreeMap<String, String>;
@@ -122,4 +122,13 @@ async fn a_preference_is_told_only_once_it_is_on_the_disk_which_is_tried_again()
     std::fs::remove_dir(&file).unwrap();
     told.changed().await.unwrap();
     assert_eq!(std::fs::read_to_string(file).unwrap(), r#"{"sound":"off"}"#);
+}
+
+#[tokio::test]
+async fn two_thousand_waiting_letters_are_all_kept() {
+    let dir = tempfile::tempdir().unwrap();
+    let tabs = Tabs::new(Folder::lock(dir.path()).unwrap().into(), String::new(), String::new());
+    tabs.prefer((0..2000).map(|number| (format!("post {number}"), Some("x".repeat(1500)))).collect());
+    assert_eq!(tabs.unattended().unwrap().len(), 2000);
+    tabs.saved.subscribe().wait_for(|saved| saved.len() == 2000).await.unwrap();
 }
