@@ -1,5 +1,6 @@
 //! Real `driftmoor` processes, with real sockets and disks. A test that fails keeps its folders and logs, and says where.
 
+mod acts;
 mod advice;
 mod always_on;
 mod backups;

@@ -1,0 +1,21 @@
+//! `driftmoor act` exits 0 only if what was asked for is saved.
+
+use rules::Action;
+use wire::CellId;
+
+use crate::world::{World, fresh, save, within};
+
+#[tokio::test]
+async fn a_crossing_whose_walk_a_sail_overtakes_is_not_made_from_the_next_island() {
+    let world = World::of(1).await;
+    let client = world.client(0);
+    save(client, Action::Walk { to: rules::Spot { x: 100, y: 128 } }).await;
+    let before = fresh(client).await;
+    let cell = CellId(before.cell.0 + 2);
+    let sail = async {
+        within("the walk", client.until(|scene| scene.version > before.version)).await;
+        save(client, Action::Sail { cell }).await;
+    };
+    let (ran, ()) = tokio::join!(world.cli(0, &["act", "cross", "east"]), sail);
+    assert_eq!((ran.code, fresh(client).await.cell), (3, cell), "{ran:?}");
+}
