@@ -110,6 +110,16 @@ test("friends are told a new name", async () => {
   await expect.poll(() => postsTo(BO)).toMatchObject([{ letter: { name: "Wren" } }]);
 });
 
+test("a letter that is written between islands has its writer's name", async () => {
+  receive();
+  await click("Friends");
+  await page.getByLabel("Your letter").waitFor();
+  peer.commit([{ departed: { slot: 0, player: ME, to: 20, items: [] } }]);
+  await actionsSoFar();
+  await write("Hello");
+  await expect.poll(() => postsTo(BO)).toMatchObject([{ letter: { name: "Ada" } }]);
+});
+
 test("a friend's home goes by its title", async () => {
   const homestead = {
     title: "Larkspur",

@@ -88,6 +88,7 @@ export class Game {
   me: Slot | null = null;
 
   private cell: CellId;
+  private earlierName: string | undefined;
   private readingMural = false;
   private clock = { tick: -1, heard: 0 };
   private readonly watchers = new Set<() => void>();
@@ -111,6 +112,17 @@ export class Game {
     client.on("change", () => this.follow());
     this.follow();
     if (this.name === null) this.panel = { name: "name" };
+    if (!this.lastName) void this.askName();
+  }
+
+  /** The player's name as it was last known. Between islands no scene has it. */
+  get lastName(): string | undefined {
+    return this.scene.view.avatars[this.me ?? -1]?.name ?? this.earlierName;
+  }
+
+  private async askName(): Promise<void> {
+    const status = await this.client.status().catch(() => null);
+    this.earlierName ??= status?.lineage?.at(-1)?.name ?? undefined;
   }
 
   /** Null while the player has only the name that the rules made from their key. */
@@ -269,6 +281,7 @@ export class Game {
     this.ground.follow();
     this.afar.keep(this.scene);
     if (view.avatars[this.me ?? -1]?.player !== this.player) this.me = slotOf(view, this.player);
+    this.earlierName = this.lastName;
     this.fetchMural();
     this.changed();
   }

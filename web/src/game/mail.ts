@@ -77,7 +77,7 @@ export class Mail {
   write(friend: Person, text = "", festival: CellId | null = null): void {
     const letter: Letter = { sent: Date.now(), text, home: this.homeToTell(), festival };
     this.told.set(friend.player, letter.home);
-    void this.send(this.outbox.add(friend, this.game.name || "A drifter", letter));
+    void this.send(this.outbox.add(friend, this.game.lastName || "A drifter", letter));
   }
 
   async forget(friend: PeerId): Promise<void> {

@@ -290,7 +290,11 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
     // A mailbox has the name under which a friend last wrote.
     let names = || mailbox.friends.iter().map(|friend| (friend.player, friend.name.as_str())).chain(present(&scene));
     let mut known: BTreeMap<_, _> = names().collect();
-    let name = known.remove(&client.player()).unwrap_or("A drifter").to_owned();
+    let name = match known.remove(&client.player()) {
+        Some(name) => name.to_owned(),
+        // Between islands no scene has the writer, who is the last of its lineage.
+        None => by(deadline, client.status()).await?.lineage.pop().and_then(|me| me.name).unwrap_or("A drifter".into()),
+    };
     // A mailbox is always marked, since it comes from afar. Without a majority it may be far behind.
     let stale = scene.stale.or(mailbox.stale.filter(|&why| why == api::Staleness::NoMajority));
     let others = names().filter(|(player, _)| *player != client.player());
