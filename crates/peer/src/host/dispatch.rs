@@ -147,7 +147,7 @@ impl Host {
     pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, request: CellRequest) {
         self.replicas.get_mut(&cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
         if let CellRequest::Act { key, .. } = request
-            && self.has_no_room_for_request(env, cell, &request)
+            && self.has_no_room_for_request(env, from.id, cell, &request)
         {
             return env.net.answer(&from, cell, Answer::Overloaded(key));
         }

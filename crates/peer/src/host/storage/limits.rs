@@ -19,7 +19,7 @@ use protocol::Limit;
 use wire::{CellId, ChunkRef, Epoch, Index, Map, PeerId, Time};
 
 use crate::Limits;
-use crate::cell::{Command, Proposal};
+use crate::cell::{Command, Proposal, Recall};
 use crate::chunks::Chunks;
 use crate::env::Env;
 use crate::host::Host;
@@ -165,16 +165,22 @@ impl Host {
     pub(in crate::host) fn has_no_room_for_request(
         &mut self,
         env: &mut Env,
+        player: PeerId,
         cell: CellId,
         request: &CellRequest,
     ) -> bool {
-        let CellRequest::Act { action, .. } = request else { return false };
+        let CellRequest::Act { action, key, .. } = request else { return false };
         let bytes = cost(env.game, action).div_ceil(LOG_COPIES) as u32;
         // It takes actions from the moment of its election, before it has a membership controller.
         let Some(replica) = self.replicas.get(&cell).filter(|it| bytes > 0 && it.group.role() == Role::Coordinator)
         else {
             return false;
         };
+        // One that is answered from the record takes none.
+        let session = replica.state().and_then(|state| state.session(player));
+        if session.is_some_and(|(_, session)| matches!(session.recall(*key), Recall::Known(_))) {
+            return false;
+        }
         let credits = self.allowance.credits.get_mut(&cell);
         if replica.is_outrun() || credits.is_some_and(|it| !it.take_room(&env.net, replica.group.config(), bytes)) {
             return true;
