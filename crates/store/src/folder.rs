@@ -97,7 +97,12 @@ impl Folder {
     pub fn save_identity(&self, identity: &Identity) -> Result<(), Error> {
         self.save(KEY_FILE, &files::redundant(&identity.secret()))?;
         // The folder may be new, and a key is only as durable as the folder's own name.
-        self.path.parent().map_or(Ok(()), |parent| files::sync_dir(parent).at(parent))
+        let Some(parent) = self.path.parent() else { return Ok(()) };
+        match files::sync_dir(parent) {
+            // Only one who may list a directory can sync it. The folder's own sync must do.
+            Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => Ok(()),
+            synced => synced.at(parent),
+        }
     }
 
     pub fn save_profile(&self, profile: &Profile) -> Result<(), Error> {

@@ -25,6 +25,7 @@ mod output;
 mod overview;
 mod pasting;
 mod patches;
+mod permissions;
 mod players;
 mod releases;
 mod restores;
