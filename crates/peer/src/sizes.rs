@@ -36,3 +36,5 @@ pub(crate) const QUIET_TICK_EVERY: Duration = Duration::from_secs(2);
 /// A stall that lasts this long is reported whatever its cause: longer than an election or a poll, and within the ten
 /// seconds that are promised.
 pub(crate) const OVERDUE: Duration = Duration::from_secs(8);
+/// A member that has had no coordinator for this long looks whether the group has moved on without it.
+pub(crate) const ORPHANED: Duration = Duration::from_secs(30);

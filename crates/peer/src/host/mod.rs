@@ -340,6 +340,7 @@ impl Host {
                 replica.take_pulse(env.net.now);
                 if !self.turns.is_behind() || replica.pacing.is_wanted(env.net.now) {
                     replica.ask_why(&mut env.net);
+                    replica.look_if_lost(&mut env.net);
                 }
                 fate
             } else {

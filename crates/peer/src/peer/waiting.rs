@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use protocol::{Cause, Thaw, Waiting};
-use wire::{CellId, PeerId};
+use wire::{CellId, Index, PeerId};
 
 use crate::Peer;
 use crate::cell::{Progress, tree};
@@ -19,8 +19,10 @@ impl Peer {
     pub(super) fn waiting(&self) -> Vec<Waiting> {
         let (net, own) = (&self.env.net, self.stall_of_player());
         let own_cell = own.as_ref().map(|(cell, _)| *cell);
-        let hosted =
-            self.host.stalls(net).filter(|(cell, stall)| Some(*cell) != own_cell && !self.has_gone_on(*cell, stall));
+        let hosted = self
+            .host
+            .stalls(net)
+            .filter(|(cell, stall)| Some(*cell) != own_cell && !self.has_gone_on(*cell, stall.config));
         let missed = self.stall_of_destination().filter(|(cell, _)| Some(*cell) != own_cell);
         let mut all = Vec::<Waiting>::new();
         for (cell, Stall { cause, needed, absent, .. }) in own.into_iter().chain(missed).chain(hosted) {
@@ -52,7 +54,8 @@ impl Peer {
 
     /// Whether something may turn out to be stalled within [`OVERDUE`](crate::sizes::OVERDUE).
     pub(super) fn is_unsettled(&self) -> bool {
-        self.player.hold(&self.env).is_some() || self.host.is_any_adrift()
+        self.player.hold(&self.env).is_some()
+            || self.host.adrift().any(|(cell, config)| !self.has_gone_on(cell, config))
     }
 
     /// Has the custodians asked about the cell that the player waits for, which this peer need not host.
@@ -62,8 +65,8 @@ impl Peer {
 
     /// Whether the cell is known to have a later configuration and a coordinator, so that only our replica is left
     /// behind.
-    fn has_gone_on(&self, cell: CellId, stall: &Stall) -> bool {
-        let hint = self.env.routes.hint(cell).filter(|hint| hint.config > stall.config);
+    fn has_gone_on(&self, cell: CellId, config: Index) -> bool {
+        let hint = self.env.routes.hint(cell).filter(|hint| hint.config > config);
         hint.and_then(|hint| hint.coordinator).is_some_and(|it| is_online(&self.env.net, it.id))
     }
 

@@ -6,13 +6,13 @@ use std::collections::VecDeque;
 use group::{Configuration, Doubt, Era, Group, LogSnapshot};
 use wire::{CellId, Contact, Hash, Index, MemberId, PeerId, Tick};
 
-use super::orphans::ORPHANED;
 use super::sleeping::Reason;
 use crate::cell::Clock;
 use crate::env::Env;
 use crate::host::Host;
 use crate::message::{Message, OfferTalk};
 use crate::net::Net;
+use crate::sizes::ORPHANED;
 
 /// A seat that is pushed out is called again within seconds.
 const MAX_CALLED: usize = 256;

@@ -18,10 +18,8 @@ use crate::host::storage::new_chunks::remake;
 use crate::message::{Ancestry, Answer, Comparison, FeedTalk, Hint, Message, OfferTalk};
 use crate::net::{Net, Peers, Quest};
 use crate::routes::is_near;
-use crate::sizes::SHED_FLOOR;
+use crate::sizes::{ORPHANED, SHED_FLOOR};
 
-/// A member that has had no coordinator for this long looks whether the group has moved on without it.
-pub(super) const ORPHANED: Duration = Duration::from_secs(30);
 /// It does so in one of this many tours of the replicas.
 const TOURS_A_LOOK: u32 = 3;
 /// A majority that is in reach has a coordinator well within this time.

@@ -7,14 +7,14 @@ use std::time::Duration;
 use group::{Lack, Presence, Role, Standing};
 use link::{Condition, Health};
 use protocol::Cause;
-use wire::{CellId, Contact, PeerId, Time};
+use wire::{CellId, Contact, Index, PeerId, Time};
 
 use super::Replica;
 use crate::friends::is_online;
 use crate::host::Host;
 use crate::message::{Message, RouteTalk, Stall};
-use crate::net::{Net, Peers};
-use crate::sizes::OVERDUE;
+use crate::net::{Net, Peers, Quest};
+use crate::sizes::{ORPHANED, OVERDUE};
 
 /// A member that sees no cause asks the others at most so often.
 const ASK_EVERY: Duration = Duration::from_secs(4);
@@ -29,6 +29,8 @@ pub(in crate::host) struct Pulse {
     /// When it last had none.
     adrift_at: Time,
     asked_at: Time,
+    /// When it last looked whether a group that seems lost has gone on.
+    looked_at: Option<Time>,
     /// Another member's account of the stall, and when that came.
     told: Option<Box<(Stall, Time)>>,
     /// It has heard from a working group since this peer last was away, so its configuration is the latest.
@@ -61,6 +63,19 @@ impl Replica {
                     net.send(&member, Message::Route(self.cell, RouteTalk::WhyStalled));
                 }
             }
+        }
+    }
+
+    /// Fellows who have since been given new seats say of their old ones just what those say who have lost them. So a
+    /// group that seems lost is looked for before that is reported. Later, the replica looks as any orphan does.
+    pub fn look_if_lost(&mut self, net: &mut Net) {
+        let now = net.now;
+        if self.group.adrift_since().is_some_and(|since| now - since < ORPHANED)
+            && self.pulse.looked_at.is_none_or(|at| now - at >= ASK_EVERY)
+            && matches!(self.group.lack(now, |_| Presence::Online), Some(Lack::Replicas))
+        {
+            self.pulse.looked_at = Some(now);
+            net.look_up(Quest::Kin(self.cell));
         }
     }
 
@@ -151,8 +166,10 @@ impl Host {
         self.replicas.get(&cell).is_some_and(|replica| replica.group.adrift_since().is_none())
     }
 
-    pub fn is_any_adrift(&self) -> bool {
-        self.replicas.values().any(|replica| replica.group.adrift_since().is_some())
+    /// The replicas that have no coordinator, each with the index of its configuration.
+    pub fn adrift(&self) -> impl Iterator<Item = (CellId, Index)> {
+        let adrift = self.replicas.values().filter(|replica| replica.group.adrift_since().is_some());
+        adrift.map(|replica| (replica.cell, replica.group.config().index))
     }
 
     /// Most players have no replica of their cell, and only its members can tell who is of use to it.

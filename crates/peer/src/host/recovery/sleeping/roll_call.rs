@@ -12,9 +12,9 @@ use super::{Reason, SleepingLog};
 use crate::env::Env;
 use crate::friends::is_online;
 use crate::host::Host;
-use crate::host::recovery::orphans::ORPHANED;
 use crate::message::{Comparison, Message};
 use crate::net::Net;
+use crate::sizes::ORPHANED;
 
 /// Between two calls while a majority is online. It doubles up to the limit, and starts again when a fellow comes or calls.
 const PAUSE: Duration = Duration::from_secs(2);
