@@ -31,6 +31,9 @@ pub struct Status {
     /// Peers that share a group with this one, and how many of them are down.
     pub partners: u32,
     pub partners_down: u32,
+    /// How many of them have been heard in this run, answer, and are not leaving.
+    #[serde(default)]
+    pub partners_up: u32,
     /// How many of them it talks to through a third peer.
     pub detours: u32,
     /// The mean round trip to them.

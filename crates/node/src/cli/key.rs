@@ -97,7 +97,7 @@ async fn check_move(dir: &Path) -> Result<()> {
 
 /// Whether a goodbye would find somebody to hand the world to.
 pub(crate) fn has_company(status: &protocol::Status) -> bool {
-    status.partners > status.partners_down
+    status.partners_up > 0
 }
 
 fn import(dir: &Path, identity: &Identity) -> Result<String> {

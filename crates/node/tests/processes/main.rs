@@ -12,6 +12,7 @@ mod copies;
 mod discovery;
 mod disks;
 mod divergence;
+mod exports;
 mod forwarding;
 mod inheritance;
 mod invitations;

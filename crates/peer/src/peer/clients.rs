@@ -223,6 +223,7 @@ impl Peer {
         let bereft = self.env.chunks.losses.cells().filter(|cell| hosted.iter().any(|it| it.cell == *cell));
         let bereft = bereft.map(|cell| Alarm { cell, trouble: Trouble::ChunkLost, with: None });
         let alarms = self.env.alarms.iter().copied().chain(bereft).collect();
+        let is_up = |peer| net.links.heard(peer) && net.standing(peer) == Standing::Up;
         Status {
             peer: net.me.id,
             world: net.world.id(),
@@ -243,6 +244,7 @@ impl Peer {
                 .collect(),
             partners: partners.len() as u32,
             partners_down: partners.iter().filter(|partner| net.standing(partner.id) == Standing::Down).count() as u32,
+            partners_up: partners.iter().filter(|partner| is_up(partner.id)).count() as u32,
             detours: partners.iter().filter(|partner| !net.links.is_direct(partner.id)).count() as u32,
             round_trip_ms: net.links.own_round_trip_ms().map(u32::from),
             narrow_paths: net.links.narrow_paths() as u32,

@@ -926,6 +926,10 @@ contact_addrs: Array<string>,
  */
 partners: number, partners_down: number,
 /**
+ * How many of them have been heard in this run, answer, and are not leaving.
+ */
+partners_up: number,
+/**
  * How many of them it talks to through a third peer.
  */
 detours: number,

@@ -297,6 +297,7 @@ mod tests {
             contact_addrs: Vec::new(),
             partners: 8,
             partners_down: 1,
+            partners_up: 0,
             round_trip_ms: Some(40),
             disk_stalled: false,
             restored: None,
