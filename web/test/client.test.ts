@@ -41,6 +41,16 @@ test("a resumed scene is stale until it has the events that it missed", () => {
   expect(client.scene!.stale).toBeNull();
 });
 
+test("an erasure that is sent again has the nonce that it had at first", () => {
+  const { client, greet, sent } = scripted();
+  greet();
+  client.erase(0, { name: { player: ME } }).catch(() => {});
+  greet();
+  const [first, second] = sent.filter((request) => request.type === "intervene");
+  expect(first).toHaveProperty("nonce", expect.any(Number));
+  expect(second).toEqual(first);
+});
+
 test("a post that is not answered ends with its patience", async () => {
   const { client, greet } = scripted();
   greet();

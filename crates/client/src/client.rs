@@ -181,8 +181,7 @@ impl<D: Dialect> Client<D> {
 
     /// Sends an action to a player who may be anywhere. It is saved unless a breach is named.
     pub async fn post(&self, to: PlayerId, action: D::Action) -> Result<Option<D::Breach>, Error> {
-        let nonce = |tag| Some(self.nonce.wrapping_add(u64::from(tag)));
-        let reply = self.question(|tag| Request::Post { tag, to, action, nonce: nonce(tag) }).await?;
+        let reply = self.question(|tag| Request::Post { tag, to, action, nonce: self.nonce_of(tag) }).await?;
         let Reply::Posted { breach, .. } = reply else { return Err(amiss()) };
         Ok(breach)
     }
@@ -288,7 +287,7 @@ impl<D: Dialect> Client<D> {
 
     /// It is saved unless a breach is named.
     pub async fn intervene(&self, cell: CellId, action: D::Action) -> Result<Option<D::Breach>, Error> {
-        let reply = self.question(|tag| Request::Intervene { tag, cell, action }).await?;
+        let reply = self.question(|tag| Request::Intervene { tag, cell, action, nonce: self.nonce_of(tag) }).await?;
         let Reply::Posted { breach, .. } = reply else { return Err(amiss()) };
         Ok(breach)
     }
@@ -331,6 +330,10 @@ impl<D: Dialect> Client<D> {
         let reply = self.question(|tag| Request::Vouch { tag, accept_loss: false }).await?;
         let Reply::Vouched { cells, .. } = reply else { return Err(amiss()) };
         Ok(cells)
+    }
+
+    fn nonce_of(&self, tag: Tag) -> Option<u64> {
+        Some(self.nonce.wrapping_add(u64::from(tag)))
     }
 
     async fn question(&self, request: impl FnOnce(Tag) -> RequestIn<D>) -> Result<ReplyIn<D>, Error> {

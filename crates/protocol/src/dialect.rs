@@ -127,7 +127,9 @@ impl<A: Serialize> Request<A> {
             Self::Inbox { tag } => Request::Inbox { tag },
             Self::Resolve { tag, reports } => Request::Resolve { tag, reports },
             Self::Locate { tag, player } => Request::Locate { tag, player },
-            Self::Intervene { tag, cell, action } => Request::Intervene { tag, cell, action: encode(&action) },
+            Self::Intervene { tag, cell, action, nonce } => {
+                Request::Intervene { tag, cell, action: encode(&action), nonce }
+            }
             Self::DrawKey { tag } => Request::DrawKey { tag },
         }
     }

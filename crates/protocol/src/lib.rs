@@ -215,6 +215,10 @@ pub enum Request<A = Bytes> {
         cell: CellId,
         #[ts(type = "Action")]
         action: A,
+        /// As for a post.
+        #[serde(default)]
+        #[ts(optional, type = "number")]
+        nonce: Option<u64>,
     },
     /// A new secret key, which the peer does not keep. Its text comes as a [`Reply::Read`].
     DrawKey {

@@ -249,7 +249,8 @@ export class Client {
   async erase(cell: CellId, what: Api.Erasure): Promise<void> {
     const old = "entries" in what && what.entries.page ? await this.read(cell, what.entries.page) : "";
     const action = { erase: { what, old } };
-    const { breach } = await this.question({ type: "intervene", tag: ++this.lastTag, cell, action }, "posted");
+    const request = { type: "intervene" as const, tag: ++this.lastTag, cell, action, nonce: drawNonce() };
+    const { breach } = await this.question(request, "posted");
     if (breach) throw new Error(breaches[breach]);
   }
 

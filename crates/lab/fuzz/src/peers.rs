@@ -311,7 +311,7 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
         ask(company, 1, &Request::Report { tag: 1, player, text: "rude".into() });
         ask(company, 0, &Request::Inbox { tag: 2 });
         ask(company, 0, &Request::Locate { tag: 3, player });
-        ask(company, 0, &Request::Intervene { tag: 4, cell: CellId(0), action });
+        ask(company, 0, &Request::Intervene { tag: 4, cell: CellId(0), action, nonce: None });
         ask(company, 0, &Request::Resolve { tag: 5, reports: vec![1] });
         let naming = api::Moderation::NameRecoveryKey { key: key.clone() };
         for (peer, change) in [(0, naming), (1, api::Moderation::TakeOver { key, stolen: true })] {

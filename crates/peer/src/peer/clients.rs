@@ -135,7 +135,7 @@ impl Peer {
             Request::Inbox { tag } => self.read_inbox((client, tag)),
             Request::Resolve { tag, reports } => self.resolve((client, tag), reports),
             Request::Locate { tag, player } => self.locate((client, tag), player),
-            Request::Intervene { tag, cell, action } => self.intervene((client, tag), cell, action),
+            Request::Intervene { tag, cell, action, nonce } => self.intervene((client, tag), cell, action, nonce),
             Request::DrawKey { tag } => {
                 let data = wire::Data(self.draw_key().0.into());
                 self.env.net.reply(client, Reply::Read { tag, data })

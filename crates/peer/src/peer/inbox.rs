@@ -20,15 +20,15 @@ impl Peer {
         if !(1..=MAX_REPORT).contains(&text.len()) {
             return self.decline(asker, format!("a report says what happened, in at most {MAX_REPORT} bytes"));
         }
-        self.submit(asker, self.inbox_cell(), Matter::Report { player, cell: self.player.cell(), text });
+        self.submit(asker, self.inbox_cell(), Matter::Report { player, cell: self.player.cell(), text }, None);
     }
 
     pub(super) fn resolve(&mut self, asker: Asker, reports: Vec<u32>) {
-        self.submit(asker, self.inbox_cell(), Matter::Resolve { reports, newcomers: Vec::new() });
+        self.submit(asker, self.inbox_cell(), Matter::Resolve { reports, newcomers: Vec::new() }, None);
     }
 
-    pub(super) fn intervene(&mut self, asker: Asker, cell: CellId, action: Bytes) {
-        self.submit(asker, cell, Matter::Intervene(action));
+    pub(super) fn intervene(&mut self, asker: Asker, cell: CellId, action: Bytes, nonce: Option<u64>) {
+        self.submit(asker, cell, Matter::Intervene(action), nonce);
     }
 
     pub(super) fn read_inbox(&mut self, asker: Asker) {
@@ -44,22 +44,22 @@ impl Peer {
         self.env.net.inbox_cell().unwrap_or(tree::ROOT)
     }
 
-    fn submit(&mut self, asker: Asker, cell: CellId, matter: Matter) {
+    fn submit(&mut self, asker: Asker, cell: CellId, matter: Matter, nonce: Option<u64>) {
         if wire::encoded_len(&matter) > game::MAX_INTERVENTION {
             return self.decline(asker, format!("that was not sent: it has over {} bytes", game::MAX_INTERVENTION));
         }
-        let request = self.sign_for(cell, matter);
+        let request = self.sign_for(cell, matter, nonce);
         self.ask_cell(asker, cell, request);
     }
 
-    fn sign_for(&mut self, cell: CellId, matter: Matter) -> ModerationRequest {
+    fn sign_for(&mut self, cell: CellId, matter: Matter, nonce: Option<u64>) -> ModerationRequest {
         let net = &mut self.env.net;
         ModerationRequest::Submit(Box::new(Submission::signed(
             &net.identity,
             &net.world,
             cell,
             matter,
-            net.rng.u64(..),
+            nonce.unwrap_or_else(|| net.rng.u64(..)),
         )))
     }
 
@@ -102,7 +102,8 @@ impl Peer {
         };
         let decided = Vec::from_iter(inbox.newcomers.extract_if(.., is_decided).map(|it| it.player));
         for newcomers in decided.chunks(RESOLVED_AT_ONCE) {
-            let request = self.sign_for(cell, Matter::Resolve { reports: Vec::new(), newcomers: newcomers.to_vec() });
+            let request =
+                self.sign_for(cell, Matter::Resolve { reports: Vec::new(), newcomers: newcomers.to_vec() }, None);
             self.env.request(cell, CellRequest::Moderation(0, request));
         }
     }

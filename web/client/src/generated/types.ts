@@ -806,7 +806,11 @@ nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type
 /**
  * A request with this is refused, and gives no word: a world is never rolled back.
  */
-accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "moderate", tag: number, change: Moderation | null, } | { "type": "report", tag: number, player: PeerId, text: string, } | { "type": "inbox", tag: number, } | { "type": "resolve", tag: number, reports: Array<number>, } | { "type": "locate", tag: number, player: PeerId, } | { "type": "intervene", tag: number, cell: CellId, action: Action, } | { "type": "draw_key", tag: number, } | { "type": "order", tag: number, amendment: Amendment, dry_run: boolean, } | { "type": "tables", tag: number, } | { "type": "overview", tag: number,
+accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "moderate", tag: number, change: Moderation | null, } | { "type": "report", tag: number, player: PeerId, text: string, } | { "type": "inbox", tag: number, } | { "type": "resolve", tag: number, reports: Array<number>, } | { "type": "locate", tag: number, player: PeerId, } | { "type": "intervene", tag: number, cell: CellId, action: Action,
+/**
+ * As for a post.
+ */
+nonce?: number, } | { "type": "draw_key", tag: number, } | { "type": "order", tag: number, amendment: Amendment, dry_run: boolean, } | { "type": "tables", tag: number, } | { "type": "overview", tag: number,
 /**
  * After this long, or ten seconds, the answer is whatever the peer has.
  */

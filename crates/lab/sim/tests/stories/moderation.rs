@@ -127,7 +127,9 @@ fn a_moderator_finds_a_player_who_has_gone_offline_far_away_and_erases_its_name(
     sim.travel(rogue, far);
     sim.crash(rogue, DiskFate::Kept);
     let action = Action::Erase { what: Erasure::Name { player }, old: Data::default() };
-    let erase = |sim: &mut Sim| sim.ask(moderator, |tag| Request::Intervene { tag, cell: far, action: action.clone() });
+    let erase = |sim: &mut Sim| {
+        sim.ask(moderator, |tag| Request::Intervene { tag, cell: far, action: action.clone(), nonce: None })
+    };
     assert!(matches!(erase(&mut sim), Reply::Error { .. }));
     appoint(&mut sim, moderator);
     assert!(
@@ -198,9 +200,23 @@ fn what_is_left_of_a_sealed_page_is_with_every_voter_once_an_entry_is_erased() {
     };
     let entry = rules::read_page(&old.0).unwrap().pop().unwrap();
     let what = Erasure::Entries { page: Some(hash), player: entry.player, tick: Some(entry.tick) };
-    let reply = sim.ask(FOUNDER, |tag| Request::Intervene { tag, cell, action: Action::Erase { what, old } });
+    let reply =
+        sim.ask(FOUNDER, |tag| Request::Intervene { tag, cell, action: Action::Erase { what, old }, nonce: None });
     assert!(matches!(reply, Reply::Posted { breach: None, .. }), "{reply:?}");
     sim.run_for(secs(3));
     let rest = sim.look(writer).view.pages.last().unwrap().hash;
     assert!(rest != hash && sim.voters(cell).iter().all(|voter| sim.is_whole(*voter, rest)));
+}
+
+#[test]
+fn an_erasure_that_is_sent_again_with_its_nonce_gets_the_first_answer() {
+    let (mut sim, rogue) = (Sim::story("peers.online = 3"), PeerNo(2));
+    sim.saves(rogue, Action::Say { text: "rude".into() });
+    let (player, cell) = (sim.id(rogue), sim.cell_of(rogue).unwrap());
+    let is_saved = [1, 1, 2].map(|nonce| {
+        let action = Action::Erase { what: Erasure::Chat { player }, old: Data::default() };
+        let reply = sim.ask(FOUNDER, |tag| Request::Intervene { tag, cell, action, nonce: Some(nonce) });
+        matches!(reply, Reply::Posted { breach: None, .. })
+    });
+    assert_eq!(is_saved, [true, true, false]);
 }
