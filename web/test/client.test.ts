@@ -67,3 +67,19 @@ test("an action is called a retry only once it has been sent", () => {
   greet();
   expect(sent.flatMap((request) => (request.type === "act" ? request.retry : []))).toEqual([false, true]);
 });
+
+test("a request over which the peer would hang up is answered at once, and never sent", async () => {
+  const { client, greet, sent } = scripted();
+  greet();
+  const [text, ended] = ["é".repeat(140_000), vi.fn()];
+  const asked = [
+    client.act({ say: { text } }),
+    client.post(ME, { say: { text } }),
+    client.report(ME, text).catch(String),
+  ];
+  void Promise.all(asked).then(ended);
+  await vi.advanceTimersByTimeAsync(1);
+  const tooLong = { against_rules: { why: "too_long" } };
+  expect(ended).toHaveBeenCalledWith([tooLong, tooLong, expect.stringContaining("not sent")]);
+  expect(sent.map(({ type }) => type)).toEqual(["subscribe"]);
+});

@@ -66,6 +66,8 @@ impl Dialect for Driftmoor {
     type Scene = Scene;
     type Audit = Audit;
 
+    const TOO_LONG: Option<Breach> = Some(Breach::TooLong);
+
     fn scene(scene: protocol::Scene) -> Result<Scene, Malformed> {
         let protocol::Scene {
             cell,

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::{Duration, SystemTime};
 
 use protocol::{
-    BanList, Dialect, Expellee, FREE_IDS, Forecast, Inbox, Invitation, InviteOptions, Moderation, Outcome, Progress,
-    Refusal, Reply, ReplyIn, Request, RequestIn, Status, Tag, WorldInfo,
+    BanList, Dialect, Expellee, FREE_IDS, Forecast, Inbox, Invitation, InviteOptions, MAX_REQUEST, Moderation, Outcome,
+    Progress, Refusal, Reply, ReplyIn, Request, RequestIn, Status, Tag, WorldInfo,
 };
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -24,7 +24,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 const SCATTER: u64 = 1024;
 /// Requests that wait for a connection, and replies that wait for a slow reader of [`Client::news`].
 const QUEUE: usize = 256;
-/// A peer takes no request of over 256 KiB.
+/// As many as fit in [`MAX_REQUEST`].
 const KEYS_AT_ONCE: usize = 3000;
 
 /// A player's hands and eyes. Clones share one connection, which is made again whenever it ends or goes silent.
@@ -133,6 +133,7 @@ impl<D: Dialect> Client<D> {
                         (id, retry) = (self.next_action(), false);
                     }
                     Ok(Reply::Outcome { outcome, .. }) if !matches!(outcome, Outcome::Unknown) => return outcome,
+                    Err(Error::Declined(_)) => return Outcome::Unknown,
                     _ => {
                         retry = true;
                         sleep(RETRY_AFTER).await;
@@ -345,9 +346,21 @@ impl<D: Dialect> Client<D> {
     }
 
     async fn ask(&self, ticket: Ticket, request: RequestIn<D>) -> Result<ReplyIn<D>, Error> {
+        if serde_json::to_vec(&request).is_ok_and(|json| json.len() > MAX_REQUEST) {
+            return too_long::<D>(&request);
+        }
         let (asker, reply) = oneshot::channel();
         let _ = self.commands.send(Command::Ask(ticket, request, asker)).await;
         reply.await.map_err(|_| Error::Lost("the client is shutting down".into()))
+    }
+}
+
+/// What the peer would answer, if it could read the request.
+fn too_long<D: Dialect>(request: &RequestIn<D>) -> Result<ReplyIn<D>, Error> {
+    match (request, D::TOO_LONG) {
+        (&Request::Act { id, .. }, Some(why)) => Ok(Reply::Outcome { id, outcome: Outcome::AgainstRules { why } }),
+        (&Request::Post { tag, .. }, breach @ Some(_)) => Ok(Reply::Posted { tag, breach }),
+        _ => Err(Error::Declined(format!("that was not sent: it has over {MAX_REQUEST} bytes"))),
     }
 }
 

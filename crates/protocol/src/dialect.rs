@@ -23,6 +23,9 @@ pub trait Dialect: Clone + Debug + Send + Sync + 'static {
     type Scene: Value + Progress;
     type Audit: Value;
 
+    /// What the rules say of an action that is too long to be sent at all.
+    const TOO_LONG: Option<Self::Breach> = None;
+
     fn scene(scene: Scene) -> Result<Self::Scene, Malformed>;
 
     fn audit(audit: Audit) -> Result<Self::Audit, Malformed>;

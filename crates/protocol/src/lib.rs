@@ -34,6 +34,8 @@ use wire::{ActionId, Branch, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId,
 
 /// Raised whenever a request or reply changes its form or meaning.
 pub const API_VERSION: u16 = 2;
+/// A peer hangs up on a request of more bytes. It is several times the longest action that a group bears, in base64.
+pub const MAX_REQUEST: usize = 256 << 10;
 
 /// Ids are below this, so that JavaScript can count them.
 pub const ID_LIMIT: u64 = 1 << 53;

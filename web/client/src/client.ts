@@ -17,7 +17,9 @@ const RETRY_MS = 250;
 const SILENCE_MS = 4000;
 /** Clients that chose one id would all choose the next too, so each skips up to this many. */
 const SCATTER = 1024;
-/** A peer takes no request of over 256 KiB. */
+/** In bytes. A peer hangs up on a longer one. */
+const MAX_REQUEST = 256 << 10;
+/** As many as fit in a request. */
 const KEYS_AT_ONCE = 3000;
 
 export type Socket = Pick<WebSocket, "send" | "close" | "onmessage" | "onclose" | "onerror">;
@@ -285,6 +287,8 @@ export class Client {
   }
 
   private ask(ticket: string, request: Request, patienceMs: number): Promise<Reply | null> {
+    const bytes = new TextEncoder().encode(JSON.stringify(request)).length;
+    if (bytes > MAX_REQUEST) return Promise.resolve(tooLong(request));
     return new Promise((resolve) => {
       const answer = (reply: Reply | null) => {
         clearTimeout(timer);
@@ -365,6 +369,14 @@ export class Client {
     this.send(this.sight.subscription());
     this.unanswered.forEach((asked) => this.put(asked));
   }
+}
+
+/** What the peer would answer, if it could read the request. */
+function tooLong(request: Request): Reply {
+  if (request.type === "act")
+    return { type: "outcome", id: request.id, outcome: { against_rules: { why: "too_long" } } };
+  if (request.type === "post") return { type: "posted", tag: request.tag, breach: "too_long" };
+  return { type: "error", tag: null, message: `that was not sent: it has over ${MAX_REQUEST} bytes` };
 }
 
 /** 53 random bits. */

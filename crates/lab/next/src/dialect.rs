@@ -31,6 +31,8 @@ impl Dialect for Next {
     type Scene = api::Scene;
     type Audit = api::Audit;
 
+    const TOO_LONG: Option<rules::Breach> = Some(rules::Breach::TooLong);
+
     fn scene(scene: protocol::Scene) -> Result<api::Scene, Malformed> {
         api::Driftmoor::scene(scene)
     }

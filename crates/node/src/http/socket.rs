@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, RequestPartsExt};
 use futures_util::StreamExt;
 use futures_util::stream::SplitStream;
-use protocol::Reply;
+use protocol::{MAX_REQUEST, Reply};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::clients::{Clients, Visit};
@@ -20,8 +20,6 @@ use super::tabs::Tabs;
 use crate::Json;
 use crate::mail::Queued;
 
-/// Several times the longest action that a group bears, in base64.
-const MAX_REQUEST: usize = 256 << 10;
 /// The library clears this much before every read, and most requests are under a hundred bytes.
 const READ_BUFFER: usize = 4 << 10;
 

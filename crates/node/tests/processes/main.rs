@@ -20,6 +20,7 @@ mod last_release;
 mod letters;
 mod limits;
 mod locks;
+mod long_requests;
 mod moderation;
 mod namesakes;
 mod output;
