@@ -19,3 +19,12 @@ async fn a_crossing_whose_walk_a_sail_overtakes_is_not_made_from_the_next_island
     let (ran, ()) = tokio::join!(world.cli(0, &["act", "cross", "east"]), sail);
     assert_eq!((ran.code, fresh(client).await.cell), (3, cell), "{ran:?}");
 }
+
+#[tokio::test]
+async fn a_name_that_begins_like_the_help_flag_is_not_taken_for_it() {
+    // An option's value is taken for the name that it is, and then no peer is found.
+    for (verb, code) in [("share", 2), ("unshare", 2), ("offer --to", 3)] {
+        let words = format!("act {verb} -hal-");
+        assert_eq!(World::empty().cli(0, &Vec::from_iter(words.split(' '))).await.code, code, "{words}");
+    }
+}

@@ -69,7 +69,7 @@ pub enum Verb {
         #[arg(long, value_name = "KIND", num_args = 1..)]
         want: Vec<Kind>,
         /// The only player who may accept: a name, or at least 8 characters of a key
-        #[arg(long, value_name = "PLAYER")]
+        #[arg(long, value_name = "PLAYER", allow_hyphen_values = true)]
         to: Option<String>,
     },
     /// Accept an offer, by its number in `driftmoor look`
@@ -100,8 +100,10 @@ pub enum Verb {
     /// Make your homestead common land, with all that is on it
     Abandon,
     /// Let a player who is here change your homestead as you can
+    #[command(disable_help_flag = true)]
     Share { player: String },
     /// Take that back
+    #[command(disable_help_flag = true)]
     Unshare { player: String },
     /// Move a building of your homestead, by its number in `driftmoor look`
     Move { building: u64, x: u8, y: u8 },
