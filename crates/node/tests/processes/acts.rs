@@ -3,13 +3,17 @@
 use rules::Action;
 use wire::CellId;
 
-use crate::world::{World, fresh, save, within};
+use crate::Client;
+use crate::world::{World, eventually, fresh, save, within};
 
 #[tokio::test]
 async fn a_crossing_whose_walk_a_sail_overtakes_is_not_made_from_the_next_island() {
-    let world = World::of(1).await;
-    let client = world.client(0);
-    save(client, Action::Walk { to: rules::Spot { x: 100, y: 128 } }).await;
+    // In a sandbox nobody has to walk.
+    let world = World::empty();
+    let mut command = world.command(0, &["new", "--local", "--listen", "127.0.0.1:0", "--http", "127.0.0.1:0"]);
+    let _peer = command.env_remove("DRIFTMOOR_SANDBOX").spawn().unwrap();
+    let client = &eventually("the peer to start", async || Client::in_folder(world.folder(0)).await.ok()).await;
+    save(client, Action::Say { text: "hello".into() }).await;
     let before = fresh(client).await;
     let cell = CellId(before.cell.0 + 2);
     let sail = async {
