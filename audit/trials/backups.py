@@ -60,7 +60,7 @@ async def friends_move_to_a_new_world(stage):
     await asyncio.gather(*(friend.end() for friend in friends))
     folders, heirs = [contents(friend.folder) for friend in friends], [Friend(stage, f"New{friend.name}") for friend in friends]
     for friend, heir in zip(friends, heirs):
-        await heir.run("key", "import", given=(await friend.run("key", "export"))[1])
+        await heir.run("key", "import", given=(await friend.run("key", "export", "--anyway"))[1])
     founder = heirs[1].start("new", "--local", "--from", *(friend.folder for friend in friends))
     new_invite = await founder.invite()
     stage.expect("K6", "copies that fit lose nothing", not any(word in founder.log.read_text() for word in LOSSES), founder.log.read_text())

@@ -28,9 +28,14 @@ pub fn copies(records: &[(Key, Bytes)]) -> impl Iterator<Item = Snapshot> {
     shelves.filter_map(move |shelf| Snapshot::all_in(shelf).next().or_else(|| asleep(shelf)))
 }
 
-/// How many of a folder's cells have no majority without it. None counts in a world that it has shared with nobody.
+/// How many of a folder's cells would wait for it once their other voters have rebooted: each of those must then be confirmed
+/// by a majority that it is no part of. None counts in a world that it has shared with nobody.
 pub fn cells_that_depend_on(records: &[(Key, Bytes)]) -> usize {
-    if is_only_copy(records) { 0 } else { records.iter().filter(|(key, value)| is_needed_seat(*key, value)).count() }
+    let is_needed = |(me, config): &(MemberId, Configuration)| {
+        config.get(*me).is_some_and(|it| it.voter) && config.voters().count() - 1 <= config.majority()
+    };
+    let seats = records.iter().filter_map(|(key, value)| config(*key, value));
+    if is_only_copy(records) { 0 } else { seats.filter(is_needed).count() }
 }
 
 /// Whether this is the record of a group that has no majority without the peer.

@@ -30,7 +30,7 @@ async fn back_up(world: &World, peer: usize, name: &str) -> String {
 /// Puts the key of a peer of `old` into a folder of `new`.
 async fn move_key(old: &World, from: usize, new: &World, to: usize) {
     let file = path(old.folder(from).with_extension("key"));
-    fs::write(&file, old.cli(from, &["key", "export"]).await.out).unwrap();
+    fs::write(&file, old.cli(from, &["key", "export", "--anyway"]).await.out).unwrap();
     assert_eq!(new.cli(to, &["key", "import", &file]).await.code, 0);
 }
 
