@@ -10,4 +10,4 @@
 
 **Cost.** Each save writes all preferences, and tells them to each tab.
 
-**Test.** The two tests in `http/tabs.rs`.
+**Test.** The two tests in `http/tabs.rs`. On real peers the last of 601 letters outlasted the restart, but was still on its way 200 s later, on an overloaded machine.
