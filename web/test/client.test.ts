@@ -41,6 +41,16 @@ test("a resumed scene is stale until it has the events that it missed", () => {
   expect(client.scene!.stale).toBeNull();
 });
 
+test("an erasure that is sent again has the nonce that it had at first", () => {
+  const { client, greet, sent } = scripted();
+  greet();
+  client.erase(0, { name: { player: ME } }).catch(() => {});
+  greet();
+  const [first, second] = sent.filter((request) => request.type === "intervene");
+  expect(first).toHaveProperty("nonce", expect.any(Number));
+  expect(second).toEqual(first);
+});
+
 test("a post that is not answered ends with its patience", async () => {
   const { client, greet } = scripted();
   greet();
@@ -56,4 +66,20 @@ test("an action is called a retry only once it has been sent", () => {
   greet();
   greet();
   expect(sent.flatMap((request) => (request.type === "act" ? request.retry : []))).toEqual([false, true]);
+});
+
+test("a request over which the peer would hang up is answered at once, and never sent", async () => {
+  const { client, greet, sent } = scripted();
+  greet();
+  const [text, ended] = ["é".repeat(140_000), vi.fn()];
+  const asked = [
+    client.act({ say: { text } }),
+    client.post(ME, { say: { text } }),
+    client.report(ME, text).catch(String),
+  ];
+  void Promise.all(asked).then(ended);
+  await vi.advanceTimersByTimeAsync(1);
+  const tooLong = { against_rules: { why: "too_long" } };
+  expect(ended).toHaveBeenCalledWith([tooLong, tooLong, expect.stringContaining("not sent")]);
+  expect(sent.map(({ type }) => type)).toEqual(["subscribe"]);
 });

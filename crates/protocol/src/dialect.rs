@@ -23,6 +23,9 @@ pub trait Dialect: Clone + Debug + Send + Sync + 'static {
     type Scene: Value + Progress;
     type Audit: Value;
 
+    /// What the rules say of an action that is too long to be sent at all.
+    const TOO_LONG: Option<Self::Breach> = None;
+
     fn scene(scene: Scene) -> Result<Self::Scene, Malformed>;
 
     fn audit(audit: Audit) -> Result<Self::Audit, Malformed>;
@@ -127,7 +130,9 @@ impl<A: Serialize> Request<A> {
             Self::Inbox { tag } => Request::Inbox { tag },
             Self::Resolve { tag, reports } => Request::Resolve { tag, reports },
             Self::Locate { tag, player } => Request::Locate { tag, player },
-            Self::Intervene { tag, cell, action } => Request::Intervene { tag, cell, action: encode(&action) },
+            Self::Intervene { tag, cell, action, nonce } => {
+                Request::Intervene { tag, cell, action: encode(&action), nonce }
+            }
             Self::DrawKey { tag } => Request::DrawKey { tag },
         }
     }

@@ -1,5 +1,6 @@
 //! Real `driftmoor` processes, with real sockets and disks. A test that fails keeps its folders and logs, and says where.
 
+mod acts;
 mod advice;
 mod always_on;
 mod backups;
@@ -11,6 +12,7 @@ mod copies;
 mod discovery;
 mod disks;
 mod divergence;
+mod exports;
 mod forwarding;
 mod inheritance;
 mod invitations;
@@ -18,12 +20,14 @@ mod last_release;
 mod letters;
 mod limits;
 mod locks;
+mod long_requests;
 mod moderation;
 mod namesakes;
 mod output;
 mod overview;
 mod pasting;
 mod patches;
+mod permissions;
 mod players;
 mod releases;
 mod restores;

@@ -69,7 +69,7 @@ pub enum Verb {
         #[arg(long, value_name = "KIND", num_args = 1..)]
         want: Vec<Kind>,
         /// The only player who may accept: a name, or at least 8 characters of a key
-        #[arg(long, value_name = "PLAYER")]
+        #[arg(long, value_name = "PLAYER", allow_hyphen_values = true)]
         to: Option<String>,
     },
     /// Accept an offer, by its number in `driftmoor look`
@@ -100,8 +100,10 @@ pub enum Verb {
     /// Make your homestead common land, with all that is on it
     Abandon,
     /// Let a player who is here change your homestead as you can
+    #[command(disable_help_flag = true)]
     Share { player: String },
     /// Take that back
+    #[command(disable_help_flag = true)]
     Unshare { player: String },
     /// Move a building of your homestead, by its number in `driftmoor look`
     Move { building: u64, x: u8, y: u8 },
@@ -290,7 +292,11 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
     // A mailbox has the name under which a friend last wrote.
     let names = || mailbox.friends.iter().map(|friend| (friend.player, friend.name.as_str())).chain(present(&scene));
     let mut known: BTreeMap<_, _> = names().collect();
-    let name = known.remove(&client.player()).unwrap_or("A drifter").to_owned();
+    let name = match known.remove(&client.player()) {
+        Some(name) => name.to_owned(),
+        // Between islands no scene has the writer, who is the last of its lineage.
+        None => by(deadline, client.status()).await?.lineage.pop().and_then(|me| me.name).unwrap_or("A drifter".into()),
+    };
     // A mailbox is always marked, since it comes from afar. Without a majority it may be far behind.
     let stale = scene.stale.or(mailbox.stale.filter(|&why| why == api::Staleness::NoMajority));
     let others = names().filter(|(player, _)| *player != client.player());
