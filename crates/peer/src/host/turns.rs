@@ -16,20 +16,25 @@ use link::Class;
 use wire::{CellId, PeerId, Time};
 
 use super::Host;
+use super::membership::votes;
 use super::replica::Replica;
 use crate::env::Env;
 use crate::net::Net;
 
+/// The figures below are for a peer with so many fellows in each group, or more. With fewer, a cell costs less.
+const FELLOWS: usize = 7;
 /// The line carries the elections of one cell for every so many kbit/s before any times out. A peer with no more takes no turns.
 const KBIT_A_CELL: u32 = 20;
 /// Past the second, disks and processors are the limit.
-const FEW_CELLS: (u32, u32) = (64, 256);
+const FEW_CELLS: (u32, u32) = (64, 512);
 /// What one cell's turn takes of the uplink.
 const KBIT_A_TURN: u32 = 230;
 const MOST_TURNS: u32 = 128;
+/// So many times more may shed a voter at once. That falls on our own uplink, whose queue we see, and the next loss may freeze them.
+const SHEDDING: u32 = 4;
 /// No step of an exchange takes longer on ordinary lines and disks.
 const QUIET: Duration = Duration::from_millis(300);
-/// The first answer may also wait for a handshake, or behind a queue that we have yet to notice.
+/// In a cell without a coordinator, the first answer may also wait for a handshake, or behind a queue that we have yet to notice.
 const FIRST_ANSWER: Duration = Duration::from_millis(1500);
 /// No turn begins while an entry would wait this long for the uplink. But one does this often, however busy the game is.
 const BACKED_UP: Duration = Duration::from_millis(30);
@@ -40,6 +45,8 @@ const WANTED_FOR: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct Turns {
     waiting: BTreeSet<CellId>,
+    /// Those of them that have a voter to shed. They go first.
+    urgent: BTreeSet<CellId>,
     /// The cells without players that have yet to fall quiet, whichever member has given them their turn.
     running: BTreeSet<CellId>,
     /// Those who waited when this round began. Peers that took them in one order would stand in the same cell at once.
@@ -82,17 +89,22 @@ impl Turns {
     /// Whether this replica, one of so many, may act now. If not, it waits for its turn.
     pub fn admits(&mut self, net: &Net, replica: &mut Replica, replicas: usize) -> bool {
         let is_called = std::mem::take(&mut replica.pacing.is_called);
-        if replicas > (net.links.cautious_kbit() / KBIT_A_CELL).clamp(FEW_CELLS.0, FEW_CELLS.1) as usize {
+        if replicas > FEW_CELLS.0 as usize && replicas > (line_kbit(net) / KBIT_A_CELL).min(FEW_CELLS.1) as usize {
             if is_called {
                 replica.pacing.quiet_at = net.now + QUIET + net.slowness() + net.wait();
                 self.running.extend((replica.crowd() == 0).then_some(replica.cell));
-            } else if !is_awaited(replica, net.now) && (net.now >= replica.pacing.quiet_at || self.is_overrun(net)) {
-                self.waiting.insert(replica.cell);
-                return false;
+            } else if !is_awaited(replica, net.now) {
+                let sheds = replica.controller.is_some() && votes::shed(net, &replica.group).is_some();
+                if net.now >= replica.pacing.quiet_at || self.is_overrun(net) && !sheds {
+                    self.waiting.insert(replica.cell);
+                    self.urgent.extend(sheds.then_some(replica.cell));
+                    return false;
+                }
             }
         }
         let pacing = &mut replica.pacing;
         self.waiting.remove(&replica.cell);
+        self.urgent.remove(&replica.cell);
         std::mem::take(&mut pacing.to_greet).into_iter().for_each(|peer| replica.group.greet(peer));
         if std::mem::take(&mut pacing.must_probe) {
             replica.probe_coordinator(net.now);
@@ -105,12 +117,24 @@ impl Turns {
         self.running.len() > 2 * most_at_once(net) as usize
     }
 
+    fn window(&self, net: &Net) -> u32 {
+        most_at_once(net) * if self.urgent.is_empty() { 1 } else { SHEDDING }
+    }
+
+    /// Between two turns that this peer begins, so that it sees those of the others before it has taken them all.
+    fn spacing(&self, net: &Net) -> Duration {
+        QUIET / self.window(net)
+    }
+
     fn next(&mut self, net: &mut Net) -> Option<CellId> {
-        let has_room = self.running.len() < most_at_once(net) as usize
+        let has_room = self.running.len() < self.window(net) as usize
             && net.links.wait(net.now, Class::Commit) <= BACKED_UP
             && !net.links.fills_its_router(net.now);
-        if net.now < self.begun + if has_room { spacing(net) } else { TRICKLE } {
+        if net.now < self.begun + if has_room { self.spacing(net) } else { TRICKLE } {
             return None;
+        }
+        if let Some(cell) = self.urgent.pop_first() {
+            return self.waiting.take(&cell);
         }
         loop {
             if self.round.is_empty() {
@@ -130,13 +154,14 @@ pub(super) fn is_awaited(replica: &Replica, now: Time) -> bool {
         || replica.coordinator().is_some_and(|it| !it.is_idle())
 }
 
-fn most_at_once(net: &Net) -> u32 {
-    (net.links.cautious_kbit() / KBIT_A_TURN).clamp(1, MOST_TURNS)
+/// The uplink that would carry as many cells with [`FELLOWS`].
+fn line_kbit(net: &Net) -> u32 {
+    let fellows = net.links.partners().take(FELLOWS).count().max(net.overlay.len()).clamp(2, FELLOWS);
+    net.links.cautious_kbit() * FELLOWS as u32 / fellows as u32
 }
 
-/// Between two turns that this peer begins, so that it sees those of the others before it has taken them all.
-fn spacing(net: &Net) -> Duration {
-    QUIET / most_at_once(net)
+fn most_at_once(net: &Net) -> u32 {
+    (line_kbit(net) / KBIT_A_TURN).clamp(1, MOST_TURNS)
 }
 
 impl Host {
@@ -167,7 +192,7 @@ impl Host {
             }
         }
         if self.turns.is_behind() {
-            self.turns.wake = Some(now + spacing(&env.net).min(BACKED_UP));
+            self.turns.wake = Some(now + self.turns.spacing(&env.net).min(BACKED_UP));
             // A better coordinator for an empty cell is the least of what waits.
             env.empty_handover_at = env.empty_handover_at.max(now + FIRST_ANSWER);
         }

@@ -62,7 +62,7 @@ pub(super) fn electorate<'a>(net: &'a Net, group: &'a Group) -> Electorate<'a> {
 }
 
 /// What to do about a member that is lost.
-pub(super) fn shed(net: &Net, group: &Group) -> Option<Change> {
+pub(in crate::host) fn shed(net: &Net, group: &Group) -> Option<Change> {
     shed_sparing(net, group, |_| false)
 }
 
