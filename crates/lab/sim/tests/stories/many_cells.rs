@@ -86,6 +86,30 @@ fn seven_who_quit_together_hand_every_cell_to_the_one_who_plays_on() {
 }
 
 #[test]
+fn so_do_three_who_quit_two_seconds_apart() {
+    for (cells, mbit) in [(130, 1.0), (300, 1.0), (600, 3.0)] {
+        let mut sim = explored(4, cells, mbit);
+        let (stayer, leavers) = (PeerNo(3), sim.all_but(&[PeerNo(3)]));
+        for &leaver in &leavers {
+            sim.obey(Order::Terminate(leaver));
+            sim.run_for(secs(2));
+        }
+        sim.within(120, "the goodbyes end", |sim| leavers.iter().all(|&peer| !sim.is_running(peer)));
+        settle(&mut sim, &[stayer], 5);
+    }
+}
+
+#[test]
+fn on_an_ordinary_line_a_dead_friend_loses_its_votes_before_the_next_dies() {
+    for (cells, mbit) in [(300, 3.0), (600, 10.0)] {
+        let mut sim = explored(4, cells, mbit);
+        sim.crash(PeerNo(0), DiskFate::Kept);
+        sim.run_for(secs(5));
+        assert_eq!(unsettled(&sim, &sim.all_but(&[PeerNo(0)])), 0, "of {cells} cells");
+    }
+}
+
+#[test]
 fn no_cell_loses_its_coordinator_while_newcomers_take_their_seats() {
     let mut sim = explored(1, 500, 3.0);
     // These have been asked for a moment ago, and are still awake.
