@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use game::Game;
 use peer::backup::{Losses, NewWorld, Snapshot, Survey, UnreadableCell, going_back};
-use peer::succession::Sharing;
+use peer::succession::{Sharing, merge_backed_up};
 use store::{Draft, Folder, Source};
 use wire::CellId;
 
@@ -55,6 +55,10 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     let earlier = draft.predecessor(game)?;
     let is_alike = earlier.as_ref().is_none_or(|earlier| earlier.world == world);
     ensure!(is_alike, "{} is a backup of another world, so it was not replaced. Choose another name", file.display());
+    draft.own_records = match &earlier {
+        Some(earlier) => merge_backed_up(&world, &folder.own_records, &earlier.own_records),
+        None => Sharing::BackedUp.select(&folder.own_records),
+    };
     let client = match Client::in_folder(dir).await {
         Err(client::Error::NoPeer(_) | client::Error::NotRunning(_) | client::Error::BadToken) => None,
         connected => Some(connected?),
@@ -128,7 +132,6 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     }
     let mut damage = Sheet::default();
     let has_all_entries = super::refound::describe_damage(&folder.damage, snapshots.iter(), &mut damage);
-    draft.own_records = Sharing::BackedUp.select(&folder.own_records);
     let len = draft.finish(game.id(), world, redacted(snapshots)?)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));

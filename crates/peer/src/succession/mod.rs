@@ -27,7 +27,7 @@ pub(crate) use announcer::Announcement;
 pub(crate) use announcer::Announcer;
 pub(crate) use heard::Heard;
 pub use inheritance::{Inheritance, age_of, clocks_of, order_in};
-pub use records::Sharing;
+pub use records::{Sharing, merge_backed_up};
 
 pub use crate::inquiries::Collect;
 pub use crate::io::{Collector, Part};

@@ -1,8 +1,9 @@
 //! Which of a peer's own records reach a successor, and whose.
 
-use wire::Bytes;
+use wire::{Bytes, PeerId, World, encode};
 
 use crate::Key;
+use crate::authority::Authority;
 use crate::disk::Record;
 use crate::lineages::Bans;
 
@@ -56,4 +57,22 @@ impl Sharing {
     pub fn select<'a>(self, records: impl IntoIterator<Item = &'a (Key, Bytes)>) -> Vec<(Key, Bytes)> {
         records.into_iter().filter(|(key, _)| Self::of(*key) >= self).cloned().collect()
     }
+}
+
+/// The records of a backup that replaces an `earlier` one. The `folder` may have lost some since, or be another player's.
+pub fn merge_backed_up(world: &World, folder: &[(Key, Bytes)], earlier: &[(Key, Bytes)]) -> Vec<(Key, Bytes)> {
+    // Who rules and who is out is the same for any key.
+    let Authority { orders, mut lineages } = Authority::load(world, PeerId([0; 32]), &[folder, earlier].concat());
+    let mut merged = lineages.bans.take_records();
+    merged.extend(orders.latest().map(|order| (Record::Order.key(), encode(order))));
+    merged.push((Record::Expulsions.key(), encode(&lineages.expulsions.stored())));
+    // Of the rest the folder's are the later, but each lineage may be the only proof of some key's place.
+    for records in [folder, earlier] {
+        let is_new = |record: &&(Key, Bytes)| match Record::of(record.0) {
+            Some(Record::Lineage) => !merged.contains(record),
+            _ => merged.iter().all(|(key, _)| *key != record.0),
+        };
+        merged.extend(Vec::from_iter(records.iter().filter(is_new).cloned()));
+    }
+    Sharing::BackedUp.select(&merged)
 }
