@@ -6,7 +6,7 @@
 //!
 //! The manifest lists the chunks in order, and each is checked against its name, so no byte goes unchecked. It has the
 //! world's secret, as an invite does, and nobody's key. It may end with the records that a successor would
-//! [inherit](Sharing).
+//! [inherit](Sharing), and then with the [`Damage`] of the folder that it was made from.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -62,13 +62,14 @@ pub struct Source {
     pub snapshots: Vec<Snapshot>,
     /// Those of its peer's own records that a successor would [inherit](Sharing).
     pub own_records: Vec<(Key, Bytes)>,
-    /// Only a source that was [salvaged](Self::salvage) has any.
+    /// Only a source that was [salvaged](Self::salvage) has any, or a backup of one.
     pub damage: Vec<Damage>,
     path: PathBuf,
     chunks: Shelf,
 }
 
 /// A log of which not all could be read.
+#[derive(Serialize, Deserialize)]
 pub struct Damage {
     pub log: PathBuf,
     pub unreadable_bytes: u64,
@@ -156,8 +157,9 @@ impl Source {
         if !DISK_VERSIONS.contains(&version) {
             return Err(Error::OtherVersion { path: path.to_owned(), version });
         }
-        let (Manifest { rules: found, world, snapshots, chunks }, own_records) = wire::decode(&manifest)
-            .or_else(|_| wire::decode(&manifest).map(|it| (it, Vec::new())))
+        let (Manifest { rules: found, world, snapshots, chunks }, own_records, damage) = wire::decode(&manifest)
+            .or_else(|_| wire::decode(&manifest).map(|(it, records)| (it, records, Vec::new())))
+            .or_else(|_| wire::decode(&manifest).map(|it| (it, Vec::new(), Vec::new())))
             .map_err(|_| damaged())?;
         game.opens(found).map_err(|cause| Error::OtherRules { path: path.to_owned(), cause })?;
         let (mut places, mut offset) = (BTreeMap::new(), HEADER as u64);
@@ -171,14 +173,7 @@ impl Source {
         if offset != start || world.width == 0 || world.cells == 0 {
             return Err(damaged());
         }
-        Ok(Self {
-            world,
-            snapshots,
-            own_records,
-            damage: Vec::new(),
-            path: path.to_owned(),
-            chunks: Shelf::File(file, places),
-        })
+        Ok(Self { world, snapshots, own_records, damage, path: path.to_owned(), chunks: Shelf::File(file, places) })
     }
 
     /// `None` unless it has a sound one.
@@ -213,6 +208,7 @@ fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
 /// Two that end together may remove each other's, and then neither is saved.
 pub struct Draft {
     pub own_records: Vec<(Key, Bytes)>,
+    damage: Vec<Damage>,
     file: File,
     path: PathBuf,
     draft: PathBuf,
@@ -247,8 +243,8 @@ impl Draft {
         let file = files::write(&draft, &header()).at(path)?;
         // It only shows that the draft is not abandoned.
         let _ = file.try_lock();
-        let (own_records, chunks) = Default::default();
-        Ok(Self { own_records, file, path: path.to_owned(), draft, chunks, replaces, replaces_damaged: false })
+        let (own_records, damage, chunks) = Default::default();
+        Ok(Self { own_records, damage, file, path: path.to_owned(), draft, chunks, replaces, replaces_damaged: false })
     }
 
     /// The backup that this would replace. A damaged one cannot be compared, so it is set aside and not replaced.
@@ -266,6 +262,12 @@ impl Draft {
         }
     }
 
+    /// For whoever makes a world of it. That may be a friend, who need not know where the folder is.
+    pub fn note(&mut self, damage: Damage) {
+        let name = damage.log.file_name().unwrap_or_default().to_string_lossy();
+        self.damage.push(Damage { log: format!("the backed-up folder's {name}").into(), ..damage });
+    }
+
     pub fn add(&mut self, chunk: ChunkRef, contents: &[u8]) -> Result<(), Error> {
         self.chunks.push(chunk);
         self.file.write_all(contents).at(&self.path)
@@ -274,7 +276,7 @@ impl Draft {
     /// Returns the file's length.
     pub fn finish(mut self, rules: RulesId, world: World, snapshots: Vec<Snapshot>) -> Result<u64, Error> {
         let manifest = Manifest { rules, world, snapshots, chunks: std::mem::take(&mut self.chunks) };
-        let manifest = wire::encode(&(manifest, &self.own_records));
+        let manifest = wire::encode(&(manifest, &self.own_records, &self.damage));
         let (length, hash) = ((manifest.len() as u64).to_le_bytes(), Hash::of_both(&header(), &manifest));
         let mut finish = || {
             self.file.write_all(&[&manifest[..], &length, &hash.0].concat())?;

@@ -14,7 +14,7 @@ use wire::{Admission, Bytes, Contact, Hash, Identity, PeerId, ProviderTable, Sec
 
 use super::collect::Collected;
 use super::some_of;
-use crate::cli::text::{Sheet, ago, wrap};
+use crate::cli::text::{Sheet, ago, plain, wrap};
 use crate::random;
 
 pub(super) const EXPELLED: &str = "this key has been expelled, so nobody would hear of its successor. `driftmoor new --from` makes a world of your own";
@@ -174,8 +174,10 @@ impl Refounding {
         sheet.section("PARTIAL", lacks.iter().flat_map(|it| wrap(it)));
         let damage = self.sources.iter().flat_map(|source| &source.damage);
         let snapshots = self.sources.iter().flat_map(|source| &source.snapshots);
-        let is_whole =
-            describe_damage(damage, snapshots, &mut sheet) && new.losses == Losses::default() && lacks.is_none();
+        let is_whole = describe_damage(damage.clone(), snapshots, &mut sheet)
+            && damage.map(|it| it.unreadable_bytes).all(|it| it == 0)
+            && new.losses == Losses::default()
+            && lacks.is_none();
         let lost = self.is_outdated.then_some(SINCE).or(is_whole.then_some("nothing that the copies show"));
         sheet.section("Lost", lost.into_iter().flat_map(wrap));
         let words = "The old world had accepted a loss. If only some cells went back, an item that was used up may be \
@@ -250,7 +252,10 @@ pub(super) fn describe_damage<'a>(
         let words = "If they were the last that was written of a cell, that is lost without a trace.";
         sheet.section(
             "Damaged",
-            wrap(&format!("{unreadable_bytes} bytes of {} cannot be read. {gone} {words}", log.display())),
+            wrap(&format!(
+                "{unreadable_bytes} bytes of {} cannot be read. {gone} {words}",
+                plain(&log.to_string_lossy())
+            )),
         );
         is_whole &= lacking.is_empty();
     }

@@ -132,6 +132,9 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     }
     let mut damage = Sheet::default();
     let has_all_entries = super::refound::describe_damage(&folder.damage, snapshots.iter(), &mut damage);
+    // Only the cells themselves can say that nothing was lost without a trace.
+    let damage_matters = !has_all_entries || client.is_none() || !silent.is_empty();
+    folder.damage.into_iter().filter(|_| damage_matters).for_each(|it| draft.note(it));
     let len = draft.finish(game.id(), world, redacted(snapshots)?)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
@@ -153,7 +156,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         sheet.section("PARTIAL", wrap(&format!("Cells {} {words}", some_of(silent.iter()))));
     }
     super::refound::describe(&trial.losses, trial.set_back_by, &mut sheet);
-    if !has_all_entries {
+    if damage_matters {
         sheet.0 += &damage.0;
     }
     print(&sheet.0);
