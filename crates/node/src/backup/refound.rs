@@ -22,6 +22,8 @@ const NEWCOMER: &str = "This folder's key has no avatar in these copies, so you 
     key. If you have played, your avatar waits here for the key that you had then.";
 const SINCE: &str = "Whatever was played after that. A later copy of this folder has run, and only that or an absent \
     friend can show how much it was.";
+const NO_INBOX: &str = "Reports in the moderators' inbox may be gone. Only `refound` keeps them, as far as the folder of one \
+    who hosts them has them: no backup does, nor what friends send.";
 const FOLLOW: &str = "They are told when their peers next meet this one, and each may follow with their own avatar. Old \
     invites admit nobody new.";
 const NO_EXPULSIONS: &str = "This backup does not say who was expelled. The first friend to follow brings that.";
@@ -51,6 +53,8 @@ pub struct Refounding {
     /// `None` if no friend was to be asked.
     pub(super) collected: Option<Collected>,
     clocks: (Key, Bytes),
+    /// Whether it has the moderators' inbox, as of the newest copy of that cell.
+    has_inbox: bool,
 }
 
 /// Reads and checks everything.
@@ -97,15 +101,17 @@ impl Refounding {
         }
         let (old, date) = (sources[0].world, UNIX_EPOCH.elapsed().unwrap_or_default());
         let records = Vec::from_iter(sources.iter().flat_map(|it| it.own_records.clone()));
-        let survey = Survey::of_fitting(game, old, snapshots)?.with_order(order_in(&old, &records));
+        let survey = Survey::of_fitting(game, old, snapshots.iter().copied())?.with_order(order_in(&old, &records));
         if let Some(Err(cause)) = survey.order().map(|order| game.opens(order.rules())) {
             bail!("that world's last order needs another release: {cause}. Nothing was changed");
         }
         let mut new = survey.refound(old.succeeded_by(random()), |hash| at_hand.contains(&hash));
         let (age, clocks) = (age_of(&new, &records, date), clocks_of(&new, &records, date));
+        let mut has_inbox = false;
         let (inherited, providers) = match members {
             Members::Kept(founder, name, inheritance) => {
                 ensure!(!inheritance.is_expelled(), EXPELLED);
+                has_inbox = inheritance.inbox_cell().is_some_and(|cell| new.keep_inbox(game, &old, cell, &snapshots));
                 (inheritance.found(&mut new, founder, name, date), None)
             }
             Members::New { local, sandbox, thaws, providers } => {
@@ -116,7 +122,7 @@ impl Refounding {
                 (None, providers)
             }
         };
-        Ok(Self { new, sources, providers, inherited, age, clocks, is_outdated: false, collected: None })
+        Ok(Self { new, sources, providers, inherited, age, clocks, has_inbox, is_outdated: false, collected: None })
     }
 
     pub fn world(&self) -> World {
@@ -179,7 +185,7 @@ impl Refounding {
             && new.losses == Losses::default()
             && lacks.is_none();
         let lost = self.is_outdated.then_some(SINCE).or(is_whole.then_some("nothing that the copies show"));
-        sheet.section("Lost", lost.into_iter().flat_map(wrap));
+        sheet.section("Lost", lost.into_iter().chain((!self.has_inbox).then_some(NO_INBOX)).flat_map(wrap));
         let words = "The old world had accepted a loss. If only some cells went back, an item that was used up may be \
                      there again, beside what was made of it. The copies cannot show that.";
         sheet.section("Note", wrap(words).into_iter().filter(|_| new.follows_a_loss));

@@ -24,6 +24,7 @@
 //! A log's last entries may have been committed without its knowing, so they are applied too, unless the cell is
 //! outdated. If they never were committed, they are a future that nothing else contradicts.
 
+mod inbox;
 mod patch;
 mod refound;
 mod salvage;

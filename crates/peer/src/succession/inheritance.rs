@@ -13,7 +13,7 @@ use super::heard::{Heard, describe};
 use crate::Key;
 use crate::authority::Authority;
 use crate::backup::{MAX_COPIED_CELLS, NewWorld};
-use crate::cell::Clocks;
+use crate::cell::{Clocks, tree};
 use crate::disk::Record;
 use crate::message::{Inventory, News, Notice};
 use crate::net::Orders;
@@ -53,6 +53,11 @@ impl Inheritance {
 
     pub fn is_expelled(&self) -> bool {
         self.lineage().is_some_and(|own| self.authority.lineages.expulsions.expeller(own).is_some())
+    }
+
+    /// The cell that keeps the moderators' inbox.
+    pub fn inbox_cell(&self) -> Option<CellId> {
+        Some(tree::home_of(&self.world, self.lineage()?.founder().peer()))
     }
 
     pub fn acquaintances(&self) -> Vec<Contact> {
