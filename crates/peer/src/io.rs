@@ -104,8 +104,8 @@ pub enum Input {
     ChunkRead(Hash, Option<Blob>),
     /// The answer to [`Effect::ReadPart`]. It is empty if the folder has no such part.
     PartRead(Box<Collector>, Bytes),
-    /// How many events of each cell the folder has, in replicas or in copies. See [`Peer::expect_copies`](crate::Peer::expect_copies).
-    CopiesRead(Vec<(CellId, wire::Version)>),
+    /// What the folder has, in replicas or in copies. See [`Peer::expect_copies`](crate::Peer::expect_copies).
+    CopiesRead(Box<crate::succession::Holdings>),
     ClientCame(ClientId),
     Request(ClientId, protocol::Request),
     ClientLeft(ClientId),

@@ -20,7 +20,7 @@ pub struct Successor {
     pub loss: Option<SuccessorLoss>,
 }
 
-/// It counts only the cells that this peer has.
+/// It counts only what this peer has, or has seen.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct SuccessorLoss {
     /// These have saved events that the successor lacks, so many in all.
@@ -30,6 +30,16 @@ pub struct SuccessorLoss {
     /// In the successor these have lost all that can be carried away.
     pub cells_emptied: Vec<CellId>,
     pub avatar: AvatarFate,
+    /// In the successor these have lost chunks.
+    #[serde(default)]
+    pub cells_incomplete: Vec<CellId>,
+    /// More may have been saved in these than this peer knows.
+    #[serde(default)]
+    pub cells_unsure: Vec<CellId>,
+    /// Those to or from this player that it lacks. Null if the news does not say, and chunks may then be lost in any cell.
+    pub letters: Option<u32>,
+    /// Those in the moderators' inbox that it lacks. Null likewise.
+    pub reports: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]

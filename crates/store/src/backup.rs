@@ -17,7 +17,7 @@ use game::Game;
 use os::Positioned;
 use peer::Key;
 use peer::backup::{Salvage, Snapshot};
-use peer::succession::Sharing;
+use peer::succession::{Sharing, Witnessed};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash, Index, RulesId, World};
 
@@ -64,6 +64,8 @@ pub struct Source {
     pub own_records: Vec<(Key, Bytes)>,
     /// Only a source that was [salvaged](Self::salvage) has any, or a backup of one.
     pub damage: Vec<Damage>,
+    /// A backup has none of that.
+    pub witnessed: Witnessed,
     path: PathBuf,
     chunks: Shelf,
 }
@@ -130,7 +132,15 @@ impl Source {
         let (records, copies) = (Vec::from_iter(records.0), Copies::of(path));
         let snapshots = peer::stored::copies(&records).chain(copies.snapshots().at(path)?).collect();
         let own_records = Sharing::Private.select(&records);
-        Ok(Self { world, snapshots, own_records, damage: Vec::new(), path: path.to_owned(), chunks: Shelf::of(path) })
+        Ok(Self {
+            world,
+            snapshots,
+            own_records,
+            damage: Vec::new(),
+            witnessed: Witnessed::of(&records),
+            path: path.to_owned(),
+            chunks: Shelf::of(path),
+        })
     }
 
     /// For a folder, whose chunks are read only when they are asked for.
@@ -173,7 +183,15 @@ impl Source {
         if offset != start || world.width == 0 || world.cells == 0 {
             return Err(damaged());
         }
-        Ok(Self { world, snapshots, own_records, damage, path: path.to_owned(), chunks: Shelf::File(file, places) })
+        Ok(Self {
+            world,
+            snapshots,
+            own_records,
+            damage,
+            witnessed: Witnessed::default(),
+            path: path.to_owned(),
+            chunks: Shelf::File(file, places),
+        })
     }
 
     /// `None` unless it has a sound one.

@@ -20,6 +20,12 @@ function describe({ founder, founder_name, last_played, loss }: Successor): stri
     sentences.push(`It lacks ${loss.events} of the latest events, on ${islands(loss.cells_ahead.length)}.`);
   if (loss?.cells_emptied.length)
     sentences.push(`All loose things are gone from ${islands(loss.cells_emptied.length)}.`);
+  if (loss?.letters) sentences.push(`It lacks ${loss.letters} of your letters.`);
+  if (loss?.reports) sentences.push(`It lacks ${loss.reports} of the reports to the moderators.`);
+  if (loss?.cells_incomplete.length)
+    sentences.push(`Pages, a mural or shaped ground are gone from ${islands(loss.cells_incomplete.length)}.`);
+  if (!loss || loss.letters === null || loss.cells_unsure.length)
+    sentences.push("It may lack more than your peer can tell.");
   return sentences.join(" ");
 }
 

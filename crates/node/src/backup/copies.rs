@@ -11,6 +11,7 @@ use anyhow::Result;
 use client::Address;
 use game::Game;
 use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey, Tip};
+use peer::succession::Holdings;
 use store::{Copies, Folder, Source};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -77,9 +78,11 @@ impl Keeping {
         mail::until(&self.mail, peer::Peer::knows_of_a_successor).await;
         loop {
             let source = Source::salvage(self.folder.path(), self.game).ok();
-            let survey = source.and_then(|it| Survey::of(self.game, self.world, &it.snapshots).ok());
-            let versions = survey.into_iter().flat_map(|it| it.versions()).collect();
-            let _ = self.mail.send(Mail::Input(peer::Input::CopiesRead(versions))).await;
+            let holdings = source.and_then(|it| {
+                let survey = Survey::of(self.game, self.world, &it.snapshots).ok()?;
+                Some(Holdings::of(&survey, &it.witnessed, store::read_identity(self.folder.path()).ok()??.id()))
+            });
+            let _ = self.mail.send(Mail::Input(peer::Input::CopiesRead(holdings.unwrap_or_default().into()))).await;
             sleep(ROUND).await;
         }
     }

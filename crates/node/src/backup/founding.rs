@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use game::Game;
 use peer::backup::Survey;
-use peer::succession::Inheritance;
+use peer::succession::{Holdings, Inheritance};
 use protocol::Restored;
 use store::{Folder, Profile, Seed, Source};
 use tokio::time::Instant;
@@ -181,8 +181,9 @@ impl Founding<'_> {
         let inheritance = inheritance.with(others.iter().flat_map(|it| &it.own_records));
         ensure!(!inheritance.is_expelled(), EXPELLED);
         if !self.consent.anyway && !inheritance.successors(&Default::default()).is_empty() {
-            let versions = Survey::of(self.game, world, sources.iter().flat_map(|it| &it.snapshots))?.versions();
-            let (rival, reader) = (&inheritance.successors(&versions)[0], Reader::of(self.dir));
+            let survey = Survey::of(self.game, world, sources.iter().flat_map(|it| &it.snapshots))?;
+            let holdings = Holdings::of(&survey, &sources[0].witnessed, self.identity.id());
+            let (rival, reader) = (&inheritance.successors(&holdings)[0], Reader::of(self.dir));
             let rival = match self.holds_the_world {
                 true => successors::with_advice(rival, &reader),
                 false => format!("{} To go on there with this key, {}.", successors::describe(rival), reader.rejoin()),

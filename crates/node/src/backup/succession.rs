@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use peer::backup::Survey;
-use peer::succession::Inheritance;
+use peer::succession::{Holdings, Inheritance};
 use protocol::Successor;
 use store::{Folder, Loan, Marks, Profile, Source};
 use tokio::time::{Instant, sleep, timeout};
@@ -152,7 +152,8 @@ impl<'a> Old<'a> {
     fn successors(&self) -> Result<(Inheritance, Vec<Successor>)> {
         let own = Source::salvage(self.dir, self.app.game)?;
         let inheritance = Inheritance::of(self.world, self.identity.id(), own.own_records);
-        let known = inheritance.successors(&Survey::of(self.app.game, self.world, &own.snapshots)?.versions());
+        let survey = Survey::of(self.app.game, self.world, &own.snapshots)?;
+        let known = inheritance.successors(&Holdings::of(&survey, &own.witnessed, self.identity.id()));
         Ok((inheritance, known))
     }
 

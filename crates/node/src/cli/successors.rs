@@ -26,7 +26,9 @@ pub fn with_advice(successor: &Successor, reader: &Reader) -> String {
     format!("{} To go on there, {follow}.", describe(successor))
 }
 
-fn describe_loss(SuccessorLoss { cells_ahead, events, cells_emptied, avatar }: &SuccessorLoss) -> String {
+fn describe_loss(loss: &SuccessorLoss) -> String {
+    let SuccessorLoss { cells_ahead, events, cells_emptied, avatar, cells_incomplete, cells_unsure, letters, reports } =
+        loss;
     let avatar = match avatar {
         AvatarFate::Kept => "Your avatar is there, as those copies had it.",
         AvatarFate::EmptyHanded => "Your avatar is there, but has lost all that it carried.",
@@ -39,6 +41,17 @@ fn describe_loss(SuccessorLoss { cells_ahead, events, cells_emptied, avatar }: &
         1 => format!("It lacks the last event that you have of {cells}."),
         _ => format!("It lacks the last {events} events that you have of {cells}."),
     };
-    let emptied = format!(" All that can be carried away is gone from {}.", name(cells_emptied));
-    format!("{avatar} {history}{}", if cells_emptied.is_empty() { "" } else { &emptied })
+    let count = |count: Option<u32>, what, which| {
+        count.filter(|&it| it > 0).map(|it| format!("It lacks {it} {what}{} {which}.", if it == 1 { "" } else { "s" }))
+    };
+    let of = |words, cells: &[_]| (!cells.is_empty()).then(|| format!("{words} {}.", name(cells)));
+    let more = [
+        count(*letters, "letter", "to or from you"),
+        count(*reports, "report", "to the moderators"),
+        of("All that can be carried away is gone from", cells_emptied),
+        of("Some chunks, such as a logbook's pages or a mural, are gone from", cells_incomplete),
+        of("Your peer cannot tell whether it lacks the last that you or others did in", cells_unsure),
+        letters.is_none().then(|| "The news does not say whether it has all letters, reports and chunks.".into()),
+    ];
+    Vec::from_iter([avatar.into(), history].into_iter().chain(more.into_iter().flatten())).join(" ")
 }

@@ -32,7 +32,9 @@ pub struct NewWorld {
     pub lacking: BTreeSet<(CellId, Hash)>,
     /// Whether emptying has taken anything, or any avatar was among the emptied.
     pub(super) has_forfeited: bool,
-    pub(super) cells: BTreeMap<CellId, State>,
+    pub(crate) cells: BTreeMap<CellId, State>,
+    /// For its news, once they are [listed](Self::list_details).
+    pub(crate) details: Vec<crate::message::Detail>,
     /// How many events of each old cell it has.
     pub(crate) versions: BTreeMap<CellId, Version>,
     /// The old world's latest.
@@ -205,6 +207,7 @@ impl Survey {
             follows_a_loss: shows_a_loss,
             lacking,
             has_forfeited,
+            details: Vec::new(),
             versions,
             invites,
             stored,

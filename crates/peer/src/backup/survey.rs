@@ -19,7 +19,7 @@ pub struct Survey {
     pub(super) world: World,
     pub(super) cells: BTreeMap<CellId, Newest>,
     /// That of the newest copy of each.
-    eras: BTreeMap<CellId, Era>,
+    pub(crate) eras: BTreeMap<CellId, Era>,
     /// The copies that newer ones have replaced. An avatar may be in no other.
     pub(super) older: Vec<State>,
     /// The chunks that the snapshots' entries store.
@@ -123,7 +123,7 @@ impl Survey {
         (state.id() == snapshot.cell && world.contains(snapshot.cell)).then_some((state, departures))
     }
 
-    pub(super) fn states(&self) -> impl Iterator<Item = &State> {
+    pub(crate) fn states(&self) -> impl Iterator<Item = &State> {
         self.cells.values().map(Newest::state)
     }
 

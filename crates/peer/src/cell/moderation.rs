@@ -53,7 +53,7 @@ pub(crate) enum Declined {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredInbox {
     pub contents: Inbox,
-    last_number: u32,
+    pub last_number: u32,
 }
 
 impl Submission {

@@ -48,7 +48,7 @@ pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
 pub(crate) use self::route::{Footing, Hint, MarksRead, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
 pub(crate) use self::signing::{SigningRequest, SigningTalk};
-pub(crate) use self::successor::{Inventory, News, Notice, SuccessorTalk};
+pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 pub(crate) use self::vetting::VettingTalk;
 

@@ -41,8 +41,28 @@ pub(crate) struct News {
 pub(crate) struct Inventory {
     pub cells: BTreeMap<CellId, Version>,
     pub emptied_cells: BTreeSet<CellId>,
-    /// By the beginning of its key, whether each avatar has kept its things.
+    /// By the beginning of its key, whether each avatar has kept its things. Each [`Detail`] is here too: peers that know of
+    /// none look up only their own key, and still check, store and pass on the whole.
     pub avatars: BTreeMap<u64, bool>,
+}
+
+/// What no cell's version shows.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) enum Detail {
+    /// It has this letter to this reader.
+    Letter(wire::PlayerId, Hash),
+    LacksChunks(CellId),
+    /// The number of the last report that its inbox has had. An inventory without this may not list all of the others.
+    LastReport(u32),
+}
+
+impl Detail {
+    fn key(self) -> u64 {
+        match self {
+            Self::LastReport(number) => number.into(),
+            _ => Hash::of(&encode(&self)).short(),
+        }
+    }
 }
 
 impl Notice {
@@ -75,13 +95,42 @@ impl Notice {
 impl Inventory {
     /// What is left of it in the successor's own successor.
     pub fn and_then(mut self, next: &Self) -> Self {
+        let chunks = self.cells.keys().map(|&cell| Detail::LacksChunks(cell)).filter(|&it| self.has(it));
+        let last_report = next.last_report().min(self.last_report());
+        let details = Vec::from_iter(chunks.chain(last_report.map(Detail::LastReport)));
         self.cells.retain(|cell, _| next.cells.contains_key(cell));
         self.emptied_cells.extend(&next.emptied_cells);
         let fate = |(&key, &is_whole)| (key, is_whole && self.avatars.get(&key) != Some(&false));
-        Self { avatars: next.avatars.iter().map(fate).collect(), ..self }
+        let but_the_last_report = next.avatars.range(Detail::LastReport(u32::MAX).key() + 1..);
+        Self { avatars: but_the_last_report.map(fate).collect(), ..self }.with(details)
+    }
+
+    pub fn with(mut self, details: impl IntoIterator<Item = Detail>) -> Self {
+        self.avatars.extend(details.into_iter().map(|it| (it.key(), true)));
+        self
+    }
+
+    pub fn has(&self, detail: Detail) -> bool {
+        self.avatars.contains_key(&detail.key())
+    }
+
+    pub fn last_report(&self) -> Option<u32> {
+        u32::try_from(*self.avatars.keys().next()?).ok()
     }
 
     pub fn key_of(player: wire::PlayerId) -> u64 {
         Hash(player.0).short()
     }
+}
+
+#[test]
+fn a_second_successor_still_lacks_what_the_first_did() {
+    let (cell, letter) = (CellId(1), Detail::Letter(wire::PeerId([1; 32]), Hash([2; 32])));
+    let bare = Inventory { cells: [(cell, Version(1))].into(), emptied_cells: [].into(), avatars: [].into() };
+    let first = bare.clone().with([Detail::LacksChunks(cell), Detail::LastReport(2), letter]);
+    let next = bare.clone().with([Detail::LastReport(0), letter]);
+    let both = first.clone().and_then(&next);
+    assert!(both.has(Detail::LacksChunks(cell)) && both.has(letter));
+    assert_eq!([both, next.and_then(&first)].map(|it| it.last_report()), [Some(0); 2]);
+    assert_eq!([first.clone().and_then(&bare), bare.and_then(&first)].map(|it| it.last_report()), [None; 2]);
 }

@@ -170,7 +170,7 @@ impl Peer {
             Input::ChunkStored(hash) => chunks.on_stored(net, hash),
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
-            Input::CopiesRead(versions) => self.successors.on_copies_read(versions),
+            Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
             Input::ClientCame(client) => self.greet(client),
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => self.player.forget(client),

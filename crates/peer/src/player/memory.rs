@@ -15,7 +15,7 @@ use crate::{ClientId, SMALL_WORLD};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LastSeen {
     pub(super) crossings: u64,
-    pub(super) scene: Scene,
+    pub scene: Scene,
 }
 
 impl Player {

@@ -1,12 +1,13 @@
 //! The successors that a peer has heard of. It shows them to its player and tells its friends, and does nothing else.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use link::Class;
-use protocol::{AvatarFate, Successor, SuccessorLoss};
+use protocol::Successor;
 use wire::{Blob, Bytes, CellId, Contact, Lineage, PeerId, Set, Time, Version, World, decode, encode};
 
+use super::Holdings;
 use super::announcer::reminder;
 use crate::Effect;
 use crate::backup::Tip;
@@ -15,7 +16,7 @@ use crate::env::Env;
 use crate::friends::is_online;
 use crate::host::Host;
 use crate::lineages::Expulsions;
-use crate::message::{Inventory, Message, News, Notice, SuccessorTalk};
+use crate::message::{Message, News, Notice, SuccessorTalk};
 use crate::net::Net;
 use crate::sizes::SMALL_WORLD;
 
@@ -39,8 +40,8 @@ pub(crate) struct Heard {
     /// How far each replica had got when it was last read.
     versions: BTreeMap<CellId, (Tip, Version)>,
     has_read_all: bool,
-    /// The same for the whole folder, as the shell has read it.
-    copied: Vec<(CellId, Version)>,
+    /// What the whole folder has, as the shell has read it.
+    copied: Option<Box<Holdings>>,
     awaits_copies: bool,
     /// How many more times it asks to be told again.
     reminders: u8,
@@ -120,10 +121,10 @@ impl Heard {
         self.awaits_copies = true;
     }
 
-    pub fn on_copies_read(&mut self, versions: Vec<(CellId, Version)>) {
+    pub fn on_copies_read(&mut self, holdings: Box<Holdings>) {
         self.awaits_copies = false;
-        if !versions.is_empty() {
-            (self.copied, self.has_read_all) = (versions, true);
+        if !holdings.is_empty() {
+            (self.copied, self.has_read_all) = (Some(holdings), true);
         }
     }
 
@@ -182,38 +183,24 @@ impl Heard {
 
     /// None until it can say all that following would lose.
     pub fn status(&self, net: &Net) -> Vec<Successor> {
-        let versions = || {
-            let hosted = self.versions.iter().map(|(&cell, &(_, version))| (cell, version));
-            // Of a cell's two the greater comes last, and so stays.
-            BTreeSet::from_iter(hosted.chain(self.copied.iter().copied())).into_iter().collect()
+        let holdings = || {
+            let mut holdings = self.copied.as_deref().cloned().unwrap_or_default();
+            self.versions.iter().for_each(|(&cell, &(_, version))| holdings.raise(cell, version));
+            holdings
         };
         let is_shown = self.has_read_all && !self.awaits_copies && net.lineages.is_admitted(net.me.id);
         let shown = self.notices(&net.lineages.expulsions).filter(|_| is_shown);
-        shown.map(|it| describe(&it.news, net.me.id, &versions())).collect()
+        shown.map(|it| describe(&it.news, net.me.id, &holdings())).collect()
     }
 }
 
-/// `versions` says how far the player's own copies have got.
-pub(super) fn describe(news: &News, player: PeerId, versions: &BTreeMap<CellId, Version>) -> Successor {
-    let loss = |Inventory { cells, emptied_cells, avatars }: &Inventory| {
-        let lead = |cell: &CellId| versions[cell].0.saturating_sub(cells.get(cell).map_or(0, |theirs| theirs.0));
-        SuccessorLoss {
-            cells_ahead: versions.keys().copied().filter(|cell| lead(cell) > 0).collect(),
-            events: versions.keys().map(lead).sum(),
-            cells_emptied: emptied_cells.iter().copied().collect(),
-            avatar: match avatars.get(&Inventory::key_of(player)) {
-                Some(true) => AvatarFate::Kept,
-                Some(false) => AvatarFate::EmptyHanded,
-                None => AvatarFate::Missing,
-            },
-        }
-    };
+pub(super) fn describe(news: &News, player: PeerId, holdings: &Holdings) -> Successor {
     Successor {
         world: news.successor.id(),
         founder: news.founder.peer(),
         founder_name: news.name.chars().filter(|&it| wire::printable(it)).take(MAX_NAME).collect(),
         founded: news.date,
         last_played: news.last_played,
-        loss: news.inventory.as_ref().map(loss),
+        loss: news.inventory.as_ref().map(|it| holdings.loss(player, it)),
     }
 }

@@ -1,15 +1,14 @@
 //! What a peer takes into a successor beside the cells: its lineage, the expulsions, and whom it knows.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::{Friend, Successor};
 use serde::de::DeserializeOwned;
-use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, Order, PeerId, Set, Version, World, decode, encode};
+use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, Order, PeerId, Set, World, decode, encode};
 
-use super::Sharing;
 use super::announcer::{Announcement, MAX_PEERS};
 use super::heard::{Heard, describe};
+use super::{Holdings, Sharing};
 use crate::Key;
 use crate::authority::Authority;
 use crate::backup::{MAX_COPIED_CELLS, NewWorld};
@@ -103,9 +102,9 @@ impl Inheritance {
         Some(self.records_with(Notice::sign(founder, &self.world, news.clone()), earlier))
     }
 
-    /// Those that this key's peer has heard of. `versions` says how far its copies have got.
-    pub fn successors(&self, versions: &BTreeMap<CellId, Version>) -> Vec<Successor> {
-        self.notices().iter().map(|it| describe(&it.news, self.me, versions)).collect()
+    /// Those that this key's peer has heard of.
+    pub fn successors(&self, holdings: &Holdings) -> Vec<Successor> {
+        self.notices().iter().map(|it| describe(&it.news, self.me, holdings)).collect()
     }
 
     /// One of those, by its id.
@@ -209,9 +208,13 @@ pub fn order_in(world: &World, records: &[(Key, Bytes)]) -> Option<Order> {
 
 fn inventory_of(new: &NewWorld) -> Option<Inventory> {
     let fate = |player: &PeerId| (Inventory::key_of(*player), !new.losses.emptied_avatars.contains(player));
-    (new.cells() <= MAX_COPIED_CELLS && new.avatars.len() <= MAX_LISTED_AVATARS).then(|| Inventory {
-        cells: new.versions.clone(),
-        emptied_cells: new.losses.emptied_cells.clone(),
-        avatars: new.avatars.keys().map(fate).collect(),
+    (new.cells() <= MAX_COPIED_CELLS && new.avatars.len() <= MAX_LISTED_AVATARS).then(|| {
+        Inventory {
+            cells: new.versions.clone(),
+            emptied_cells: new.losses.emptied_cells.clone(),
+            avatars: new.avatars.keys().map(fate).collect(),
+        }
+        // The last one says that the list is whole, so one that is cut short does not.
+        .with(new.details.iter().copied().take(MAX_LISTED_AVATARS - new.avatars.len()))
     })
 }

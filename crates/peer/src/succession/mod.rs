@@ -13,12 +13,14 @@
 //! | `records` | Says which of a peer's own records go into a successor, a backup, or a friend's collection. |
 //! | `inheritance` | Makes a founder's or a follower's own records in the successor from those in the old world. |
 //! | `announcer` | In the successor: speaks the old world's handshake, for the news alone. |
-//! | `heard` | In the old world: keeps the news, passes it on, and works out what following would lose. |
+//! | `heard` | In the old world: keeps the news, and passes it on. |
+//! | `holdings` | Works out what following would lose. |
 //!
 //! The cells are [`backup`](crate::backup)'s work. `journal/successor-worlds.md` has the alternatives.
 
 mod announcer;
 mod heard;
+mod holdings;
 mod inheritance;
 mod records;
 
@@ -26,6 +28,7 @@ mod records;
 pub(crate) use announcer::Announcement;
 pub(crate) use announcer::Announcer;
 pub(crate) use heard::Heard;
+pub use holdings::{Holdings, Witnessed};
 pub use inheritance::{Inheritance, age_of, clocks_of, order_in};
 pub use records::{Sharing, merge_backed_up};
 

@@ -997,7 +997,7 @@ last_played: number | null,
 loss: SuccessorLoss | null, };
 
 /**
- * It counts only the cells that this peer has.
+ * It counts only what this peer has, or has seen.
  */
 export type SuccessorLoss = {
 /**
@@ -1007,7 +1007,23 @@ cells_ahead: Array<CellId>, events: number,
 /**
  * In the successor these have lost all that can be carried away.
  */
-cells_emptied: Array<CellId>, avatar: AvatarFate, };
+cells_emptied: Array<CellId>, avatar: AvatarFate,
+/**
+ * In the successor these have lost chunks.
+ */
+cells_incomplete: Array<CellId>,
+/**
+ * More may have been saved in these than this peer knows.
+ */
+cells_unsure: Array<CellId>,
+/**
+ * Those to or from this player that it lacks. Null if the news does not say, and chunks may then be lost in any cell.
+ */
+letters: number | null,
+/**
+ * Those in the moderators' inbox that it lacks. Null likewise.
+ */
+reports: number | null, };
 
 /**
  * What a tile is laid with, such as `"cobbles"`.
