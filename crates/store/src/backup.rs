@@ -152,15 +152,11 @@ impl Source {
         let file = File::open(path).at(path)?;
         let (len, damaged) = (file.metadata().at(path)?.len(), || Error::DamagedSource(path.to_owned()));
         let header = read_at(&file, 0, len.min(HEADER as u64)).at(path)?;
-        if !header.starts_with(&MAGIC) {
+        if !is_backup(&file) {
             return Err(Error::NoBackup(path.to_owned()));
         }
-        let end = len.checked_sub(TRAILER as u64).filter(|&end| end >= HEADER as u64).ok_or_else(damaged)?;
-        let trailer = read_at(&file, end, TRAILER as u64).at(path)?;
-        let (length, hash) = trailer.split_first_chunk().ok_or_else(damaged)?;
-        let start = end.checked_sub(u64::from_le_bytes(*length)).ok_or_else(damaged)?;
-        let manifest = read_at(&file, start, end - start).at(path)?;
-        if Hash::of_both(&header, &manifest).0 != hash {
+        let (start, manifest, hash) = manifest_in(&file).at(path)?.ok_or_else(damaged)?;
+        if Hash::of_both(&header, &manifest) != hash {
             return Err(damaged());
         }
         let version = u16::from_le_bytes([header[MAGIC.len()], header[MAGIC.len() + 1]]);
@@ -214,6 +210,26 @@ fn world_in(folder: &Path, game: &dyn Game) -> Result<World, Error> {
     Ok(read_profile(folder, game)?.ok_or_else(|| Error::NoBackup(folder.to_owned()))?.world)
 }
 
+/// Where the trailer says that the manifest begins, the manifest, and the trailer's hash.
+fn manifest_in(file: &File) -> io::Result<Option<(u64, Vec<u8>, Hash)>> {
+    let len = file.metadata()?.len();
+    let Some(end) = len.checked_sub(TRAILER as u64).filter(|&end| end >= HEADER as u64) else { return Ok(None) };
+    let (mut length, mut hash) = ([0; 8], [0; 32]);
+    file.read_exact_at(&mut length, end)?;
+    file.read_exact_at(&mut hash, end + length.len() as u64)?;
+    let Some(start) = end.checked_sub(u64::from_le_bytes(length)) else { return Ok(None) };
+    Ok(Some((start, read_at(file, start, end - start)?, Hash(hash))))
+}
+
+/// Whether it begins as a backup does, or once did: the trailer's hash covers the header.
+fn is_backup(file: &File) -> bool {
+    let fits = |(_, manifest, hash): (_, Vec<u8>, _)| {
+        DISK_VERSIONS.into_iter().any(|version| Hash::of_both(&header_of(version), &manifest) == hash)
+    };
+    read_at(file, 0, MAGIC.len() as u64).is_ok_and(|magic| magic == MAGIC)
+        || manifest_in(file).is_ok_and(|found| found.is_some_and(fits))
+}
+
 fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; len as usize];
     file.read_exact_at(&mut bytes, offset).map(|()| bytes)
@@ -241,10 +257,10 @@ impl Draft {
     pub fn create(path: &Path) -> Result<Self, Error> {
         let follow = |link: &PathBuf| Some(link.parent()?.join(fs::read_link(link).ok()?));
         let path = &std::iter::successors(Some(path.to_owned()), follow).take(MAX_LINKS).last().unwrap_or_default();
-        let is_backup = |old: File| read_at(&old, 0, MAGIC.len() as u64).is_ok_and(|magic| magic == MAGIC);
         // A device or a pipe has no length either, and to open one may be to wait for ever.
         if let Some(old) = files::if_found(path.metadata()).at(path)?
-            && (!old.is_file() || old.len() > 0 && !files::if_found(File::open(path)).at(path)?.is_none_or(is_backup))
+            && (!old.is_file()
+                || old.len() > 0 && !files::if_found(File::open(path)).at(path)?.as_ref().is_none_or(is_backup))
         {
             return Err(Error::WouldReplace(path.to_owned()));
         }
@@ -372,7 +388,11 @@ fn ending(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 fn header() -> Vec<u8> {
-    [&MAGIC[..], &DISK_VERSION.to_le_bytes()].concat()
+    header_of(DISK_VERSION)
+}
+
+fn header_of(version: u16) -> Vec<u8> {
+    [&MAGIC[..], &version.to_le_bytes()].concat()
 }
 
 #[cfg(test)]
