@@ -60,7 +60,9 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         None => Sharing::BackedUp.select(&folder.own_records),
     };
     let client = match Client::in_folder(dir).await {
-        Err(client::Error::NoPeer(_) | client::Error::NotRunning(_) | client::Error::BadToken) => None,
+        Err(
+            client::Error::NoPeer(_) | client::Error::NotRunning(_) | client::Error::BadToken | client::Error::TimedOut,
+        ) => None,
         connected => Some(connected?),
     };
     let is_stopped = client.is_none() && !Folder::is_in_use(dir);
