@@ -11,7 +11,7 @@ use crate::moderation::ok;
 use crate::successors::{news, say, succeed};
 use crate::world::{World, eventually, fresh};
 
-fn file(world: &World, name: &str) -> String {
+pub fn file(world: &World, name: &str) -> String {
     world.folder(0).with_file_name(name).to_str().unwrap().to_owned()
 }
 

@@ -18,6 +18,7 @@ mod last_release;
 mod letters;
 mod limits;
 mod locks;
+mod losses;
 mod moderation;
 mod namesakes;
 mod output;

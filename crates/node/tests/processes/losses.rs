@@ -1,0 +1,181 @@
+//! What a source has is kept in a backup and in a successor, and what is lost is said.
+
+use std::fs;
+
+use rules::Action;
+use rustix::process::{Signal, kill_process};
+use wire::Data;
+
+use crate::disks::fill_logbook;
+use crate::inheritance::file;
+use crate::moderation::ok;
+use crate::successors::{news, one_line, say, succeed};
+use crate::world::{World, eventually, save};
+
+/// The stopped founder is left with only a key, a backup and the same address. Returns the report.
+async fn refound_from(world: &mut World, backup: &str) -> String {
+    let key = file(world, "key");
+    fs::write(&key, ok(world, 0, &["key", "export", "--anyway"]).await).unwrap();
+    let profile = store::read_profile(&world.folder(0), &rules::Driftmoor).unwrap().unwrap();
+    let [listen, http] = [profile.listen, profile.http].map(|it| it.to_string());
+    fs::remove_dir_all(world.folder(0)).unwrap();
+    ok(world, 0, &["key", "import", &key]).await;
+    world.start(0, &["refound", "--from", backup, "--listen", &listen, "--http", &http]);
+    world.reconnect_in_successor(0).await;
+    eventually("the report", async || Some(one_line(&world.output(0))).filter(|it| it.contains("is hosting"))).await
+}
+
+fn is_the_peers_own(key: peer::Key) -> bool {
+    key.shelf == peer::stored::lineage_key().shelf
+}
+
+/// A stopped peer's log loses all other records.
+fn keep_only(world: &World, peer: usize, is_kept: fn(peer::Key) -> bool) {
+    let folder = world.folder(peer);
+    let records = store::read_whole(&folder).unwrap().0.into_iter().filter(|(key, _)| is_kept(*key)).collect();
+    let identity = &store::read_identity(&folder).unwrap().unwrap();
+    let profile = &store::read_profile(&folder, &rules::Driftmoor).unwrap().unwrap();
+    fs::remove_file(folder.join(store::LOG_FILE)).unwrap();
+    store::Seed { identity, profile, records, mark: None }.write_log(&folder).unwrap();
+}
+
+async fn come_back_and_follow(world: &mut World, peer: usize) -> String {
+    world.start(peer, &["run"]);
+    news(world, peer).await;
+    succeed(world, peer, &["follow"]).await
+}
+
+#[tokio::test]
+async fn a_backup_keeps_the_bans_of_the_file_that_it_replaces() {
+    let mut world = World::of(1).await;
+    let backup = file(&world, "backup");
+    ok(&world, 0, &["ban", &wire::Identity::from_secret([5; 32]).id().to_string()]).await;
+    world.stop(0, Signal::TERM).await;
+    ok(&world, 0, &["backup", &backup]).await;
+
+    keep_only(&world, 0, |key| !is_the_peers_own(key));
+    let size = async || {
+        ok(&world, 0, &["backup", &backup]).await;
+        fs::metadata(&backup).unwrap().len()
+    };
+    assert_eq!(size().await, size().await);
+    refound_from(&mut world, &backup).await;
+    assert_eq!(world.client(0).moderate(None).await.unwrap().count, 1);
+}
+
+#[tokio::test]
+async fn a_backup_of_a_log_whose_end_is_gone_says_so_and_so_does_its_successor() {
+    let mut world = World::of(1).await;
+    let (backup, log) = (file(&world, "backup"), world.folder(0).join(store::LOG_FILE));
+    say(&world, 0, "the last words").await;
+    world.stop(0, Signal::TERM).await;
+    let mut bytes = fs::read(&log).unwrap();
+    // A header of 26 bytes, then frames. Each has a head of 16, which begins with the length of its body.
+    let length = |at: usize| Some(u32::from_le_bytes(*bytes[at..].first_chunk()?)).filter(|&it| it > 0);
+    let frames = Vec::from_iter(std::iter::successors(Some(26), |&at| Some(at + 16 + length(at)? as usize)));
+    let &[.., last, end] = &frames[..] else { panic!("the log is empty") };
+    bytes[last..end].fill(0);
+    fs::write(&log, bytes).unwrap();
+    world.start(0, &["run"]);
+    eventually("a start", async || world.client(0).status().await.ok()).await;
+    world.stop(0, Signal::TERM).await;
+
+    let said = ok(&world, 0, &["backup", &backup]).await;
+    assert!(said.contains("Damaged"), "{said}");
+    let report = refound_from(&mut world, &backup).await;
+    assert!(report.contains("Damaged") && !report.contains("nothing that the copies show"), "{report}");
+}
+
+#[tokio::test]
+async fn a_successor_has_the_inbox_of_a_folder_and_says_that_a_backup_has_none() {
+    let mut world = World::of(1).await;
+    let (backup, troll) = (file(&world, "backup"), wire::Identity::from_secret([5; 32]).id());
+    ok(&world, 0, &["report", &troll.to_string(), "a complaint"]).await;
+    world.stop(0, Signal::TERM).await;
+    ok(&world, 0, &["backup", &backup]).await;
+    world.start(0, &["refound", "--from", &backup]);
+    world.reconnect_in_successor(0).await;
+    let inbox = eventually("the inbox", async || world.client(0).inbox().await.ok()).await;
+    assert_eq!((inbox.reports.len(), world.output(0).contains("moderators' inbox")), (1, false));
+
+    world.stop(0, Signal::TERM).await;
+    let report = refound_from(&mut world, &backup).await;
+    assert!(report.contains("moderators' inbox"), "{report}");
+}
+
+#[tokio::test]
+async fn a_follower_is_told_of_the_letters_and_reports_that_a_successor_lacks() {
+    let mut world = World::of(2).await;
+    let backup = file(&world, "backup");
+    ok(&world, 0, &["act", "letter", "P1", "kept"]).await;
+    world.settled(0).await;
+    ok(&world, 0, &["backup", &backup]).await;
+    ok(&world, 0, &["act", "letter", "P1", "to the follower"]).await;
+    ok(&world, 1, &["act", "letter", "P0", "from the follower"]).await;
+    ok(&world, 1, &["report", &wire::Identity::from_secret([5; 32]).id().to_string(), "a complaint"]).await;
+    // The one who leaves last has all.
+    for peer in [0, 1] {
+        world.stop(peer, Signal::TERM).await;
+    }
+    refound_from(&mut world, &backup).await;
+    let told = come_back_and_follow(&mut world, 1).await;
+    assert!(told.contains("It lacks 2 letters") && told.contains("It lacks 1 report "), "{told}");
+}
+
+#[tokio::test]
+async fn a_follower_is_told_of_a_mural_that_a_successor_lacks() {
+    let (mut world, mural) = (World::of(2).await, Data(vec![7; 3000].into()));
+    save(world.client(0), Action::Paint { data: mural.clone() }).await;
+    // Until a checkpoint, the log has the mural too.
+    fill_logbook(world.client(0), 100).await;
+    let cell = world.settled(0).await.cell;
+    for peer in [1, 0] {
+        world.stop(peer, Signal::TERM).await;
+    }
+    let _ = fs::remove_dir_all(world.folder(0).join(store::COPIES_DIR));
+    fs::remove_file(world.folder(0).join(store::CHUNKS_DIR).join(wire::Hash::of(&mural.0).to_string())).unwrap();
+    world.start(0, &["refound"]);
+    world.reconnect_in_successor(0).await;
+    let told = come_back_and_follow(&mut world, 1).await;
+    assert!(told.contains(&format!("mural, are gone from cell {cell}.")), "{told}");
+}
+
+#[tokio::test]
+async fn a_follower_without_copies_is_told_of_the_events_that_it_saw() {
+    let mut world = World::of(2).await;
+    let backup = file(&world, "backup");
+    world.settled(1).await;
+    ok(&world, 0, &["backup", &backup]).await;
+    say(&world, 1, "after the backup").await;
+    for peer in [1, 0] {
+        world.stop(peer, Signal::TERM).await;
+    }
+    let _ = fs::remove_dir_all(world.folder(1).join(store::COPIES_DIR));
+    keep_only(&world, 1, is_the_peers_own);
+    refound_from(&mut world, &backup).await;
+    let told = come_back_and_follow(&mut world, 1).await;
+    assert!(told.contains("It lacks the last") && told.contains("cannot tell"), "{told}");
+}
+
+#[tokio::test]
+async fn a_backup_whose_first_bytes_are_damaged_is_set_aside() {
+    let world = World::of(1).await;
+    let backup = file(&world, "backup");
+    ok(&world, 0, &["backup", &backup]).await;
+    let mut bytes = fs::read(&backup).unwrap();
+    bytes[3..10].fill(0);
+    fs::write(&backup, &bytes).unwrap();
+    ok(&world, 0, &["backup", &backup]).await;
+    assert_eq!(fs::read(backup + ".damaged").unwrap(), bytes);
+}
+
+#[tokio::test]
+async fn a_peer_that_does_not_answer_is_backed_up_from_its_folder() {
+    let world = World::of(1).await;
+    let backup = file(&world, "backup");
+    say(&world, 0, "saved").await;
+    kill_process(world.pid(0), Signal::STOP).unwrap();
+    let ran = world.cli(0, &["backup", &backup]).await;
+    assert!(ran.code == 1 && ran.out.contains("PARTIAL"), "{ran:?}");
+    assert!(!store::Source::open(backup.as_ref(), &rules::Driftmoor).unwrap().snapshots.is_empty());
+}
