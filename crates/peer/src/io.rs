@@ -5,13 +5,16 @@
 
 mod falsehood;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use game::Game;
 use serde::{Deserialize, Serialize};
-use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Identity, Invite, Packet, Planted, World};
+use wire::{
+    Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, Identity, Invite, Packet, Planted, PlayerId, Version, World,
+};
 
 pub use self::falsehood::{Falsehood, Falsehoods};
 
@@ -87,6 +90,19 @@ impl Limits {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
 
+/// What a player is known to have in this world, for comparing with a successor.
+#[derive(Clone, Debug, Default)]
+pub struct Holdings {
+    /// How many events of each cell are known to have been saved.
+    pub(crate) versions: BTreeMap<CellId, Version>,
+    /// The cells that it hosts, each with the events in its log, which may all have been saved.
+    pub(crate) hosted: BTreeMap<CellId, Version>,
+    /// Those to and from the player, each with its reader.
+    pub(crate) letters: Vec<(PlayerId, Hash)>,
+    /// The numbers of those in the moderators' inbox.
+    pub(crate) reports: Vec<u32>,
+}
+
 #[derive(Debug)]
 pub enum Input {
     /// For tests: a packet that no session has carried. Real ones come by [`Peer::receive`](crate::Peer::receive).
@@ -105,7 +121,7 @@ pub enum Input {
     /// The answer to [`Effect::ReadPart`]. It is empty if the folder has no such part.
     PartRead(Box<Collector>, Bytes),
     /// What the folder has, in replicas or in copies. See [`Peer::expect_copies`](crate::Peer::expect_copies).
-    CopiesRead(Box<crate::succession::Holdings>),
+    CopiesRead(Box<Holdings>),
     ClientCame(ClientId),
     Request(ClientId, protocol::Request),
     ClientLeft(ClientId),

@@ -112,7 +112,7 @@ impl Refounding {
             Members::Kept(founder, name, inheritance) => {
                 ensure!(!inheritance.is_expelled(), EXPELLED);
                 has_inbox = inheritance.inbox_cell().is_some_and(|cell| new.keep_inbox(game, &old, cell, &snapshots));
-                new.list_details();
+                new.lists_details = true;
                 (inheritance.found(&mut new, founder, name, date), None)
             }
             Members::New { local, sandbox, thaws, providers } => {

@@ -33,8 +33,8 @@ pub struct NewWorld {
     /// Whether emptying has taken anything, or any avatar was among the emptied.
     pub(super) has_forfeited: bool,
     pub(crate) cells: BTreeMap<CellId, State>,
-    /// For its news, once they are [listed](Self::list_details).
-    pub(crate) details: Vec<crate::message::Detail>,
+    /// Whether its news is to list letters, reports and lost chunks. That reads every mailbox.
+    pub lists_details: bool,
     /// How many events of each old cell it has.
     pub(crate) versions: BTreeMap<CellId, Version>,
     /// The old world's latest.
@@ -207,7 +207,7 @@ impl Survey {
             follows_a_loss: shows_a_loss,
             lacking,
             has_forfeited,
-            details: Vec::new(),
+            lists_details: false,
             versions,
             invites,
             stored,

@@ -2,16 +2,17 @@
 //!
 //! A cell's version counts its events. Letters, reports and chunks that were dropped move no version, so the news lists those.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use group::Era;
 use protocol::{AvatarFate, SuccessorLoss};
-use wire::{Bytes, CellId, Hash, PlayerId, Version, decode};
+use wire::{Bytes, CellId, PlayerId, Version, decode};
 
 use crate::Key;
 use crate::backup::{NewWorld, Survey};
 use crate::cell::State;
 use crate::disk::Record;
+use crate::io::Holdings;
 use crate::message::{Detail, Inventory};
 use crate::player::{Extent, LastSeen};
 
@@ -32,18 +33,6 @@ impl Witnessed {
         let replicas = records.iter().filter(|(key, value)| crate::stored::config(*key, value).is_some());
         Self { hosted: replicas.map(|(key, _)| CellId(key.shelf)).collect(), seen: shown.chain(last).collect() }
     }
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct Holdings {
-    /// How many events of each cell are known to have been saved.
-    versions: BTreeMap<CellId, Version>,
-    /// The cells that it hosts, each with the events in its log, which may all have been saved.
-    hosted: BTreeMap<CellId, Version>,
-    /// Those to and from the player, each with its reader.
-    letters: Vec<(PlayerId, Hash)>,
-    /// The numbers of those in the moderators' inbox.
-    reports: Vec<u32>,
 }
 
 impl Holdings {
@@ -98,12 +87,14 @@ impl Holdings {
 }
 
 impl NewWorld {
-    /// For its news, so this comes before it is [founded](super::Inheritance::found). It reads every mailbox.
-    pub fn list_details(&mut self) {
+    pub(super) fn details(&self) -> Vec<Detail> {
+        if !self.lists_details {
+            return Vec::new();
+        }
         let letters = self.cells.values().flat_map(letters_in).map(|(to, it)| Detail::Letter(to, it.hash));
         let chunks = self.losses.missing_chunks.keys().map(|&cell| Detail::LacksChunks(cell));
         let last_report = self.cells.values().map(|it| it.inbox.last_number).max().unwrap_or(0);
-        self.details = chunks.chain(letters).chain([Detail::LastReport(last_report)]).collect();
+        chunks.chain(letters).chain([Detail::LastReport(last_report)]).collect()
     }
 }
 

@@ -215,6 +215,6 @@ fn inventory_of(new: &NewWorld) -> Option<Inventory> {
             avatars: new.avatars.keys().map(fate).collect(),
         }
         // The last one says that the list is whole, so one that is cut short does not.
-        .with(new.details.iter().copied().take(MAX_LISTED_AVATARS - new.avatars.len()))
+        .with(new.details().into_iter().take(MAX_LISTED_AVATARS - new.avatars.len()))
     })
 }

@@ -28,9 +28,9 @@ mod records;
 pub(crate) use announcer::Announcement;
 pub(crate) use announcer::Announcer;
 pub(crate) use heard::Heard;
-pub use holdings::{Holdings, Witnessed};
+pub use holdings::Witnessed;
 pub use inheritance::{Inheritance, age_of, clocks_of, order_in};
 pub use records::{Sharing, merge_backed_up};
 
 pub use crate::inquiries::Collect;
-pub use crate::io::{Collector, Part};
+pub use crate::io::{Collector, Holdings, Part};
