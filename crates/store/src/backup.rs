@@ -6,7 +6,7 @@
 //!
 //! The manifest lists the chunks in order, and each is checked against its name, so no byte goes unchecked. It has the
 //! world's secret, as an invite does, and nobody's key. It may end with the records that a successor would
-//! [inherit](Sharing).
+//! [inherit](Sharing), and then with the [`Damage`] of the folder that it was made from.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -17,7 +17,7 @@ use game::Game;
 use os::Positioned;
 use peer::Key;
 use peer::backup::{Salvage, Snapshot};
-use peer::succession::Sharing;
+use peer::succession::{Sharing, Witnessed};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash, Index, RulesId, World};
 
@@ -62,13 +62,16 @@ pub struct Source {
     pub snapshots: Vec<Snapshot>,
     /// Those of its peer's own records that a successor would [inherit](Sharing).
     pub own_records: Vec<(Key, Bytes)>,
-    /// Only a source that was [salvaged](Self::salvage) has any.
+    /// Only a source that was [salvaged](Self::salvage) has any, or a backup of one.
     pub damage: Vec<Damage>,
+    /// A backup has none of that.
+    pub witnessed: Witnessed,
     path: PathBuf,
     chunks: Shelf,
 }
 
 /// A log of which not all could be read.
+#[derive(Serialize, Deserialize)]
 pub struct Damage {
     pub log: PathBuf,
     pub unreadable_bytes: u64,
@@ -129,7 +132,15 @@ impl Source {
         let (records, copies) = (Vec::from_iter(records.0), Copies::of(path));
         let snapshots = peer::stored::copies(&records).chain(copies.snapshots().at(path)?).collect();
         let own_records = Sharing::Private.select(&records);
-        Ok(Self { world, snapshots, own_records, damage: Vec::new(), path: path.to_owned(), chunks: Shelf::of(path) })
+        Ok(Self {
+            world,
+            snapshots,
+            own_records,
+            damage: Vec::new(),
+            witnessed: Witnessed::of(&records),
+            path: path.to_owned(),
+            chunks: Shelf::of(path),
+        })
     }
 
     /// For a folder, whose chunks are read only when they are asked for.
@@ -141,23 +152,20 @@ impl Source {
         let file = File::open(path).at(path)?;
         let (len, damaged) = (file.metadata().at(path)?.len(), || Error::DamagedSource(path.to_owned()));
         let header = read_at(&file, 0, len.min(HEADER as u64)).at(path)?;
-        if !header.starts_with(&MAGIC) {
+        if !is_backup(&file) {
             return Err(Error::NoBackup(path.to_owned()));
         }
-        let end = len.checked_sub(TRAILER as u64).filter(|&end| end >= HEADER as u64).ok_or_else(damaged)?;
-        let trailer = read_at(&file, end, TRAILER as u64).at(path)?;
-        let (length, hash) = trailer.split_first_chunk().ok_or_else(damaged)?;
-        let start = end.checked_sub(u64::from_le_bytes(*length)).ok_or_else(damaged)?;
-        let manifest = read_at(&file, start, end - start).at(path)?;
-        if Hash::of_both(&header, &manifest).0 != hash {
+        let (start, manifest, hash) = manifest_in(&file).at(path)?.ok_or_else(damaged)?;
+        if Hash::of_both(&header, &manifest) != hash {
             return Err(damaged());
         }
         let version = u16::from_le_bytes([header[MAGIC.len()], header[MAGIC.len() + 1]]);
         if !DISK_VERSIONS.contains(&version) {
             return Err(Error::OtherVersion { path: path.to_owned(), version });
         }
-        let (Manifest { rules: found, world, snapshots, chunks }, own_records) = wire::decode(&manifest)
-            .or_else(|_| wire::decode(&manifest).map(|it| (it, Vec::new())))
+        let (Manifest { rules: found, world, snapshots, chunks }, own_records, damage) = wire::decode(&manifest)
+            .or_else(|_| wire::decode(&manifest).map(|(it, records)| (it, records, Vec::new())))
+            .or_else(|_| wire::decode(&manifest).map(|it| (it, Vec::new(), Vec::new())))
             .map_err(|_| damaged())?;
         game.opens(found).map_err(|cause| Error::OtherRules { path: path.to_owned(), cause })?;
         let (mut places, mut offset) = (BTreeMap::new(), HEADER as u64);
@@ -175,7 +183,8 @@ impl Source {
             world,
             snapshots,
             own_records,
-            damage: Vec::new(),
+            damage,
+            witnessed: Witnessed::default(),
             path: path.to_owned(),
             chunks: Shelf::File(file, places),
         })
@@ -201,6 +210,26 @@ fn world_in(folder: &Path, game: &dyn Game) -> Result<World, Error> {
     Ok(read_profile(folder, game)?.ok_or_else(|| Error::NoBackup(folder.to_owned()))?.world)
 }
 
+/// Where the trailer says that the manifest begins, the manifest, and the trailer's hash.
+fn manifest_in(file: &File) -> io::Result<Option<(u64, Vec<u8>, Hash)>> {
+    let len = file.metadata()?.len();
+    let Some(end) = len.checked_sub(TRAILER as u64).filter(|&end| end >= HEADER as u64) else { return Ok(None) };
+    let (mut length, mut hash) = ([0; 8], [0; 32]);
+    file.read_exact_at(&mut length, end)?;
+    file.read_exact_at(&mut hash, end + length.len() as u64)?;
+    let Some(start) = end.checked_sub(u64::from_le_bytes(length)) else { return Ok(None) };
+    Ok(Some((start, read_at(file, start, end - start)?, Hash(hash))))
+}
+
+/// Whether it begins as a backup does, or once did: the trailer's hash covers the header.
+fn is_backup(file: &File) -> bool {
+    let fits = |(_, manifest, hash): (_, Vec<u8>, _)| {
+        DISK_VERSIONS.into_iter().any(|version| Hash::of_both(&header_of(version), &manifest) == hash)
+    };
+    read_at(file, 0, MAGIC.len() as u64).is_ok_and(|magic| magic == MAGIC)
+        || manifest_in(file).is_ok_and(|found| found.is_some_and(fits))
+}
+
 fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; len as usize];
     file.read_exact_at(&mut bytes, offset).map(|()| bytes)
@@ -213,6 +242,7 @@ fn read_at(file: &File, offset: u64, len: u64) -> io::Result<Vec<u8>> {
 /// Two that end together may remove each other's, and then neither is saved.
 pub struct Draft {
     pub own_records: Vec<(Key, Bytes)>,
+    damage: Vec<Damage>,
     file: File,
     path: PathBuf,
     draft: PathBuf,
@@ -227,10 +257,10 @@ impl Draft {
     pub fn create(path: &Path) -> Result<Self, Error> {
         let follow = |link: &PathBuf| Some(link.parent()?.join(fs::read_link(link).ok()?));
         let path = &std::iter::successors(Some(path.to_owned()), follow).take(MAX_LINKS).last().unwrap_or_default();
-        let is_backup = |old: File| read_at(&old, 0, MAGIC.len() as u64).is_ok_and(|magic| magic == MAGIC);
         // A device or a pipe has no length either, and to open one may be to wait for ever.
         if let Some(old) = files::if_found(path.metadata()).at(path)?
-            && (!old.is_file() || old.len() > 0 && !files::if_found(File::open(path)).at(path)?.is_none_or(is_backup))
+            && (!old.is_file()
+                || old.len() > 0 && !files::if_found(File::open(path)).at(path)?.as_ref().is_none_or(is_backup))
         {
             return Err(Error::WouldReplace(path.to_owned()));
         }
@@ -247,8 +277,8 @@ impl Draft {
         let file = files::write(&draft, &header()).at(path)?;
         // It only shows that the draft is not abandoned.
         let _ = file.try_lock();
-        let (own_records, chunks) = Default::default();
-        Ok(Self { own_records, file, path: path.to_owned(), draft, chunks, replaces, replaces_damaged: false })
+        let (own_records, damage, chunks) = Default::default();
+        Ok(Self { own_records, damage, file, path: path.to_owned(), draft, chunks, replaces, replaces_damaged: false })
     }
 
     /// The backup that this would replace. A damaged one cannot be compared, so it is set aside and not replaced.
@@ -266,6 +296,12 @@ impl Draft {
         }
     }
 
+    /// For whoever makes a world of it. That may be a friend, who need not know where the folder is.
+    pub fn note(&mut self, damage: Damage) {
+        let name = damage.log.file_name().unwrap_or_default().to_string_lossy();
+        self.damage.push(Damage { log: format!("the backed-up folder's {name}").into(), ..damage });
+    }
+
     pub fn add(&mut self, chunk: ChunkRef, contents: &[u8]) -> Result<(), Error> {
         self.chunks.push(chunk);
         self.file.write_all(contents).at(&self.path)
@@ -274,7 +310,7 @@ impl Draft {
     /// Returns the file's length.
     pub fn finish(mut self, rules: RulesId, world: World, snapshots: Vec<Snapshot>) -> Result<u64, Error> {
         let manifest = Manifest { rules, world, snapshots, chunks: std::mem::take(&mut self.chunks) };
-        let manifest = wire::encode(&(manifest, &self.own_records));
+        let manifest = wire::encode(&(manifest, &self.own_records, &self.damage));
         let (length, hash) = ((manifest.len() as u64).to_le_bytes(), Hash::of_both(&header(), &manifest));
         let mut finish = || {
             self.file.write_all(&[&manifest[..], &length, &hash.0].concat())?;
@@ -352,7 +388,11 @@ fn ending(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 fn header() -> Vec<u8> {
-    [&MAGIC[..], &DISK_VERSION.to_le_bytes()].concat()
+    header_of(DISK_VERSION)
+}
+
+fn header_of(version: u16) -> Vec<u8> {
+    [&MAGIC[..], &version.to_le_bytes()].concat()
 }
 
 #[cfg(test)]

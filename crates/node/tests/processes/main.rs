@@ -21,6 +21,7 @@ mod letters;
 mod limits;
 mod locks;
 mod long_requests;
+mod losses;
 mod moderation;
 mod namesakes;
 mod output;
