@@ -62,11 +62,16 @@ impl Folder {
 struct Machine {
     folder: Folder,
     process: Option<Peer>,
+    is_always_on: bool,
     wake: Time,
     replies: Vec<Reply>,
 }
 
 impl Machine {
+    fn new(folder: Folder) -> Self {
+        Self { folder, process: None, is_always_on: false, wake: Time::NEVER, replies: Vec::new() }
+    }
+
     /// Gives what the disk answers.
     fn carry_out(&mut self, effect: Effect) -> Option<Input> {
         match effect {
@@ -89,6 +94,7 @@ impl Machine {
             Effect::ReadChunk(hash) => return Some(Input::ChunkRead(hash, self.folder.chunks.get(&hash).cloned())),
             Effect::EraseChunk(hash) => _ = self.folder.chunks.remove(&hash),
             Effect::Reply(_, reply) => self.replies.push(reply.decode::<api::Driftmoor>()),
+            Effect::Exit => (self.process, self.wake) = (None, Time::NEVER),
             _ => {}
         }
         None
@@ -98,14 +104,12 @@ impl Machine {
 impl Loopback {
     /// Nobody runs yet.
     pub fn new(date: Duration, folders: impl IntoIterator<Item = Folder>) -> Self {
-        let machine = |folder| Machine { folder, process: None, wake: Time::NEVER, replies: Vec::new() };
-        Self {
-            date,
-            machines: folders.into_iter().map(machine).collect(),
-            now: Time(0),
-            under_way: VecDeque::new(),
-            tag: 0,
-        }
+        let machines = folders.into_iter().map(Machine::new).collect();
+        Self { date, machines, now: Time(0), under_way: VecDeque::new(), tag: 0 }
+    }
+
+    pub fn add(&mut self, folder: Folder) {
+        self.machines.push(Machine::new(folder));
     }
 
     pub fn folder(&self, peer: usize) -> &Folder {
@@ -124,27 +128,50 @@ impl Loopback {
         self.folder(peer).identity.id()
     }
 
+    /// From its next start on.
+    pub fn set_always_on(&mut self, peer: usize) {
+        self.machines[peer].is_always_on = true;
+    }
+
+    pub fn found(&mut self, founder: usize) {
+        self.boot(founder, Origin::Found);
+    }
+
     pub fn start(&mut self, peers: &[usize]) {
         for &peer in peers {
-            let Folder { game, identity, world, addr, invite, records, chunks, guard } = self.folder(peer).clone();
-            let boot = Boot {
-                game,
-                identity,
-                world,
-                addr,
-                name: format!("p{peer}"),
-                origin: invite.map_or(Origin::Return, Origin::Invited),
-                date: self.date(),
-                entropy: u128::from(self.now.0) << 64 | peer as u128,
-                records: records.into_iter().collect(),
-                chunks: chunks.values().map(Blob::name).collect(),
-                guard,
-                planted: Planted::default(),
-            };
-            let process = self.machines[peer].process.insert(Peer::boot(self.now, boot).expect("the folder opens"));
-            process.allow_stand_ins();
-            self.step(peer, Some(Delivery::Input(Input::ClientCame(CLIENT))));
-            self.request(peer, Request::Subscribe { resume: None, seen: Vec::new() });
+            self.boot(peer, self.folder(peer).invite.clone().map_or(Origin::Return, Origin::Invited));
+        }
+    }
+
+    fn boot(&mut self, peer: usize, origin: Origin) {
+        let Folder { game, identity, world, addr, records, chunks, guard, .. } = self.folder(peer).clone();
+        let boot = Boot {
+            game,
+            identity,
+            world,
+            addr,
+            name: format!("p{peer}"),
+            origin,
+            date: self.date(),
+            entropy: u128::from(self.now.0) << 64 | peer as u128,
+            records: records.into_iter().collect(),
+            chunks: chunks.values().map(Blob::name).collect(),
+            guard,
+            planted: Planted::default(),
+        };
+        let is_always_on = self.machines[peer].is_always_on;
+        let process = self.machines[peer].process.insert(Peer::boot(self.now, boot).expect("the folder opens"));
+        process.allow_stand_ins();
+        is_always_on.then(|| process.set_always_on());
+        self.step(peer, Some(Delivery::Input(Input::ClientCame(CLIENT))));
+        self.request(peer, Request::Subscribe { resume: None, seen: Vec::new() });
+    }
+
+    /// Has these peers say goodbye at the same moment, and waits until they have gone.
+    pub fn leave(&mut self, peers: &[usize]) {
+        peers.iter().for_each(|&peer| self.step(peer, Some(Delivery::Input(Input::Leave))));
+        while peers.iter().any(|&peer| self.machines[peer].process.is_some()) {
+            self.run_for(DELAY);
         }
     }
 
