@@ -105,6 +105,11 @@ impl Links {
         }
     }
 
+    /// Whether another machine than the one that was last heard may be running under this key.
+    pub fn may_have_a_twin(&self, now: Time, peer: PeerId) -> bool {
+        self.table.get(peer).is_some_and(|link| link.twins.may_be_two(now))
+    }
+
     /// For tests: takes a packet that no session has carried, on the caller's word that it is from this peer.
     pub fn inject(&mut self, now: Time, from: Contact, packet: Packet) {
         let is_first = self.table.get(from.id).is_none_or(|link| link.is_lost());
@@ -127,6 +132,7 @@ impl Links {
         if let Some(leaver) = link.twins.leaver(now).filter(|&leaver| leaver != from.addr) {
             return self.transport.prefer(from.id, leaver);
         }
+        link.twins.hear(now, from.addr);
         let is_new_address = matches!(path, Path::Direct(addr) if !link.expects(addr));
         let is_unproven = is_new_address && !is_first && !is_validated;
         match path {

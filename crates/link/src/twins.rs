@@ -2,6 +2,8 @@
 //!
 //! There is one link to a key, and they take it from each other. That does no harm until one says goodbye: it has votes to
 //! hand on, and little time. So the link is then kept for it, and the other is not listened to.
+//!
+//! Nor does either speak for the key's seats, which may be on the other. So the layers above are told while there may be two.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -13,6 +15,10 @@ use crate::frame::{Boot, Card};
 
 /// From the leaver's last word of its goodbye.
 const KEPT_FOR: Duration = Duration::from_secs(2);
+/// A machine that has lost the link to another takes it back within this time, if it still runs.
+const ANSWERS_WITHIN: Duration = Duration::from_secs(5);
+/// One that has done so before is taken to run until it has been silent for this long.
+const GONE_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(crate) struct Twins {
@@ -21,17 +27,37 @@ pub(crate) struct Twins {
     /// A peer that merely restarts never goes back to an earlier boot.
     are_two: bool,
     leaver: Option<Box<(SocketAddr, Time)>>,
+    last_heard: Option<(SocketAddr, Time)>,
+    /// When it was last heard at another address than that.
+    heard_elsewhere: Option<Time>,
+    has_said_goodbye: bool,
+    may_be_two_until: Option<Time>,
 }
 
 impl Twins {
+    pub fn hear(&mut self, now: Time, from: SocketAddr) {
+        if let Some((_, at)) = self.last_heard.replace((from, now)).filter(|&(addr, _)| addr != from) {
+            self.heard_elsewhere = Some(at);
+        }
+    }
+
     pub fn note(&mut self, now: Time, from: SocketAddr, card: &Card) {
         if self.boots[0] != Some(card.boot) {
             self.are_two = self.boots[1] == Some(card.boot);
             self.boots = [Some(card.boot), self.boots[0]];
+            let patience = if self.are_two { GONE_AFTER } else { ANSWERS_WITHIN };
+            let until = self.heard_elsewhere.filter(|_| !self.has_said_goodbye).map(|at| at + patience);
+            self.may_be_two_until = self.may_be_two_until.max(until);
         }
-        if self.are_two && card.vitals.condition == Condition::Leaving {
+        self.has_said_goodbye = card.vitals.condition == Condition::Leaving;
+        if self.are_two && self.has_said_goodbye {
             self.leaver = Some(Box::new((from, now + KEPT_FOR)));
+            self.may_be_two_until = Some(now + KEPT_FOR);
         }
+    }
+
+    pub fn may_be_two(&self, now: Time) -> bool {
+        Some(now) < self.may_be_two_until
     }
 
     /// The only address that is listened to just now, if there is such.

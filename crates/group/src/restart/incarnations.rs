@@ -51,6 +51,10 @@ impl Incarnations {
         self.0.iter().find(|(id, ..)| *id == member).map_or(Incarnation::default(), |&(_, incarnation, ..)| incarnation)
     }
 
+    fn stage_of(&self, member: MemberId) -> Stage {
+        self.0.iter().find(|(id, ..)| *id == member).map_or(Stage::Confirmed, |&(_, _, stage, _)| stage)
+    }
+
     fn set(&mut self, member: MemberId, incarnation: Incarnation, stage: Stage) {
         let renounced = self.renounced_by(member);
         self.forget(|id| id == member);
@@ -123,6 +127,13 @@ impl Group {
         incarnations
     }
 
+    /// Whether `message` would cost a confirmed member its seat, if that still runs on another machine than the sender.
+    pub fn would_unseat_a_twin(&self, message: &Message) -> bool {
+        let (known, told, seat) = (&self.incarnations, &message.incarnations, message.from);
+        matches!(message.body, Body::Vacant | Body::Reclaim)
+            || told.stage_of(seat) == Stage::Refuted && known.stage_of(seat) == Stage::Confirmed
+    }
+
     /// Learns the incarnations that a message carries, and says whether it passed between the current incarnations of
     /// both ends.
     pub(crate) fn reconcile_incarnations(&mut self, now: Time, message: &Message) -> bool {
@@ -171,11 +182,16 @@ impl Group {
         if stage != Stage::Refuted && before.map_or(self.awaits_poll, |doubt| doubt == Doubt::Unproven) {
             self.refutations.push(Refutation::Incarnation);
         }
+        // A pair that is changing can confirm no disk that is in doubt, so that one must not bring ours into doubt too.
+        // We go on as after a reboot, which finds out if it has saved anything.
+        let is_harmless = stage == Stage::Refuted && self.configs().iter().any(|it| it.depends_on(self.me));
+        let doubt = if is_harmless { Doubt::Unproven } else { Doubt::Contested };
         self.unconfirm(now);
         if let Phase::Unconfirmed(confirmation) = &mut self.phase {
-            confirmation.doubt = before.unwrap_or(Doubt::Contested).max(Doubt::Contested);
+            confirmation.doubt = before.unwrap_or(doubt).max(doubt);
             confirmation.wake = if before.is_none() { now + TWIN_TRUCE } else { now };
         }
+        is_harmless.then(|| self.await_poll());
     }
 
     /// Discards what the former incarnation of `member` has said.

@@ -37,7 +37,7 @@ impl Host {
         if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
             return;
         }
-        if message.passes_for_another(from.id) {
+        if message.passes_for_another(from.id) || self.ignores_a_twin(&env.net, from.id, cell, &message) {
             return;
         }
         if message.seeks_coordinator() {

@@ -49,6 +49,7 @@ pub(crate) struct Host {
     sleeping: SleepingLogs,
     seats: Seats,
     called_seats: CalledSeats,
+    ignored_twins: BTreeSet<PeerId>,
     snapshots: PendingSnapshots,
     bequests: Bequests,
     weight_of_the_unborn: usize,

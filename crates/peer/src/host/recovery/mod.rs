@@ -5,5 +5,6 @@ pub(super) mod lost_seats;
 pub(super) mod orphans;
 pub(super) mod poll;
 pub(super) mod sleeping;
+mod twins;
 pub(super) mod unborn;
 pub(super) mod verdict;

@@ -1,0 +1,82 @@
+//! One key on two machines that both run.
+
+use std::time::Duration;
+
+use driftmoor_sim::{Folder, Loopback, Sim};
+use rules::Action;
+use stage::PeerNo;
+
+use crate::telling::secs;
+
+const FIRST: usize = 0;
+const BO: usize = 1;
+const CY: usize = 2;
+const SECOND: usize = 3;
+
+/// Ada's first machine is always on. Her second has only her key and an invite, and has yet to start.
+fn world(seed: u64) -> Loopback {
+    let keys = "peers.online = 3\npeers.always_on = 1\nworld.cells_per_peer = 2\nworld.cell_kb = 10";
+    let mut sim = Sim::story(&format!("seed = {seed}\n{keys}"));
+    sim.run_for(secs(10));
+    let invite = Some(sim.invite(PeerNo(1)));
+    let mut peers = sim.copy_to_loopback(&Vec::from_iter(sim.peers()));
+    let (records, chunks, guard) = Default::default();
+    let addr = ([192, 0, 2, 1], 7470).into();
+    peers.add(Folder { addr, invite, records, chunks, guard, ..peers.folder(FIRST).clone() });
+    peers.set_always_on(FIRST);
+    peers.start(&[FIRST, BO, CY]);
+    peers.run_for(secs(25));
+    peers
+}
+
+fn cy_comes_and_goes(peers: &mut Loopback) {
+    for round in 0..6 {
+        peers.leave(&[CY]);
+        peers.run_for(Duration::from_millis(3000 + 370 * round));
+        peers.start(&[CY]);
+        peers.run_for(Duration::from_millis(5000 - 290 * round));
+    }
+}
+
+#[track_caller]
+fn assert_every_cell_answers(peers: &mut Loopback) {
+    for cell in (0..peers.folder(BO).world.cells).map(wire::CellId) {
+        let is_audit = |reply| matches!(reply, api::Reply::Audit { .. }).then_some(());
+        peers.ask(BO, |tag| api::Request::Audit { tag, cell }, is_audit).unwrap();
+    }
+    peers.save(BO, Action::Say { text: "still here".into() }).unwrap();
+}
+
+#[test]
+fn a_second_machine_takes_no_seat_from_the_first_while_friends_come_and_go() {
+    for seed in 1..=4 {
+        let mut peers = world(seed);
+        peers.start(&[SECOND]);
+        peers.run_for(secs(seed));
+        cy_comes_and_goes(&mut peers);
+        assert_every_cell_answers(&mut peers);
+        peers.kill(&[SECOND]);
+        peers.leave(&[CY]);
+        assert_every_cell_answers(&mut peers);
+        assert_eq!(peers.status(FIRST).restored, None);
+    }
+}
+
+#[test]
+fn nor_does_one_that_was_given_the_logs_while_the_first_was_down() {
+    for seed in 1..=4 {
+        let mut peers = world(seed);
+        peers.leave(&[CY]);
+        peers.run_for(secs(5));
+        peers.kill(&[FIRST]);
+        peers.start(&[SECOND]);
+        peers.run_for(secs(20));
+        assert!(!peers.status(SECOND).hosted.is_empty());
+        peers.start(&[FIRST]);
+        peers.run_for(secs(10 + seed));
+        peers.start(&[CY]);
+        peers.run_for(secs(4));
+        cy_comes_and_goes(&mut peers);
+        assert_every_cell_answers(&mut peers);
+    }
+}

@@ -1,0 +1,18 @@
+# A key that ran on two machines froze cells for good
+
+**Found by** a tester (a model). Ada joined from a second machine and left her always-on peer running. A friend came and went, and cells stopped with everybody online.
+
+**Cause.** The second machine has no replicas, and said so of the key's seats. Friends removed those, or gave them "back" to it. Two disks in one seat then superseded each other,
+and one that is put in doubt as one of an unsettled pair can be confirmed by nobody.
+
+**Fix.** A link says while its key may run on two machines: a new boot has spoken from another address, and the old one has not been silent for long. Meanwhile no member hears
+that the key's seat is vacant, nor a disk in doubt that claims a confirmed seat (`host/recovery/twins.rs`). To the restart rule that is only a loss of messages.
+A friend who has just started may hear the second machine first. So one of two voters that a *doubted* disk supersedes goes on as after a reboot, and is not contested.
+At first that held only for an unsettled pair. One of 400 random runs then froze a pair that had logged a demotion.
+
+The first attempt counted on the second machine to repeat itself. An idle group never asks again, so members now greet the peer when the wait is over.
+
+**Cost.** A peer that comes back at a new address without its replicas, or with a copy of its folder, is heard up to 5 s later. After one of two machines is killed it is 20 s.
+There is still one link to a key. A cell that needs one machine's vote may stall until the other quits.
+
+**Tests.** `twins::` among the simulator's stories and the group's, which failed before.
