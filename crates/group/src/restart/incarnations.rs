@@ -99,6 +99,14 @@ impl Incarnations {
     }
 }
 
+impl Message {
+    /// Whether its sender has a replica, and that is confirmed.
+    pub fn is_of_a_seated_member(&self) -> bool {
+        !matches!(self.body, Body::Vacant | Body::Reclaim | Body::Unfilled)
+            && self.incarnations.stage_of(self.from) == Stage::Confirmed
+    }
+}
+
 impl Group {
     pub(super) fn begin_incarnation(&mut self) {
         let next = self.incarnations.of(self.me).next(&mut self.rng).tagged_by(&self.signer, self.me);

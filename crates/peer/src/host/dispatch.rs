@@ -40,6 +40,7 @@ impl Host {
         if message.passes_for_another(from.id) || self.ignores_a_twin(&env.net, from.id, cell, &message) {
             return;
         }
+        self.note_who_is_seated(&mut env.net, from.id, cell, &message);
         if message.seeks_coordinator() {
             self.on_overwriter_doubted(env, cell, from.id, Objection::StillAt(message.config()));
         }

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use wire::{PeerId, Time};
+use wire::{CellId, PeerId, Set, Time};
 
 /// The least that a goodbye lasts, so that its messages get out.
 const SHORTEST: Duration = Duration::from_millis(150);
@@ -15,17 +15,25 @@ const SHORTEST: Duration = Duration::from_millis(150);
 const USUAL: Duration = Duration::from_millis(1600);
 /// One that is still needed has twenty.
 const LONGEST: Duration = Duration::from_secs(19);
+/// Most votes have been taken by then, and nobody need be asked about those.
+const ASKS_AFTER: Duration = Duration::from_millis(400);
 
 pub(crate) struct Goodbye {
     since: Time,
     /// The fellow members who were saying theirs already. Whoever leaves last is to have the votes.
     pub earlier: Vec<PeerId>,
     pub overlaps: bool,
+    /// The members that have shown, since it began, that they have their replicas and are confirmed.
+    pub seated: Set<(CellId, PeerId)>,
 }
 
 impl Goodbye {
     pub fn new(now: Time, earlier: Vec<PeerId>) -> Self {
-        Self { since: now, overlaps: !earlier.is_empty(), earlier }
+        Self { since: now, overlaps: !earlier.is_empty(), earlier, seated: Set::default() }
+    }
+
+    pub fn is_time_to_ask(&self, now: Time) -> bool {
+        now >= self.since + ASKS_AFTER
     }
 
     /// It `has_business` with its disk or its groups, and one of those may need it `to_stay`.

@@ -38,6 +38,7 @@ impl Peer {
         if net.goodbye.as_ref().is_some_and(|goodbye| goodbye.overlaps) {
             self.host.check_neighbours(net);
         }
+        self.host.ask_who_is_seated(net);
         net.links.set_sync(disk.sync_time(net.now));
         self.rendezvous_peers.tend(net);
         self.gate.expire(net.now);

@@ -21,6 +21,18 @@ fn would_stop(net: &Net, group: &Group) -> bool {
     stayers(net, group).filter(|stayer| stayer.voter).count() < group.config().majority()
 }
 
+/// The voters that are staying, and have yet to show a leaver that they can vote. Only a coordinator hears unasked that one
+/// has lost its replica.
+fn unproven<'a>(net: &'a Net, replica: &'a Replica) -> impl Iterator<Item = &'a Member> {
+    let is_unproven = |peer| net.goodbye.as_ref().is_some_and(|it| !it.seated.contains(&(replica.cell, peer)));
+    stayers(net, &replica.group).filter(move |it| it.voter && is_unproven(it.contact.id))
+}
+
+/// Whether the rest of those who stay are no majority.
+fn may_stop(net: &Net, replica @ Replica { group, .. }: &Replica) -> bool {
+    stayers(net, group).filter(|it| it.voter).count() - unproven(net, replica).count() < group.config().majority()
+}
+
 /// Whether the group can commit only for as long as some goodbyes last.
 pub(super) fn needs_leavers(net: &Net, group: &Group) -> bool {
     group.config().voters().any(|it| net.is_leaving(it.contact.id)) && would_stop(net, group)
@@ -63,7 +75,7 @@ impl Host {
                 group.has_majority_up(&Peers { net, crowd: 0 })
                     && match overlaps {
                         true => has_successor || neighbours(net, *cell).next().is_some(),
-                        false => has_successor && would_stop(net, group),
+                        false => has_successor && may_stop(net, replica),
                     }
             })
     }
@@ -73,6 +85,31 @@ impl Host {
         for partner in self.partners(net, net.me.id) {
             (net.standing(partner.id) != Standing::Up).then(|| net.check(partner));
         }
+    }
+
+    pub fn ask_who_is_seated(&mut self, net: &Net) {
+        if net.goodbye.as_ref().is_none_or(|goodbye| !goodbye.is_time_to_ask(net.now)) {
+            return;
+        }
+        let in_doubt = self.voting().filter(|it| may_stop(net, it) && !would_stop(net, &it.group));
+        let voters = in_doubt.flat_map(|replica| unproven(net, replica).map(|voter| (replica.cell, voter.id)));
+        for (cell, voter) in Vec::from_iter(voters) {
+            self.touch(cell).into_iter().for_each(|replica| replica.group.ask_if_seated(voter));
+        }
+    }
+
+    pub(in crate::host) fn note_who_is_seated(
+        &self,
+        net: &mut Net,
+        from: PeerId,
+        cell: CellId,
+        message: &group::Message,
+    ) {
+        let Some(goodbye) = net.goodbye.as_mut().filter(|_| self.has_member(cell, from)) else { return };
+        match message.is_of_a_seated_member() {
+            true => goodbye.seated.insert((cell, from)),
+            false => goodbye.seated.remove(&(cell, from)),
+        };
     }
 
     /// A neighbour that shares no group with us has not said so if it is leaving too.
@@ -85,7 +122,7 @@ impl Host {
     /// The word on the cells that will wait for this peer or another that has left, if there are any.
     pub fn kept_votes(&self, net: &Net) -> Option<Note> {
         let is_shared = self.is_shared() || !net.overlay.contacts().is_empty();
-        let waits = |it: &&Replica| is_shared && would_stop(net, &it.group);
+        let waits = |it: &&Replica| is_shared && may_stop(net, it);
         let mut cells = self.voting().filter(waits).chain(self.untold()).map(|replica| replica.cell);
         Some(Note::KeptVotes { cell: cells.next()?, others: cells.count() as u32 })
     }

@@ -1,0 +1,49 @@
+//! A goodbye lasts for as long as its vote is needed.
+
+use std::time::Duration;
+
+use driftmoor_sim::Sim;
+use stage::scenario::DiskFate;
+use stage::{Order, PeerNo};
+use wire::CellId;
+
+use crate::telling::{Telling, secs};
+
+const CELL: CellId = CellId(0);
+
+fn friends(count: u32, delay_ms: u64) -> Sim {
+    let cells_per_peer = 1.0 / f64::from(count);
+    let mut sim =
+        Sim::story(&format!("peers.online = {count}\nworld.cells_per_peer = {cells_per_peer}\nworld.cell_kb = 10"));
+    sim.peers().for_each(|peer| sim.condition(peer, |line| line.delay = Duration::from_millis(delay_ms)));
+    sim.run_for(secs(25));
+    sim
+}
+
+fn until_gone(sim: &mut Sim, leavers: &[PeerNo]) {
+    sim.within(20, "the goodbyes end", |sim| leavers.iter().all(|leaver| !sim.is_running(*leaver)));
+    leavers.iter().for_each(|leaver| sim.obey(Order::Vanish(*leaver)));
+}
+
+fn goes_on(sim: &mut Sim) -> bool {
+    sim.run_for(secs(15));
+    sim.coordinator(CELL).is_some()
+}
+
+#[test]
+fn a_leaver_does_not_count_on_a_voter_that_has_just_lost_its_log() {
+    let freezes = |&(delay_ms, after_ms): &(u64, u64)| {
+        let mut sim = friends(3, delay_ms);
+        let coordinator = sim.coordinator(CELL).unwrap();
+        let [leaver, wiped] = sim.all_but(&[coordinator])[..] else { panic!("there are two followers") };
+        let invite = sim.invite(coordinator);
+        sim.crash(wiped, DiskFate::Empty);
+        sim.restart_with(wiped, invite);
+        sim.run_for(Duration::from_millis(after_ms));
+        sim.obey(Order::Terminate(leaver));
+        until_gone(&mut sim, &[leaver]);
+        !goes_on(&mut sim)
+    };
+    let cases = [10, 25, 50, 100].into_iter().flat_map(|delay_ms| [0, 100, 400].map(|after_ms| (delay_ms, after_ms)));
+    assert_eq!(Vec::from_iter(cases.filter(freezes)), []);
+}
