@@ -17,19 +17,29 @@ const USUAL: Duration = Duration::from_millis(1600);
 const LONGEST: Duration = Duration::from_secs(19);
 /// Most votes have been taken by then, and nobody need be asked about those.
 const ASKS_AFTER: Duration = Duration::from_millis(400);
+/// Leavers who can still vote each other out take no longer over one of them, a handover included.
+const TRIPS_A_CHANGE: u32 = 8;
+const QUICKEST_CHANGE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Goodbye {
     since: Time,
     /// The fellow members who were saying theirs already. Whoever leaves last is to have the votes.
     pub earlier: Vec<PeerId>,
     pub overlaps: bool,
+    /// When any of its groups last changed, or another goodbye began.
+    pub changed_at: Time,
     /// The members that have shown, since it began, that they have their replicas and are confirmed.
     pub seated: Set<(CellId, PeerId)>,
 }
 
 impl Goodbye {
     pub fn new(now: Time, earlier: Vec<PeerId>) -> Self {
-        Self { since: now, overlaps: !earlier.is_empty(), earlier, seated: Set::default() }
+        Self { since: now, overlaps: !earlier.is_empty(), earlier, changed_at: now, seated: Set::default() }
+    }
+
+    /// Whether a later leaver may be taking the earlier ones' votes.
+    pub fn expects_a_change(&self, now: Time, round_trip: Duration) -> bool {
+        now < self.changed_at + (round_trip * TRIPS_A_CHANGE).max(QUICKEST_CHANGE)
     }
 
     pub fn is_time_to_ask(&self, now: Time) -> bool {

@@ -82,7 +82,9 @@ impl Peer {
                 }
                 link::Output::Condition { peer, condition } => {
                     if condition == Condition::Leaving {
-                        net.goodbye.iter_mut().for_each(|goodbye| goodbye.overlaps = true);
+                        net.goodbye
+                            .iter_mut()
+                            .for_each(|goodbye| (goodbye.overlaps, goodbye.changed_at) = (true, net.now));
                         net.overlay.lost(peer);
                     }
                     if self.rendezvous_peers.includes(peer) {

@@ -249,7 +249,8 @@ impl Peer {
         let Env { net, disk, .. } = &self.env;
         let Some(goodbye) = net.goodbye.as_ref().filter(|_| self.course == Course::Leaving) else { return Time::NEVER };
         let forwards = net.links.forwards_for_a_leaver(net.now);
-        let to_stay = || forwards || self.host.is_handing_on(net, goodbye.overlaps);
+        let writes_a_change = goodbye.overlaps && !disk.is_idle() && goodbye.expects_a_change(net.now, net.slowness());
+        let to_stay = || forwards || writes_a_change || self.host.is_handing_on(net, goodbye.overlaps);
         goodbye.ends_at(net.now, forwards || self.host.is_needed() || !disk.is_idle(), to_stay)
     }
 

@@ -47,3 +47,20 @@ fn a_leaver_does_not_count_on_a_voter_that_has_just_lost_its_log() {
     let cases = [10, 25, 50, 100].into_iter().flat_map(|delay_ms| [0, 100, 400].map(|after_ms| (delay_ms, after_ms)));
     assert_eq!(Vec::from_iter(cases.filter(freezes)), []);
 }
+
+#[test]
+fn those_who_quit_first_stay_until_the_last_to_quit_has_their_votes() {
+    let is_shut = |&(count, delay_ms, later_ms): &(u32, u64, u64)| {
+        let mut sim = friends(count, delay_ms);
+        let coordinator = sim.coordinator(CELL).unwrap();
+        let (last, everybody) = (sim.all_but(&[coordinator])[0], sim.all_but(&[]));
+        sim.all_but(&[last]).into_iter().for_each(|leaver| sim.obey(Order::Terminate(leaver)));
+        sim.run_for(Duration::from_millis(later_ms));
+        sim.obey(Order::Terminate(last));
+        until_gone(&mut sim, &everybody);
+        sim.restart(last);
+        !goes_on(&mut sim)
+    };
+    let cases = [3, 5, 8].into_iter().flat_map(|count| [(count, 30, 1200), (count, 30, 600), (count, 80, 1000)]);
+    assert_eq!(Vec::from_iter(cases.filter(is_shut)), []);
+}

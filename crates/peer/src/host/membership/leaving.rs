@@ -38,6 +38,16 @@ pub(super) fn needs_leavers(net: &Net, group: &Group) -> bool {
     group.config().voters().any(|it| net.is_leaving(it.contact.id)) && would_stop(net, group)
 }
 
+/// Whether the votes may still be on their way to whoever quit last. That one stays until the others have heard so.
+fn is_dwindling(net: &Net, group: &Group) -> bool {
+    let leavers = group.config().members.iter().map(|it| it.contact.id).filter(|&it| net.is_leaving(it));
+    let farthest = leavers.filter_map(|leaver| net.links.rtt(leaver)).max();
+    net.goodbye
+        .as_ref()
+        .zip(farthest)
+        .is_some_and(|(goodbye, round_trip)| goodbye.expects_a_change(net.now, round_trip))
+}
+
 /// The peers that could be recruited, as far as this one knows.
 fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
     net.overlay.closest(net.key(cell), GROUP_SIZE).into_iter().filter(|it| net.standing(it.id) == Standing::Up)
@@ -74,7 +84,7 @@ impl Host {
                 let has_successor = stayers(net, group).next().is_some() || has_recruit(replica);
                 group.has_majority_up(&Peers { net, crowd: 0 })
                     && match overlaps {
-                        true => has_successor || neighbours(net, *cell).next().is_some(),
+                        true => has_successor || is_dwindling(net, group) || neighbours(net, *cell).next().is_some(),
                         false => has_successor && may_stop(net, replica),
                     }
             })

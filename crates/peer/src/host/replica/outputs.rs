@@ -76,7 +76,10 @@ impl Replica {
                     // The snapshot may have come without chunks that nobody had.
                     self.mend(env);
                 }
-                Output::ConfigurationChanged => self.hold_partners(env),
+                Output::ConfigurationChanged => {
+                    env.net.goodbye.iter_mut().for_each(|goodbye| goodbye.changed_at = env.net.now);
+                    self.hold_partners(env)
+                }
                 Output::Elected { epoch, handover } => {
                     self.drop_controller(env);
                     let orphans = if handover { 0 } else { self.crowd() };
