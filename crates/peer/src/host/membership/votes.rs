@@ -50,10 +50,19 @@ pub(super) fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
     if group.is_vacant(member.id) || net.links.state(peer).1 == Condition::Leaving {
         return Some(Loss::Certain);
     }
-    // Leavers would be gone before that wait is over, and the majority with them.
-    let may_be_starting = || net.now - net.booted < STARTING_UP && !net.links.heard(peer) && !needs_leavers(net, group);
+    let may_be_starting = || !net.links.heard(peer) && waits_for_starters(net, group);
     let down = net.standing(peer) == Standing::Down && !may_be_starting();
     (down || group.is_stuck(net.now, member.id)).then_some(Loss::Suspected)
+}
+
+/// A small world does not: there a friend has its vote back in a second. But any world seems small while it starts, so
+/// this one must have been so before.
+fn waits_for_starters(net: &Net, group: &Group) -> bool {
+    let was_small = || group.config().voters().count() < GROUP_SIZE || net.is_tiny_world();
+    net.now - net.booted < STARTING_UP
+        && !(net.is_small_world() && was_small())
+        // Leavers would be gone before the wait is over, and the majority with them.
+        && !needs_leavers(net, group)
 }
 
 /// Those who are too old are not staying. If votes were withheld on their account, there might never be enough others to replace them.
