@@ -251,6 +251,11 @@ impl<V: Serialize> Overlay<V> {
         self.table.closest(key, count).map(|(_, contact)| contact).collect()
     }
 
+    /// A few who have been in touch, and are left out of the table only for their housemates.
+    pub fn crowded_out(&self) -> &[Contact] {
+        self.table.crowded_out()
+    }
+
     /// Whether this peer knows fewer than `count` others that are closer to `key`.
     pub fn is_among_closest(&self, key: Key, count: usize) -> bool {
         self.table.closest(key, count).filter(|(distance, _)| *distance < self.table.key.distance(key)).count() < count

@@ -11,6 +11,8 @@ pub(crate) const NEIGHBOURS: usize = 32;
 const ABSENT: usize = 32;
 /// As the table shrinks, the absent may grow until both hold this many, so a peer that is cut off forgets little.
 const REMEMBERED: usize = 128;
+/// Enough for the households of a small world.
+const CROWDED_OUT: usize = 8;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Entry {
@@ -30,6 +32,8 @@ pub(crate) struct Table {
     entries: Vec<Entry>,
     /// The next to retry is last.
     absent: Vec<Contact>,
+    /// Those whose homes had no room, the latest last. They are never asked the way, nor named to anybody.
+    crowded_out: Vec<Contact>,
 }
 
 impl Table {
@@ -41,6 +45,7 @@ impl Table {
             address_book: AddressBook::default(),
             entries: Vec::new(),
             absent: Vec::new(),
+            crowded_out: Vec::new(),
         }
     }
 
@@ -50,6 +55,10 @@ impl Table {
 
     pub fn absent(&self) -> &[Contact] {
         &self.absent
+    }
+
+    pub fn crowded_out(&self) -> &[Contact] {
+        &self.crowded_out
     }
 
     pub fn distance_to(&self, peer: PeerId) -> Distance {
@@ -105,7 +114,12 @@ impl Table {
 
     /// Adds or refreshes a contact, if there is a place for it.
     pub fn insert(&mut self, contact: Contact, checked: Time) {
+        self.crowded_out.retain(|it| it.id != contact.id);
         if !self.admission.has_room(contact, self.entries.iter().map(|entry| entry.contact)) {
+            if self.admission.admits(contact.id) && self.get(contact.id).is_none() {
+                self.crowded_out.drain(..(self.crowded_out.len() + 1).saturating_sub(CROWDED_OUT));
+                self.crowded_out.push(contact);
+            }
             return;
         }
         let distance = self.distance_to(contact.id);
@@ -129,6 +143,7 @@ impl Table {
 
     /// Moves a contact from the table to the absent, and notes it in the address book.
     pub fn evict(&mut self, peer: PeerId, rng: &mut Rng) {
+        self.crowded_out.retain(|it| it.id != peer);
         if let Some(rank) = self.entries.iter().position(|entry| entry.contact.id == peer) {
             let entry = self.entries.remove(rank);
             self.add_absent(entry.contact, rng);

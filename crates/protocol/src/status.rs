@@ -63,6 +63,9 @@ pub struct Status {
     pub successors: Vec<crate::Successor>,
     #[serde(default)]
     pub in_force: crate::InForce,
+    /// Two other peers run at this address, and a cell seats only two of one address.
+    #[serde(default)]
+    pub home_is_full: bool,
 }
 
 /// Cells in which most voters came by one invite, or by invites of those who did. They freeze if those all leave.

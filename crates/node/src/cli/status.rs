@@ -9,6 +9,9 @@ use super::text::{Sheet, bytes, list, wrap};
 
 /// Cells listed by name. A peer may host hundreds, and `--json` has them all.
 const MAX_LISTED: usize = 12;
+pub const FULL_HOME: &str = "Two other peers run at this address, and a cell seats only two of one address, so this peer may \
+                             host few cells. In a small world it takes the seats of a housemate who quits, and a peer \
+                             that is always on goes first.";
 
 pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> String {
     let mut sheet = Sheet::default();
@@ -44,6 +47,7 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
     sheet.section("Disk", disk.into_iter().chain(stalled));
     sheet.section("Folder", status.restored.into_iter().flat_map(|why| wrap(&restored(why, reader))));
     sheet.section("Limit", status.at_limit.into_iter().flat_map(|limit| wrap(&at_limit(limit, reader))));
+    sheet.section("Home", wrap(FULL_HOME).into_iter().filter(|_| status.home_is_full));
     sheet.section("Warning", status.dominated.first().into_iter().flat_map(|it| wrap(&dominated(it))));
     sheet.section("Copying", (!status.copying.is_empty()).then(|| format!("cells {}", list(&status.copying))));
     sheet.section("Relaying", (status.feeding > 0).then(|| format!("events to {} watchers", status.feeding)));

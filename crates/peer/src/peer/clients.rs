@@ -235,6 +235,10 @@ impl Peer {
                 .iter()
                 .map(|it| it.addr)
                 .collect(),
+            home_is_full: !net
+                .world
+                .admission
+                .has_room(net.me, net.overlay.closest(overlay::Key::of_peer(net.me.id), usize::MAX)),
             partners: partners.len() as u32,
             partners_down: partners.iter().filter(|partner| net.standing(partner.id) == Standing::Down).count() as u32,
             detours: partners.iter().filter(|partner| !net.links.is_direct(partner.id)).count() as u32,

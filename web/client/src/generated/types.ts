@@ -976,7 +976,11 @@ dominated: Array<Dominated>,
 /**
  * Worlds that members have founded from copies of this one. Nobody follows them but by choice.
  */
-successors: Array<Successor>, in_force: InForce, };
+successors: Array<Successor>, in_force: InForce,
+/**
+ * Two other peers run at this address, and a cell seats only two of one address.
+ */
+home_is_full: boolean, };
 
 export type Successor = { world: Hash,
 /**

@@ -301,6 +301,7 @@ mod tests {
             disk_stalled: false,
             restored: None,
             at_limit: None,
+            home_is_full: false,
             chunk_bytes: 0,
             uplink: protocol::Uplink { kbit: Some(10_000), is_shared: false, sent: Default::default() },
             hosted: Vec::new(),

@@ -78,6 +78,13 @@ async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
             // What was measured in company says nothing of a line on which nobody answers.
             findings.extend(silence.is_none().then(|| diagnosis::uplink(&status, reader)));
             findings.push(diagnosis::hosting(&status, profile.invite.is_some(), reader));
+            if status.home_is_full {
+                findings.push(Finding {
+                    subject: "Home",
+                    gravity: Gravity::Notable,
+                    words: super::status::FULL_HOME.into(),
+                });
+            }
             if status.admission.is_turned_away() {
                 findings.push(Finding::problem("Invited", format!("Not let in: {}.", status.admission)));
             }

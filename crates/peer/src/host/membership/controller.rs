@@ -395,7 +395,7 @@ impl MembershipController {
             // There is no time to wait for one that has fallen asleep, if another answers.
             group.change_instead(promotion);
         } else if group.can_change() {
-            let change = self.recruiter.admit(net).or_else(|| votes::shed_before_leaving(net, group));
+            let change = self.recruiter.admit(net, group).or_else(|| votes::shed_before_leaving(net, group));
             change.into_iter().for_each(|change| _ = group.change(change));
         }
         let is_deserted = net.goodbye.is_some() && leaving::stayers(net, group).next().is_none();
@@ -505,7 +505,7 @@ impl MembershipController {
             }
             return Some(change);
         }
-        if let Some(change) = self.recruiter.admit(net) {
+        if let Some(change) = self.recruiter.admit(net, group) {
             return Some(change);
         }
         if let Some(retiring) = self.retiring(net, group).filter(|_| serving > GROUP_SIZE) {

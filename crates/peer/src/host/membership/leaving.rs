@@ -4,6 +4,7 @@ use group::{Group, Member, Standing};
 use link::{Condition, Health};
 use wire::{CellId, Contact, PeerId};
 
+use super::housemates::peers_at_hand;
 use crate::Note;
 use crate::host::Host;
 use crate::host::replica::Replica;
@@ -50,7 +51,7 @@ fn is_dwindling(net: &Net, group: &Group) -> bool {
 
 /// The peers that could be recruited, as far as this one knows.
 fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
-    net.overlay.closest(net.key(cell), GROUP_SIZE).into_iter().filter(|it| net.standing(it.id) == Standing::Up)
+    peers_at_hand(net, cell, GROUP_SIZE).into_iter().filter(|it| net.standing(it.id) == Standing::Up)
 }
 
 /// Whether somebody is copying the cell, or has done so and is not yet a member.

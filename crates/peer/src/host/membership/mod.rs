@@ -3,6 +3,7 @@
 pub(super) mod bequests;
 pub(super) mod controller;
 pub(super) mod electorate;
+mod housemates;
 pub(super) mod leaving;
 mod moving;
 mod offers;

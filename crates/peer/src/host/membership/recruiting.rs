@@ -11,6 +11,7 @@ use link::Condition;
 use overlay::{Key, LookupId};
 use wire::{CellId, Contact, MemberId, PeerId, Tick, Time};
 
+use super::housemates::{self, peers_at_hand};
 use super::moving::Moving;
 use super::offers::WITHOUT_CHUNKS;
 use super::votes::{electorate, loss};
@@ -345,9 +346,13 @@ impl Recruiter {
         self.search(net, group).min(self.tend_recruits(net, group, tick))
     }
 
-    /// The admission of a recruit that has every chunk.
-    pub fn admit(&mut self, net: &mut Net) -> Option<Change> {
-        let recruit = self.recruits.remove(self.recruits.iter().position(|recruit| recruit.seat.is_some())?);
+    /// The admission of a recruit that has every chunk, or the removal that must come first.
+    pub fn admit(&mut self, net: &mut Net, group: &Group) -> Option<Change> {
+        let ready = self.recruits.iter().position(|recruit| recruit.seat.is_some())?;
+        if let Some(housemate) = housemates::in_the_way(net, group, self.recruits[ready].contact) {
+            return Some(Change::Remove(housemate.id));
+        }
+        let recruit = self.recruits.remove(ready);
         net.release(recruit.contact.id);
         self.has_spread = self.swap.take() == Some(Swap::Spread);
         recruit.seat.map(|seat| Change::Admit(seat, recruit.contact))
@@ -414,12 +419,11 @@ impl Recruiter {
             }
             Search::NotBefore(_) => {
                 // In a world no bigger than the group there is nobody to look for, until somebody joins.
-                let known =
-                    net.overlay.closest(net.key(self.cell), group.config().members.len() + self.recruits.len() + 1);
+                let known = peers_at_hand(net, self.cell, group.config().members.len() + self.recruits.len() + 1);
                 let has_outsider = known.iter().any(|contact| self.is_outsider(group, contact.id));
                 // A lookup would find nobody else, and would wait for all who have left.
                 if has_outsider && net.is_small_world() {
-                    self.poll_candidates(net, group, &net.overlay.closest(net.key(self.cell), GROUP_SIZE));
+                    self.poll_candidates(net, group, &peers_at_hand(net, self.cell, GROUP_SIZE));
                     return net.now + CANDIDATE_POLL;
                 }
                 // In a backlog it is room that is lacking, not candidates. A lookup for each try would take half the uplinks.
@@ -467,11 +471,10 @@ impl Recruiter {
 
     /// Whether this peer is new to the group, and the world's rule lets it in beside the members and recruits.
     pub fn is_eligible(&self, net: &Net, group: &Group, contact: Contact) -> bool {
-        let members = group.config().members.iter().map(|member| net.freshen(member.contact));
         let recruits = self.recruits.iter().map(|recruit| recruit.contact);
         self.is_outsider(group, contact.id)
             && !net.is_unfit(contact.id)
-            && net.world.admission.has_room(net.freshen(contact), members.chain(recruits))
+            && housemates::can_be_seated(net, group, contact, recruits)
     }
 
     pub fn recruit_for_crowd(&mut self, net: &mut Net, group: &Group, contact: Contact, is_awaited: bool) {
