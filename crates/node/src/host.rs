@@ -233,6 +233,11 @@ fn open_the_way_in(profile: &Profile, addr: SocketAddr, mut when: MapPort, reade
     if profile.invite.is_none() && profile.world.admission == Admission::Guarded {
         match WayIn::of(profile, addr) {
             WayIn::Router(_) if when != MapPort::Never => (when, awaits_verdict) = (MapPort::Always, true),
+            // A public IPv6 address may come before the IPv4 one.
+            WayIn::Public if when == MapPort::IfHidden => {
+                when = MapPort::IfBehindRouter;
+                tell(WayIn::Public)
+            }
             way => tell(way),
         }
     }

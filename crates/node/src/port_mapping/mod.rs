@@ -16,14 +16,18 @@ use anyhow::{Context, Result, bail};
 use crab_nat::{InternetProtocol, PortMappingOptions, natpmp};
 use peer::Input;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::is_local;
 
 use self::upnp::Permanent;
 use crate::mail::Mail;
 
-/// Short, so that a peer which has gone leaves no port open for long. It is renewed when half has passed.
+/// Short, so that a peer which has gone leaves no port open for long.
 const LEASE: Duration = Duration::from_secs(20 * 60);
+/// A router that reboots forgets its mappings, and tells nobody.
+const RENEWAL: Duration = Duration::from_secs(60);
+/// The pause after a failure doubles up to this. A router may take minutes longer to start than the machine.
+const SLOWEST_RETRY: Duration = Duration::from_secs(30);
 /// A router that has NAT-PMP answers at once.
 const PATIENCE: Duration = Duration::from_secs(2);
 const GLANCE: Duration = Duration::from_secs(2);
@@ -36,6 +40,9 @@ pub enum MapPort {
     /// From the start
     Always,
     Never,
+    /// What `IfHidden` comes to for a peer that nobody may be there to find hidden.
+    #[value(skip)]
+    IfBehindRouter,
 }
 
 /// The outside address, or why there is none.
@@ -74,14 +81,17 @@ async fn keep_mapped_by(
     if when == MapPort::Never || listen.ip().is_loopback() {
         return None;
     }
-    while when == MapPort::IfHidden && !is_hidden_from_the_internet(&mail).await? {
+    let is_behind_router = || router().is_ok_and(|it| is_local((*it.inside.ip()).into()));
+    let is_due = || when == MapPort::Always || when == MapPort::IfBehindRouter && is_behind_router();
+    while !is_due() && !is_hidden_from_the_internet(&mail).await? {
         sleep(GLANCE).await;
     }
     let (mut told, mut permanent) = (None::<Option<SocketAddr>>, None::<Permanent>);
+    let (mut outside_port, mut retry) = (listen.port(), GLANCE);
     loop {
-        // Invites name the port that we had.
-        let outside_port = told.flatten().map_or(listen.port(), |outside| outside.port());
-        let lease = async { Router { outside_port, ..router()? }.map().await }.await;
+        let found = router();
+        let asked = found.as_ref().ok().copied();
+        let lease = async { Router { outside_port, ..found? }.map().await }.await;
         if let Ok(Lease { outside, permanent_at: Some(gateway), .. }) = &lease
             && permanent
                 .as_ref()
@@ -89,12 +99,18 @@ async fn keep_mapped_by(
         {
             permanent = Some(Permanent { gateway: gateway.clone(), port: outside.port() });
         }
-        let (outside, time) = lease.as_ref().map_or((None, LEASE), |lease| (Some(lease.outside), lease.time));
+        let outside = lease.as_ref().ok().map(|lease| lease.outside);
+        let due = Instant::now() + lease.as_ref().map_or(retry, |lease| (lease.time.max(GLANCE) / 2).min(RENEWAL));
+        retry = if lease.is_ok() { GLANCE } else { (retry * 2).min(SLOWEST_RETRY) };
+        // Invites name the port that we had.
+        outside_port = outside.map_or(outside_port, |outside| outside.port());
         if told.replace(outside) != Some(outside) {
             mail.send(Mail::Input(Input::Mapped(outside))).await.ok()?;
             report(lease.map(|lease| lease.outside));
         }
-        timeout(time.clamp(GLANCE, LEASE) / 2, mail.closed()).await.err()?;
+        while Instant::now() < due && router().ok() == asked {
+            timeout_at(due.min(Instant::now() + GLANCE), mail.closed()).await.err()?;
+        }
     }
 }
 
@@ -105,7 +121,7 @@ async fn is_hidden_from_the_internet(mail: &mpsc::Sender<Mail>) -> Option<bool> 
     Some(reach.is_hidden() && outside.is_ipv4() && !is_local(outside.ip()))
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Router {
     gateway: Ipv4Addr,
     /// Where UPnP devices are asked to show themselves.
@@ -290,6 +306,31 @@ mod tests {
         assert_eq!(next_mapping(&mut mailbox).await, Some(([203, 0, 113, 9], 7471).into()));
         state.lock().unwrap().outside = None;
         assert_eq!(next_mapping(&mut mailbox).await, None);
+    }
+
+    #[tokio::test]
+    async fn a_router_that_is_not_online_yet_is_soon_asked_again() {
+        let ((router, _ssdp), (mail, mut mailbox)) = (router(), crate::mail::mailbox());
+        let state = speak_nat_pmp(router, [0, 0, 0, 0], 250);
+        tokio::spawn(keep_mapped_by(move || Ok(router), MapPort::Always, ANYWHERE, mail, log));
+        assert_eq!(next_mapping(&mut mailbox).await, None);
+        state.lock().unwrap().outside = Some([203, 0, 113, 7]);
+        assert_eq!(next_mapping(&mut mailbox).await, Some(([203, 0, 113, 7], 7471).into()));
+    }
+
+    #[tokio::test]
+    async fn so_is_that_of_a_network_that_comes_late_or_changes() {
+        let (network, (mail, mut mailbox)) = (Arc::new(Mutex::new(None::<Router>)), crate::mail::mailbox());
+        let seen = network.clone();
+        let find = move || seen.lock().unwrap().context("no route");
+        tokio::spawn(keep_mapped_by(find, MapPort::Always, ANYWHERE, mail, log));
+        assert_eq!(next_mapping(&mut mailbox).await, None);
+        for outside in [[203, 0, 113, 7], [203, 0, 113, 9]] {
+            let (router, _ssdp) = router();
+            speak_nat_pmp(router, outside, 250);
+            *network.lock().unwrap() = Some(router);
+            assert_eq!(timeout(RENEWAL / 2, next_mapping(&mut mailbox)).await, Ok(Some((outside, 7471).into())));
+        }
     }
 
     #[tokio::test]
