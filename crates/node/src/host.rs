@@ -193,7 +193,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     if !is_visit {
         greet(dir, &identity, &profile.world, addr, &app.how_to_play(tabs.page()));
         tokio::spawn(warn_if_alone(invited_by.clone(), mail.clone()));
-        open_the_way_in(&profile, addr, options.map_port.unwrap_or_default(), Reader::of(dir), mail.clone());
+        let when =
+            options.map_port.unwrap_or_default().for_peer(dir, options.always_on && admission == Admission::Guarded);
+        open_the_way_in(&profile, addr, when, dir, mail.clone());
     }
     let (world, copies) = (profile.world, disk.copies());
     Keeping { game: app.game, world, folder: folder.clone(), address: address.clone(), copies, mail: mail.clone() }
@@ -226,8 +228,8 @@ async fn advertised(profile: &Profile) -> Option<SocketAddr> {
 }
 
 /// Has the router forward the port when that is needed, and tells a founder whether friends can get in.
-fn open_the_way_in(profile: &Profile, addr: SocketAddr, mut when: MapPort, reader: Reader, mail: mpsc::Sender<Mail>) {
-    let port = profile.listen.port();
+fn open_the_way_in(profile: &Profile, addr: SocketAddr, mut when: MapPort, dir: &Path, mail: mpsc::Sender<Mail>) {
+    let (port, reader, marker) = (profile.listen.port(), Reader::of(dir), dir.join(port_mapping::MAPPED_FILE));
     let tell = move |way: WayIn| _ = writeln!(std::io::stdout(), "{}", way.verdict(addr, port, &reader));
     let mut awaits_verdict = false;
     if profile.invite.is_none() && profile.world.admission == Admission::Guarded {
@@ -242,6 +244,11 @@ fn open_the_way_in(profile: &Profile, addr: SocketAddr, mut when: MapPort, reade
         }
     }
     tokio::spawn(port_mapping::keep_mapped(when, profile.listen, mail, move |mapping| {
+        if mapping.is_ok()
+            && let Err(error) = std::fs::write(&marker, [])
+        {
+            tracing::debug!(%error, "the next run will not know that the port was forwarded");
+        }
         if std::mem::take(&mut awaits_verdict) {
             tell(WayIn::Router(Some(mapping)))
         } else {

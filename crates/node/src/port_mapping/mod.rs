@@ -4,12 +4,13 @@
 //! for anybody to join. Whether the mapping works is for other peers to say, as ever.
 //!
 //! By default the router is left alone until a peer on the internet has found this one hidden. Nobody can find that of
-//! a founder, whose router is therefore asked at once.
+//! a founder, nor of a peer that others come to while it is alone. So their routers are asked at once.
 
 mod upnp;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::num::NonZeroU16;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -22,6 +23,8 @@ use wire::is_local;
 use self::upnp::Permanent;
 use crate::mail::Mail;
 
+/// An empty file in the data folder: a router has forwarded a port, at which friends may look for this peer.
+pub const MAPPED_FILE: &str = "port-mapped";
 /// Short, so that a peer which has gone leaves no port open for long.
 const LEASE: Duration = Duration::from_secs(20 * 60);
 /// A router that reboots forgets its mappings, and tells nobody.
@@ -34,7 +37,7 @@ const GLANCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum MapPort {
-    /// Once peers on the internet have found that they cannot call this one, or at once for a founder behind a router
+    /// Once peers on the internet have found that they cannot call this one, or at once behind a router for a founder, an always-on peer, or one that had a port before
     #[default]
     IfHidden,
     /// From the start
@@ -43,6 +46,14 @@ pub enum MapPort {
     /// What `IfHidden` comes to for a peer that nobody may be there to find hidden.
     #[value(skip)]
     IfBehindRouter,
+}
+
+impl MapPort {
+    /// What the owner's choice comes to for the peer of this folder.
+    pub fn for_peer(self, dir: &Path, is_always_on: bool) -> Self {
+        let is_awaited = is_always_on || dir.join(MAPPED_FILE).exists();
+        if self == Self::IfHidden && is_awaited { Self::IfBehindRouter } else { self }
+    }
 }
 
 /// The outside address, or why there is none.
@@ -330,6 +341,21 @@ mod tests {
             speak_nat_pmp(router, outside, 250);
             *network.lock().unwrap() = Some(router);
             assert_eq!(timeout(RENEWAL / 2, next_mapping(&mut mailbox)).await, Ok(Some((outside, 7471).into())));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_is_always_on_or_had_a_port_before_does_not_wait_to_be_found_hidden() {
+        for is_always_on in [true, false] {
+            let ((router, _ssdp), (mail, mut mailbox)) = (router(), crate::mail::mailbox());
+            speak_nat_pmp(router, [203, 0, 113, 7], 60);
+            let dir = tempfile::tempdir().unwrap();
+            assert!(MapPort::default().for_peer(dir.path(), false) == MapPort::IfHidden);
+            (!is_always_on).then(|| std::fs::write(dir.path().join(MAPPED_FILE), []).unwrap());
+            assert!(MapPort::Never.for_peer(dir.path(), is_always_on) == MapPort::Never);
+            let when = MapPort::default().for_peer(dir.path(), is_always_on);
+            tokio::spawn(keep_mapped_by(move || Ok(router), when, ANYWHERE, mail, log));
+            assert_eq!(next_mapping(&mut mailbox).await, Some(([203, 0, 113, 7], 7471).into()));
         }
     }
 
