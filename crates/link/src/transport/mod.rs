@@ -29,6 +29,7 @@ mod meter;
 mod mtu;
 mod quic;
 mod quinn;
+mod refusals;
 mod scheduler;
 mod sending;
 mod session;
@@ -239,7 +240,9 @@ impl Transport {
     /// A handshake tries `by` beside the ways that the contact names. After it, only an unreliable packet can take another
     /// path than the session's. A message that is sent `twice` is followed by an unreliable copy, and arrives once.
     pub fn send(&mut self, now: Time, to: &Contact, by: Path, class: Class, packet: Packet, twice: bool) {
-        let Some(id) = self.dial(now, to) else { return self.usage.dropped += 1 };
+        let Some(id) = self.dial(now, to).or_else(|| self.dial_again_by(now, to.id, [by])) else {
+            return self.usage.dropped += 1;
+        };
         self.try_path(now, id, by, false);
         let session = self.session(id);
         if packet.lane != Lane::Probe {
@@ -262,24 +265,32 @@ impl Transport {
                 Stage::Open(cipher) if now - session.heard >= IDLE || cipher.is_spent() => _ = self.forget(id),
                 Stage::Open(_) => return Some(id),
                 Stage::Handshake(_) => return Some(self.try_contact(now, id, to)),
-                Stage::Refused => return None,
+                Stage::Refused(_) => {
+                    let addrs = [to.addr].into_iter().chain(to.alt.map(|alt| alt.get()));
+                    let paths = addrs.map(Path::Direct).chain(to.via.map(|via| Path::Via(via.id)));
+                    return self.dial_again_by(now, to.id, paths).map(|id| self.try_contact(now, id, to));
+                }
             }
         }
+        let to = &self.orient(*to);
+        let id = self.new_dial(now, to, Handshake::new(vec![Path::Direct(to.addr)], to.via.is_some()))?;
+        self.try_contact(now, id, to);
+        self.enqueue_dial(now, id);
+        Some(id)
+    }
+
+    fn new_dial(&mut self, now: Time, to: &Contact, how: Handshake) -> Option<SessionId> {
         let id = self.credentials.draw_session();
         if to.id == self.me || self.sessions.len() >= MAX_SESSIONS || self.sessions.contains_key(&id) {
             return None;
         }
         let connection = self.endpoint.dial(now, id, self.credentials.first_connection_id(id), to.id)?;
-        let to = &self.orient(*to);
-        let how = Handshake::new(vec![Path::Direct(to.addr)], to.via.is_some());
         let mut session = Session::new(now, id, connection, to.addr, how, self.payer(Path::Direct(to.addr)));
         (session.peer, session.quic_due) = (Some(to.id), None);
         self.sessions.insert(id, session);
         self.peers.insert(to.id, smallvec![id]);
         self.usage.dials += 1;
         self.holes.insert(to.id, now);
-        self.try_contact(now, id, to);
-        self.enqueue_dial(now, id);
         Some(id)
     }
 
@@ -293,7 +304,7 @@ impl Transport {
         let to = self.orient(*to);
         self.try_path(now, id, Path::Direct(to.addr), true);
         if let (Stage::Handshake(handshake), Some(alt)) = (&mut self.session(id).stage, to.alt) {
-            handshake.fallback = Some(Path::Direct(alt.get()));
+            handshake.fallback = Some(Path::Direct(alt.get())).filter(|it| !handshake.ruled_out.contains(it));
         }
         if let Some(via) = to.via.filter(|via| via.id != to.id && self.dial(now, &via.contact()).is_some()) {
             self.try_path(now, id, Path::Via(via.id), true);
@@ -305,11 +316,15 @@ impl Transport {
     fn try_path(&mut self, now: Time, id: SessionId, path: Path, is_likely: bool) {
         let session = self.session(id);
         let Stage::Handshake(handshake) = &mut session.stage else { return };
-        if handshake.paths.contains(&path) || handshake.paths.len() >= MAX_PATHS {
+        if handshake.paths.contains(&path) || handshake.ruled_out.contains(&path) || handshake.paths.len() >= MAX_PATHS
+        {
             return;
         }
         let packet = handshake.last_sent.clone();
-        handshake.paths.extend((is_likely || packet.is_empty()).then_some(path));
+        match is_likely || packet.is_empty() {
+            true => handshake.paths.push(path),
+            false => handshake.tried_once = Some(path),
+        }
         if !packet.is_empty() {
             let parcel = Parcel {
                 path,
@@ -567,8 +582,9 @@ impl Transport {
                 Some(Event::Writable(class)) => session.unblock(class),
                 Some(Event::Failed(why)) => {
                     let was_dialling = !session.is_open() && session.quic.is_dialler();
-                    session.stage = Stage::Refused;
+                    let stage = std::mem::replace(&mut session.stage, Stage::Refused(Vec::new()));
                     self.explain(now, source.addr, why);
+                    was_dialling.then(|| self.rule_out(now, id, stage, source.path));
                     return if was_dialling { Ok(false) } else { Err(Malformed) };
                 }
             }
@@ -628,7 +644,7 @@ impl Transport {
     fn settle(&mut self, now: Time, id: SessionId) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         session.enlist(now, &mut self.scheduler, &mut self.memory);
-        let is_refused = matches!(session.stage, Stage::Refused);
+        let is_refused = matches!(session.stage, Stage::Refused(_));
         let timer = if is_refused { Time::NEVER } else { session.quic.next_wake() };
         // One that has just fired must not fire again at this instant, and one that is due must not be put off.
         let timer = timer.max(Time(now.0 + 1).min(session.timer)).min(session.deadline()).min(session.resumes_at(now));

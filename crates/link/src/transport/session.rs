@@ -88,8 +88,8 @@ pub struct Session {
 pub enum Stage {
     Handshake(Box<Handshake>),
     Open(Cipher),
-    /// Somebody answered the dial and it failed. Nothing is dialled again until its time is up.
-    Refused,
+    /// Somebody answered the dial and it failed. These paths are not dialled again until its time is up.
+    Refused(Vec<Path>),
 }
 
 /// Nobody knows yet which path works, so a handshake's packets take them all. They all go in the lane of lookups: if dialling
@@ -98,6 +98,10 @@ pub struct Handshake {
     pub paths: Vec<Path>,
     /// The peer's other address, which only repeats take.
     pub fallback: Option<Path>,
+    /// The last path that no repeat takes.
+    pub tried_once: Option<Path>,
+    /// Those by which somebody else has answered.
+    pub ruled_out: Vec<Path>,
     /// The peer is behind a router that lets no stranger in, so nobody but its rendezvous peer should dial it for us.
     pub is_hidden: bool,
     /// QUIC's latest packet, for a path that is added later.
@@ -106,7 +110,7 @@ pub struct Handshake {
 
 impl Handshake {
     pub fn new(paths: Vec<Path>, is_hidden: bool) -> Self {
-        Self { paths, fallback: None, is_hidden, last_sent: Vec::new() }
+        Self { paths, fallback: None, tried_once: None, ruled_out: Vec::new(), is_hidden, last_sent: Vec::new() }
     }
 }
 

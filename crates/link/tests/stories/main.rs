@@ -9,6 +9,7 @@ mod liveness;
 mod moves;
 mod narrow_paths;
 mod net;
+mod old_addresses;
 mod pace;
 mod routers;
 mod uplink;
