@@ -35,6 +35,8 @@ use crate::{App, discovery, http, port_mapping, random, sockets};
 const LONELY_AFTER: Duration = Duration::from_secs(4);
 const ADMISSION_GLANCE: Duration = Duration::from_secs(3);
 const NETWORK_GLANCE: Duration = Duration::from_secs(2);
+/// A peer that starts after a power cut must not wait for its router to come up.
+const OWN_NAME_PATIENCE: Duration = Duration::from_secs(3);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 pub enum Start {
@@ -218,7 +220,8 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
 /// A name that is out of date or cannot be resolved does no lasting harm, since other peers say where they see this one.
 async fn advertised(profile: &Profile) -> Option<SocketAddr> {
     let Some(name) = &profile.discovery.host_name else { return profile.advertise };
-    let addr = discovery::names::resolve(profile.listen, name).await.first().copied();
+    let found = tokio::time::timeout(OWN_NAME_PATIENCE, discovery::names::resolve(profile.listen, name)).await;
+    let addr = found.unwrap_or_default().first().copied();
     if addr.is_none() {
         tracing::warn!(
             "{name} has no address just now, so friends cannot find this peer by that name. Check --advertise"

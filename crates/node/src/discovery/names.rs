@@ -1,17 +1,12 @@
 //! Host names, which are looked up again for as long as their peers do not answer.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
 use wire::{Contact, HostName, NamedPeer};
 
 use super::{PeerHandle, Schedule, is_loopback};
-
-/// A peer that starts after a power cut must not wait for its router to come up.
-const PATIENCE: Duration = Duration::from_secs(3);
 
 pub(super) async fn search(listen: SocketAddr, peer: PeerHandle) -> Option<()> {
     let mut schedule = Schedule::new();
@@ -25,7 +20,17 @@ pub(super) async fn search(listen: SocketAddr, peer: PeerHandle) -> Option<()> {
 }
 
 /// Where a socket at `listen` can call `host`: at most one address of each family, IPv4 first.
+///
+/// It takes as long as the resolver does, which waits five seconds or so for each server that is down.
 pub async fn resolve(listen: SocketAddr, host: &HostName) -> Vec<SocketAddr> {
+    resolve_by(|host| host.to_socket_addrs().into_iter().flatten().collect(), listen, host).await
+}
+
+async fn resolve_by(
+    resolver: fn((String, u16)) -> Vec<SocketAddr>,
+    listen: SocketAddr,
+    host: &HostName,
+) -> Vec<SocketAddr> {
     let (name, port) = (host.name().to_owned(), host.port());
     let all: Vec<_> = match name.parse::<Ipv4Addr>() {
         Ok(ip) => vec![(ip, port).into()],
@@ -34,8 +39,8 @@ pub async fn resolve(listen: SocketAddr, host: &HostName) -> Vec<SocketAddr> {
         Err(_) => {
             // On a thread that nothing waits for, so that a slow resolver cannot hold up the peer's goodbye.
             let (tell, told) = oneshot::channel();
-            let _ = std::thread::Builder::new().spawn(move || tell.send((name, port).to_socket_addrs()));
-            if let Ok(Ok(Ok(found))) = timeout(PATIENCE, told).await { found.collect() } else { Vec::new() }
+            let _ = std::thread::Builder::new().spawn(move || tell.send(resolver((name, port))));
+            told.await.unwrap_or_default()
         }
     };
     let first_of = |family: fn(&IpAddr) -> bool| {
@@ -48,6 +53,16 @@ pub async fn resolve(listen: SocketAddr, host: &HostName) -> Vec<SocketAddr> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn an_answer_that_comes_only_from_the_second_server_is_used() {
+        let slow = |(_, port)| {
+            std::thread::sleep(std::time::Duration::from_secs(5));
+            vec![([203, 0, 113, 9], port).into()]
+        };
+        let found = resolve_by(slow, ([0, 0, 0, 0], 1).into(), &"host.example:7".parse().unwrap()).await;
+        assert_eq!(found, [([203, 0, 113, 9], 7).into()]);
+    }
 
     #[tokio::test]
     async fn a_peer_on_loopback_is_led_nowhere_else() {
