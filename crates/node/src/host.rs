@@ -85,6 +85,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     // It is saved before the log is opened, so that no earlier program meets an entry of these rules.
     profile.rules = rules;
 
+    (profile.listen, profile.http) = (sockets::with_scope(profile.listen), sockets::with_scope(profile.http));
     let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
     let Site { listener, addr: http, authority } = Site::bind(options.http.unwrap_or(profile.http))?;
     (profile.advertise, profile.discovery.host_name) = match options.advertise {

@@ -59,6 +59,27 @@ pub fn source(listen: SocketAddr, towards: SocketAddr) -> Option<SocketAddr> {
     Some((ip.to_canonical(), listen.port()).into())
 }
 
+/// Whether the address means nothing without its interface. Every interface gives itself one, on a network or not.
+pub fn needs_scope(ip: IpAddr) -> bool {
+    matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local())
+}
+
+/// Gives an address of this machine's its interface back. That is not stored, since its number may change at any boot.
+pub fn with_scope(addr: SocketAddr) -> SocketAddr {
+    let interfaces = if_addrs::get_if_addrs().into_iter().flatten();
+    with_scope_among(addr, interfaces.filter_map(|it| Some((it.ip(), it.index?))))
+}
+
+fn with_scope_among(mut addr: SocketAddr, mut interfaces: impl Iterator<Item = (IpAddr, u32)>) -> SocketAddr {
+    if let SocketAddr::V6(own) = &mut addr
+        && needs_scope((*own.ip()).into())
+        && own.scope_id() == 0
+    {
+        own.set_scope_id(interfaces.find(|(ip, _)| ip == own.ip()).map_or(0, |(_, index)| index));
+    }
+    addr
+}
+
 pub fn bind_for_peers(addr: SocketAddr) -> Result<(UdpSocket, SocketAddr)> {
     bind(addr, Setting::LISTEN, bind_udp)
 }
@@ -84,5 +105,18 @@ pub fn bind<S>(wanted: SocketAddr, flag: Setting, open: fn(SocketAddr) -> io::Re
             Err(_) if wanted.port() == 0 && tries.next().is_some() => continue,
             Err(_) => Err(anyhow!("{addr} is in use by another program. Stop it, or choose another port with {flag}")),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_local_address_that_was_stored_gets_its_interface_back() {
+        let listen: SocketAddr = "[fe80::1%7]:4100".parse().unwrap();
+        let stored = wire::decode(&wire::encode(&listen)).unwrap();
+        let interfaces = [("fe80::2".parse().unwrap(), 2), (listen.ip(), 7)];
+        assert_eq!(with_scope_among(stored, interfaces.into_iter()), listen);
     }
 }

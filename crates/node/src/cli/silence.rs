@@ -83,6 +83,7 @@ pub const NO_NETWORK: &str = "This machine is on no network. Connect it, and thi
 
 /// A peer that listens only on loopback needs none.
 pub fn lacks_network(profile: &store::Profile) -> bool {
-    let is_connected = |it: &if_addrs::Interface| !it.is_loopback() && it.is_oper_up();
+    let is_connected =
+        |it: &if_addrs::Interface| !it.is_loopback() && it.is_oper_up() && !crate::sockets::needs_scope(it.ip());
     !profile.listen.ip().is_loopback() && if_addrs::get_if_addrs().is_ok_and(|all| !all.iter().any(is_connected))
 }
