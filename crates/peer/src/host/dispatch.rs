@@ -8,7 +8,7 @@ use super::Host;
 use super::membership::seats::Seat;
 use super::recovery::sleeping::Objection;
 use super::replica::Replica;
-use crate::cell::{Clock, Export, Import};
+use crate::cell::{Clock, Export, Import, tree};
 use crate::env::Env;
 use crate::message::{
     Answer, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk, VettingTalk,
@@ -243,6 +243,10 @@ impl Host {
         env.net.send(&from, Message::Route(cell, hint.map_or(RouteTalk::NotHere, RouteTalk::Here)));
         if doubt {
             self.explain_stall(&mut env.net, from, cell);
+            let is_adrift = self.replicas.get(&cell).is_some_and(|it| it.group.adrift_since().is_some());
+            if is_adrift && tree::home_of(&env.net.world, from.id) == cell {
+                self.touch(cell).into_iter().for_each(|home| home.give_stale_lead(env, from));
+            }
         } else if let Some(replica) = self.replicas.get_mut(&cell).filter(|it| !it.is_in_a_rush()) {
             replica.note_caller(env.net.now, from);
         }

@@ -55,4 +55,14 @@ impl Replica {
         };
         answer.into_iter().for_each(|answer| env.net.answer(&player, cell, answer));
     }
+
+    /// A home without a coordinator still says where it last knew the avatar to be. The player follows only a later lead
+    /// than its own.
+    pub fn give_stale_lead(&mut self, env: &mut Env, player: Contact) {
+        let Some(Awake { state, .. }) = self.rouse(env, self.group.applied()) else { return };
+        if let Some(lead) = state.lead_to(player.id) {
+            let hint = env.routes.hint(lead.cell).cloned().unwrap_or_default();
+            env.net.answer(&player, self.cell, Answer::Elsewhere(Some((lead, hint))));
+        }
+    }
 }
