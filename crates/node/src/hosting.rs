@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
 
 use crate::App;
-use crate::event_loop::leave_on_request;
+use crate::event_loop::{leave_on_request, overstays};
 use crate::host::{Start, host};
 use crate::mail::Mail;
 use crate::options::Options;
@@ -45,6 +45,11 @@ impl Hosting {
     pub fn new(app: App, dir: &Path, options: Options) -> Self {
         let state = Arc::new(watch::Sender::new(State::Starting));
         Self { app, dir: dir.to_owned(), options, runtime: Handle::current(), state }
+    }
+
+    /// The same process, which still heeds a request to stop, for another folder.
+    pub fn moved_to(self, dir: &Path, options: Options) -> Self {
+        Self { dir: dir.to_owned(), options, ..self }
     }
 
     /// Hosts in the foreground, until it is asked to stop.
@@ -96,7 +101,11 @@ impl Hosting {
             };
             tokio::select! { () = lending => {}, () = this.reaches(State::Leaving) => {} }
             let _ = mail.send(Mail::Input(Input::Leave)).await;
-            this.reaches(State::OutOfTime).await;
+            let overdue = async {
+                this.reaches(State::Leaving).await;
+                overstays(&mail).await
+            };
+            tokio::select! { () = overdue => {}, () = this.reaches(State::OutOfTime) => {} }
         })
     }
 

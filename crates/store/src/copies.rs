@@ -62,8 +62,18 @@ impl Copies {
     /// Removes each earlier copy that has a sound successor.
     pub fn drop_earlier(&self) -> io::Result<()> {
         let is_replaced =
-            |path: &&PathBuf| path.extension().is_some() && snapshot_in(&path.with_extension("")).is_some();
-        self.files()?.iter().filter(is_replaced).try_for_each(|path| self.remove(path))
+            |path: &PathBuf| path.extension().is_some() && snapshot_in(&path.with_extension("")).is_some();
+        let replaced = Vec::from_iter(self.files()?.into_iter().filter(is_replaced));
+        if !replaced.is_empty() {
+            self.sync()?;
+        }
+        replaced.iter().try_for_each(|path| self.remove(path))
+    }
+
+    /// Makes the names durable of all that has been kept. The contents are already.
+    pub fn sync(&self) -> io::Result<()> {
+        let dirs = [self.dir().join(crate::CHUNKS_DIR), self.dir(), self.folder.clone()];
+        dirs.iter().try_for_each(|dir| files::if_found(files::sync_dir(dir)).map(drop))
     }
 
     /// Replaces the cell's copy, which becomes its earlier copy unless it has one.

@@ -22,6 +22,7 @@ mod neighbours;
 mod outbox;
 mod proposals;
 mod queue;
+mod rationing;
 mod reservations;
 mod sessions;
 mod standby;
@@ -91,6 +92,7 @@ enum Question {
     Invites { serial: u32, maker: PeerId },
     Admission(PeerId, wire::CodeId),
     Inbox(Tag),
+    Order(Box<switch::OrderQuestion>),
 }
 
 /// What a question waits for.
@@ -111,6 +113,7 @@ pub(crate) struct Coordinator {
     /// When the queue must be proposed, even if it is empty. Commands that nobody waits for do not bring this forward.
     propose_by: Time,
     budget: Budget,
+    rationing: rationing::Rationing,
     capacity: Capacity,
     pub cascade: Cascade,
     drafts: Drafts,
@@ -151,6 +154,7 @@ impl Coordinator {
             announcement: Announcement::default(),
             queue: VecDeque::new(),
             propose_by: Time::NEVER,
+            rationing: Default::default(),
             budget: Budget::new(now),
             capacity: Capacity::default(),
             cascade: Cascade::default(),
@@ -287,6 +291,7 @@ impl Coordinator {
             }
             CellRequest::Thaw(ward, talk) => self.custodian.on_talk(desk, from, ward, talk),
             CellRequest::Moderation(serial, request) => self.on_moderation(desk, from, serial, request),
+            CellRequest::Order { serial, last, next } => self.on_order(desk, from, serial, last, next),
             CellRequest::AskApproval(name) => self.on_newcomer(desk, from, &name),
             CellRequest::Apply(application) => self.on_application(desk, from, *application),
             CellRequest::Invites(serial, request) => self.on_invite_request(desk, from, serial, request),

@@ -59,7 +59,8 @@ impl Host {
                 self.seats.renew(env.net.now, cell, member);
                 self.stir_sleeping(Some(cell), from.id);
                 if self.can_be_woken(cell, member) {
-                    return;
+                    let answer = message.answer_asleep().filter(|_| !env.net.is_backed_up());
+                    return answer.into_iter().for_each(|it| env.net.send(&from, Message::Group(cell, it)));
                 }
                 message.snapshot().is_some()
                     && (self.seats.keeps(cell, member) || amnesiac)
@@ -145,6 +146,7 @@ impl Host {
     }
 
     pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, request: CellRequest) {
+        self.replicas.get_mut(&cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
         if let CellRequest::Act { key, .. } = request
             && self.has_no_room_for_request(env, cell, &request)
         {
@@ -231,6 +233,9 @@ impl Host {
     }
 
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
+        if self.turns.holds_back(cell) {
+            self.touch(cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
+        }
         if doubt && env.net.is_backed_up() {
             return;
         }

@@ -66,6 +66,10 @@ impl Peer {
                 let message = Refusal::OnProbation.to_string();
                 return self.env.net.reply(client, Reply::Error { tag: Some(*tag), message });
             }
+            Request::Expel { tag, .. } if self.is_replaced_first_key() => return self.refuse_replaced(client, *tag),
+            Request::Withdraw { tag, maker, .. } if *maker != self.env.net.me.id && self.is_replaced_first_key() => {
+                return self.refuse_replaced(client, *tag);
+            }
             _ => {}
         }
         let env = &mut self.env;
@@ -82,7 +86,7 @@ impl Peer {
                 self.inquiries.begin(&mut env.net, client, tag, cell, subject)
             }
             Request::Collect { tag, what } => match wire::decode(&what.0) {
-                Ok(what) => self.inquiries.collect(&mut env.net, client, tag, what),
+                Ok(what) => self.collect(client, tag, what),
                 Err(error) => env.net.reply(client, Reply::Error { tag: Some(tag), message: error.to_string() }),
             },
             Request::Changes { tag } => self.inquiries.begin(&mut env.net, client, tag, tree::ROOT, Subject::Changes),

@@ -5,6 +5,7 @@ use link::{Condition, Health};
 use wire::{Blob, CellId, Contact, NamedPeer};
 
 use super::Peer;
+use crate::cell::tree::ROOT;
 use crate::feed::WithReceipt;
 use crate::message::{Answer, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk};
 use crate::net::Signal;
@@ -114,7 +115,7 @@ impl Peer {
     }
 
     pub(super) fn dispatch(&mut self, from: Contact, mut message: Message, body: Blob) {
-        let mut is_heard = true;
+        let mut is_heard = self.is_concerned_by(&message);
         self.env.alter(|lie, env| is_heard = is_heard && lie.hears(env, from, &mut message));
         if is_heard && let Some(message) = self.screen(from, message) {
             self.obey(from, message, body);
@@ -164,6 +165,10 @@ impl Peer {
             Message::Answer(cell, Answer::Invites(serial, listing)) => self.on_invites(cell, serial, &listing),
             Message::Answer(cell, Answer::Moderation(serial, answer)) => self.on_moderation(cell, serial, *answer),
             Message::Answer(cell, Answer::Listed(is_listed)) => self.on_listed(cell, is_listed),
+            Message::Answer(ROOT, Answer::Order(serial, answer)) => self.on_roots_order(from, serial, *answer),
+            Message::Answer(ROOT, Answer::Snapshot(serial, snapshot)) if self.signer.awaits(serial) => {
+                self.on_roots_snapshot(from, &snapshot)
+            }
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
             Message::Order(OrderTalk::Rank(rank)) => env.net.on_rank(&from, rank),
             Message::Order(OrderTalk::Latest(order)) => _ = env.take_order(*order),
@@ -257,6 +262,7 @@ impl Peer {
             Message::Friends { known, answer } => self.friends.on_told(&mut env.net, from, known, answer),
             Message::Chunk(hash, talk) => {
                 matches!(talk, ChunkTalk::Have).then(|| self.inquiries.on_chunk(&mut env.net, hash, &body));
+                matches!(talk, ChunkTalk::Lack).then(|| self.inquiries.on_lack(&mut env.net, from.id, hash));
                 match talk {
                     ChunkTalk::Want { ahead } => {
                         let class = host.class_of_copy(&env.net, hash, ahead);
@@ -274,6 +280,9 @@ impl Peer {
             CopyTalk::Ask { since } => self.host.tell_changes(net, from, since),
             CopyTalk::Tell { until, cells } => self.inquiries.changes.on_told(net, from.id, until, cells),
             CopyTalk::Collect { serial, cell } => self.host.serve_collector(net, from, serial, cell),
+            CopyTalk::CollectPart { serial, part } => {
+                net.effects.push(Effect::ReadPart(Box::new(crate::io::Collector { friend: from, serial, part })))
+            }
             CopyTalk::Collected { serial, data } => self.inquiries.on_collected(net, from.id, serial, data),
             CopyTalk::Want { cell, serial, have } => self.host.serve_copy(net, from, cell, serial, &have),
         }
