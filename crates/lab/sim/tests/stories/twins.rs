@@ -80,3 +80,30 @@ fn nor_does_one_that_was_given_the_logs_while_the_first_was_down() {
         assert_every_cell_answers(&mut peers);
     }
 }
+
+#[test]
+#[should_panic(
+    expected = "known issue 433: a seat that the second machine has used puts the first's whole disk in doubt"
+)]
+fn nor_does_one_that_stood_in_for_the_first_as_one_of_two_voters() {
+    let voters = |peers: &Loopback, peer| Vec::from_iter(peers.status(peer).hosted.iter().map(|it| it.voters.len()));
+    // The first dies while it votes alone in some cells, and beside Bo in others.
+    let freezes = |seed| {
+        let mut peers = world(seed);
+        peers.kill(&[CY]);
+        while !voters(&peers, FIRST).contains(&1) {
+            peers.run_for(Duration::from_millis(5));
+        }
+        peers.kill(&[FIRST]);
+        peers.start(&[SECOND, CY]);
+        peers.run_for(secs(40));
+        peers.leave(&[SECOND]);
+        peers.start(&[FIRST]);
+        peers.run_for(secs(60));
+        peers.status(BO).hosted.iter().any(|it| it.coordinator.is_none())
+    };
+    assert!(
+        !(1..20).any(freezes),
+        "known issue 433: a seat that the second machine has used puts the first's whole disk in doubt"
+    );
+}
