@@ -65,11 +65,12 @@ struct Machine {
     is_always_on: bool,
     wake: Time,
     replies: Vec<Reply>,
+    is_online: bool,
 }
 
 impl Machine {
     fn new(folder: Folder) -> Self {
-        Self { folder, process: None, is_always_on: false, wake: Time::NEVER, replies: Vec::new() }
+        Self { folder, process: None, is_always_on: false, wake: Time::NEVER, replies: Vec::new(), is_online: true }
     }
 
     /// Gives what the disk answers.
@@ -117,7 +118,7 @@ impl Loopback {
         &self.machines[peer].folder
     }
 
-    fn date(&self) -> Duration {
+    pub fn date(&self) -> Duration {
         self.date + (self.now - Time(0))
     }
 
@@ -183,6 +184,16 @@ impl Loopback {
         self.under_way.retain(|(_, to, _)| !peers.contains(to));
     }
 
+    /// The process stays, until it is killed.
+    pub fn say_goodbye(&mut self, peer: usize) {
+        self.step(peer, Some(Delivery::Input(Input::Leave)));
+    }
+
+    /// While a machine is offline, all datagrams to it and from it are lost.
+    pub fn set_online(&mut self, peer: usize, is_online: bool) {
+        self.machines[peer].is_online = is_online;
+    }
+
     /// Gives a stopped peer an address that nobody knows.
     pub fn move_house(&mut self, peer: usize) {
         self.machines[peer].folder.addr.set_port(1);
@@ -236,7 +247,7 @@ impl Loopback {
                 Effect::Transmit { to, datagram } => self
                     .machines
                     .iter()
-                    .position(|it| it.folder.addr == to)
+                    .position(|it| it.folder.addr == to && it.is_online && self.machines[peer].is_online)
                     .zip(Some(Delivery::Datagram(from, datagram))),
                 effect => self.machines[peer].carry_out(effect).map(|input| (peer, Delivery::Input(input))),
             };
