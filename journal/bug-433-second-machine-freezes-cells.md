@@ -11,8 +11,9 @@ A friend who has just started may hear the second machine first. So one of two v
 At first that held only for an unsettled pair. One of 400 random runs then froze a pair that had logged a demotion.
 
 The first attempt counted on the second machine to repeat itself. An idle group never asks again, so members now greet the peer when the wait is over.
+It also waited 20 s for a machine that had never taken the link back, which made a test of `two_machines` fail. Such a one now has 5 s.
 
-**Cost.** A peer that comes back at a new address without its replicas, or with a copy of its folder, is heard up to 5 s later. After one of two machines is killed it is 20 s.
+**Cost.** A peer that comes back at a new address without its replicas, or with a copy of its folder, is heard up to 5 s later. After one of two machines that ran together is killed it is 20 s.
 There is still one link to a key. A cell that needs one machine's vote may stall until the other quits.
 
 **Tests.** `twins::` among the simulator's stories and the group's, which failed before.

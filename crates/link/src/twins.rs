@@ -43,9 +43,9 @@ impl Twins {
 
     pub fn note(&mut self, now: Time, from: SocketAddr, card: &Card) {
         if self.boots[0] != Some(card.boot) {
-            self.are_two = self.boots[1] == Some(card.boot);
+            let were_two = std::mem::replace(&mut self.are_two, self.boots[1] == Some(card.boot));
             self.boots = [Some(card.boot), self.boots[0]];
-            let patience = if self.are_two { GONE_AFTER } else { ANSWERS_WITHIN };
+            let patience = if self.are_two && were_two { GONE_AFTER } else { ANSWERS_WITHIN };
             let until = self.heard_elsewhere.filter(|_| !self.has_said_goodbye).map(|at| at + patience);
             self.may_be_two_until = self.may_be_two_until.max(until);
         }
