@@ -18,6 +18,6 @@ There is still one link to a key. A cell that needs one machine's vote may stall
 
 **Tests.** `twins::` among the simulator's stories and the group's, which failed before.
 
-**Left.** In 400 random runs in which all four machines came and went, five stalled until one of the two quit, and one stayed frozen. There one machine was away while it voted
+**Left.** In 400 random runs in which machines came and went, four stalled until one of the two quit, and three stayed frozen. By the statuses of one of those, a machine was away while it voted
 alone in some cells and as one of a pair in another. The other took that pair's seat back and was confirmed, which the first cannot tell from a later copy of its own disk.
 `twins::nor_does_one_that_stood_in_…` shows such a freeze, and is expected to fail.
