@@ -35,6 +35,8 @@ use crate::{App, discovery, http, port_mapping, random, sockets};
 const LONELY_AFTER: Duration = Duration::from_secs(4);
 const ADMISSION_GLANCE: Duration = Duration::from_secs(3);
 const NETWORK_GLANCE: Duration = Duration::from_secs(2);
+/// A peer that starts after a power cut must not wait for its router to come up.
+const OWN_NAME_PATIENCE: Duration = Duration::from_secs(3);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(500);
 
 pub enum Start {
@@ -86,6 +88,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     // It is saved before the log is opened, so that no earlier program meets an entry of these rules.
     profile.rules = rules;
 
+    (profile.listen, profile.http) = (sockets::with_scope(profile.listen), sockets::with_scope(profile.http));
     let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
     let Site { listener, addr: http, authority } = Site::bind(options.http.unwrap_or(profile.http))?;
     (profile.advertise, profile.discovery.host_name) = match options.advertise {
@@ -205,14 +208,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         if !peer.has_refounded() {
             tokio::spawn(warn_if_alone(invited_by.clone(), mail.clone()));
         }
-        open_the_way_in(
-            &profile,
-            is_founder,
-            addr,
-            options.map_port.unwrap_or_default(),
-            Reader::of(dir),
-            mail.clone(),
-        );
+        let is_awaited = options.always_on && admission == Admission::Guarded;
+        let when = options.map_port.unwrap_or_default().for_peer(dir, is_awaited);
+        open_the_way_in(&profile, is_founder, addr, when, dir, mail.clone());
     }
     let (world, copies) = (profile.world, disk.copies());
     Keeping { game: app.game, world, folder: folder.clone(), address: address.clone(), copies, mail: mail.clone() }
@@ -236,7 +234,8 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
 /// A name that is out of date or cannot be resolved does no lasting harm, since other peers say where they see this one.
 async fn advertised(profile: &Profile) -> Option<SocketAddr> {
     let Some(name) = &profile.discovery.host_name else { return profile.advertise };
-    let addr = discovery::names::resolve(profile.listen, name).await.first().copied();
+    let found = tokio::time::timeout(OWN_NAME_PATIENCE, discovery::names::resolve(profile.listen, name)).await;
+    let addr = found.unwrap_or_default().first().copied();
     if addr.is_none() {
         tracing::warn!(
             "{name} has no address just now, so friends cannot find this peer by that name. Check --advertise"
@@ -251,19 +250,29 @@ fn open_the_way_in(
     is_founder: bool,
     addr: SocketAddr,
     mut when: MapPort,
-    reader: Reader,
+    dir: &Path,
     mail: mpsc::Sender<Mail>,
 ) {
-    let port = profile.listen.port();
+    let (port, reader, marker) = (profile.listen.port(), Reader::of(dir), dir.join(port_mapping::MAPPED_FILE));
     let tell = move |way: WayIn| _ = writeln!(std::io::stdout(), "{}", way.verdict(addr, port, &reader));
     let mut awaits_verdict = false;
     if is_founder && profile.world.admission == Admission::Guarded {
         match WayIn::of(profile, addr) {
             WayIn::Router(_) if when != MapPort::Never => (when, awaits_verdict) = (MapPort::Always, true),
+            // A public IPv6 address may come before the IPv4 one.
+            WayIn::Public if when == MapPort::IfHidden => {
+                when = MapPort::IfBehindRouter;
+                tell(WayIn::Public)
+            }
             way => tell(way),
         }
     }
     tokio::spawn(port_mapping::keep_mapped(when, profile.listen, mail, move |mapping| {
+        if mapping.is_ok()
+            && let Err(error) = std::fs::write(&marker, [])
+        {
+            tracing::debug!(%error, "the next run will not know that the port was forwarded");
+        }
         if std::mem::take(&mut awaits_verdict) {
             tell(WayIn::Router(Some(mapping)))
         } else {

@@ -51,6 +51,10 @@ impl Incarnations {
         self.0.iter().find(|(id, ..)| *id == member).map_or(Incarnation::default(), |&(_, incarnation, ..)| incarnation)
     }
 
+    fn stage_of(&self, member: MemberId) -> Stage {
+        self.0.iter().find(|(id, ..)| *id == member).map_or(Stage::Confirmed, |&(_, _, stage, _)| stage)
+    }
+
     fn set(&mut self, member: MemberId, incarnation: Incarnation, stage: Stage) {
         let renounced = self.renounced_by(member);
         self.forget(|id| id == member);
@@ -95,6 +99,14 @@ impl Incarnations {
     }
 }
 
+impl Message {
+    /// Whether its sender has a replica, and that is confirmed.
+    pub fn is_of_a_seated_member(&self) -> bool {
+        !matches!(self.body, Body::Vacant | Body::Reclaim | Body::Unfilled)
+            && self.incarnations.stage_of(self.from) == Stage::Confirmed
+    }
+}
+
 impl Group {
     pub(super) fn begin_incarnation(&mut self) {
         let next = self.incarnations.of(self.me).next(&mut self.rng).tagged_by(&self.signer, self.me);
@@ -121,6 +133,13 @@ impl Group {
         let mut incarnations = self.incarnations.clone();
         incarnations.advance(self.me, self.incarnations.of(self.me), stage);
         incarnations
+    }
+
+    /// Whether `message` would cost a confirmed member its seat, if that still runs on another machine than the sender.
+    pub fn would_unseat_a_twin(&self, message: &Message) -> bool {
+        let (known, told, seat) = (&self.incarnations, &message.incarnations, message.from);
+        matches!(message.body, Body::Vacant | Body::Reclaim)
+            || told.stage_of(seat) == Stage::Refuted && known.stage_of(seat) == Stage::Confirmed
     }
 
     /// Learns the incarnations that a message carries, and says whether it passed between the current incarnations of
@@ -171,11 +190,16 @@ impl Group {
         if stage != Stage::Refuted && before.map_or(self.awaits_poll, |doubt| doubt == Doubt::Unproven) {
             self.refutations.push(Refutation::Incarnation);
         }
+        // A pair that is changing can confirm no disk that is in doubt, so that one must not bring ours into doubt too.
+        // We go on as after a reboot, which finds out if it has saved anything.
+        let is_harmless = stage == Stage::Refuted && self.configs().iter().any(|it| it.depends_on(self.me));
+        let doubt = if is_harmless { Doubt::Unproven } else { Doubt::Contested };
         self.unconfirm(now);
         if let Phase::Unconfirmed(confirmation) = &mut self.phase {
-            confirmation.doubt = before.unwrap_or(Doubt::Contested).max(Doubt::Contested);
+            confirmation.doubt = before.unwrap_or(doubt).max(doubt);
             confirmation.wake = if before.is_none() { now + TWIN_TRUCE } else { now };
         }
+        is_harmless.then(|| self.await_poll());
     }
 
     /// Discards what the former incarnation of `member` has said.

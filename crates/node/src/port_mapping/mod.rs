@@ -4,38 +4,56 @@
 //! for anybody to join. Whether the mapping works is for other peers to say, as ever.
 //!
 //! By default the router is left alone until a peer on the internet has found this one hidden. Nobody can find that of
-//! a founder, whose router is therefore asked at once.
+//! a founder, nor of a peer that others come to while it is alone. So their routers are asked at once.
 
 mod upnp;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::num::NonZeroU16;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use crab_nat::{InternetProtocol, PortMappingOptions, natpmp};
 use peer::Input;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::is_local;
 
 use self::upnp::Permanent;
 use crate::mail::Mail;
 
-/// Short, so that a peer which has gone leaves no port open for long. It is renewed when half has passed.
+/// An empty file in the data folder: a router has forwarded a port, at which friends may look for this peer.
+pub const MAPPED_FILE: &str = "port-mapped";
+/// Short, so that a peer which has gone leaves no port open for long.
 const LEASE: Duration = Duration::from_secs(20 * 60);
+/// A router that reboots forgets its mappings, and tells nobody.
+const RENEWAL: Duration = Duration::from_secs(60);
+/// The pause after a failure doubles up to this. A router may take minutes longer to start than the machine.
+const SLOWEST_RETRY: Duration = Duration::from_secs(30);
 /// A router that has NAT-PMP answers at once.
 const PATIENCE: Duration = Duration::from_secs(2);
 const GLANCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum MapPort {
-    /// Once peers on the internet have found that they cannot call this one, or at once for a founder behind a router
+    /// Once peers on the internet have found that they cannot call this one, or at once behind a router for a founder, an always-on peer, or one that had a port before
     #[default]
     IfHidden,
     /// From the start
     Always,
     Never,
+    /// What `IfHidden` comes to for a peer that nobody may be there to find hidden.
+    #[value(skip)]
+    IfBehindRouter,
+}
+
+impl MapPort {
+    /// What the owner's choice comes to for the peer of this folder.
+    pub fn for_peer(self, dir: &Path, is_always_on: bool) -> Self {
+        let is_awaited = is_always_on || dir.join(MAPPED_FILE).exists();
+        if self == Self::IfHidden && is_awaited { Self::IfBehindRouter } else { self }
+    }
 }
 
 /// The outside address, or why there is none.
@@ -74,14 +92,17 @@ async fn keep_mapped_by(
     if when == MapPort::Never || listen.ip().is_loopback() {
         return None;
     }
-    while when == MapPort::IfHidden && !is_hidden_from_the_internet(&mail).await? {
+    let is_behind_router = || router().is_ok_and(|it| is_local((*it.inside.ip()).into()));
+    let is_due = || when == MapPort::Always || when == MapPort::IfBehindRouter && is_behind_router();
+    while !is_due() && !is_hidden_from_the_internet(&mail).await? {
         sleep(GLANCE).await;
     }
     let (mut told, mut permanent) = (None::<Option<SocketAddr>>, None::<Permanent>);
+    let (mut outside_port, mut retry) = (listen.port(), GLANCE);
     loop {
-        // Invites name the port that we had.
-        let outside_port = told.flatten().map_or(listen.port(), |outside| outside.port());
-        let lease = async { Router { outside_port, ..router()? }.map().await }.await;
+        let found = router();
+        let asked = found.as_ref().ok().copied();
+        let lease = async { Router { outside_port, ..found? }.map().await }.await;
         if let Ok(Lease { outside, permanent_at: Some(gateway), .. }) = &lease
             && permanent
                 .as_ref()
@@ -89,12 +110,18 @@ async fn keep_mapped_by(
         {
             permanent = Some(Permanent { gateway: gateway.clone(), port: outside.port() });
         }
-        let (outside, time) = lease.as_ref().map_or((None, LEASE), |lease| (Some(lease.outside), lease.time));
+        let outside = lease.as_ref().ok().map(|lease| lease.outside);
+        let due = Instant::now() + lease.as_ref().map_or(retry, |lease| (lease.time.max(GLANCE) / 2).min(RENEWAL));
+        retry = if lease.is_ok() { GLANCE } else { (retry * 2).min(SLOWEST_RETRY) };
+        // Invites name the port that we had.
+        outside_port = outside.map_or(outside_port, |outside| outside.port());
         if told.replace(outside) != Some(outside) {
             mail.send(Mail::Input(Input::Mapped(outside))).await.ok()?;
             report(lease.map(|lease| lease.outside));
         }
-        timeout(time.clamp(GLANCE, LEASE) / 2, mail.closed()).await.err()?;
+        while Instant::now() < due && router().ok() == asked {
+            timeout_at(due.min(Instant::now() + GLANCE), mail.closed()).await.err()?;
+        }
     }
 }
 
@@ -105,7 +132,7 @@ async fn is_hidden_from_the_internet(mail: &mpsc::Sender<Mail>) -> Option<bool> 
     Some(reach.is_hidden() && outside.is_ipv4() && !is_local(outside.ip()))
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Router {
     gateway: Ipv4Addr,
     /// Where UPnP devices are asked to show themselves.
@@ -290,6 +317,46 @@ mod tests {
         assert_eq!(next_mapping(&mut mailbox).await, Some(([203, 0, 113, 9], 7471).into()));
         state.lock().unwrap().outside = None;
         assert_eq!(next_mapping(&mut mailbox).await, None);
+    }
+
+    #[tokio::test]
+    async fn a_router_that_is_not_online_yet_is_soon_asked_again() {
+        let ((router, _ssdp), (mail, mut mailbox)) = (router(), crate::mail::mailbox());
+        let state = speak_nat_pmp(router, [0, 0, 0, 0], 250);
+        tokio::spawn(keep_mapped_by(move || Ok(router), MapPort::Always, ANYWHERE, mail, log));
+        assert_eq!(next_mapping(&mut mailbox).await, None);
+        state.lock().unwrap().outside = Some([203, 0, 113, 7]);
+        assert_eq!(next_mapping(&mut mailbox).await, Some(([203, 0, 113, 7], 7471).into()));
+    }
+
+    #[tokio::test]
+    async fn so_is_that_of_a_network_that_comes_late_or_changes() {
+        let (network, (mail, mut mailbox)) = (Arc::new(Mutex::new(None::<Router>)), crate::mail::mailbox());
+        let seen = network.clone();
+        let find = move || seen.lock().unwrap().context("no route");
+        tokio::spawn(keep_mapped_by(find, MapPort::Always, ANYWHERE, mail, log));
+        assert_eq!(next_mapping(&mut mailbox).await, None);
+        for outside in [[203, 0, 113, 7], [203, 0, 113, 9]] {
+            let (router, _ssdp) = router();
+            speak_nat_pmp(router, outside, 250);
+            *network.lock().unwrap() = Some(router);
+            assert_eq!(timeout(RENEWAL / 2, next_mapping(&mut mailbox)).await, Ok(Some((outside, 7471).into())));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_peer_that_is_always_on_or_had_a_port_before_does_not_wait_to_be_found_hidden() {
+        for is_always_on in [true, false] {
+            let ((router, _ssdp), (mail, mut mailbox)) = (router(), crate::mail::mailbox());
+            speak_nat_pmp(router, [203, 0, 113, 7], 60);
+            let dir = tempfile::tempdir().unwrap();
+            assert!(MapPort::default().for_peer(dir.path(), false) == MapPort::IfHidden);
+            (!is_always_on).then(|| std::fs::write(dir.path().join(MAPPED_FILE), []).unwrap());
+            assert!(MapPort::Never.for_peer(dir.path(), is_always_on) == MapPort::Never);
+            let when = MapPort::default().for_peer(dir.path(), is_always_on);
+            tokio::spawn(keep_mapped_by(move || Ok(router), when, ANYWHERE, mail, log));
+            assert_eq!(next_mapping(&mut mailbox).await, Some(([203, 0, 113, 7], 7471).into()));
+        }
     }
 
     #[tokio::test]

@@ -8,7 +8,7 @@ use super::Host;
 use super::membership::seats::Seat;
 use super::recovery::sleeping::Objection;
 use super::replica::Replica;
-use crate::cell::{Clock, Export, Import};
+use crate::cell::{Clock, Export, Import, tree};
 use crate::env::Env;
 use crate::message::{
     Answer, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk, VettingTalk,
@@ -37,9 +37,10 @@ impl Host {
         if env.net.condition() == Condition::Sick || self.has_no_room_for_message(env, cell, &message) {
             return;
         }
-        if message.passes_for_another(from.id) {
+        if message.passes_for_another(from.id) || self.ignores_a_twin(&env.net, from.id, cell, &message) {
             return;
         }
+        self.note_who_is_seated(&mut env.net, from.id, cell, &message);
         if message.seeks_coordinator() {
             self.on_overwriter_doubted(env, cell, from.id, Objection::StillAt(message.config()));
         }
@@ -255,6 +256,10 @@ impl Host {
         env.net.send(&from, Message::Route(cell, hint.map_or(RouteTalk::NotHere, RouteTalk::Here)));
         if doubt {
             self.explain_stall(&mut env.net, from, cell);
+            let is_adrift = self.replicas.get(&cell).is_some_and(|it| it.group.adrift_since().is_some());
+            if is_adrift && tree::home_of(&env.net.world, from.id) == cell {
+                self.touch(cell).into_iter().for_each(|home| home.give_stale_lead(env, from));
+            }
         } else if let Some(replica) = self.replicas.get_mut(&cell).filter(|it| !it.is_in_a_rush()) {
             replica.note_caller(env.net.now, from);
         }

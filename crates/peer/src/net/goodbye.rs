@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use wire::{PeerId, Time};
+use wire::{CellId, PeerId, Set, Time};
 
 /// The least that a goodbye lasts, so that its messages get out.
 const SHORTEST: Duration = Duration::from_millis(150);
@@ -18,6 +18,11 @@ const USUAL: Duration = Duration::from_millis(1600);
 const LONGEST: Duration = Duration::from_secs(19);
 /// And so long after it last got rid of a vote.
 const AFTER_PROGRESS: Duration = Duration::from_secs(12);
+/// Most votes have been taken by then, and nobody need be asked about those.
+const ASKS_AFTER: Duration = Duration::from_millis(400);
+/// Leavers who can still vote each other out take no longer over one of them, a handover included.
+const TRIPS_A_CHANGE: u32 = 8;
+const QUICKEST_CHANGE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Goodbye {
     since: Time,
@@ -26,11 +31,22 @@ pub(crate) struct Goodbye {
     /// The fellow members who were saying theirs already. Whoever leaves last is to have the votes.
     pub earlier: Vec<PeerId>,
     pub overlaps: bool,
+    /// When any of its groups last changed, or another goodbye began.
+    pub changed_at: Time,
+    /// The members that have shown, since it began, that they have their replicas and are confirmed.
+    pub seated: Set<(CellId, PeerId)>,
 }
 
 impl Goodbye {
     pub fn new(now: Time, earlier: Vec<PeerId>) -> Self {
-        Self { since: now, kept: (usize::MAX, now), overlaps: !earlier.is_empty(), earlier }
+        Self {
+            since: now,
+            kept: (usize::MAX, now),
+            overlaps: !earlier.is_empty(),
+            earlier,
+            changed_at: now,
+            seated: Set::default(),
+        }
     }
 
     pub fn count_votes(&mut self, now: Time, votes: usize) {
@@ -39,6 +55,15 @@ impl Goodbye {
 
     pub fn is_making_progress(&self, now: Time) -> bool {
         now < self.kept.1 + AFTER_PROGRESS
+    }
+
+    /// Whether a later leaver may be taking the earlier ones' votes.
+    pub fn expects_a_change(&self, now: Time, round_trip: Duration) -> bool {
+        now < self.changed_at + (round_trip * TRIPS_A_CHANGE).max(QUICKEST_CHANGE)
+    }
+
+    pub fn is_time_to_ask(&self, now: Time) -> bool {
+        now >= self.since + ASKS_AFTER
     }
 
     /// It `has_business` with its disk or its groups, and one of those may need it `to_stay`.

@@ -242,6 +242,10 @@ impl Peer {
                 .iter()
                 .map(|it| it.addr)
                 .collect(),
+            home_is_full: !net
+                .world
+                .admission
+                .has_room(net.me, net.overlay.closest(overlay::Key::of_peer(net.me.id), usize::MAX)),
             partners: partners.len() as u32,
             partners_down: partners.iter().filter(|partner| net.standing(partner.id) == Standing::Down).count() as u32,
             partners_up: partners.iter().filter(|partner| is_up(partner.id)).count() as u32,
