@@ -7,8 +7,9 @@ and one that is put in doubt as one of an unsettled pair can be confirmed by nob
 
 **Fix.** A link says while its key may run on two machines: a new boot has spoken from another address, and the old one has not been silent for long. Meanwhile no member hears
 that the key's seat is vacant, nor a disk in doubt that claims a confirmed seat (`host/recovery/twins.rs`). To the restart rule that is only a loss of messages.
-A friend who has just started may hear the second machine first. So one of two voters that a *doubted* disk supersedes goes on as after a reboot, and is not contested.
+A friend who has just started may hear the second machine first. So `20e9717d` also let one of two voters that a *doubted* disk supersedes go on as after a reboot, and not be contested.
 At first that held only for an unsettled pair. One of 400 random runs then froze a pair that had logged a demotion.
+**That part was taken out again,** with its two stories of a group, because it changes the restart rule and no model has checked it. The figures below were taken with it.
 
 The first attempt counted on the second machine to repeat itself. An idle group never asks again, so members now greet the peer when the wait is over.
 It also waited 20 s for a machine that had never taken the link back, which made a test of `two_machines` fail. Such a one now has 5 s.
@@ -16,7 +17,7 @@ It also waited 20 s for a machine that had never taken the link back, which made
 **Cost.** A peer that comes back at a new address without its replicas, or with a copy of its folder, is heard up to 5 s later. After one of two machines that ran together is killed it is 20 s.
 There is still one link to a key. A cell that needs one machine's vote may stall until the other quits.
 
-**Tests.** `twins::` among the simulator's stories and the group's, which failed before.
+**Tests.** `twins::` among the simulator's stories, which failed before.
 
 **Left.** In 400 random runs in which machines came and went, four stalled until one of the two quit, and three stayed frozen. By the statuses of one of those, a machine was away while it voted
 alone in some cells and as one of a pair in another. The other took that pair's seat back and was confirmed, which the first cannot tell from a later copy of its own disk.

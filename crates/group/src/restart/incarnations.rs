@@ -190,16 +190,11 @@ impl Group {
         if stage != Stage::Refuted && before.map_or(self.awaits_poll, |doubt| doubt == Doubt::Unproven) {
             self.refutations.push(Refutation::Incarnation);
         }
-        // A pair that is changing can confirm no disk that is in doubt, so that one must not bring ours into doubt too.
-        // We go on as after a reboot, which finds out if it has saved anything.
-        let is_harmless = stage == Stage::Refuted && self.configs().iter().any(|it| it.depends_on(self.me));
-        let doubt = if is_harmless { Doubt::Unproven } else { Doubt::Contested };
         self.unconfirm(now);
         if let Phase::Unconfirmed(confirmation) = &mut self.phase {
-            confirmation.doubt = before.unwrap_or(doubt).max(doubt);
+            confirmation.doubt = before.unwrap_or(Doubt::Contested).max(Doubt::Contested);
             confirmation.wake = if before.is_none() { now + TWIN_TRUCE } else { now };
         }
-        is_harmless.then(|| self.await_poll());
     }
 
     /// Discards what the former incarnation of `member` has said.
