@@ -8,6 +8,7 @@ import type { AddressInfo } from "node:net";
 import {
   type Alarm,
   API_VERSION,
+  type BanList,
   type Event,
   type Reply,
   type Request,
@@ -45,6 +46,7 @@ function untouched(): View[] {
 export class Puppet {
   readonly requests: Request[] = [];
   readonly alarms: Alarm[] = [];
+  readonly bans: BanList = { ...NO_BANS };
   readonly waiting: Status["waiting"] = [];
   private readonly preferences = {};
   private readonly sight = new Sight();
@@ -100,7 +102,7 @@ export class Puppet {
           return seen && this.say({ type: "peek", tag: request.tag, scene: { ...this.scene, ...seen } });
         }
         if (request.type === "look") return this.say({ ...request, scene: this.scene });
-        if (request.type === "moderate") return this.say({ type: "bans", tag: request.tag, list: NO_BANS });
+        if (request.type === "moderate") return this.say({ type: "bans", tag: request.tag, list: this.bans });
         this.requests.push(request);
         this.onRequest(request);
         if (request.type !== "subscribe") return;

@@ -52,11 +52,11 @@ fn with_needs(chosen: &[Stage]) -> BTreeSet<Stage> {
     stages
 }
 
-/// Runs each stage once those that it needs have ended, however they ended.
+/// Runs each stage once those that it waits for have ended, however they ended.
 fn schedule<T: Send + Sync>(stages: &BTreeSet<Stage>, side_by_side: bool, run: impl Fn(Stage) -> T + Sync) -> Vec<T> {
     let outcomes: BTreeMap<_, _> = stages.iter().map(|stage| (*stage, OnceLock::new())).collect();
     let in_its_turn = &|stage: Stage| {
-        stage.needs().iter().for_each(|need| _ = outcomes[need].wait());
+        stages.iter().filter(|other| stage.waits_for(**other)).for_each(|other| _ = outcomes[other].wait());
         outcomes[&stage].get_or_init(|| run(stage));
     };
     thread::scope(|scope| {

@@ -11,7 +11,7 @@ const SLOWER_PLANKS: (&str, &str) = ("{ driftwood = 2 }, ticks = 15", "{ driftwo
 const GLIDERS: (&str, &str) =
     ("items = [", "items = [{ id = 'glider', name = 'Glider', from = { driftwood = 1 }, ticks = 7, wind = 2 },");
 
-fn read(in_force: &[u8], edits: &[(&str, &str)]) -> Result<Tables, String> {
+pub fn read(in_force: &[u8], edits: &[(&str, &str)]) -> Result<Tables, String> {
     let edit = |text: String, (old, new): &(&str, &str)| {
         assert!(text.contains(old), "{old}");
         text.replacen(old, new, 1)

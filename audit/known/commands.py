@@ -1,0 +1,64 @@
+"""What other commands take and say."""
+
+import json
+import signal
+import time
+from asyncio import sleep
+
+from trials.stage import Friend, until
+from world import RECOVERY_S
+
+from . import issue, must, need
+
+
+@issue
+async def overlong_action_of_another_game_ends_unknown(stage):
+    ada = Friend(stage, "Ada", stage.binary.with_name("marbles")).start("new", "--local", "--cells=9")
+
+    async def plays():
+        return (await ada.run("act", json.dumps({"write": "hello"})))[0] == 0
+
+    need(await until(RECOVERY_S, plays), "Ada plays")
+    _, said = await ada.run("act", json.dumps({"write": "x" * 30_000}))
+    return "unknown" in said and said
+
+
+@issue
+async def catalog_in_windows_1252_loses_its_accents(stage):
+    ada, file = await stage.found("Ada"), stage.root / "catalog.toml"
+    tables = await must(ada, "tables")
+    need("Mortar holds" in tables, "the catalog has the words to change")
+    file.write_text(tables.replace("Mortar holds", "Crème holds"), encoding="cp1252")
+    code, _ = await ada.run("patch", file)
+
+    async def patched():
+        return (now := await must(ada, "tables")) != tables and now
+
+    return code == 0 and "Cr\ufffdme" in await until(RECOVERY_S, patched) and "it is taken, with an accent replaced"
+
+
+@issue
+async def backup_has_what_was_erased(stage):
+    ada, file = await stage.found("Ada"), stage.root / "backup"
+    await ada.do("say", text="a rude word")
+    await must(ada, "erase", "chat", ada.key)
+    await must(ada, "backup", file)
+    return b"a rude word" in file.read_bytes() and "a backup from after the erasure has the words"
+
+
+@issue
+async def woken_peer_saw_its_friends_just_now(stage):
+    ada, bo, cy = await stage.world(3)
+    await sleep(5)
+    bo.process.send_signal(signal.SIGSTOP)
+    for friend in ada, cy:
+        friend.process.kill()
+    gone = time.time()
+    await sleep(60)
+    bo.process.send_signal(signal.SIGCONT)
+
+    async def last_seen():
+        return [friend["last_seen"] for wait in (await bo.status())["waiting"] for friend in wait["absent"]]
+
+    late = max(need(await until(RECOVERY_S, last_seen), "Bo waits for his friends")) - gone
+    return late > 30 and f"a friend was last seen {late:.0f} s after it had gone"

@@ -1,0 +1,79 @@
+"""Peers under `--max-disk` and `--max-upload`."""
+
+import asyncio
+import base64
+import time
+
+from trials.stage import Friend
+
+from . import OFFLINE, issue, must, need
+
+
+def noise(stage):
+    """About as much as can be written at once."""
+    return base64.b64encode(stage.rng.randbytes(15_000)).decode()
+
+
+async def is_saved(friend, **action):
+    """At the first try."""
+    reply = await friend.line.ask("act", id=time.time_ns() // 1000, action=action)
+    return "saved" in reply.get("outcome", "")
+
+
+def taken(folder):
+    files = (path.stat() for path in folder.rglob("*") if path.is_file())
+    return sum({it.st_ino: it.st_size for it in files}.values())
+
+
+async def founder_who_refuses_writings(stage, limit):
+    ada = Friend(stage, "Ada")
+    ada.options = [f"--max-disk={limit // 1_000_000}MB"]
+    need(await ada.start("new", "--local", "--sandbox").plays(), "Ada plays")
+    while (await ada.act({"write": {"data": noise(stage)}}, 5))[0] == "saved":
+        pass
+    need(await ada.plays(), "chat goes on")
+    return ada
+
+
+@issue
+async def successor_exceeds_max_disk(stage):
+    limit = 40_000_000
+    ada = await founder_who_refuses_writings(stage, limit)
+    await must(ada, "refound", *OFFLINE)
+    need(await ada.plays(), "Ada plays in the successor")
+    code, _ = await ada.run("doctor")
+    await ada.leave()
+    size = taken(ada.folder)
+    return size > limit and code == 0 and f"the folder takes {size} bytes of {limit}, and `doctor` finds nothing wrong"
+
+
+@issue
+async def max_disk_stops_chat(stage):
+    ada = await founder_who_refuses_writings(stage, 16_000_000)
+    for cell in stage.rng.sample(range(200_000), 3000):
+        sailed = await is_saved(ada, sail={"cell": cell})
+        said = await asyncio.gather(*(is_saved(ada, say={"text": "x" * 200}) for _ in range(20)))
+        if not (sailed and all(said)) and not await ada.plays(20):
+            need((await ada.status())["disk_stalled"], "it is her disk that stops her")
+            return "nothing is saved, not even chat"
+    return None
+
+
+@issue
+async def backup_fails_on_a_thin_line(stage):
+    ada = await stage.found("Ada", "--sandbox", always_on=True)
+    bo = await stage.join("Bo", ada)
+    for cell in range(1000, 1040):
+        await bo.sail(cell)
+        for _ in range(4):
+            await bo.do("write", data=noise(stage))
+    await stage.whole([ada, bo])
+    await ada.end()
+    ada.options.append("--max-upload=1Mbit")
+    ada.start()
+    need(await bo.plays(), "Bo plays")
+    await stage.whole([ada, bo])
+    for cell in range(1000, 1040):
+        await bo.ask("peek", cell=cell)
+    code, said = await bo.run("backup", stage.root / "backup")
+    return code != 0 and "did not answer" in said and "cells that run are said not to answer"
