@@ -32,6 +32,11 @@ impl Group {
         has_output || self.unsealed.is_some() || is_ready() || self.has_new_hard_state()
     }
 
+    /// Whether any message waits for a write.
+    pub fn holds_messages(&self) -> bool {
+        self.held.iter().any(|held| !held.messages.is_empty())
+    }
+
     /// A higher commit index alone is not worth an fsync.
     fn has_new_hard_state(&self) -> bool {
         let HardState { epoch, vote, committed: _, incarnations, repute } = &self.persisted;
@@ -141,6 +146,7 @@ impl Group {
     fn take_ready(&mut self, now: Time, prompt: &mut Vec<(Contact, Message)>) -> u64 {
         let ready = self.node.take_ready();
         self.store(ready.entries);
+        self.release_withheld(now, prompt);
         prompt.extend(ready.prompt.into_iter().filter_map(|message| self.address(now, message)));
         for message in ready.once_written {
             // A pre-vote binds nobody. Held for a slow disk, it would come after the next candidate's turn.
@@ -153,6 +159,8 @@ impl Group {
         }
         ready.committed.into_iter().for_each(|(index, entry)| self.apply(now, index, entry));
         self.node.on_applied();
+        // A learner may just have been given a vote.
+        self.release_withheld(now, prompt);
         ready.number
     }
 
@@ -171,9 +179,10 @@ impl Group {
         }
     }
 
-    fn address(&mut self, now: Time, Outgoing { to, epoch, body }: Outgoing) -> Option<(Contact, Message)> {
+    pub(crate) fn address(&mut self, now: Time, Outgoing { to, epoch, body }: Outgoing) -> Option<(Contact, Message)> {
         let body = match body {
             Some(body) if epoch == self.epoch() => {
+                let body = self.withhold(to, body)?;
                 self.batch(now, to, body).and_then(|body| self.without_repeats(now, to, body))?
             }
             Some(body) => body,

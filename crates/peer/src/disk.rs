@@ -22,7 +22,7 @@ const TIMED_SYNCS: usize = 5;
 const HITCH: Duration = Duration::from_millis(500);
 
 /// The slots of the peer's own shelf.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Deserialize)]
 pub(crate) enum Record {
     Stamp,
     Contacts,
@@ -46,11 +46,24 @@ pub(crate) enum Record {
     Order,
     /// Whether the peer last found itself behind a router that lets no stranger in.
     Hidden,
+    Verdict,
+    /// Those that have come since [`Self::Clocks`] was written.
+    NewClocks,
 }
 
 impl Record {
     pub fn key(self) -> Key {
         Key { shelf: PEER_SHELF, slot: self as u64 }
+    }
+
+    pub fn of(key: Key) -> Option<Self> {
+        // A variant is encoded as its number.
+        wire::decode(&wire::encode(&key.slot)).ok().filter(|_| key.shelf == PEER_SHELF)
+    }
+
+    /// Its values among the records of any number of folders.
+    pub fn each_in(self, records: &[(Key, Bytes)]) -> impl Iterator<Item = &Bytes> {
+        records.iter().filter(move |(key, _)| *key == self.key()).map(|(_, value)| value)
     }
 }
 
@@ -77,6 +90,11 @@ impl Stamp {
         ours >> 64 == kept >> 64 && ours >= kept
     }
 
+    /// Batches are numbered on through every [`branch`](Self::branch).
+    pub fn precedes(self, mark: Mark) -> bool {
+        self.counter.batch < u128::from_le_bytes(mark.0) as u64
+    }
+
     /// What speaks against a folder with this stamp. `None` if it is proven current.
     pub fn doubt(self, guard: Guard) -> Option<Doubt> {
         match guard.mark {
@@ -86,7 +104,8 @@ impl Stamp {
             Some(mark) if mark.0[8..] == self.lineage => Some(Doubt::Outdated),
             // Another copy has been started here, which may have been the older one.
             Some(_) => Some(Doubt::Copied),
-            None => Some(if guard.copied { Doubt::Copied } else { Doubt::Unproven }),
+            None if guard.copied => Some(Doubt::Copied),
+            None => Some(if guard.suspect { Doubt::Contested } else { Doubt::Unproven }),
         }
     }
 

@@ -1,5 +1,7 @@
 //! `patch`, `tables` and `releases`: changing a world while it runs. See `docs/PATCHES.md`.
 
+mod readiness;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -8,11 +10,8 @@ use protocol::{Amendment, InForce, Overview};
 use wire::PeerId;
 
 use super::Client;
-use super::overview::{gap, percent, releases};
+use super::overview::{gap, releases};
 use super::text::plain;
-
-/// Those who are too old lose their seats at once. A fifth is well within what a world takes when peers log off together.
-const READY_PERCENT: u64 = 80;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -73,33 +72,33 @@ impl Patch {
         let Self { file, release, download, deputy, dismiss, dry_run, anyway } = self;
         let read =
             |file: PathBuf| crate::text_file::read(&file).with_context(|| format!("cannot read {}", file.display()));
+        let names_deputies = !deputy.is_empty() || !dismiss.is_empty();
         let mut deputies = std::collections::BTreeSet::from_iter(in_force.deputies.iter().copied().chain(deputy));
         for key in dismiss {
             ensure!(deputies.remove(&key), "nothing was ordered: {key:.8} is no deputy");
         }
-        let (tables, deputies) = (file.map(read).transpose()?, Some(Vec::from_iter(deputies)));
+        let (tables, deputies) = (file.map(read).transpose()?, names_deputies.then(|| Vec::from_iter(deputies)));
         let amendment = Amendment { tables, release: Some(release), download, deputies };
 
         let (_, changes) = client.order(amendment.clone(), true).await?;
         if changes.is_empty() {
             return Ok("The world has all that already, so nothing was ordered.".into());
         }
-        let mut words = String::from_iter(changes.iter().map(|change| plain(change) + "\n"));
+        let mut count = String::new();
         if release && in_force.own_rules > in_force.rules {
-            let overview = client.overview().await?;
-            let ready = percent(&overview.releases, |rules| rules >= in_force.own_rules);
-            ensure!(
-                dry_run || anyway || ready >= READY_PERCENT,
-                "nothing was ordered: only {ready}% of the peers that are online have this release, and the rest could \
-                 neither play nor host. Wait for {READY_PERCENT}%, or add --anyway"
-            );
-            words += &describe(&in_force, &overview);
+            let overview = match dry_run || anyway {
+                true => client.overview().await?,
+                false => readiness::check(client, in_force.own_rules).await?,
+            };
+            count = describe(&in_force, &overview);
         }
+        let lines =
+            |changes: Vec<String>| String::from_iter(changes.iter().map(|change| plain(change) + "\n")) + &count;
         if dry_run {
-            return Ok(words + "This was a dry run, and nothing was ordered.");
+            return Ok(lines(changes) + "This was a dry run, and nothing was ordered.");
         }
-        let (order, _) = client.order(amendment, false).await?;
-        Ok(format!("{words}That is order {order}. Each cell takes it up as soon as somebody is there."))
+        let (order, changes) = client.order(amendment, false).await?;
+        Ok(format!("{}That is order {order}. Each cell takes it up as soon as somebody is there.", lines(changes)))
     }
 }
 

@@ -14,15 +14,18 @@ use anyhow::{Result, bail};
 use serde::Serialize;
 use tokio::process::{ChildStdin, Command};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::folders::Number;
+use crate::backup::founding::is_visiting;
 use crate::cli::Client;
 
 /// A new key takes some seconds of work, and a full disk is waited for.
 const START_WITHIN: Duration = Duration::from_secs(120);
 /// A peer leaves within two seconds, or within twenty if its friends are leaving too.
 const STOP_WITHIN: Duration = Duration::from_secs(22);
+/// Longer only while it hands on the votes of very many cells.
+const HAND_ON_WITHIN: Duration = Duration::from_secs(15 * 60);
 const GLANCE: Duration = Duration::from_millis(100);
 
 pub struct Peers {
@@ -78,10 +81,16 @@ impl Peers {
                 sleep(GLANCE).await;
             }
         };
-        tokio::select! {
-            () = answer => Ok(()),
-            _ = timeout(START_WITHIN, ended(life)) => bail!("{}", self.last_words(number)),
-        }
+        // Collecting from friends takes as long as their lines need, and ends by itself.
+        let too_long = async {
+            let mut since = Instant::now();
+            while since.elapsed() < START_WITHIN {
+                sleep(GLANCE).await;
+                since = if is_visiting(dir) { Instant::now() } else { since };
+            }
+        };
+        tokio::select! { () = answer => return Ok(()), () = too_long => {}, () = ended(life) => {} }
+        bail!("{}", self.last_words(number))
     }
 
     pub async fn stop(&self, number: Number) {
@@ -90,7 +99,7 @@ impl Peers {
             child.life.clone()
         });
         if let Some(life) = life {
-            let _ = timeout(STOP_WITHIN, ended(life)).await;
+            let _ = timeout(HAND_ON_WITHIN, ended(life)).await;
         }
     }
 

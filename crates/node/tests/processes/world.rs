@@ -79,7 +79,7 @@ impl World {
     }
 
     /// Each peer has a loopback address of its own, so nobody takes its ports while it is down. Wine has only one.
-    fn ip(&self, peer: usize) -> Ipv4Addr {
+    pub fn ip(&self, peer: usize) -> Ipv4Addr {
         if self.windows.contains(&peer) {
             return Ipv4Addr::LOCALHOST;
         }
@@ -120,7 +120,7 @@ impl World {
         self.peers.iter().position(|peer| peer.client.player() == id).unwrap()
     }
 
-    fn command(&self, peer: usize, arguments: &[&str]) -> Command {
+    pub fn command(&self, peer: usize, arguments: &[&str]) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_driftmoor"));
         command.env("DRIFTMOOR_MARKS", self.root.path().join("marks"));
         if self.windows.contains(&peer) {

@@ -8,7 +8,7 @@ mod shared_memory;
 use std::fs::{DirBuilder, File};
 use std::io;
 use std::net::UdpSocket;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
@@ -23,6 +23,10 @@ pub const ABOUT_ONE_DATAGRAM: [i32; 1] = [libc::ECONNREFUSED];
 
 pub fn open_private(path: &Path, truncate: bool) -> io::Result<File> {
     File::options().read(true).write(true).create(true).truncate(truncate).mode(0o600).open(path)
+}
+
+pub fn pin(_: &Path) -> io::Result<Option<File>> {
+    Ok(None)
 }
 
 pub fn create_private_dir(path: &Path) -> io::Result<()> {
@@ -56,6 +60,10 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
     sync_or_fall_back(&File::open(dir)?, File::sync_all)
 }
 
+pub fn output() -> io::Result<File> {
+    io::stdout().as_fd().try_clone_to_owned().map(File::from)
+}
+
 pub fn sync_backup(file: &File) -> io::Result<()> {
     sync_or_fall_back(file, File::sync_all)
 }
@@ -78,6 +86,13 @@ pub fn free_space(dir: &Path) -> io::Result<u64> {
 
 pub fn fingerprint(file: &Path) -> io::Result<[u64; 3]> {
     file.metadata().map(|file| [file.ino(), file.ctime() as u64, file.ctime_nsec() as u64])
+}
+
+pub fn may_have_had(file: &Path, [number, seconds, nanos]: [u64; 3]) -> io::Result<bool> {
+    let (about, then) = (file.metadata()?, std::time::Duration::new(seconds, (nanos % 1_000_000_000) as u32));
+    let is_earlier =
+        |time: std::time::SystemTime| time.duration_since(std::time::UNIX_EPOCH).is_ok_and(|it| it <= then);
+    Ok(about.ino() == number && is_earlier(about.modified()?) && made_at(file).is_none_or(is_earlier))
 }
 
 pub fn is_touched(path: &Path) -> io::Result<bool> {

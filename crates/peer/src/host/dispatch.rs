@@ -58,7 +58,8 @@ impl Host {
                 self.seats.renew(env.net.now, cell, member);
                 self.stir_sleeping(Some(cell), from.id);
                 if self.can_be_woken(cell, member) {
-                    return;
+                    let answer = message.answer_asleep().filter(|_| !env.net.is_backed_up());
+                    return answer.into_iter().for_each(|it| env.net.send(&from, Message::Group(cell, it)));
                 }
                 message.snapshot().is_some()
                     && (self.seats.keeps(cell, member) || amnesiac)
@@ -91,6 +92,7 @@ impl Host {
             return;
         }
         self.reclaim(env, from, cell, &message);
+        self.tell_clock(env, from, cell, &message);
         message.snapshot().inspect(|snapshot| self.make_way(env, cell, message.addressee(), snapshot));
         if let Some(snapshot) = message.snapshot().filter(|_| !self.replicas.contains_key(&cell)) {
             let (now, member) = (env.net.now, message.addressee());
@@ -143,6 +145,7 @@ impl Host {
     }
 
     pub fn on_request(&mut self, env: &mut Env, from: Contact, cell: CellId, request: CellRequest) {
+        self.replicas.get_mut(&cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
         if let CellRequest::Act { key, .. } = request
             && self.has_no_room_for_request(env, cell, &request)
         {
@@ -210,6 +213,14 @@ impl Host {
         }
     }
 
+    pub fn mark_read_for(&mut self, env: &mut Env, reader: wire::PlayerId, cell: CellId) {
+        if cell == crate::cell::tree::home_of(&env.net.world, reader)
+            && let Some(replica) = self.touch(cell)
+        {
+            replica.coordinate(env, |coordinator, desk| coordinator.mark_read_for(desk, reader));
+        }
+    }
+
     /// Whether this is the offer of a player for whom there is no room just now, and has been answered so.
     pub fn puts_off(&mut self, env: &mut Env, from: Contact, message: &Message) -> bool {
         let Message::Request(cell, CellRequest::FromCell { body: CellMessage::Offer { .. }, .. }) = *message else {
@@ -229,6 +240,9 @@ impl Host {
     }
 
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
+        if self.turns.holds_back(cell) {
+            self.touch(cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
+        }
         if doubt && env.net.is_backed_up() {
             return;
         }

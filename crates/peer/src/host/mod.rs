@@ -10,6 +10,7 @@ mod recovery;
 mod replica;
 mod storage;
 mod thaw;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -29,13 +30,15 @@ use self::recovery::sleeping::SleepingLogs;
 #[cfg(test)]
 pub(crate) use self::recovery::sleeping::{SetAside, SleepingRecord};
 pub(crate) use self::recovery::sleeping::{sleeping_seats, superseded_log};
+pub(crate) use self::recovery::verdict::Verdict;
 use self::replica::{Fate, Replica};
 use self::storage::limits::Allowance;
 use self::storage::snapshots::PendingSnapshots;
 use self::thaw::deposits::Deposits;
 use self::thaw::promises::Promises;
 pub(crate) use self::thaw::promises::bond_key;
-use crate::cell::{Clock, Instance, State, tree};
+use self::turns::Turns;
+use crate::cell::{Clock, Instance, NewClocks, State, tree};
 use crate::env::Env;
 use crate::message::{Hint, Message, OfferTalk};
 use crate::net::{Net, Quest};
@@ -43,8 +46,7 @@ use crate::sizes::{AWAITED, ENDANGERED};
 
 #[derive(Default)]
 pub(crate) struct Host {
-    /// Of a replica that has come since the clocks were last written down.
-    pub has_new_clock: bool,
+    pub new_clocks: NewClocks,
     replicas: BTreeMap<CellId, Box<Replica>>,
     sleeping: SleepingLogs,
     seats: Seats,
@@ -56,8 +58,10 @@ pub(crate) struct Host {
     deposits: Deposits,
     allowance: Allowance,
     polling: Polling,
+    pub verdict: Verdict,
     former: FormerCells,
     dirty: Vec<CellId>,
+    turns: Turns,
     /// Each replica's `wake`, unless that is never.
     timers: BTreeSet<(Time, CellId)>,
     outputs: Vec<group::Output>,
@@ -79,6 +83,14 @@ impl Host {
         self.replicas.values().map(|replica| (replica.cell, replica.clock.tick_at(now))).collect()
     }
 
+    /// A replica's clock is dated on the disk no later than the replica itself.
+    pub fn save_new_clocks(&mut self, env: &mut Env) {
+        let tick = |cell| Some(self.replicas.get(&cell)?.clock.tick_at(env.net.now));
+        if let Some(clocks) = self.new_clocks.take_unsaved(env.net.date(), tick) {
+            env.disk.put_casually(crate::disk::Record::NewClocks, wire::encode(&clocks));
+        }
+    }
+
     pub fn set_clocks(&mut self, now: Time, ticks: impl Iterator<Item = (CellId, wire::Tick)>) {
         for (cell, tick) in ticks {
             self.replicas.get_mut(&cell).into_iter().for_each(|replica| replica.clock.observe(tick, now));
@@ -95,9 +107,9 @@ impl Host {
     fn insert(&mut self, env: &mut Env, cell: CellId, group: Group, clock: Clock) -> &mut Replica {
         let mut replica = Box::new(Replica::new(env, cell, group, clock));
         replica.mend(env);
-        self.has_new_clock = true;
+        self.new_clocks.note(cell);
         self.replicas.insert(cell, replica);
-        self.touch(cell).expect("it has just been inserted")
+        self.stir(cell).expect("it has just been inserted")
     }
 
     fn fill(&mut self, env: &mut Env, cell: CellId, member: MemberId, seat: Seat, snapshot: LogSnapshot) {
@@ -107,6 +119,7 @@ impl Host {
         {
             seat.doubt.into_iter().for_each(|doubt| group.doubt_disk(doubt));
             self.insert(env, cell, group, seat.clock).check_inherited_clock(env);
+            self.touch(cell);
             self.seats.vacate(env, cell);
         }
     }
@@ -121,12 +134,20 @@ impl Host {
             }
             replica.erase(env);
             self.promises.forget(env, cell);
+            self.verdict.acquit(cell);
             self.seats.restore(env, cell);
         }
     }
 
     /// The replica, which will be driven before the next flush ends.
     fn touch(&mut self, cell: CellId) -> Option<&mut Replica> {
+        let replica = self.stir(cell)?;
+        replica.pacing.is_called = true;
+        Some(replica)
+    }
+
+    /// The same, but if the cell is idle it only writes and sends what it has. The rest waits for its [turn](turns).
+    fn stir(&mut self, cell: CellId) -> Option<&mut Replica> {
         let replica = self.replicas.get_mut(&cell)?;
         wire::prefetch::<Replica>(replica);
         if !std::mem::replace(&mut replica.dirty, true) {
@@ -136,6 +157,7 @@ impl Host {
         Some(replica)
     }
 
+    /// [Stirs](Self::stir) many.
     fn touch_where(&mut self, wanted: impl Fn(&Replica) -> bool, mut job: impl FnMut(&mut Replica)) {
         for replica in self.replicas.values_mut().filter(|replica| wanted(replica)) {
             if !std::mem::replace(&mut replica.dirty, true) {
@@ -218,8 +240,8 @@ impl Host {
                 || replica.controller.as_ref().is_some_and(|controller| controller.recruiter.has_recruit(peer))
         };
         self.touch_where(concerned, |replica| {
-            if back {
-                replica.group.greet(peer)
+            if back && !replica.pacing.to_greet.contains(&peer) {
+                replica.pacing.to_greet.push(peer)
             }
         });
     }
@@ -251,26 +273,10 @@ impl Host {
             |replica| {
                 if probe {
                     replica.pulse.is_in_touch = false;
-                    replica.group.probe_coordinator()
+                    replica.pacing.must_probe = true;
                 }
             },
         );
-    }
-
-    /// What is known against one replica's disk is known against all.
-    fn doubt_disk(&mut self, doubt: Doubt) {
-        self.touch_where(|it| it.group.doubt().is_some_and(|held| held < doubt), |it| it.group.doubt_disk(doubt));
-    }
-
-    /// The owner says that the disk is current. Returns the cells that had use for that.
-    pub fn take_owners_word(&mut self, env: &mut Env) -> Vec<CellId> {
-        self.seats.revise_doubts(env, |doubt| if doubt == Doubt::Contested { Doubt::Unproven } else { doubt });
-        let mut cells = Vec::new();
-        self.touch_where(
-            |it| it.group.doubt().is_some(),
-            |it| cells.extend(it.group.take_owners_word().then_some(it.cell)),
-        );
-        cells
     }
 
     /// The gravest that any replica is still in.
@@ -298,11 +304,11 @@ impl Host {
     }
 
     pub fn on_written(&mut self, cell: CellId, write: u64) {
-        self.touch(cell).into_iter().for_each(|replica| replica.group.written(write));
+        self.stir(cell).into_iter().for_each(|replica| replica.group.written(write));
     }
 
     pub fn wake(&self) -> Time {
-        self.timers.first().map_or(Time::NEVER, |&(time, _)| time)
+        self.timers.first().map_or(Time::NEVER, |&(time, _)| time).min(self.turns.wake.unwrap_or(Time::NEVER))
     }
 
     /// Drives every replica that something has happened to, or whose time has come.
@@ -311,30 +317,42 @@ impl Host {
             self.notice_new_peers(&env.net);
         }
         self.drive_replicas(env);
+        self.give_turns(env);
         if matches!(self.polling, Polling::Wanted) {
             self.begin_poll(env);
             self.drive_replicas(env);
         }
+        self.save_verdict(env);
     }
 
     fn drive_replicas(&mut self, env: &mut Env) {
         while let Some(&(_, cell)) = self.timers.first().filter(|(time, _)| *time <= env.net.now) {
             self.timers.pop_first();
-            self.touch(cell).into_iter().for_each(|replica| replica.wake = Time::NEVER);
+            self.stir(cell).into_iter().for_each(|replica| replica.wake = Time::NEVER);
         }
         while let Some(cell) = self.dirty.pop() {
+            let hosted = self.replicas.len();
             let Some(replica) = self.replicas.get_mut(&cell) else { continue };
             replica.dirty = false;
             env.routes.note_era(&mut env.net, cell, replica.group.era());
-            let fate = replica.drive(env, &mut self.outputs);
-            replica.take_pulse(&mut env.net);
+            let fate = if self.turns.admits(&env.net, replica, hosted) {
+                let fate = replica.drive(env, &mut self.outputs);
+                replica.take_pulse(env.net.now);
+                if !self.turns.is_behind() || replica.pacing.is_wanted(env.net.now) {
+                    replica.ask_why(&mut env.net);
+                }
+                fate
+            } else {
+                replica.stand_by(env, &mut self.outputs)
+            };
             replica.group.adrift_since().inspect(|&since| self.promises.notice(cell, since));
             match replica.group.doubt() {
                 _ if replica.group.needs_poll() => self.polling.want(),
                 None => env.disk.take_part(),
                 Some(_) => {}
             }
-            let is_outdated = replica.group.take_proof_of_age();
+            let refutations = replica.group.take_refutations();
+            let is_settled = replica.group.doubt().is_none() || matches!(fate, Fate::Removed);
             match fate {
                 // Moving a timer with every message costs far less than waking the process in vain.
                 Fate::WakeAt(time) if time != replica.wake => {
@@ -347,8 +365,9 @@ impl Host {
                     self.search_again(cell);
                 }
             }
-            if is_outdated {
-                self.discredit_disk(env, Doubt::Outdated);
+            self.hear_refutations(env, cell, refutations);
+            if is_settled {
+                self.verdict.acquit(cell);
             }
         }
     }

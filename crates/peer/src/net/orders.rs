@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use wire::{Bytes, CellId, Contact, Order, PeerId, Rank, Time, World, decode};
+use wire::{CellId, Contact, Order, PeerId, Rank, Time, World};
 
 use super::Net;
 use crate::message::{Message, OrderTalk};
@@ -23,12 +23,6 @@ pub(crate) struct Orders {
 }
 
 impl Orders {
-    pub fn load(world: &World, record: Option<&Bytes>) -> Self {
-        let mut orders = Self::default();
-        record.and_then(|record| decode(record).ok()).map(|order| orders.take(world, order));
-        orders
-    }
-
     pub fn latest(&self) -> Option<&Order> {
         self.latest.as_deref()
     }
@@ -56,6 +50,10 @@ impl Net {
     /// Whether it is to be given no seat, and is to lose those that it has as soon as its groups can do without it.
     pub fn is_unfit(&self, peer: PeerId) -> bool {
         self.lineages.is_expelled(peer) || self.is_too_old(peer)
+    }
+
+    pub fn date_bans(&mut self) {
+        self.lineages.bans.date = self.date().as_secs().min(u64::from(u32::MAX - 1)) as u32;
     }
 
     pub fn tell_rank(&mut self, to: &Contact) {

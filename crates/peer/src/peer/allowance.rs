@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use wire::{Map, PeerId, Time};
 
+use crate::io::Part;
 use crate::message::{
     AdmissionTalk, BanTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, OverviewTalk, PollTalk,
     RouteTalk, SeatTalk, ThawTalk, VettingTalk,
@@ -119,7 +120,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         | Message::Request(_, CellRequest::Thaw(..) | CellRequest::IsBorn(_))
         | Message::Request(
             _,
-            CellRequest::CreateChild(..) | CellRequest::Starved(_) | CellRequest::Goodbye | CellRequest::Gauged(_),
+            CellRequest::CreateChild(..) | CellRequest::Starved(_) | CellRequest::Goodbye(_) | CellRequest::Gauged(_),
         ) => 20,
         Message::Request(_, CellRequest::Enter(_) | CellRequest::Audit(_) | CellRequest::Snapshot(_)) => 50,
         // A lineage to send or to check, which for the most part has been checked before.
@@ -130,6 +131,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Request(_, CellRequest::Unanswered(_)) => 250,
         Message::Vetting(_, VettingTalk::Recruit(_)) => 5,
         Message::Request(_, CellRequest::Moderation(..) | CellRequest::AskApproval(_)) => 100,
+        Message::Request(_, CellRequest::Order { .. }) => 50,
         Message::Bans(BanTalk::Want { .. } | BanTalk::IsApproved(_)) => 400,
         Message::Bans(_) => 100,
         // A whole view, or many events.
@@ -143,9 +145,12 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Compare(_, Comparison::History(..) | Comparison::RollCall { .. }) => 1,
         // A few kilobytes, and a write.
         Message::Friends { .. } => 250,
-        Message::Route(_, RouteTalk::Afar(_)) | Message::Request(_, CellRequest::Mail(..)) => 100,
+        Message::Route(_, RouteTalk::Afar(..)) | Message::Request(_, CellRequest::Mail(..)) => 100,
         // A cell to hash. What is sent of it is paced as chunks are.
         Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { cell: Some(_), .. }) => 20,
+        // A piece to read, which is then paced in the same way, or the whole folder.
+        Message::Copies(CopyTalk::CollectPart { part: Part::Piece(..), .. }) => 2,
+        Message::Copies(CopyTalk::CollectPart { part: Part::Index, .. }) => 1000,
         // A look at every replica.
         Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Collect { .. }) => 250,
         // The same, or a few dozen questions to pass on.

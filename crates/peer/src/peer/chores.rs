@@ -35,6 +35,7 @@ impl Peer {
             net.links.set_condition(net.now, condition);
             self.host.stir_all(condition == Condition::Well);
         }
+        net.goodbye.iter_mut().for_each(|goodbye| goodbye.count_votes(net.now, self.host.votes()));
         if net.goodbye.as_ref().is_some_and(|goodbye| goodbye.overlaps) {
             self.host.check_neighbours(net);
         }
@@ -73,7 +74,7 @@ impl Peer {
             self.save_contacts_and_clocks();
         } else if self.rounds.is_multiple_of(5) {
             disk.hurry();
-            self.host.has_new_clock.then(|| self.save_clocks());
+            (!self.host.new_clocks.is_empty()).then(|| self.save_clocks());
         }
         self.save_reach();
         self.remember((self.rounds + 1).is_multiple_of(5));
@@ -101,7 +102,9 @@ impl Peer {
     fn save_clocks(&mut self) {
         let clocks = Clocks { date: self.env.net.date(), ticks: self.host.ticks(self.env.net.now) };
         self.env.disk.put_casually(Record::Clocks, encode(&clocks));
-        self.host.has_new_clock = false;
+        if !std::mem::take(&mut self.host.new_clocks).is_empty() {
+            self.env.disk.put_casually(Record::NewClocks, encode(&Clocks::default()));
+        }
     }
 
     pub(super) fn save_contacts_and_clocks(&mut self) {

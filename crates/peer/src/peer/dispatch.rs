@@ -5,6 +5,7 @@ use link::{Condition, Health};
 use wire::{Blob, CellId, Contact, NamedPeer};
 
 use super::Peer;
+use crate::cell::tree::ROOT;
 use crate::feed::WithReceipt;
 use crate::message::{Answer, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk};
 use crate::net::Signal;
@@ -112,7 +113,7 @@ impl Peer {
     }
 
     pub(super) fn dispatch(&mut self, from: Contact, mut message: Message, body: Blob) {
-        let mut is_heard = true;
+        let mut is_heard = self.is_concerned_by(&message);
         self.env.alter(|lie, env| is_heard = is_heard && lie.hears(env, from, &mut message));
         if is_heard && let Some(message) = self.screen(from, message) {
             self.obey(from, message, body);
@@ -162,6 +163,10 @@ impl Peer {
             Message::Answer(cell, Answer::Invites(serial, listing)) => self.on_invites(cell, serial, &listing),
             Message::Answer(cell, Answer::Moderation(serial, answer)) => self.on_moderation(cell, serial, *answer),
             Message::Answer(cell, Answer::Listed(is_listed)) => self.on_listed(cell, is_listed),
+            Message::Answer(ROOT, Answer::Order(serial, answer)) => self.on_roots_order(from, serial, *answer),
+            Message::Answer(ROOT, Answer::Snapshot(serial, snapshot)) if self.signer.awaits(serial) => {
+                self.on_roots_snapshot(from, &snapshot)
+            }
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
             Message::Order(OrderTalk::Rank(rank)) => env.net.on_rank(&from, rank),
             Message::Order(OrderTalk::Latest(order)) => _ = env.take_order(*order),
@@ -188,7 +193,7 @@ impl Peer {
             }
             Message::Answer(cell, Answer::Copy(serial, it)) => self.inquiries.on_copy(&mut env.net, serial, cell, &it),
             Message::Answer(cell, Answer::Afar(serial, proposals, scene)) if scene.cell == cell => {
-                self.inquiries.on_stale_read(&mut env.net, &mut self.player, from.id, serial, proposals, scene)
+                self.inquiries.on_stale_read(env, &mut self.player, from.id, serial, proposals, scene)
             }
             Message::Answer(cell, Answer::Posted(serial, breach)) => {
                 self.inquiries.on_posted(&mut env.net, serial, cell, breach)
@@ -202,14 +207,20 @@ impl Peer {
                 env.routes.on_born(&mut env.net, from, cell, child, hint)
             }
             Message::Answer(cell, Answer::Unborn(child)) => env.routes.on_unborn(env.net.now, cell, child),
-            Message::Answer(cell, answer) => self.player.on_answer(env, from, cell, answer),
+            Message::Answer(cell, answer) => {
+                self.player.on_answer(env, from, cell, answer);
+                self.inquiries.on_news_of_login(env.net.now, &self.player);
+            }
             Message::Route(cell, RouteTalk::Where { doubt, config }) => {
                 host.offer_to_witness(&mut env.net, from, cell, config);
                 host.on_where(env, from, cell, doubt, config)
             }
             Message::Copies(talk) => self.on_copy_talk(from, talk),
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
-            Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
+            Message::Route(cell, RouteTalk::Afar(tag, marks_read)) => {
+                host.on_peek(env, from, cell, Some(tag));
+                marks_read.0.is_none().then(|| host.mark_read_for(env, from.id, cell));
+            }
             Message::Route(cell, RouteTalk::Here(hint)) => {
                 let is_hearsay = hint.config == wire::Index(0);
                 host.on_hint(env, from, cell, hint);
@@ -255,6 +266,7 @@ impl Peer {
             Message::Friends { known, answer } => self.friends.on_told(&mut env.net, from, known, answer),
             Message::Chunk(hash, talk) => {
                 matches!(talk, ChunkTalk::Have).then(|| self.inquiries.on_chunk(&mut env.net, hash, &body));
+                matches!(talk, ChunkTalk::Lack).then(|| self.inquiries.on_lack(&mut env.net, from.id, hash));
                 match talk {
                     ChunkTalk::Want { ahead } => {
                         let class = host.class_of_copy(&env.net, hash, ahead);
@@ -272,6 +284,9 @@ impl Peer {
             CopyTalk::Ask { since } => self.host.tell_changes(net, from, since),
             CopyTalk::Tell { until, cells } => self.inquiries.changes.on_told(net, from.id, until, cells),
             CopyTalk::Collect { serial, cell } => self.host.serve_collector(net, from, serial, cell),
+            CopyTalk::CollectPart { serial, part } => {
+                net.effects.push(Effect::ReadPart(Box::new(crate::io::Collector { friend: from, serial, part })))
+            }
             CopyTalk::Collected { serial, data } => self.inquiries.on_collected(net, from.id, serial, data),
             CopyTalk::Want { cell, serial, have } => self.host.serve_copy(net, from, cell, serial, &have),
         }

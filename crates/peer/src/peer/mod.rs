@@ -18,8 +18,10 @@ mod orders;
 mod outlook;
 mod overview;
 mod screening;
+mod signing;
 mod staff;
 mod standing;
+mod succession;
 #[cfg(test)]
 mod tests;
 pub(crate) mod trace;
@@ -72,6 +74,7 @@ pub struct Peer {
     greeter: Greeter,
     gossip: Gossip,
     ban_sync: BanSync,
+    signer: signing::Signer,
     requests: Requests,
     overviews: Overviews,
     approval_request: screening::ApprovalRequest,
@@ -86,6 +89,8 @@ pub struct Peer {
     saved_addresses: usize,
     /// As the disk has it.
     was_hidden: bool,
+    /// See [`Self::only_visit`].
+    is_visitor: bool,
     course: Course,
     unsynced: Vec<(Time, Batch)>,
 }
@@ -164,6 +169,8 @@ impl Peer {
             Input::Written { .. } => {}
             Input::ChunkStored(hash) => chunks.on_stored(net, hash),
             Input::ChunkRead(hash, contents) => self.env.on_chunk_read(hash, contents),
+            Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
+            Input::CopiesRead(versions) => self.successors.on_copies_read(versions),
             Input::ClientCame(client) => self.greet(client),
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => self.player.forget(client),
@@ -210,6 +217,7 @@ impl Peer {
         self.fire_timers();
         loop {
             self.settle();
+            self.host.save_new_clocks(&mut self.env);
             let Some(batch) = self.env.disk.take_batch(now) else { break };
             if !self.env.planted.has(Bug::SkipFsync) {
                 // First, so that the disk works while the packets go out.
@@ -238,10 +246,15 @@ impl Peer {
         parts
             .into_iter()
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
-            .chain([self.overviews.wake()])
+            .chain([self.overviews.wake(), self.signer.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .fold(self.chores_at, Time::min)
+    }
+
+    /// Whether it is saying goodbye, and has lately handed on a vote.
+    pub fn is_handing_on_votes(&self) -> bool {
+        self.env.net.goodbye.as_ref().is_some_and(|goodbye| goodbye.is_making_progress(self.env.net.now))
     }
 
     fn exit_at(&self) -> Time {
@@ -311,12 +324,16 @@ impl Peer {
                 || self.player.is_checking_a_start()
             {
                 self.player.tend(&mut self.env);
+                self.inquiries.read_marks.add(self.env.net.now, self.player.take_letters_read());
             }
             if self.env.net.now >= self.inquiries.wake() {
                 self.tend_inquiries();
             }
             if self.env.net.now >= self.requests.wake() {
                 self.tend_requests();
+            }
+            if self.env.net.now >= self.signer.wake() {
+                self.tend_signing();
             }
             if !(self.drain_signals() | self.drain_overlay() | self.drain_links()) {
                 return;

@@ -5,6 +5,7 @@ mod changes;
 mod checkpoints;
 mod complaints;
 mod outputs;
+mod probes;
 mod receipts;
 mod signing;
 mod sleep;
@@ -26,6 +27,7 @@ use super::leadership::ousting::Ousting;
 use super::leadership::standby::{Standby, mind_silence};
 use super::membership::controller::MembershipController;
 use super::storage::new_chunks::NewChunks;
+use super::turns::{Pacing, is_awaited};
 use crate::cell::{Applied, Clock, DeferredApply, State};
 use crate::chunks::Source;
 use crate::coordinator::{Coordinator, Desk};
@@ -72,6 +74,8 @@ pub(super) struct Replica {
     partners: Vec<PeerId>,
     pinned: ChunkList,
     probe_at: Time,
+    /// When its coordinator was first probed, since one was last heard.
+    unanswered_since: Option<Time>,
     /// Who is to be sent a receipt for which entry.
     owed: Option<Box<receipts::Owed>>,
     callers: Option<Box<callers::Callers>>,
@@ -81,6 +85,7 @@ pub(super) struct Replica {
     ousting: Ousting,
     /// Recruits whose lineages the coordinator has shown.
     introduced: Vec<PeerId>,
+    proposals: changes::Proposals,
     complaints: Option<Box<complaints::Complaints>>,
     vetting: vetting::Vetting,
     travellers: travellers::Travellers,
@@ -88,6 +93,7 @@ pub(super) struct Replica {
     /// When it is to be driven again, as the host has noted it.
     pub wake: Time,
     pub dirty: bool,
+    pub pacing: Pacing,
 }
 
 struct Awake {
@@ -139,17 +145,20 @@ impl Replica {
             pinned: ChunkList::default(),
             ousting: Ousting::default(),
             introduced: Vec::new(),
+            proposals: Default::default(),
             complaints: None,
             vetting: Default::default(),
             travellers: Default::default(),
             held: HeldRequests::default(),
             probe_at: now + PROBE_EVERY + PROBE_EVERY * env.net.rng.u32(..100) / 100,
+            unanswered_since: None,
             called_in: Epoch(0),
             signing: None,
             owed: None,
             callers: None,
             wake: Time::NEVER,
             dirty: false,
+            pacing: Pacing::default(),
         };
         replica.hold_partners(env);
         replica.pin_checkpoint(env);
@@ -234,6 +243,7 @@ impl Replica {
         if self.ousting.ignores(env.net.now, &self.group, from.id) {
             return;
         }
+        self.unanswered_since.take_if(|_| message.is_of_a_coordinator());
         let Some(message) = self.vet(env, from, message) else { return };
         self.probe_at = self.probe_at.max(env.net.now + PROBE_EVERY);
         self.group.step(env.net.now, from, message, &Peers { net: &env.net, crowd: self.crowd() });
@@ -275,15 +285,19 @@ impl Replica {
         self.chunks().into_iter().chain(self.awake.iter().flat_map(|awake| awake.sealed.chunks.iter().copied()))
     }
 
-    /// The slow round that every replica gets, asleep or not.
-    pub fn look_in(&mut self, env: &mut Env) {
+    /// The slow round that every replica gets, asleep or not. While the peer `is_behind`, even a probe needs a turn.
+    pub fn look_in(&mut self, env: &mut Env, is_behind: bool) {
         let now = env.net.now;
         if !self.is_awake() {
             self.owed = None;
         }
         if now >= self.probe_at {
             self.probe_at = now + PROBE_EVERY;
-            self.group.probe_coordinator();
+            if is_behind {
+                self.pacing.must_probe = true
+            } else {
+                self.probe_coordinator(now)
+            }
             self.mend(env);
         } else if !env.chunks.losses.due(now, self.cell).is_empty() {
             self.mend(env);
@@ -340,17 +354,8 @@ impl Replica {
         env.alter(|lie, env| lie.drives(env, self.cell, &mut self.group, self.awake.as_ref().map(|it| &it.state)));
         loop {
             // First the log, since nothing may look at the state while it is behind.
-            if self.group.has_news() {
-                let wrote = self.group.flush(env.net.now, env.disk.next(), outputs);
-                if outputs.iter().any(|output| matches!(output, Output::Committed(..) | Output::Reset)) {
-                    self.changed = env.net.now;
-                }
-                if !self.carry_out(env, outputs) {
-                    return Fate::Removed;
-                }
-                if wrote {
-                    env.disk.wait(Waiter::Replica(self.cell));
-                }
+            if self.group.has_news() && !self.flush(env, outputs) {
+                return Fate::Removed;
             }
             self.sign_applied(env);
             let vigil =
@@ -371,6 +376,33 @@ impl Replica {
                 return Fate::WakeAt(wake);
             }
         }
+    }
+
+    /// Writes and sends what the group has ready, and begins nothing.
+    pub fn stand_by(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> Fate {
+        while self.group.has_news() {
+            if !self.flush(env, outputs) {
+                return Fate::Removed;
+            }
+        }
+        if !self.is_awake() {
+            self.group.park();
+        }
+        // What it has just applied may have brought it players.
+        Fate::WakeAt(if is_awaited(self, env.net.now) { env.net.now } else { Time::NEVER })
+    }
+
+    /// Returns false if the member has been removed.
+    fn flush(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> bool {
+        let wrote = self.group.flush(env.net.now, env.disk.next(), outputs);
+        if outputs.iter().any(|output| matches!(output, Output::Committed(..) | Output::Reset)) {
+            self.changed = env.net.now;
+        }
+        let stays = self.carry_out(env, outputs);
+        if wrote && stays {
+            env.disk.wait(Waiter::Replica(self.cell));
+        }
+        stays
     }
 
     /// Opens sessions to the players while the election runs, and not after it. A crowd's standby has them open already.
