@@ -152,13 +152,13 @@ fn a_peek_on_a_full_disk_is_answered_while_its_client_still_waits() {
     let cut = sim.partition(&[player], Direction::Both);
     sim.restart(player);
     sim.run_for(secs(1) / 4);
-    sim.condition(player, |conditions| conditions.disk_full = true);
     let mut asked = BTreeMap::new();
     for tag in 1000..1023 {
         asked.insert(tag, sim.now());
         sim.request(player, Request::Peek { tag, cell: None });
         sim.run_for(secs(1) / 2);
     }
+    sim.condition(player, |conditions| conditions.disk_full = true);
     sim.mend(cut);
     sim.run_for(secs(30));
     let waits = Vec::from_iter(sim.transcript(player).replies.iter().filter_map(|(at, reply)| match reply {
