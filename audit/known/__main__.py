@@ -13,13 +13,16 @@ from trials.stage import Stage
 
 from . import ISSUES, commands, launcher, limits, moderation  # noqa: F401 (they add to ISSUES)
 
+# A limit on hanging. The slowest takes about two minutes on a busy machine.
+PATIENCE_S = 340
+
 
 async def shows(name, program, net):
     with tempfile.TemporaryDirectory(prefix="driftmoor-known-") as root:
         stage, began, symptom = Stage(Path(root), program, None, None, name), time.monotonic(), None
         stage.net = net
         try:
-            symptom = await asyncio.wait_for(ISSUES[name](stage), 340)
+            symptom = await asyncio.wait_for(ISSUES[name](stage), PATIENCE_S)
             verdict = (
                 f"BUG: {symptom}" if symptom else "MENDED: make it an ordinary test, and take its issue off the page"
             )

@@ -1,6 +1,7 @@
 //! Expected failures, for docs/KNOWN-ISSUES.md. Each turns red once its issue is mended.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use api::{Admission, InviteOptions, Moderation, Outcome, Refusal, Reply, Request};
 use driftmoor_sim::Sim;
@@ -143,9 +144,8 @@ fn each_of_many_crossings_into_a_frozen_cell_is_refused_with_the_reason() {
     assert_eq!(outcomes, [Some(SILENT_DESTINATION); 20], "known issue 374: not all are refused for that reason");
 }
 
-#[test]
-#[should_panic(expected = "known issue 375: the answer is late")]
-fn a_peek_on_a_full_disk_is_answered_while_its_client_still_waits() {
+/// A rebooted peer's client keeps asking for its mailbox until the network comes up.
+fn slowest_peek(disk_full: bool) -> Duration {
     let (mut sim, player) = (world_of(3), PeerNo(1));
     sim.crash(player, DiskFate::UnsyncedLost);
     sim.gets_through(20, FOUNDER);
@@ -153,12 +153,12 @@ fn a_peek_on_a_full_disk_is_answered_while_its_client_still_waits() {
     sim.restart(player);
     sim.run_for(secs(1) / 4);
     let mut asked = BTreeMap::new();
-    for tag in 1000..1023 {
+    for tag in 1000..1060 {
         asked.insert(tag, sim.now());
         sim.request(player, Request::Peek { tag, cell: None });
-        sim.run_for(secs(1) / 2);
+        sim.run_for(secs(1) / 5);
     }
-    sim.condition(player, |conditions| conditions.disk_full = true);
+    sim.condition(player, |conditions| conditions.disk_full = disk_full);
     sim.mend(cut);
     sim.run_for(secs(30));
     let waits = Vec::from_iter(sim.transcript(player).replies.iter().filter_map(|(at, reply)| match reply {
@@ -166,5 +166,13 @@ fn a_peek_on_a_full_disk_is_answered_while_its_client_still_waits() {
         _ => None,
     }));
     assert!(asked.is_empty(), "each is answered");
-    assert!(waits.iter().all(|wait| *wait <= secs(15)), "known issue 375: the answer is late: {waits:?}");
+    waits.into_iter().max().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known issue 375: the answer is late")]
+fn a_peek_on_a_full_disk_is_answered_while_its_client_still_waits() {
+    let [with_room, full] = [false, true].map(slowest_peek);
+    assert!(with_room <= secs(15));
+    assert!(full <= secs(15), "known issue 375: the answer is late: {full:?}");
 }
