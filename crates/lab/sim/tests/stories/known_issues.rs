@@ -176,3 +176,23 @@ fn a_peek_on_a_full_disk_is_answered_while_its_client_still_waits() {
     assert!(with_room <= secs(15));
     assert!(full <= secs(15), "known issue 375: the answer is late: {full:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue 370: those who were asked for have come, and the cell waits")]
+fn the_friends_who_are_asked_for_after_a_lost_network_suffice() {
+    let (mut sim, player, first_to_quit) = (world_of(3), PeerNo(1), PeerNo(2));
+    sim.gets_through(5, player);
+    let cut = sim.partition(&[player], Direction::Both);
+    sim.run_for(secs(5));
+    for friend in [first_to_quit, FOUNDER] {
+        sim.gets_through(20, friend);
+        quit(&mut sim, friend);
+        sim.run_for(secs(10));
+    }
+    sim.mend(cut);
+    sim.run_for(secs(12));
+    let mut told = sim.status(player).waiting.into_iter().find(|it| it.stops_play && it.needed > 0).unwrap();
+    told.absent.sort_by_key(|friend| friend.peer != sim.id(first_to_quit));
+    told.absent[..told.needed as usize].iter().for_each(|friend| sim.restart(sim.number(friend.peer)));
+    assert!(gets_to_play(&mut sim, player), "known issue 370: those who were asked for have come, and the cell waits");
+}
