@@ -138,6 +138,8 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         let founder = Contact::new(identity.id(), addr);
         let report = refounding.write(folder.path(), &identity, &profile, founder, &marks)?;
         crate::cli::print(&report);
+        // The launcher reads the report up to an empty line.
+        crate::cli::print("");
     }
     let state = options.state.or_else(CounterFile::default_dir);
     let outside = open_outside(&folder, identity.id(), &profile.world, marks, state)?;
