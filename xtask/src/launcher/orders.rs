@@ -51,10 +51,8 @@ impl Launcher {
             },
             Order::KillMajority => {
                 let victims = self.majority().await;
-                for peer in &victims {
-                    self.processes.kill(*peer).await;
-                    self.revivals.remove(peer);
-                }
+                self.processes.kill_together(victims.iter().copied()).await;
+                self.revivals.retain(|peer, _| !victims.contains(peer));
                 format!("Killed {} of this cell's voters. It will refuse actions until you heal it.", victims.len())
             }
             Order::Split => {

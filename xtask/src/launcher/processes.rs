@@ -76,8 +76,15 @@ impl Processes {
 
     /// Without warning, as in a crash.
     pub async fn kill(&mut self, peer: usize) {
-        if let Some(mut child) = self.running.remove(&peer) {
-            let _ = child.kill().await;
+        self.kill_together([peer]).await;
+    }
+
+    /// It waits for none before all are struck, since a group would replace the first meanwhile.
+    pub async fn kill_together(&mut self, peers: impl IntoIterator<Item = usize>) {
+        let mut victims = Vec::from_iter(peers.into_iter().filter_map(|peer| self.running.remove(&peer)));
+        victims.iter_mut().for_each(|child| drop(child.start_kill()));
+        for mut child in victims {
+            let _ = child.wait().await;
         }
     }
 
