@@ -2,7 +2,7 @@
 
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, readdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, readdirSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createServer, request } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
@@ -102,12 +102,13 @@ test("settings change while a world runs", async () => {
   await ada.say("still here");
 });
 
-test("a folder that was moved waits, and the page asks for no word", async () => {
+/** A lone founder leaves, has her folder moved, and plays again. Returns what her peer then holds against the folder. */
+async function afterAMove(move: (ada: Machine) => void) {
   const ada = await (await new Machine(1).start()).found("Skyhaven");
   await ada.say("before");
   await ada.press("Skyhaven", "Leave");
   await ada.card("Skyhaven").getByText("Not hosting").waitFor();
-  renameSync(ada.folder(), ada.folder("-7"));
+  move(ada);
   await ada.page.reload();
   // Saving settings adds a file, which must not wipe out the trace of the move.
   await ada.press("Skyhaven", "Settings");
@@ -115,9 +116,33 @@ test("a folder that was moved waits, and the page asks for no word", async () =>
   await ada.submit();
   await ada.play("Skyhaven", []);
   const client = inFolder(ada.folder("-7"));
-  expect((await client.status()).restored).toBe("copied");
+  const { restored } = await client.status();
   client.close();
+  return { ada, restored };
+}
+
+test("a folder that was moved to another disk waits, and the page asks for no word", async () => {
+  const { ada, restored } = await afterAMove((it) => {
+    cpSync(it.folder(), it.folder("-7"), { recursive: true, preserveTimestamps: true });
+    rmSync(it.folder(), { recursive: true });
+  });
+  expect(restored).toBe("copied");
   expect(await button(ada.page, "What if nobody comes?").count()).toBe(0);
+});
+
+test("a folder that was renamed and has lost its counter waits for its owner's word", async () => {
+  const { ada, restored } = await afterAMove((it) => {
+    renameSync(it.folder(), it.folder("-7"));
+    rmSync(join(it.home, ".local/state/driftmoor"), { recursive: true });
+  });
+  expect(restored).toBe("contested");
+  await button(ada.page, "What if nobody comes?").waitFor();
+});
+
+test("a folder that was only renamed opens whole", async () => {
+  const { ada, restored } = await afterAMove((it) => renameSync(it.folder(), it.folder("-7")));
+  expect(restored).toBeNull();
+  expect((await ada.say("after", "-7")).chat).toEqual(["before", "after"]);
 });
 
 test("a damaged invite or backup is refused in words, and leaves no folder behind", async () => {
