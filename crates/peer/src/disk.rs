@@ -72,7 +72,14 @@ impl Record {
 pub(crate) struct Stamp {
     /// Drawn afresh whenever the folder cannot be shown to continue its past.
     lineage: [u8; 8],
-    counter: Counter,
+    pub counter: Counter,
+}
+
+impl Mark {
+    /// The number of its batch. Those go on through every branch of a folder.
+    pub fn batch(self) -> u64 {
+        u128::from_le_bytes(self.0) as u64
+    }
 }
 
 impl Stamp {
@@ -90,9 +97,8 @@ impl Stamp {
         ours >> 64 == kept >> 64 && ours >= kept
     }
 
-    /// Batches are numbered on through every [`branch`](Self::branch).
     pub fn precedes(self, mark: Mark) -> bool {
-        self.counter.batch < u128::from_le_bytes(mark.0) as u64
+        self.counter.batch < mark.batch()
     }
 
     /// What speaks against a folder with this stamp. `None` if it is proven current.

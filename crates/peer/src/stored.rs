@@ -10,7 +10,7 @@ use crate::cell::{Applied, Bond, State, Whereabouts};
 use crate::disk::{Record, Stamp};
 use crate::host::{bond_key, superseded_log};
 use crate::io::PEER_SHELF;
-use crate::{Key, Mark};
+use crate::{Counter, Key, Mark};
 
 /// A cell's group, as one replica last saw it committed. The one with the highest index is the truth.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,7 +34,7 @@ pub fn cells_that_depend_on(records: &[(Key, Bytes)]) -> usize {
 }
 
 /// Whether this is the record of a group that has no majority without the peer.
-pub fn is_needed_seat(key: Key, value: &[u8]) -> bool {
+fn is_needed_seat(key: Key, value: &[u8]) -> bool {
     config(key, value).is_some_and(|(me, config)| config.depends_on(me))
 }
 
@@ -101,6 +101,16 @@ pub fn mark(records: &[(Key, Bytes)], kept: Mark) -> Option<Mark> {
 /// Whether the records are from before the batch that had this mark.
 pub fn falls_short_of(records: &[(Key, Bytes)], mark: Mark) -> bool {
     stamp(records).is_some_and(|stamp| stamp.precedes(mark))
+}
+
+/// Those of the last batch in the records.
+pub fn last_batch(records: &[(Key, Bytes)]) -> Option<(Mark, Counter)> {
+    stamp(records).map(|stamp| (stamp.mark(), stamp.counter))
+}
+
+/// Whether each of the folder's groups has one voter. That calls nothing saved until a second write has followed.
+pub fn has_only_lone_voters(records: &[(Key, Bytes)]) -> bool {
+    groups(records).all(|(_, group)| group.voters.len() == 1)
 }
 
 fn stamp(records: &[(Key, Bytes)]) -> Option<Stamp> {

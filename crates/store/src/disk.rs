@@ -119,7 +119,7 @@ impl Disk {
             log.commit(&Vec::from_iter(records.iter().map(|(key, value)| Edit::Put(*key, value.clone()))))
                 .at(folder)?;
         }
-        let (witnesses, guard) = RollbackGuard::open(folder, outside, &mut records).at(folder)?;
+        let (witnesses, guard) = RollbackGuard::open(folder, outside, &mut records, log.was_sealed()).at(folder)?;
         let chunks = Chunks::of(folder);
         // The limit counts a file once for each of its names.
         if limit.is_none() {

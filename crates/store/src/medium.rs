@@ -35,8 +35,8 @@ pub struct ReadAhead<'a, M> {
 }
 
 impl<'a, M: Medium> ReadAhead<'a, M> {
-    /// Hundreds of a log's frames, and still within a core's own cache.
-    const WINDOW: usize = 64 << 10;
+    /// Dozens of a log's frames, and still within a core's own cache.
+    const WINDOW: usize = 256 << 10;
 
     pub fn new(file: &'a M, size: u64) -> Self {
         Self { file, size, window: RefCell::default() }

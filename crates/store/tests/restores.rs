@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use driftmoor_store::{CounterFile, Disk, Folder, Outside, read_whole};
-use peer::{Boot, Effect, Guard, Input, Origin, Peer};
+use peer::{Boot, Counter, Effect, Guard, Input, Origin, Peer};
 use tempfile::{TempDir, tempdir};
 use wire::{Identity, Time, World};
 
@@ -24,10 +24,18 @@ struct Run {
     guard: Guard,
 }
 
+fn founder() -> (Identity, World) {
+    (Identity::from_secret([5; 32]), World::new([1; 32], 2, 9))
+}
+
+fn counter(home: &TempDir) -> CounterFile {
+    let (identity, world) = founder();
+    CounterFile::open(&home.path().join("state"), identity.id(), world.id()).unwrap()
+}
+
 impl Run {
     fn start(home: &TempDir, has_counter: bool) -> Self {
-        let (identity, world) = (Identity::from_secret([5; 32]), World::new([1; 32], 2, 9));
-        let counter = || CounterFile::open(&home.path().join("state"), identity.id(), world.id()).unwrap();
+        let ((identity, world), counter) = (founder(), || counter(home));
         let (outside, (sender, done)) = (Outside { mark: None, counter: has_counter.then(counter) }, channel());
         let folder = Folder::lock(&home.path().join("folder")).unwrap();
         let (disk, contents) = Disk::open(&folder, outside, None, move |input| drop(sender.send(input))).unwrap();
@@ -135,5 +143,54 @@ fn a_write_that_spoils_its_sectors_takes_none_of_a_lone_voters_earlier_commits()
         written.for_each(|(sector, _)| sector.fill(0x5a));
         fs::write(torn.path().join("log"), after).unwrap();
         assert!(read_whole(torn.path()).is_ok_and(|records| records == saved));
+    }
+}
+
+/// Makes commits, and crashes. All that they wrote to the log is then noise, and so is the seal.
+fn lose_commits(home: &TempDir, mut run: Run, commits: usize) {
+    let path = home.path().join("folder/log");
+    let before = fs::read(&path).unwrap();
+    (0..commits).for_each(|_| run.commit());
+    run.crash();
+    let mut after = fs::read(&path).unwrap();
+    let kept = before.chunks(SECTOR).zip(after.chunks(SECTOR)).take_while(|(before, after)| before == after).count();
+    after[kept * SECTOR..].fill(0x5a);
+    fs::write(path, after).unwrap();
+}
+
+/// Whether a start records that the folder is an old one, or may be.
+fn is_doubted(home: &TempDir, has_counter: bool) -> bool {
+    Run::start(home, has_counter).commit();
+    peer::stored::is_no_witness(&read_whole(&home.path().join("folder")).unwrap().shelf(0))
+}
+
+#[test]
+fn a_lone_voter_that_loses_only_its_last_frame_is_no_copy_however_often_it_starts() {
+    for (has_counter, idle_starts) in [(false, 0), (false, 2), (true, 0), (true, 2)] {
+        let (home, run) = running(has_counter);
+        lose_commits(&home, run, 1);
+        (0..idle_starts).for_each(|_| Run::start(&home, has_counter).crash());
+        assert!(!is_doubted(&home, has_counter), "counter: {has_counter}, after {idle_starts} starts");
+    }
+}
+
+#[test]
+fn one_that_loses_the_frame_before_it_too_never_opens() {
+    for has_counter in [false, true] {
+        let (home, run) = running(has_counter);
+        lose_commits(&home, run, 2);
+        assert!(Run::start(&home, has_counter).guard.copied);
+        assert!(is_doubted(&home, has_counter));
+    }
+}
+
+#[test]
+fn a_lost_last_frame_does_not_excuse_a_counter_that_has_gone_further() {
+    for (runs, batches) in [(0, 1), (1, 0)] {
+        let (home, run) = running(true);
+        lose_commits(&home, run, 1);
+        let Counter { run, batch } = counter(&home).read().unwrap();
+        counter(&home).keep(Counter { run: run + runs, batch: batch + batches }).unwrap();
+        assert!(is_doubted(&home, true));
     }
 }

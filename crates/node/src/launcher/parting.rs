@@ -11,7 +11,7 @@ use super::peers::becomes_free;
 use crate::cli::{Client, key};
 
 /// The list is asked for every second or two, and a log that is longer has cells in it.
-const LONGEST_UNUSED_LOG: u64 = 1 << 20;
+const LONGEST_UNUSED_LOG: u64 = 3 << 20;
 
 /// What the other machine needs.
 #[derive(Serialize)]

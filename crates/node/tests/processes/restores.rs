@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use api::{Outcome, Role};
+use api::{Outcome, Restored, Role};
 use rules::Action;
 use rustix::process::Signal;
 
@@ -72,6 +72,12 @@ impl Friends {
 
     /// Reboots, puts the backup in place, and starts it.
     fn restore(&mut self, counter: Counter) {
+        self.put_in_place();
+        reboot(&self.world, counter);
+        self.world.start(LAST, &["run"]);
+    }
+
+    fn put_in_place(&self) {
         let folder = self.world.folder(LAST);
         match self.how {
             Restore::CopiedAfresh => copy_folder(&self.backup, &folder),
@@ -79,8 +85,6 @@ impl Friends {
             Restore::RenamedBack => put_back(&self.backup, &folder),
             Restore::WholeDisk => put_back(&self.backup, &folder.with_extension("disk")),
         }
-        reboot(&self.world, counter);
-        self.world.start(LAST, &["run"]);
     }
 }
 
@@ -109,7 +113,7 @@ async fn leave_in_turn(world: &mut World, peers: &[usize]) {
 }
 
 /// A refusal takes longer than the peer spends asking others, so the second action is sent well after that.
-async fn assert_saves_nothing(world: &World, says: &str) {
+async fn assert_saves_nothing(world: &World, why: Restored) {
     // An action sent on the connection to the last process would be a retry, which cannot be refused.
     eventually("the client to reconnect", async || world.client(LAST).status().await.ok()).await;
     for _ in 0..2 {
@@ -117,6 +121,12 @@ async fn assert_saves_nothing(world: &World, says: &str) {
         assert!(matches!(outcome, Outcome::Refused { .. }), "{outcome:?}");
     }
     let status = world.client(LAST).status().await.unwrap();
+    assert_eq!(status.restored, Some(why));
+    let says = match why {
+        Restored::Copied => "has been copied, moved or restored",
+        Restored::Contested => "its files suggest so",
+        Restored::Outdated => "is an old copy, or has lost its log",
+    };
     assert!(!status.hosted.is_empty() && status.hosted.iter().all(|hosted| hosted.role == Role::Unconfirmed));
     let [status, doctor] = [world.cli(LAST, &["status"]).await, world.cli(LAST, &["doctor"]).await];
     assert_eq!(doctor.code, 1);
@@ -126,16 +136,13 @@ async fn assert_saves_nothing(world: &World, says: &str) {
     }
 }
 
-const COPIED: &str = "has been copied, moved or restored";
-const SUSPECT: &str = "its files suggest so";
-const OUTDATED: &str = "is an old copy";
-
 async fn waits_with_nobody_to_ask(how: Restore, counter: Counter) -> World {
     let mut friends = Friends::after_a_backup(how).await;
     leave_in_turn(&mut friends.world, &[0, 1, LAST]).await;
     friends.restore(counter);
-    let by_its_files = if matches!(how, Restore::RenamedBack) { SUSPECT } else { COPIED };
-    assert_saves_nothing(&friends.world, if counter == Counter::Survives { OUTDATED } else { by_its_files }).await;
+    let by_its_files = if matches!(how, Restore::RenamedBack) { Restored::Contested } else { Restored::Copied };
+    assert_saves_nothing(&friends.world, if counter == Counter::Survives { Restored::Outdated } else { by_its_files })
+        .await;
     friends.world
 }
 
@@ -144,7 +151,7 @@ async fn a_backup_copied_afresh_is_caught_by_the_counter_and_no_word_opens_it() 
     let world = waits_with_nobody_to_ask(Restore::CopiedAfresh, Counter::Survives).await;
     let said = world.cli(LAST, &["vouch"]).await.out;
     assert!(said.contains("No cell took your word") && said.contains("refound"), "{said}");
-    assert_saves_nothing(&world, OUTDATED).await;
+    assert_saves_nothing(&world, Restored::Outdated).await;
 }
 
 #[tokio::test]
@@ -162,7 +169,7 @@ async fn a_backup_copied_afresh_is_caught_without_the_counter_and_stays_so_when_
     let mut world = waits_with_nobody_to_ask(Restore::CopiedAfresh, Counter::Lost).await;
     world.kill(&[LAST]).await;
     world.start(LAST, &["run"]);
-    assert_saves_nothing(&world, COPIED).await;
+    assert_saves_nothing(&world, Restored::Copied).await;
 }
 
 #[tokio::test]
@@ -172,7 +179,22 @@ async fn a_backup_copied_over_the_old_files_is_caught_without_the_counter() {
 
 #[tokio::test]
 async fn a_folder_renamed_back_is_caught_without_the_counter() {
-    waits_with_nobody_to_ask(Restore::RenamedBack, Counter::Lost).await;
+    let mut world = waits_with_nobody_to_ask(Restore::RenamedBack, Counter::Lost).await;
+    assert_eq!(world.running(), [LAST], "no friend can have contested it");
+    world.kill(&[LAST]).await;
+    world.start(LAST, &["run"]);
+    assert_saves_nothing(&world, Restored::Contested).await;
+}
+
+#[tokio::test]
+async fn a_folder_renamed_back_is_caught_by_the_trace_of_the_move_alone() {
+    let mut friends = Friends::after_a_backup(Restore::RenamedBack).await;
+    leave_in_turn(&mut friends.world, &[0, 1, LAST]).await;
+    friends.put_in_place();
+    let folder = store::Folder::lock(&friends.world.folder(LAST)).unwrap();
+    let (_disk, found) = store::Disk::open(&folder, store::Outside::default(), None, drop).unwrap();
+    assert_eq!(found.guard, peer::Guard { suspect: true, ..Default::default() });
+    assert!(folder.path().join("suspect").exists());
 }
 
 #[tokio::test]
@@ -182,7 +204,7 @@ async fn a_whole_disk_that_is_rolled_back_is_caught_by_friends_who_no_longer_vot
     friends.world.start(0, &["run"]);
     eventually("a friend to start", async || friends.world.client(0).status().await.ok()).await;
     friends.restore(Counter::Lost);
-    assert_saves_nothing(&friends.world, OUTDATED).await;
+    assert_saves_nothing(&friends.world, Restored::Outdated).await;
 }
 
 #[tokio::test]
@@ -204,7 +226,7 @@ async fn a_whole_disk_that_is_rolled_back_is_caught_by_a_friend_who_no_longer_ho
     world.start(0, &["run"]);
     eventually("the friend to start", async || hosts_nothing(world).await).await;
     friends.restore(Counter::Lost);
-    assert_saves_nothing(&friends.world, OUTDATED).await;
+    assert_saves_nothing(&friends.world, Restored::Outdated).await;
 }
 
 async fn catches_up(how: Restore, counter: Counter, with_a_goodbye: bool) {
@@ -245,13 +267,13 @@ async fn the_newest_folder_is_not_taken_for_an_old_one_because_a_backup_was_trie
     let (folder, newest) = (friends.world.folder(LAST), friends.backup.with_extension("newest"));
     fs::rename(&folder, &newest).unwrap();
     friends.restore(Counter::Survives);
-    assert_saves_nothing(&friends.world, OUTDATED).await;
+    assert_saves_nothing(&friends.world, Restored::Outdated).await;
 
     let world = &mut friends.world;
     world.kill(&[LAST]).await;
     put_back(&newest, &folder);
     world.start(LAST, &["run"]);
-    assert_saves_nothing(world, COPIED).await;
+    assert_saves_nothing(world, Restored::Copied).await;
 }
 
 #[tokio::test]

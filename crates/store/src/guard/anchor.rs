@@ -34,7 +34,7 @@ pub struct Anchor {
 }
 
 /// What a folder's files show.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Finding {
     Original,
     Suspect,

@@ -3,26 +3,45 @@
 //! After each commit a small file is made anew, with the commit's mark and its own time of birth. A restore cannot bring
 //! that time back, and a log that is put back alone falls short of the mark. The file is never synced, so a power cut may
 //! leave an earlier one, an empty one or none. Those show nothing.
+//!
+//! A log also falls short if its last frame is damaged and has lost its seal. But it then ends in no seal, as a backup does.
 
 use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
 use peer::{Key, Mark, stored};
+use serde::{Deserialize, Serialize};
 use wire::{Bytes, Hash};
 
 use crate::files;
 
 pub const FILE: &str = "anchor-last";
 
-/// The mark, and the file's number and time of birth if its file system has them.
-type Contents = ([u8; 16], Option<[u64; 2]>);
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Contents {
+    mark: [u8; 16],
+    /// That of the commit before.
+    previous: Option<[u8; 16]>,
+    /// The file's number and time of birth, if its file system has them.
+    birth: Option<[u64; 2]>,
+}
 
-pub fn note(folder: &Path, mark: Mark) -> io::Result<()> {
+/// What the file shows of a log.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sign {
+    Nothing,
+    /// It lacks only the commit with this mark, on which no saved action rests.
+    LostLastWrite(Mark),
+    Restore,
+}
+
+pub fn note(folder: &Path, mark: Mark, previous: Option<Mark>) -> io::Result<()> {
     forget(folder)?;
     let path = folder.join(FILE);
     let mut file = os::create_private(&path)?;
-    let contents: Contents = (mark.0, os::origin(&path)?.map(|[number, made, _]| [number, made]));
+    let birth = os::origin(&path)?.map(|[number, made, _]| [number, made]);
+    let contents = Contents { mark: mark.0, previous: previous.map(|it| it.0), birth };
     file.write_all(&wire::encode(&(contents, checksum(contents))))
 }
 
@@ -30,15 +49,22 @@ pub fn forget(folder: &Path) -> io::Result<()> {
     files::if_found(fs::remove_file(folder.join(FILE))).map(drop)
 }
 
-pub fn shows_a_restore(folder: &Path, records: &[(Key, Bytes)]) -> bool {
+pub fn check(folder: &Path, records: &[(Key, Bytes)], is_sealed: bool) -> Sign {
     let path = folder.join(FILE);
     let read = fs::read(&path).ok().and_then(|bytes| wire::decode::<(Contents, Hash)>(&bytes).ok());
-    let (mark, birth) = read.filter(|&(contents, sum)| checksum(contents) == sum).map(|(contents, _)| contents).unzip();
+    let noted = read.filter(|&(contents, sum)| checksum(contents) == sum).map(|(contents, _)| contents);
     // Either sign alone has another cause: blocks that a power cut left unwritten, or a file system that rounds one of the times.
     let is_of_an_earlier_file =
-        |[number, made, written]: [u64; 3]| birth.flatten() != Some([number, made]) && written < made;
-    os::origin(&path).ok().flatten().is_some_and(is_of_an_earlier_file)
-        || mark.is_some_and(|mark| stored::falls_short_of(records, Mark(mark)))
+        |[number, made, written]: [u64; 3]| noted.and_then(|it| it.birth) != Some([number, made]) && written < made;
+    if os::origin(&path).ok().flatten().is_some_and(is_of_an_earlier_file) {
+        return Sign::Restore;
+    }
+    let Some(noted) = noted.filter(|it| stored::falls_short_of(records, Mark(it.mark))) else { return Sign::Nothing };
+    let lacks_one = noted.previous == stored::last_batch(records).map(|(mark, _)| mark.0);
+    match lacks_one && !is_sealed && stored::has_only_lone_voters(records) {
+        true => Sign::LostLastWrite(Mark(noted.mark)),
+        false => Sign::Restore,
+    }
 }
 
 fn checksum(contents: Contents) -> Hash {

@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 
 use anchor::Finding;
 pub(crate) use anchor::{Anchor, notice_a_move};
+use last_commit::Sign;
 pub use outside::{CounterFile, MarkFile, Marks};
 use peer::{Counter, Edit, Guard, Key, Mark, stored};
 use wire::{Bytes, encode};
@@ -45,13 +46,20 @@ pub(crate) struct RollbackGuard {
     spare: Option<JoinHandle<io::Result<Anchor>>>,
     /// The next, until the log names it.
     next: Option<Anchor>,
+    /// That of the log's last commit.
+    mark: Option<Mark>,
     /// A witness could not be written at the last commit.
     is_lagging: bool,
 }
 
 impl RollbackGuard {
     /// Takes the anchor's record out of `records`, and says what the witnesses know.
-    pub fn open(folder: &Path, outside: Outside, records: &mut Vec<(Key, Bytes)>) -> io::Result<(Self, Guard)> {
+    pub fn open(
+        folder: &Path,
+        mut outside: Outside,
+        records: &mut Vec<(Key, Bytes)>,
+        is_sealed: bool,
+    ) -> io::Result<(Self, Guard)> {
         let recorded = records.extract_if(.., |(key, _)| *key == stored::anchor_key()).last();
         let recorded = recorded.and_then(|(_, anchor)| Anchor::decode(&anchor));
         let finding = recorded.map_or(Ok(Finding::Original), |anchor| anchor.check(folder))?;
@@ -59,18 +67,31 @@ impl RollbackGuard {
             last_commit::forget(folder)?;
         }
         let has_trace = finding == Finding::Suspect || recorded.is_some() && anchor::may_have_moved(folder);
-        let guard = Guard {
+        let sign = last_commit::check(folder, records, is_sealed);
+        let mut guard = Guard {
             mark: outside.mark.as_ref().and_then(MarkFile::read),
             counter: outside.counter.as_ref().and_then(CounterFile::read),
-            copied: finding == Finding::Copy || last_commit::shows_a_restore(folder, records),
+            copied: finding == Finding::Copy || sign == Sign::Restore,
             suspect: has_trace && !outside.counter.as_ref().is_some_and(CounterFile::is_undisturbed),
         };
+        // A counter that is ahead by just the lost write goes back with the log.
+        if let Sign::LostLastWrite(lost) = sign
+            && let Some((file, (_, own))) = outside.counter.as_mut().zip(stored::last_batch(records))
+            && guard == (Guard { counter: Some(Counter { batch: lost.batch(), ..own }), ..Guard::default() })
+        {
+            file.keep(own)?;
+            guard.counter = Some(own);
+        }
         // The peer is about to vouch for all that it finds, so a backup with less must not pass from now on.
         if let Some((file, mark)) = outside.mark.as_ref().zip(guard.mark.and_then(|mark| stored::mark(records, mark))) {
             file.keep(mark)?;
         }
         let next = Some(Anchor::create(folder, recorded)?.sync()?);
-        Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next, is_lagging: false }, guard))
+        let mark = stored::last_batch(records).map(|(mark, _)| mark);
+        Ok((
+            Self { folder: folder.to_owned(), outside, named: None, spare: None, next, mark, is_lagging: false },
+            guard,
+        ))
     }
 
     /// What the peer's next commit must include. Its first records every doubt that the old anchor cast, so no earlier
@@ -99,7 +120,7 @@ impl RollbackGuard {
         self.outside.mark.as_ref().map_or(Ok(()), |file| file.keep(mark))?;
         let counted = self.outside.counter.as_mut().zip(counter).map_or(Ok(()), |(file, counter)| file.keep(counter));
         let forgotten = if self.named.is_none() { anchor::forget_a_move(&self.folder) } else { Ok(()) };
-        let kept = last_commit::note(&self.folder, mark).and(counted).and(forgotten);
+        let kept = last_commit::note(&self.folder, mark, self.mark.replace(mark)).and(counted).and(forgotten);
         if let (false, Err(error)) = (std::mem::replace(&mut self.is_lagging, kept.is_err()), kept) {
             tracing::error!(%error, "cannot write the rollback guard, so an old backup may pass for this folder; check the disks");
         }

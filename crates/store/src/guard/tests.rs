@@ -21,7 +21,7 @@ impl Run {
         notice_a_move(folder).unwrap();
         let (log, records) = Log::open(folder).unwrap();
         let (witnesses, guard) =
-            RollbackGuard::open(folder, Outside::default(), &mut Vec::from_iter(records.0)).unwrap();
+            RollbackGuard::open(folder, Outside::default(), &mut Vec::from_iter(records.0), log.was_sealed()).unwrap();
         Self { log, witnesses, copied: guard.copied, suspect: guard.suspect }
     }
 
@@ -110,8 +110,17 @@ fn a_backup_from_the_last_run_is_caught_when_it_is_restored_into_the_old_files()
 fn a_folder_that_was_renamed_back_is_caught() {
     let (_root, [folder, aside], run) = running();
     drop(run);
+    notice_a_move(&folder).unwrap();
+    assert!(!anchor::may_have_moved(&folder));
     fs::rename(&folder, &aside).and_then(|()| fs::rename(&aside, &folder)).unwrap();
-    assert!(Run::start(&folder).suspect);
+    for _ in 0..2 {
+        assert!(matches!(Run::start(&folder), Run { copied: false, suspect: true, .. }));
+        assert!(anchor::may_have_moved(&folder));
+    }
+    // The trace of the move is all that speaks against it.
+    let records = crate::read_whole(&folder).unwrap().0;
+    assert_eq!(Anchor::decode(&records[&stored::anchor_key()]).unwrap().check(&folder).unwrap(), Finding::Original);
+    assert_eq!(last_commit::check(&folder, &Vec::from_iter(records), true), Sign::Nothing);
 }
 
 #[test]

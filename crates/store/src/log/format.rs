@@ -177,10 +177,10 @@ impl Salt {
     }
 }
 
-/// Given the offset of its frame, it is padded so that the frame ends with a sector.
-pub fn body(edits: &[Edit], padded_from: Option<u64>) -> Bytes {
+/// It is padded so that its frame, at `offset`, ends with a sector.
+pub fn body(edits: &[Edit], offset: u64) -> Bytes {
     let body = wire::encode(edits);
-    let Some(end) = padded_from.map(|offset| offset as usize + HEAD + body.len()) else { return body };
+    let end = offset as usize + HEAD + body.len();
     [&body[..], &vec![0; end.next_multiple_of(SECTOR) - end]].concat().into()
 }
 

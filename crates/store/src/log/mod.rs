@@ -11,8 +11,8 @@
 //! records is safe, and one with a hole in them is not. The file is set aside, and a new world can be made of what is left
 //! in it ([`salvage`]).
 //!
-//! **A torn sector.** A power cut may spoil all of a sector that is being written. So while any cell cannot do without this
-//! peer, each frame is padded to the end of its sector, and the next commit touches nothing that was acknowledged.
+//! **A torn sector.** A power cut may spoil all of a sector that is being written. So each frame is padded to the end of its
+//! sector, and the next commit touches nothing that was acknowledged.
 //!
 //! **Compaction.** A thread of its own writes the records, from memory, as the snapshot of a new file. The next commit adds
 //! the few edits that came meanwhile, and renames the new file over the old. Under a limit on the disk the log pays for
@@ -36,7 +36,7 @@ use std::thread::{self, JoinHandle};
 
 use format::{HEAD, Header, SEAL, START, Salt};
 use os::Positioned;
-use peer::{Edit, Key, Limits, stored};
+use peer::{Edit, Key, Limits};
 use read::Cursor;
 pub use read::read_whole;
 pub use read::{News, Tail};
@@ -74,6 +74,7 @@ pub struct Log {
     /// The file is damaged, has an earlier format, or may never get a durable name. Nothing is committed until it has
     /// been written again.
     needs_rewrite: bool,
+    was_sealed: bool,
 }
 
 /// One log file, open for writing.
@@ -84,8 +85,16 @@ struct Segment {
     end: u64,
     /// Zeros have been written up to here.
     room: u64,
-    /// Some cell has depended on this peer since the file was begun.
-    pads_frames: bool,
+}
+
+/// What a start finds in a sound file.
+struct Found {
+    segment: Segment,
+    records: Records,
+    /// It has no more than a compaction writes, in which case the sync of its name may have failed.
+    is_unused: bool,
+    /// Where the last frame begins, if no seal follows it.
+    unsealed: Option<u64>,
 }
 
 /// A new file that is being written, and what has been committed since it was begun.
@@ -124,19 +133,19 @@ impl Log {
                 tracing::error!(aside = %aside.display(), "the log is damaged; starting without it, to catch up from others");
             }
         }
-        let (segment, records, is_unused) = match found {
+        let Found { segment, records, is_unused, unsealed } = match found {
             Some(found) => found,
             None => {
                 let segment = Segment::draft(folder, Records::default()).at(&path)?;
                 os::rename(&draft_path(folder), &path).at(&path)?;
-                (segment, Records::default(), false)
+                Found { segment, records: Records::default(), is_unused: false, unsealed: Some(START) }
             }
         };
         files::sync_dir(folder).at(folder)?;
         let compact_at = 2 * records.0.values().map(|value| value.len() as u64).sum::<u64>() + SLACK;
         let needs_rewrite =
             is_unused || !File::open(&path).and_then(|file| segment.salt.is_current_in(&file)).at(&path)?;
-        let log = Self {
+        let mut log = Self {
             folder: folder.to_owned(),
             place: Place::of(folder).at(folder)?,
             share: share(segment.file.metadata().at(&path)?.len()),
@@ -148,8 +157,32 @@ impl Log {
             quota: Quota::default(),
             has_waste: true,
             needs_rewrite,
+            was_sealed: unsealed.is_none(),
         };
+        if let Some(last) = unsealed.filter(|&last| last > START) {
+            log.write_again(last).at(&path)?;
+        }
         Ok((log, records))
+    }
+
+    /// Whether it ended with a seal when it was opened. If so, no later commit was ever durable in this file.
+    pub(crate) fn was_sealed(&self) -> bool {
+        self.was_sealed
+    }
+
+    /// With no seal, the fsync of the commit at `last` may have failed, which leaves it readable but never to be written. It
+    /// may as well have been acknowledged, so it is written over its only copy only if no new file can be made.
+    fn write_again(&mut self, last: u64) -> io::Result<()> {
+        let salt = self.segment.salt;
+        match self.rewrite() {
+            Err(error) if self.segment.salt == salt => {
+                tracing::warn!(%error, "could not compact the log, so its last commit is written again in place");
+                let body = salt.body_at(&self.segment.file, last)?.ok_or(io::ErrorKind::InvalidData)?;
+                self.segment.end = last;
+                self.segment.append(&body)
+            }
+            rewritten => rewritten.and_then(|()| self.settle_name()),
+        }
     }
 
     /// Makes the quota of a folder in which all else takes `others`, and keeps to it.
@@ -168,7 +201,7 @@ impl Log {
             self.rewrite()?;
         }
         self.settle_name()?;
-        let body = self.segment.body_for(edits);
+        let body = format::body(edits, self.segment.end);
         self.take_room(body.len())?;
         self.has_waste = true;
         self.segment.append(&body)?;
@@ -215,13 +248,13 @@ impl Log {
     /// one that makes backups, commits go on in the old log.
     fn switch_to(&mut self, compacted: Segment) -> io::Result<()> {
         let (path, compact_at) = (self.folder.join(LOG_FILE), 2 * compacted.end + SLACK);
-        let Segment { file, salt, end, room, pads_frames } = std::mem::replace(&mut self.segment, compacted);
+        let Segment { file, salt, end, room } = std::mem::replace(&mut self.segment, compacted);
         drop(file);
         self.is_renamed = true;
         if let Err(error) = files::rename(&draft_path(&self.folder), &path) {
             let is_the_old = |file: &File| matches!(Header::read(file), Ok(Header::Sound(it)) if it == salt);
             match File::options().read(true).write(true).open(&path).ok().filter(is_the_old) {
-                Some(file) => self.segment = Segment { file, salt, end, room, pads_frames },
+                Some(file) => self.segment = Segment { file, salt, end, room },
                 // The rename may have taken effect all the same.
                 None => self.needs_rewrite = true,
             }
@@ -268,8 +301,7 @@ impl Log {
         let finish = || {
             let mut segment = thread.join().map_err(|_| io::ErrorKind::Other)??;
             if !edits.is_empty() {
-                let body = segment.body_for(&edits);
-                segment.append(&body)?;
+                segment.append(&format::body(&edits, segment.end))?;
             }
             self.switch_to(segment)
         };
@@ -291,30 +323,22 @@ impl Segment {
     /// A durable new file, which does not have the log's name yet.
     fn draft(folder: &Path, records: Records) -> io::Result<Self> {
         let salt = Salt::draw()?;
-        let pads_frames = is_depended_on(&records);
-        let bytes = snapshot(salt, records.0, pads_frames)?;
+        let bytes = snapshot(salt, &format::body(&puts(records.0), START))?;
         let file = files::write(&draft_path(folder), &bytes)?;
         file.sync_data()?;
-        Ok(Self { file, salt, end: bytes.len() as u64, room: bytes.len() as u64, pads_frames })
+        Ok(Self { file, salt, end: bytes.len() as u64, room: bytes.len() as u64 })
     }
 
-    /// `None` if the file is damaged. It also says whether it has no more than a compaction writes, in which case the sync
-    /// of its name may have failed.
-    fn recover(file: File, salt: Salt) -> io::Result<Option<(Self, Records, bool)>> {
+    /// `None` if the file is damaged.
+    fn recover(file: File, salt: Salt) -> io::Result<Option<Found>> {
         let (mut cursor, mut records) = (Cursor::start(salt), Records::default());
         cursor.read(&file, u64::MAX, &mut records)?;
         if cursor.next == START || salt.is_vouched_for(&file, cursor.next)? {
             return Ok(None);
         }
-        let mut segment =
-            Self { file, salt, end: cursor.next, room: cursor.next, pads_frames: is_depended_on(&records) };
-        if segment.salt.body_at(&segment.file, cursor.next)?.is_none() && cursor.last > START {
-            // With no seal, the last commit's fsync may have failed, which leaves it readable but never to be written.
-            let body = salt.body_at(&segment.file, cursor.last)?.ok_or(io::ErrorKind::InvalidData)?;
-            segment.end = cursor.last;
-            segment.append(&body)?;
-        }
-        Ok(Some((segment, records, cursor.frames <= 2)))
+        let unsealed = salt.body_at(&file, cursor.next)?.is_none().then_some(cursor.last);
+        let segment = Self { file, salt, end: cursor.next, room: cursor.next };
+        Ok(Some(Found { segment, records, is_unused: cursor.frames <= 2, unsealed }))
     }
 
     /// Whether that file has all that has been committed.
@@ -324,12 +348,6 @@ impl Segment {
             next += (HEAD + body.len()) as u64;
         }
         Ok(next == self.end && matches!(Header::read(file)?, Header::Sound(salt) if salt == self.salt))
-    }
-
-    fn body_for(&mut self, edits: &[Edit]) -> Bytes {
-        self.pads_frames |=
-            edits.iter().any(|it| matches!(it, Edit::Put(key, value) if stored::is_needed_seat(*key, value)));
-        format::body(edits, self.pads_frames.then_some(self.end))
     }
 
     /// Writes at the same place after a failure, because a failed fsync forgets what it was asked to write.
@@ -357,19 +375,17 @@ const fn share(len: u64) -> u64 {
     Limits::on_disk(len) + Limits::on_disk(len + ROOM_AHEAD as u64)
 }
 
-/// The bytes of a log that holds these records.
+/// The bytes of a log that holds these records. It needs no padding, since it is written afresh before its first commit.
 pub(crate) fn image(records: Vec<(Key, Bytes)>) -> io::Result<Vec<u8>> {
-    snapshot(Salt::draw()?, records, false)
+    snapshot(Salt::draw()?, &wire::encode(&puts(records)))
 }
 
-fn is_depended_on(records: &Records) -> bool {
-    records.0.iter().any(|(key, value)| stored::is_needed_seat(*key, value))
+fn puts(records: impl IntoIterator<Item = (Key, Bytes)>) -> Vec<Edit> {
+    records.into_iter().map(|(key, value)| Edit::Put(key, value)).collect()
 }
 
-fn snapshot(salt: Salt, records: impl IntoIterator<Item = (Key, Bytes)>, is_padded: bool) -> io::Result<Vec<u8>> {
-    let edits = Vec::from_iter(records.into_iter().map(|(key, value)| Edit::Put(key, value)));
-    let body = format::body(&edits, is_padded.then_some(START));
-    Ok([salt.header(), salt.frame(START, &body)?].concat())
+fn snapshot(salt: Salt, body: &[u8]) -> io::Result<Vec<u8>> {
+    Ok([salt.header(), salt.frame(START, body)?].concat())
 }
 
 fn has_lost_sectors(path: &Path, error: &io::Error) -> bool {

@@ -11,14 +11,23 @@ pub(super) fn slots(records: &Records) -> Vec<u64> {
     records.0.keys().map(|key| key.slot).collect()
 }
 
-/// A log of three commits, its bytes up to the end of the seal, and where the last commit begins and ends.
+/// A log as disk format 17 has it, in which frames share their sectors.
+fn unpadded(dir: &TempDir) -> Log {
+    reopen_with(dir, &image(Vec::new()).unwrap()).0
+}
+
+fn commit_unpadded(log: &mut Log, edits: &[Edit]) {
+    log.segment.append(&wire::encode(edits)).unwrap();
+}
+
+/// An unpadded log of three commits, its bytes up to the end of the seal, and where the last commit begins and ends.
 fn three_commits() -> (TempDir, Vec<u8>, std::ops::Range<usize>) {
     let dir = tempdir().unwrap();
-    let (mut log, _) = Log::open(dir.path()).unwrap();
-    log.commit(&[put(0, 10)]).unwrap();
-    log.commit(&[put(1, 10)]).unwrap();
+    let mut log = unpadded(&dir);
+    commit_unpadded(&mut log, &[put(0, 10)]);
+    commit_unpadded(&mut log, &[put(1, 10)]);
     let start = log.segment.end as usize;
-    log.commit(&[put(2, 10), put(3, 10)]).unwrap();
+    commit_unpadded(&mut log, &[put(2, 10), put(3, 10)]);
     let end = log.segment.end as usize;
     let bytes = fs::read(dir.path().join(LOG_FILE)).unwrap()[..end + HEAD].to_vec();
     (dir, bytes, start..end)
@@ -97,8 +106,8 @@ fn a_lost_write_or_a_lost_header_costs_no_later_commit() {
 fn a_sector_that_cannot_be_read_is_damage_and_costs_only_its_own_commits() {
     use crate::medium::{Medium, Scratched};
     let dir = tempdir().unwrap();
-    let (mut log, _) = Log::open(dir.path()).unwrap();
-    (0..10).for_each(|slot| log.commit(&[put(slot, 10_000)]).unwrap());
+    let mut log = unpadded(&dir);
+    (0..10).for_each(|slot| commit_unpadded(&mut log, &[put(slot, 10_000)]));
     let scratched = |place| Scratched(File::open(dir.path().join(LOG_FILE)).unwrap(), place);
     let error = scratched(0..1).read_at(&mut [0], 0).unwrap_err();
     for (at, lost) in [(0, 0), (45_500, 4), (log.segment.end - 5_000, 9)] {
@@ -114,9 +123,9 @@ fn a_sector_that_cannot_be_read_is_damage_and_costs_only_its_own_commits() {
 fn a_lost_last_sector_does_not_pass_for_a_torn_write() {
     for (commits, len) in [(2, 10), (40, 40), (33, 300), (5, 3000)] {
         let dir = tempdir().unwrap();
-        let (mut log, _) = Log::open(dir.path()).unwrap();
-        (0..commits).for_each(|slot| log.commit(&[put(slot, len)]).unwrap());
-        let (saved, _) = (log.segment.end as usize, log.commit(&[put(99, 1)]).unwrap());
+        let mut log = unpadded(&dir);
+        (0..commits).for_each(|slot| commit_unpadded(&mut log, &[put(slot, len)]));
+        let (saved, _) = (log.segment.end as usize, commit_unpadded(&mut log, &[put(99, 1)]));
         let (end, mut bytes) = (log.segment.end as usize, fs::read(dir.path().join(LOG_FILE)).unwrap());
         // The seal was never synced.
         bytes[end..end + SEAL as usize].fill(0);
