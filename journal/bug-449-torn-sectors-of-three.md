@@ -8,4 +8,4 @@
 
 **Cost.** Every commit takes at least 4 KB, so a small log is compacted after some 500. Compaction is due by size, so the log's share of `--max-disk` is as before, and in the long run it writes no more than the commits did. The scrub reads 256 KB at a time, not 64. A start after a power cut may write all records once. No time was measured.
 
-**Tests.** In the store's `log::faults`: `a_write_that_spoils_its_first_sector_…` and the three after it.
+**Tests.** In the store's `log::faults`: `a_write_that_spoils_its_first_sector_…` and the two after it. In `log::tests`: `a_start_writes_an_unsealed_commit_again_…`.

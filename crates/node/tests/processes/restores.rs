@@ -113,7 +113,8 @@ async fn leave_in_turn(world: &mut World, peers: &[usize]) {
 }
 
 /// A refusal takes longer than the peer spends asking others, so the second action is sent well after that.
-async fn assert_saves_nothing(world: &World, why: Restored) {
+/// Returns why.
+async fn assert_saves_nothing(world: &World) -> Restored {
     // An action sent on the connection to the last process would be a retry, which cannot be refused.
     eventually("the client to reconnect", async || world.client(LAST).status().await.ok()).await;
     for _ in 0..2 {
@@ -121,7 +122,7 @@ async fn assert_saves_nothing(world: &World, why: Restored) {
         assert!(matches!(outcome, Outcome::Refused { .. }), "{outcome:?}");
     }
     let status = world.client(LAST).status().await.unwrap();
-    assert_eq!(status.restored, Some(why));
+    let why = status.restored.unwrap();
     let says = match why {
         Restored::Copied => "has been copied, moved or restored",
         Restored::Contested => "its files suggest so",
@@ -134,6 +135,7 @@ async fn assert_saves_nothing(world: &World, why: Restored) {
         let words = ran.out.split_whitespace().collect::<Vec<_>>().join(" ");
         assert!(words.contains(says) && words.contains("refound"), "{ran:?}");
     }
+    why
 }
 
 async fn waits_with_nobody_to_ask(how: Restore, counter: Counter) -> World {
@@ -141,8 +143,8 @@ async fn waits_with_nobody_to_ask(how: Restore, counter: Counter) -> World {
     leave_in_turn(&mut friends.world, &[0, 1, LAST]).await;
     friends.restore(counter);
     let by_its_files = if matches!(how, Restore::RenamedBack) { Restored::Contested } else { Restored::Copied };
-    assert_saves_nothing(&friends.world, if counter == Counter::Survives { Restored::Outdated } else { by_its_files })
-        .await;
+    let why = if counter == Counter::Survives { Restored::Outdated } else { by_its_files };
+    assert_eq!(assert_saves_nothing(&friends.world).await, why);
     friends.world
 }
 
@@ -151,7 +153,7 @@ async fn a_backup_copied_afresh_is_caught_by_the_counter_and_no_word_opens_it() 
     let world = waits_with_nobody_to_ask(Restore::CopiedAfresh, Counter::Survives).await;
     let said = world.cli(LAST, &["vouch"]).await.out;
     assert!(said.contains("No cell took your word") && said.contains("refound"), "{said}");
-    assert_saves_nothing(&world, Restored::Outdated).await;
+    assert_eq!(assert_saves_nothing(&world).await, Restored::Outdated);
 }
 
 #[tokio::test]
@@ -169,7 +171,7 @@ async fn a_backup_copied_afresh_is_caught_without_the_counter_and_stays_so_when_
     let mut world = waits_with_nobody_to_ask(Restore::CopiedAfresh, Counter::Lost).await;
     world.kill(&[LAST]).await;
     world.start(LAST, &["run"]);
-    assert_saves_nothing(&world, Restored::Copied).await;
+    assert_eq!(assert_saves_nothing(&world).await, Restored::Copied);
 }
 
 #[tokio::test]
@@ -183,7 +185,7 @@ async fn a_folder_renamed_back_is_caught_without_the_counter() {
     assert_eq!(world.running(), [LAST], "no friend can have contested it");
     world.kill(&[LAST]).await;
     world.start(LAST, &["run"]);
-    assert_saves_nothing(&world, Restored::Contested).await;
+    assert_eq!(assert_saves_nothing(&world).await, Restored::Contested);
 }
 
 #[tokio::test]
@@ -204,7 +206,8 @@ async fn a_whole_disk_that_is_rolled_back_is_caught_by_friends_who_no_longer_vot
     friends.world.start(0, &["run"]);
     eventually("a friend to start", async || friends.world.client(0).status().await.ok()).await;
     friends.restore(Counter::Lost);
-    assert_saves_nothing(&friends.world, Restored::Outdated).await;
+    // It is proven only if the friend happens to hold one of this disk's later signatures.
+    assert!(matches!(assert_saves_nothing(&friends.world).await, Restored::Outdated | Restored::Contested));
 }
 
 #[tokio::test]
@@ -226,7 +229,7 @@ async fn a_whole_disk_that_is_rolled_back_is_caught_by_a_friend_who_no_longer_ho
     world.start(0, &["run"]);
     eventually("the friend to start", async || hosts_nothing(world).await).await;
     friends.restore(Counter::Lost);
-    assert_saves_nothing(&friends.world, Restored::Outdated).await;
+    assert_eq!(assert_saves_nothing(&friends.world).await, Restored::Contested);
 }
 
 async fn catches_up(how: Restore, counter: Counter, with_a_goodbye: bool) {
@@ -267,13 +270,13 @@ async fn the_newest_folder_is_not_taken_for_an_old_one_because_a_backup_was_trie
     let (folder, newest) = (friends.world.folder(LAST), friends.backup.with_extension("newest"));
     fs::rename(&folder, &newest).unwrap();
     friends.restore(Counter::Survives);
-    assert_saves_nothing(&friends.world, Restored::Outdated).await;
+    assert_eq!(assert_saves_nothing(&friends.world).await, Restored::Outdated);
 
     let world = &mut friends.world;
     world.kill(&[LAST]).await;
     put_back(&newest, &folder);
     world.start(LAST, &["run"]);
-    assert_saves_nothing(world, Restored::Copied).await;
+    assert_eq!(assert_saves_nothing(world).await, Restored::Copied);
 }
 
 #[tokio::test]

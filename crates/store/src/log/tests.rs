@@ -409,3 +409,17 @@ proptest! {
         }
     }
 }
+
+#[cfg(unix)]
+#[test]
+fn a_start_writes_an_unsealed_commit_again_but_not_over_its_only_copy() {
+    let dir = tempdir().unwrap();
+    let (mut old, _) = Log::open(dir.path()).unwrap();
+    (0..3).for_each(|slot| old.commit(&[put(slot, 10)]).unwrap());
+    let Segment { file, salt, end, .. } = &old.segment;
+    file.write_all_at(&[0; SEAL as usize], *end).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert_ne!(Log::open(dir.path()).unwrap().0.segment.salt, *salt);
+    assert_eq!(file.metadata().unwrap().modified().unwrap(), std::time::UNIX_EPOCH);
+    assert_eq!(slots(&read_whole(dir.path()).unwrap()), [0, 1, 2]);
+}
