@@ -11,11 +11,17 @@ use crate::message::{Answer, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, 
 use crate::net::Signal;
 use crate::{Effect, admission};
 
+/// So many signals in a row are a loop, on which a test should fail rather than hang.
+const ENDLESS: u64 = 1_000_000;
+
 impl Peer {
     /// Each of these returns whether some part may now have more to do.
     pub(super) fn drain_signals(&mut self) -> bool {
         let stirred = !self.env.net.signals.is_empty();
+        let mut handled = 0;
         while let Some(signal) = self.env.net.signals.pop_front() {
+            handled += 1;
+            debug_assert!(handled < ENDLESS, "the parts of the peer signal to each other without end");
             let env = &mut self.env;
             match signal {
                 Signal::Own(message, body) => self.dispatch(self.env.net.me, *message, body),

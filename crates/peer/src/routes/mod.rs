@@ -14,6 +14,7 @@ mod crowd;
 mod directions;
 mod endorsing;
 mod eras;
+mod evictions;
 mod parents;
 mod search;
 mod signers;
@@ -32,6 +33,7 @@ pub(crate) use self::crowd::Company;
 use self::crowd::Crowd;
 use self::endorsing::{Endorsements, Owed};
 use self::eras::Eras;
+use self::evictions::Evictions;
 use self::tellers::Tellers;
 use self::witnesses::Witnesses;
 pub(crate) use self::witnesses::{is_near, may_second};
@@ -56,6 +58,7 @@ const MAX_ROUTES: usize = 256;
 #[derive(Default)]
 pub(crate) struct Routes {
     routes: Map<CellId, Route>,
+    evictions: Evictions,
     searching: Vec<CellId>,
     claims: Claims,
     owed: Vec<Owed>,
@@ -322,10 +325,7 @@ impl Routes {
 
     fn route(&mut self, net: &Net, cell: CellId) -> &mut Route {
         if self.routes.len() >= MAX_ROUTES && !self.routes.contains_key(&cell) {
-            let idle = self.routes.iter().filter(|(_, route)| route.search.is_none());
-            if let Some((&oldest, _)) = idle.min_by_key(|(_, route)| (net.now < route.vouched_until, route.used)) {
-                self.routes.remove(&oldest);
-            }
+            self.make_room(net.now);
         }
         let route = self.routes.entry(cell).or_default();
         route.used = net.now;
