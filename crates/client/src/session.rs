@@ -129,7 +129,11 @@ impl<D: Dialect> Session<D> {
             tokio::select! {
                 reply = replies.recv() => {
                     (silent_since, heard) = (Instant::now(), Instant::now());
-                    self.deliver(player, reply?)?;
+                    let reply = reply?;
+                    match self.fall_back(&reply) {
+                        Some(request) => requests.send(&request).await?,
+                        None => self.deliver(player, reply)?,
+                    }
                 }
                 command = self.commands.recv() => {
                     let Some(command) = command else { return Ok(()) };
@@ -159,6 +163,18 @@ impl<D: Dialect> Session<D> {
                 Some(request)
             }
         }
+    }
+
+    /// A peer of protocol 22 cannot read `mailbox`, and says so without a tag. It is asked for a `peek` instead.
+    fn fall_back(&mut self, reply: &ReplyIn<D>) -> Option<RequestIn<D>> {
+        if !matches!(reply, Reply::Error { tag: None, message } if message.contains("unknown variant `mailbox`")) {
+            return None;
+        }
+        self.unanswered.values_mut().find_map(|(request, _)| {
+            let Request::Mailbox { tag, .. } = *request else { return None };
+            *request = Request::Peek { tag, cell: None };
+            Some(request.clone())
+        })
     }
 
     fn deliver(&mut self, player: wire::PlayerId, reply: ReplyIn<D>) -> Result<(), Error> {

@@ -207,6 +207,11 @@ pub trait Cell: Send + Sync {
         Ok(())
     }
 
+    /// The [letters](Game::letters) in this player's glimpse. One that could be taken for an earlier one has a hash of its own here.
+    fn letters_to(&self, _reader: PlayerId) -> Vec<Letter> {
+        Vec::new()
+    }
+
     /// If to [`receive`](Self::receive) this would push out the oldest of the [letters](Game::letters) from that writer, the
     /// breach for which it is to be refused until the reader has been shown that one.
     fn lacks_room(&self, _from: PlayerId, _to: PlayerId, _action: &[u8]) -> Option<Breach> {

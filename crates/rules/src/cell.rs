@@ -284,6 +284,10 @@ impl Cell {
         self.mail.pushes_one_out(from, to, action)
     }
 
+    pub(crate) fn letters_of(&self, reader: PlayerId) -> Vec<game::Letter> {
+        self.mail.letters_to(reader)
+    }
+
     /// The mailbox of a player whose post comes here.
     pub fn friends_of(&self, player: PlayerId) -> Vec<PenFriend> {
         self.mail.of(player)

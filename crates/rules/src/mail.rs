@@ -56,6 +56,16 @@ impl Mailboxes {
         self.friends.get(&player).cloned().unwrap_or_default()
     }
 
+    /// A letter that repeats the date of an earlier one may repeat all of it, so its receipt goes into its hash.
+    pub fn letters_to(&self, owner: PlayerId) -> Vec<game::Letter> {
+        let letters = |friend: &PenFriend| {
+            let mut letters = Vec::from_iter(friend.letters());
+            self.receipts.tell_apart(Thread { owner, friend: friend.player, is_own: false }, &mut letters);
+            letters
+        };
+        self.friends.get(&owner).into_iter().flatten().flat_map(letters).collect()
+    }
+
     pub fn pushes_one_out(&self, from: PlayerId, to: PlayerId, action: &Action) -> bool {
         let Action::Letter { letter, nonce, .. } = action else { return false };
         let thread = Thread { owner: to, friend: from, is_own: false };

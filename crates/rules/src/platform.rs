@@ -225,6 +225,10 @@ impl game::Cell for Cell {
         Ok(self.receive(from, to, &decode(action).map_err(|_| Breach::Malformed)?)?)
     }
 
+    fn letters_to(&self, reader: PlayerId) -> Vec<game::Letter> {
+        self.letters_of(reader)
+    }
+
     fn lacks_room(&self, from: PlayerId, to: PlayerId, action: &[u8]) -> Option<game::Breach> {
         self.pushes_a_letter_out(from, to, &decode(action).ok()?).then(|| Breach::MailboxFull.into())
     }

@@ -73,6 +73,18 @@ impl Receipts {
         }
     }
 
+    /// Gives a new hash to each of a thread's latest letters whose date it has had before.
+    pub fn tell_apart(&self, thread: Thread, letters: &mut [game::Letter]) {
+        let Some(kept) = self.threads.get(&thread) else { return };
+        let mut earlier = kept.exact.iter().rev();
+        for letter in letters.iter_mut().rev() {
+            let Some(receipt) = earlier.find(|it| it.sent == letter.sent) else { return };
+            if earlier.clone().any(|it| it.sent == letter.sent) || kept.blurred.cover(letter.sent) {
+                letter.hash = Hash::of(&encode(&(letter.hash, receipt)));
+            }
+        }
+    }
+
     /// Whoever takes the most room gives some up, so a flood blurs only its own receipts.
     pub fn add(&mut self, thread: Thread, receipt: Receipt, is_shown: impl Fn(&Thread) -> bool) {
         let kept = self.threads.entry(thread).or_default();

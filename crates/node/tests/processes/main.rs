@@ -23,6 +23,7 @@ mod locks;
 mod long_requests;
 mod moderation;
 mod namesakes;
+mod older_peer;
 mod output;
 mod overview;
 mod pasting;

@@ -68,7 +68,13 @@ fn digest(request: &[u8]) -> [u8; 8] {
 
 impl State {
     pub fn letters_to(&self, reader: PlayerId) -> Vec<game::Letter> {
-        self.game.cell().glimpse(reader).map(|(_, private)| self.game.rules().letters(&private)).unwrap_or_default()
+        self.game.cell().letters_to(reader)
+    }
+
+    /// The hashes of those letters, unless the reader can work them out from the `private` part of its glimpse.
+    pub fn hashes_beyond(&self, reader: PlayerId, private: &[u8]) -> Option<Vec<Hash>> {
+        let letters = self.letters_to(reader);
+        (letters != self.game.rules().letters(private)).then(|| letters.iter().map(|it| it.hash).collect())
     }
 
     pub fn has_read_mark(&self, sender: PlayerId, reader: PlayerId, letter: Hash) -> bool {

@@ -260,6 +260,10 @@ impl Host {
         }
     }
 
+    pub fn show_transit(&mut self, env: &mut Env, from: Contact, cell: CellId) {
+        self.touch(cell).into_iter().for_each(|replica| replica.show_transit(env, from));
+    }
+
     pub fn on_peek(&mut self, env: &mut Env, from: Contact, cell: CellId, afar: Option<protocol::Tag>) {
         self.touch(cell).into_iter().for_each(|replica| replica.stale_read(env, from, afar));
     }

@@ -150,7 +150,7 @@ impl Inquiries {
         from: PeerId,
         serial: Tag,
         proposals: u64,
-        mut scene: Box<Scene>,
+        (mut scene, hashes): (Box<Scene>, Option<Vec<Hash>>),
     ) {
         let is_answered =
             |it: &Inquiry| matches!(it.subject, Subject::StaleRead(_)) && (it.serial, it.cell) == (serial, scene.cell);
@@ -164,7 +164,9 @@ impl Inquiries {
         }
         scene.stale.get_or_insert(Staleness::OutOfTouch);
         let Subject::StaleRead(reading) = &inquiry.subject else { return };
-        let read = reading.among(game.letters(&scene.private));
+        let mut letters = game.letters(&scene.private);
+        letters.iter_mut().zip(hashes.unwrap_or_default()).for_each(|(letter, hash)| letter.hash = hash);
+        let read = reading.among(letters);
         if player.show_from_afar(net, inquiry.client, inquiry.tag, proposals, scene, read) {
             self.open.remove(at);
             return;

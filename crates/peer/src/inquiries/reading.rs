@@ -20,7 +20,7 @@ const RENEW: Duration = Duration::from_secs(600);
 #[derive(PartialEq)]
 pub(crate) enum Reading {
     All,
-    /// Of each of these writers, those up to the one with that date.
+    /// Of each of these writers, those up to the one with that date. Each entry names one letter: the first that no other names.
     UpTo(Vec<(PlayerId, u64)>),
 }
 
@@ -28,7 +28,8 @@ impl Reading {
     /// The letters to be marked.
     pub(super) fn among(&self, mut letters: Vec<game::Letter>) -> Vec<Hash> {
         if let Self::UpTo(shown) = self {
-            letters.retain(|letter| shown.contains(&(letter.from, letter.sent)));
+            let mut shown = shown.clone();
+            letters.retain(|letter| shown.extract_if(.., |it| *it == (letter.from, letter.sent)).next().is_some());
         }
         last_of_each(&letters).collect()
     }

@@ -40,7 +40,13 @@ pub(crate) enum Answer {
     /// That mail is committed.
     Posted(Tag, Option<game::Breach>),
     /// One member's last committed state, for somebody who is not in the cell, and how many proposals led to it.
-    Afar(Tag, u64, Box<protocol::Scene>),
+    /// Last come the hashes of the asker's letters, if the scene does not give them.
+    Afar(
+        Tag,
+        u64,
+        Box<protocol::Scene>,
+        #[serde(skip_serializing_if = "Appended::is_absent")] Appended<Vec<wire::Hash>>,
+    ),
     /// From a custodian.
     Thaw {
         ward: CellId,
@@ -72,6 +78,8 @@ pub(crate) enum Answer {
     Listed(bool),
     /// The root's order, unless it is the one that the asker named as the last.
     Order(Tag, Box<(wire::Rank, Option<wire::Order>)>),
+    /// Your avatar has set out for there with this login, and this cell, which runs, has not heard that it has landed.
+    InTransit(Whereabouts, Login),
 }
 
 impl Answer {

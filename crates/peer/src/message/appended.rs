@@ -7,6 +7,12 @@ use serde::{Deserialize, Deserializer, Serialize};
 #[serde(transparent)]
 pub(crate) struct Appended<T>(pub Option<T>);
 
+impl<T> Appended<T> {
+    pub fn is_absent(&self) -> bool {
+        self.0.is_none()
+    }
+}
+
 impl<T> From<T> for Appended<T> {
     fn from(value: T) -> Self {
         Self(Some(value))

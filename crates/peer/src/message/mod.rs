@@ -130,9 +130,11 @@ impl Message {
                 RouteTalk::Where { .. } | RouteTalk::Here(_) | RouteTalk::NotHere | RouteTalk::WhereAreYou { .. } => {
                     Needs::Nothing
                 }
-                RouteTalk::Peek | RouteTalk::Afar(..) | RouteTalk::Stalled(_) | RouteTalk::WhyStalled => {
-                    Needs::Admission
-                }
+                RouteTalk::Peek
+                | RouteTalk::InTransit
+                | RouteTalk::Afar(..)
+                | RouteTalk::Stalled(_)
+                | RouteTalk::WhyStalled => Needs::Admission,
             },
             Self::Feed(_, talk) => match talk {
                 FeedTalk::Assign { .. }

@@ -101,6 +101,8 @@ pub(crate) enum RouteTalk {
     Stalled(Box<Stall>),
     /// From a member that sees no cause. One that is stalled too answers `Stalled`.
     WhyStalled,
+    /// To any member: is my avatar still on its way from this cell?
+    InTransit,
 }
 
 /// Why one cell saves nothing.

@@ -192,8 +192,8 @@ impl Peer {
                 self.inquiries.on_snapshot(&mut env.net, serial, &snapshot)
             }
             Message::Answer(cell, Answer::Copy(serial, it)) => self.inquiries.on_copy(&mut env.net, serial, cell, &it),
-            Message::Answer(cell, Answer::Afar(serial, proposals, scene)) if scene.cell == cell => {
-                self.inquiries.on_stale_read(env, &mut self.player, from.id, serial, proposals, scene)
+            Message::Answer(cell, Answer::Afar(serial, proposals, scene, hashes)) if scene.cell == cell => {
+                self.inquiries.on_stale_read(env, &mut self.player, from.id, serial, proposals, (scene, hashes.0))
             }
             Message::Answer(cell, Answer::Posted(serial, breach)) => {
                 self.inquiries.on_posted(&mut env.net, serial, cell, breach)
@@ -216,6 +216,7 @@ impl Peer {
                 host.on_where(env, from, cell, doubt, config)
             }
             Message::Copies(talk) => self.on_copy_talk(from, talk),
+            Message::Route(cell, RouteTalk::InTransit) => host.show_transit(env, from, cell),
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
             Message::Route(cell, RouteTalk::Afar(tag, marks_read)) => {
                 host.on_peek(env, from, cell, Some(tag));

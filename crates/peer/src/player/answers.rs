@@ -120,6 +120,11 @@ impl Player {
                 self.login.number = login.number.saturating_add(1);
                 self.request_session_at(now);
             }
+            Answer::InTransit(bound, login)
+                if (Some(cell), Some(bound), login) == (self.clearances.source, self.lead, self.login) =>
+            {
+                self.clearances.on_frozen(now)
+            }
             // It may come before the order does.
             Answer::StaleRead { scene, .. }
                 if env.game.load_view(&scene.view).is_ok_and(|view| view.rules() > env.game.id().version) => {}
@@ -157,6 +162,7 @@ impl Player {
             return;
         }
         self.actions.islands.on_moved(lead.cell);
+        self.clearances.source = self.cell();
         self.interrupt(env.net.now, self.cell().is_some_and(|cell| cell != lead.cell));
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, stale_read: None });
         self.session_reply.take_if(|(_, reply, _)| reply.crossings < lead.crossings);

@@ -2,15 +2,18 @@
 //!
 //! Only the avatar's cell knows the login, and a post goes to another. So each copy waits for a session reply that was
 //! asked for after it became due. A frozen cell gives none, but takes no new login either. There the word of a host will do.
+//! If it froze before the avatar had landed, that is a host of the cell which the avatar has left.
 
 use std::time::Duration;
 
 use protocol::{Refusal, Wait};
-use wire::Time;
+use wire::{CellId, Time};
 
+use super::session::ask_voters;
 use super::{Place, Player};
 use crate::cell::Login;
 use crate::env::Env;
+use crate::message::RouteTalk;
 
 /// Each answer has a whole view.
 const ASK_HOSTS_EVERY: Duration = Duration::from_secs(1);
@@ -27,6 +30,8 @@ pub(super) struct Clearances {
     /// The last session request that was answered, and when a host of a frozen cell last named this login.
     granted: Clearance,
     ask_hosts_at: Time,
+    /// The cell that the avatar last left.
+    pub source: Option<CellId>,
 }
 
 impl Clearances {
@@ -52,7 +57,13 @@ impl Player {
         }
         if let Some(cell) = self.cell().filter(|_| !self.is_in_play() && now >= self.clearances.ask_hosts_at) {
             self.clearances.ask_hosts_at = now + ASK_HOSTS_EVERY;
-            super::session::ask_for_stale_reads(env, cell);
+            ask_voters(env, cell, RouteTalk::Peek);
+            if let (Place::Seeking { landed: false, .. }, Some(source)) = (&self.place, self.clearances.source)
+                && env.routes.hint(cell).is_some_and(|hint| hint.is_stranded())
+            {
+                ask_voters(env, source, RouteTalk::InTransit);
+                env.routes.warm(&mut env.net, source);
+            }
         }
         Clearance { asked: self.ask_for_a_client(now), at: now }
     }

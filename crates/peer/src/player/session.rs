@@ -149,7 +149,7 @@ impl Player {
             env.doubt(home);
         }
         if matches!(self.place, Place::Seeking { .. }) && self.lead.is_some() && self.viewers.would_settle(now) {
-            ask_for_stale_reads(env, cell);
+            ask_voters(env, cell, RouteTalk::Peek);
             if let Some(LastSeen { crossings, scene }) = self.last_seen.as_deref().filter(|_| !self.logged_in) {
                 self.on_stale_read(*crossings, Scene { coordinator: None, ..scene.clone() });
             }
@@ -182,8 +182,8 @@ impl Player {
     }
 }
 
-pub(super) fn ask_for_stale_reads(env: &mut Env, cell: CellId) {
+pub(super) fn ask_voters(env: &mut Env, cell: CellId, question: RouteTalk) {
     for voter in env.routes.hint(cell).map(|hint| hint.voters.clone()).unwrap_or_default() {
-        env.net.send(&voter, Message::Route(cell, RouteTalk::Peek));
+        env.net.send(&voter, Message::Route(cell, question.clone()));
     }
 }

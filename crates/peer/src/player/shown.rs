@@ -22,7 +22,7 @@ pub(super) const MAX_SEEN: usize = 1024;
 const MAX_WRITTEN: usize = 64;
 /// By then the disk counts as stalled, and the client is told so. A subscriber goes on seeing its cell.
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
-/// No answer holds a subscriber's events up for longer.
+/// No answer holds up for longer the news that a subscriber's view is stale.
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(1);
 const MAX_HELD: usize = 256;
 
@@ -125,11 +125,15 @@ impl Shown {
 
     /// Sends a subscriber what needs no disk. It must have its answers about a cell before anything later of it.
     pub fn tell(&mut self, net: &mut Net, client: ClientId, reply: Reply) {
-        let patience = if net.condition() == link::Condition::Sick { Duration::ZERO } else { LONGEST_HOLD_UP };
+        let due = match reply {
+            _ if net.condition() == link::Condition::Sick => net.now,
+            Reply::Stale { why: Some(_), .. } => net.now + LONGEST_HOLD_UP,
+            _ => Time::NEVER,
+        };
         let mut must_wait = false;
         for held in self.held.iter_mut().filter(|held| held.client == client) {
             if reach(&held.reply).zip(reach(&reply)).is_some_and(|(old, new)| old.0 == new.0 && old.1 < new.1) {
-                (held.is_in_the_way, held.deadline) = (true, held.deadline.min(net.now + patience));
+                (held.is_in_the_way, held.deadline) = (true, held.deadline.min(due));
             }
             must_wait |= held.is_in_the_way;
         }

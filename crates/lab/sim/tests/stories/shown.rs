@@ -79,3 +79,34 @@ fn on_a_sound_disk_each_peek_at_a_busy_island_is_answered_before_any_later_event
     }
     assert_eq!(peeks, 20);
 }
+
+/// On a disk whose syncs take so long, the player asks, and a friend speaks just after. Returns the next second's replies.
+fn ask_during_chat(sim: &mut Sim, sync_ms: u32, id: u64, request: Request) -> Vec<Reply> {
+    sim.condition(PLAYER, |it| it.fsync = secs(1) * sync_ms / 1000);
+    sim.tell(PeerNo(1), say(id).encode());
+    tell(sim, 10, []);
+    sim.tell(PLAYER, request.encode());
+    sim.run_for(secs(1) / 3);
+    sim.tell(PeerNo(1), say(id + 1).encode());
+    tell(sim, 1, [])
+}
+
+#[test]
+fn a_subscriber_whose_disk_is_slow_can_peek_at_its_island_and_audit_it() {
+    let mut sim = at_home();
+    let cell = look(&mut sim).cell;
+    for (id, sync_ms) in [(10, 1200), (20, 1900)] {
+        for (id, request) in [(id, Request::Peek { tag: 1, cell: None }), (id + 2, Request::Audit { tag: 1, cell })] {
+            let replies = [ask_during_chat(&mut sim, sync_ms, id, request), tell(&mut sim, 8, [])].concat();
+            assert!(replies.iter().any(|it| matches!(it, Reply::Peek { .. } | Reply::Audit { .. })), "{id}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: events wait for a slow disk")]
+fn its_events_do_not_wait_for_the_disk_meanwhile() {
+    let replies = ask_during_chat(&mut at_home(), 1900, 10, Request::Peek { tag: 1, cell: None });
+    let has_heard = replies.iter().any(|reply| matches!(reply, Reply::Events { events, .. } if !events.is_empty()));
+    assert!(has_heard, "known issue: events wait for a slow disk");
+}

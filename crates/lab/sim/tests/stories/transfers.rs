@@ -14,7 +14,7 @@ use wire::{ActionId, CellId};
 use crate::telling::{Journey, Telling, is_saved, secs};
 
 /// A journey, and the peers without which its destination has no majority though its source has.
-fn towards_trouble() -> (Sim, Journey, Vec<PeerNo>) {
+pub fn towards_trouble() -> (Sim, Journey, Vec<PeerNo>) {
     let mut sim = Sim::story("peers.online = 20\nworld.cells_per_peer = 1");
     let journey = sim.journey();
     let hosts = sim.destinations_majority(&journey);

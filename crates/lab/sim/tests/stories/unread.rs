@@ -11,10 +11,10 @@ use stage::scenario::DiskFate;
 use crate::requests::{PLAYER, tell, world};
 use crate::telling::{Telling, secs};
 
-const WRITER: PeerNo = PeerNo(1);
+pub const WRITER: PeerNo = PeerNo(1);
 
 /// Posts letters with these dates all at once, and returns those that are confirmed. The rest must be refused.
-fn write(sim: &mut Sim, dates: Range<u32>) -> Vec<u64> {
+pub fn write(sim: &mut Sim, dates: Range<u32>) -> Vec<u64> {
     for tag in dates.clone() {
         let letter = Letter { sent: tag.into(), text: "hello".into(), home: None, festival: None };
         let action = Action::Letter { name: "Ada".into(), letter, nonce: None };
@@ -31,7 +31,7 @@ fn write(sim: &mut Sim, dates: Range<u32>) -> Vec<u64> {
     answers.into_iter().flatten().collect()
 }
 
-fn read(sim: &mut Sim, request: Request) -> Vec<u64> {
+pub fn read(sim: &mut Sim, request: Request) -> Vec<u64> {
     let scene = |reply| if let Reply::Peek { scene, .. } = reply { Some(scene) } else { None };
     let friends = tell(sim, 5, [request]).into_iter().filter_map(scene).flat_map(|scene| scene.friends);
     friends.flat_map(|friend| friend.received).map(|letter| letter.sent).collect()

@@ -7,14 +7,28 @@ use protocol::{Scene, Staleness};
 use wire::Contact;
 
 use super::{Awake, Replica};
+use crate::cell::Whereabouts;
 use crate::env::Env;
-use crate::message::Answer;
+use crate::message::{Answer, Appended};
 
 /// A newcomer whose view is late asks every voter for a stale one, and in a crowd those would make all views later still. So while
 /// a crowd's log has moved within this long, a member gives only one in this long.
 const CROWDED_GAP: Duration = Duration::from_secs(2);
 
 impl Replica {
+    /// Tells a traveller its login. A member without a majority says nothing, since it would not hear of a landing.
+    pub fn show_transit(&mut self, env: &mut Env, player: Contact) {
+        if self.group.role() == Role::Unconfirmed || env.net.hint_of(&self.group).is_stranded() {
+            return;
+        }
+        let cell = self.cell;
+        let Some(Awake { state, .. }) = self.rouse(env, self.group.applied()) else { return };
+        if let Some((to, it)) = state.border.outbound.values().rfind(|(_, it)| it.player == player.id) {
+            let bound = Whereabouts { cell: *to, crossings: it.session.crossings };
+            env.net.answer(&player, cell, Answer::InTransit(bound, it.session.login));
+        }
+    }
+
     /// Shows a player the last committed state, whether or not the group has a majority.
     /// With a tag, the player asks as a stranger.
     pub fn stale_read(&mut self, env: &mut Env, player: Contact, afar: Option<protocol::Tag>) {
@@ -45,9 +59,10 @@ impl Replica {
         };
         let game = state.game.cell();
         let answer = match afar {
-            Some(tag) => game
-                .glimpse(player.id)
-                .map(|seen| Answer::Afar(tag, state.proposals, scene(seen, Default::default()).into())),
+            Some(tag) => game.glimpse(player.id).map(|seen| {
+                let hashes = Appended(state.hashes_beyond(player.id, &seen.1));
+                Answer::Afar(tag, state.proposals, scene(seen, Default::default()).into(), hashes)
+            }),
             None => state.session(player.id).map(|(_, session)| Answer::StaleRead {
                 crossings: session.crossings,
                 scene: scene((game.view(), game.private(player.id)), session.last_action()).into(),

@@ -1,0 +1,99 @@
+//! Letters that repeat a date, read marks that are lost, and the post of a player who is between cells.
+
+use api::{Reply, Request};
+use driftmoor_sim::Sim;
+use rules::{Action, Letter};
+use stage::PeerNo;
+use stage::scenario::DiskFate;
+
+use crate::requests::{PLAYER, tell, world};
+use crate::telling::{Telling, secs};
+use crate::transfers::{departure, towards_trouble};
+use crate::unread::{WRITER, read, write};
+
+const PEEK: Request = Request::Peek { tag: 0, cell: None };
+
+fn post(sim: &mut Sim, from: PeerNo, to: PeerNo, nonce: u64) {
+    let letter = Letter { sent: 100, text: "ping".into(), home: None, festival: None };
+    let action = Action::Letter { name: "Ada".into(), letter, nonce: Some(nonce) };
+    sim.tell(from, Request::Post { tag: 77, to: sim.id(to), action, nonce: None }.encode());
+    sim.run_for(secs(5));
+}
+
+fn ping(sim: &mut Sim, nonce: u64) {
+    post(sim, WRITER, PLAYER, nonce);
+    assert!(sim.take_replies(WRITER).iter().any(|it| matches!(it, protocol::Reply::Posted { breach: None, .. })));
+}
+
+#[test]
+fn the_twin_of_a_letter_that_was_read_is_unread_until_it_is_shown() {
+    // With more between them, the first has gone when its twin comes.
+    for between in [6, 7] {
+        let mut sim = world();
+        ping(&mut sim, 1);
+        assert_eq!(read(&mut sim, PEEK), [100]);
+        assert_eq!(write(&mut sim, 0..between).len(), between as usize);
+        ping(&mut sim, 2);
+        assert_eq!(write(&mut sim, 10..15).len(), 7 - between as usize);
+        assert_eq!(read(&mut sim, PEEK).len(), 8);
+        assert_eq!(write(&mut sim, 20..30).len(), 8);
+    }
+}
+
+#[test]
+fn a_date_that_is_named_once_stands_for_the_first_letter_that_has_it() {
+    let mut sim = world();
+    ping(&mut sim, 1);
+    write(&mut sim, 0..6);
+    ping(&mut sim, 2);
+    let shown = vec![(sim.id(WRITER), 100)];
+    read(&mut sim, Request::Mailbox { tag: 0, shown });
+    assert_eq!(write(&mut sim, 10..15).len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: letters that were read count as unread")]
+fn letters_that_were_read_make_room_though_the_cell_has_no_mark_of_it() {
+    let mut sim = world();
+    assert_eq!(write(&mut sim, 0..8), read(&mut sim, PEEK));
+    let (to, friend) = (sim.id(PLAYER), sim.id(PeerNo(0)));
+    for tag in 1..=1100 {
+        let forget = Request::Post { tag, to, action: Action::Forget { friend }, nonce: Some(tag.into()) };
+        let replies = tell(&mut sim, 2, [forget]);
+        assert!(matches!(replies[..], [Reply::Posted { breach: None, .. }]), "{tag}: {replies:?}");
+    }
+    assert_eq!(write(&mut sim, 8..9), [8], "known issue: letters that were read count as unread");
+}
+
+#[test]
+fn a_player_whose_crossing_waits_for_a_frozen_destination_can_post() {
+    let (mut sim, journey, hosts) = towards_trouble();
+    let has_a_running_mailbox = |&friend: &PeerNo| {
+        let voters = sim.voters(peer::genesis::home_of(sim.population().world(), sim.id(friend)));
+        friend != journey.traveller && 2 * voters.iter().filter(|it| !hosts.contains(it)).count() > voters.len()
+    };
+    let friend = sim.all_but(&hosts).into_iter().find(has_a_running_mailbox).unwrap();
+    departure(&mut sim, &journey, &hosts);
+    hosts.iter().for_each(|host| sim.crash(*host, DiskFate::UnsyncedLost));
+    for wait in [10, 120] {
+        sim.run_for(secs(wait));
+        let since = sim.now();
+        post(&mut sim, journey.traveller, friend, wait);
+        let is_posted = |reply: &Reply| matches!(reply, Reply::Posted { tag: 77, breach: None });
+        assert!(sim.was_told(journey.traveller, since, is_posted), "after {wait} s");
+    }
+    assert_eq!(sim.audit_of(journey.traveller, journey.from).outbound.len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a date that is named again stands for a later letter")]
+fn a_date_that_is_named_again_does_not_stand_for_a_letter_that_came_since() {
+    let mut sim = world();
+    let shown = vec![(sim.id(WRITER), 100)];
+    ping(&mut sim, 1);
+    read(&mut sim, Request::Mailbox { tag: 0, shown: shown.clone() });
+    assert_eq!(write(&mut sim, 0..7).len(), 7);
+    ping(&mut sim, 2);
+    read(&mut sim, Request::Mailbox { tag: 0, shown });
+    assert!(write(&mut sim, 10..11).is_empty(), "known issue: a date that is named again stands for a later letter");
+}
