@@ -8,6 +8,6 @@
 
 **Fix.** It keeps its whole deadline, unless the disk has stalled or the subscriber must be told that its view is stale.
 
-**Cost.** Events wait behind such an answer for as long as the disk takes, which is up to two syncs. `shown::its_events_do_not_wait_for_the_disk_meanwhile` is expected to fail.
+**Cost.** Events wait behind such an answer for as long as the disk takes, which is up to two syncs: 2.31 s in the tester's script, which therefore still fails, though no read errs. `shown::its_events_do_not_wait_for_the_disk_meanwhile` is expected to fail.
 
 **Test.** `shown::a_subscriber_whose_disk_is_slow_can_peek_at_its_island_and_audit_it`.
