@@ -24,6 +24,7 @@ mod long_requests;
 mod losses;
 mod moderation;
 mod namesakes;
+mod older_peer;
 mod output;
 mod overview;
 mod pasting;
