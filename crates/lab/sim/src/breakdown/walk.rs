@@ -54,6 +54,11 @@ impl<'a> Walk<'a> {
             self.back_to(at, Cause::Held);
             self.cross_the_network(message)?;
         }
+        // A new coordinator's draft may wait for an earlier entry to be committed, which is no message about this one.
+        if self.trip == Trip::Acknowledgment {
+            self.back_to(self.first_sent(Trip::Replication, None)?, Cause::Held);
+            self.trip = Trip::Replication;
+        }
         // An actor that coordinates its own cell begins with the entry.
         (self.peer == self.sighted.actor && self.trip <= Trip::Replication).then_some(())
     }
