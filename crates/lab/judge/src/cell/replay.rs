@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use api::{Committed, Position};
+use rules::limits::MAX_CHAT;
 use rules::{Event, Item, View};
 use wire::{CellId, Version};
 
@@ -200,7 +201,16 @@ fn beyond_reach(before: &View, after: &View, unseen: u64) -> Option<(Kind, &'sta
         Some((Kind::ForkedHistory, "other things have been made"))
     } else if unseen == 0 || (deeds == 0 && (&before.chat, &before.buildings) != (&after.chat, &after.buildings)) {
         Some((Kind::ForkedHistory, "other things have been done"))
+    } else if !keeps_chat(before, after, deeds) {
+        Some((Kind::ForkedHistory, "lines of chat are missing"))
     } else {
         None
     }
+}
+
+/// A line goes only when a new one pushes it out. As with pages, an erasure that nobody saw counts as a loss.
+fn keeps_chat(before: &View, after: &View, deeds: u64) -> bool {
+    let [had, has] = [before, after].map(|view| Vec::from_iter(view.chat.iter().map(|line| &line.text)));
+    let most_pushed_out = if has.len() < MAX_CHAT { 0 } else { had.len().min(deeds as usize) };
+    (0..=most_pushed_out).any(|gone| has.starts_with(&had[gone..]))
 }

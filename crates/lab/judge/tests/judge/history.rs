@@ -72,6 +72,20 @@ fn an_arrival_that_nobody_saw_explains_one_more_avatar_and_nothing_else() {
 }
 
 #[test]
+fn events_that_nobody_saw_do_not_explain_a_missing_line_of_chat() {
+    twins(&[ForkedHistory], |lab, wrong| {
+        let before = lab.cell(HERE).game.clone();
+        lab.act(ADA, &say("saved"));
+        lab.life([ADA, BOB], Life::Stopped);
+        if wrong {
+            lab.cell(HERE).game = before;
+        }
+        lab.commit(BOB, HERE, ActionId(1), &WALK);
+        lab.join(CY, HERE);
+    });
+}
+
+#[test]
 fn a_subscription_has_no_holes_but_a_view_may_cover_one() {
     twins(&[ForkedHistory], |lab, wrong| {
         lab.watching.remove(&BOB);
