@@ -15,6 +15,8 @@ use crate::sizes::SHED_FLOOR;
 
 /// Time for a follower to hear two witnesses nearby, and less than a source takes to repeat itself.
 const ASK_AGAIN: Duration = Duration::from_millis(400);
+/// One that has not answered by then may never. A source repeats itself too seldom for the rest to be tried one by one.
+const ASK_ALL: Duration = Duration::from_secs(2);
 /// For one source. A peer may coordinate several cells that hear from it.
 const MAX_KEPT: usize = 3;
 /// Each makes the follower dial strangers on a coordinator's word. For one coordinator, and for all.
@@ -66,7 +68,8 @@ impl Routes {
             && !kept.any(|it| is_fellow(net, config, it.by) && it.signers.are_current(&route.hint))
     }
 
-    /// Asks one follower that has not just been asked: the nearest `in_haste`, and otherwise any.
+    /// Asks one follower that has not just been asked: the nearest `in_haste`, and otherwise any. If an arrival
+    /// waits and the nearest stay silent, it asks all the others.
     pub fn seek_endorsement(
         &mut self,
         net: &mut Net,
@@ -76,7 +79,7 @@ impl Routes {
         in_haste: bool,
     ) {
         let route = self.route(net, source);
-        let asked = &mut route.endorsements.get_or_insert_default().asked;
+        let Endorsements { kept, asked } = &mut **route.endorsements.get_or_insert_default();
         asked.retain(|&(.., at)| net.now - at < INTEREST);
         if asked.iter().any(|&(of, _, at)| of == cell && net.now - at < ASK_AGAIN) {
             return;
@@ -88,9 +91,17 @@ impl Routes {
         };
         let free = Vec::from_iter(config.voters().map(|it| it.contact).filter(is_free));
         let nearest = free.iter().min_by_key(|it| net.links.rtt(it.id).unwrap_or(Duration::MAX));
-        if let Some(follower) = nearest.filter(|_| in_haste).or_else(|| net.rng.choice(&free)) {
+        let is_overdue = asked
+            .iter()
+            .any(|&(of, who, at)| of == cell && net.now - at >= ASK_ALL && kept.iter().all(|it| it.by != who));
+        let chosen = match in_haste {
+            true if is_overdue && !signers.is_empty() => Vec::from_iter(&free),
+            true => Vec::from_iter(nearest),
+            false => Vec::from_iter(net.rng.choice(&free)),
+        };
+        for follower in chosen {
             asked.push((cell, follower.id, net.now));
-            let talk = VettingTalk::Endorse { source, hint: Box::new(route.hint.clone()), signers };
+            let talk = VettingTalk::Endorse { source, hint: Box::new(route.hint.clone()), signers: signers.clone() };
             net.send(follower, Message::Vetting(cell, talk));
         }
     }
