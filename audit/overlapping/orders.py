@@ -51,15 +51,24 @@ async def order_patch(world: World) -> tuple[int, Json]:
     return number, reply
 
 
+async def roots_voters(world: World) -> set[str]:
+    """Their names, by the root's coordinator, or as they were at the last heal if it has none just now."""
+    world.not_whole(await world.survey())
+    return {peer.name for peer in world.groups.get(0, [])}
+
+
 @scene
 async def patches(world: World, rng: Random) -> None:
     """The founder patches, at times behind a partition, and the power fails while the order spreads."""
     founder = world.peers[0]
     for _ in range(3):
         side = rng.sample(world.peers, rng.randint(0, len(world.peers) // 2))
+        voters = await roots_voters(world)
+        in_reach = {peer.name for peer in (side if founder in side else others(world, side))}
+        is_cut_off = bool(voters) and 2 * len(voters & in_reach) <= len(voters)
         world.network(apart(side, others(world, side)))
         number, reply = await order_patch(world)
-        if side and "cell 0" in reply.get("message", ""):
+        if is_cut_off and "cell 0" in reply.get("message", ""):
             await world.heal(rng)
             number, reply = await order_patch(world)
         founder.tried("a patch is ordered", True, bool(reply.get("changes")) or reply)

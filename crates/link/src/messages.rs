@@ -125,8 +125,10 @@ impl Links {
         let link = &mut self.table[slot];
         link.is_caller |= is_stranger;
         if let Some(leaver) = link.twins.leaver(now).filter(|&leaver| leaver != from.addr) {
+            link.twins.ungreeted = is_first.then(|| Box::new(path)).or(link.twins.ungreeted.take());
             return self.transport.prefer(from.id, leaver);
         }
+        let is_first = link.twins.ungreeted.take_if(|it| **it == path).is_some() || is_first;
         let is_new_address = matches!(path, Path::Direct(addr) if !link.expects(addr));
         let is_unproven = is_new_address && !is_first && !is_validated;
         match path {

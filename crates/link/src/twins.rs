@@ -10,6 +10,7 @@ use wire::Time;
 
 use crate::Condition;
 use crate::frame::{Boot, Card};
+use crate::transport::Path;
 
 /// From the leaver's last word of its goodbye.
 const KEPT_FOR: Duration = Duration::from_secs(2);
@@ -21,6 +22,9 @@ pub(crate) struct Twins {
     /// A peer that merely restarts never goes back to an earlier boot.
     are_two: bool,
     leaver: Option<Box<(SocketAddr, Time)>>,
+    /// The path of a session that the other opened meanwhile. A session never validates its own path, so its next datagram
+    /// must count as its first.
+    pub ungreeted: Option<Box<Path>>,
 }
 
 impl Twins {

@@ -48,6 +48,10 @@ pub enum Moderation {
         key: KeyText,
         stolen: bool,
     },
+    /// With the same secret, a founder who has taken over declares the key that founded the world stolen. That is for good.
+    DisownFirstKey {
+        key: KeyText,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]

@@ -147,7 +147,7 @@ impl Order {
     /// The terms by which `by` becomes the founder. They count only if `recovery` is the key that this order names.
     pub fn taken_over(&self, world: &World, recovery: &Identity, by: PeerId, is_stolen: bool) -> OrderTerms {
         let (mut terms, staff) = (self.unlocked_terms(), self.staff());
-        let number = terms.charter.takeover().map_or(1, |it| it.number.saturating_add(1));
+        let number = self.takeovers().saturating_add(1);
         // A founder who replaces nobody can mean no other key.
         let means_first_key = staff.founder == staff.first_key || staff.founder == by;
         let is_first_key_stolen = staff.is_first_key_stolen || is_stolen && means_first_key;
@@ -157,6 +157,11 @@ impl Order {
         // A thief may have used up both counts.
         (terms.charter.serial, terms.number) = (0, terms.number.min(u32::MAX / 2));
         terms
+    }
+
+    /// How often the recovery key has been used.
+    pub fn takeovers(&self) -> u16 {
+        self.terms.charter.takeover().map_or(0, |it| it.number)
     }
 
     /// The most bytes that it can take once a recovery key has been named and used.

@@ -184,6 +184,29 @@ fn of_two_machines_with_one_key_the_one_that_says_goodbye_is_the_one_that_is_rea
 }
 
 #[test]
+fn of_two_machines_with_one_key_the_one_that_stays_is_reached_once_the_other_has_left() {
+    for seed in 0..40 {
+        let (mut net, [friend, stayer, visitor]) =
+            (Net::strangers(3, seed), [seed as usize % 2, 1 - seed as usize % 2, 2]);
+        net.form(vec![friend, stayer]);
+        net.run(ms(5000));
+        let (contact, key) = (net.nodes[friend].contact, net.id(stayer));
+        net.twin(visitor, stayer);
+        net.with(visitor, |links, now| links.hold(now, contact));
+        net.run(ms(20_000 + 370 * seed));
+        net.with(visitor, |links, now| links.set_condition(now, Condition::Leaving));
+        net.with(visitor, |links, now| links.check(now, contact));
+        net.run(ms(400));
+        net.pause(visitor, ms(600_000));
+        net.run(ms(10_000));
+        net.with(friend, |links, _| assert_eq!(links.state(key), (Health::Up, Condition::Well), "seed {seed}"));
+        net.send(friend, stayer, Class::Vote, "still there?", Blob::default());
+        net.run(ms(1000));
+        assert_eq!(net.inbox(stayer).len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn the_address_that_a_peer_was_heard_from_beats_an_old_contact() {
     let mut net = Net::settled(3, 9);
     let old = net.nodes[0].contact;

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use futures_util::{TryStreamExt, future};
 use game::Game;
 use peer::backup::{Age, Snapshot, Survey};
-use peer::succession::{Collect, Sharing};
+use peer::succession::{Collect, Sharing, as_received};
 use serde::de::DeserializeOwned;
 use store::{Draft, Source};
 use tokio::time::{Instant, sleep};
@@ -206,7 +206,8 @@ impl Collection<'_> {
         let keys = BTreeMap::from_iter(lacking.map(|&(key, name)| (name, key)));
         let mut records = pin!(friend.fetch(keys.keys().copied().collect()));
         while let Some((name, value)) = records.try_next().await? {
-            self.draft.own_records.extend(Sharing::Public.select(&[(keys[&name], value.ok_or(Shortfall::Changed)?)]));
+            let (value, date) = (value.ok_or(Shortfall::Changed)?, UNIX_EPOCH.elapsed().unwrap_or_default());
+            self.draft.own_records.extend(Sharing::Public.select(&[as_received((keys[&name], value), date)]));
         }
         Ok(())
     }

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use game::Game;
 use peer::backup::Age;
-use peer::succession::{Collector, Part, Sharing};
+use peer::succession::{Collector, Part, Sharing, as_offered};
 use peer::{Input, Key};
 use serde::{Deserialize, Serialize};
 use store::Source;
@@ -98,9 +98,11 @@ impl Offer {
             name
         };
         let snapshots = redacted(std::mem::take(&mut folder.snapshots))?;
+        let date = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let records = Sharing::Public.select(&folder.own_records).into_iter().map(|it| as_offered(it, date));
         let index = Index {
             snapshots: snapshots.into_iter().map(|it| (it.cell, it.age(), add(wire::encode(&it)))).collect(),
-            records: Sharing::Public.select(&folder.own_records).into_iter().map(|(key, it)| (key, add(it))).collect(),
+            records: records.map(|(key, it)| (key, add(it))).collect(),
         };
         Ok(Self { made_for, index: add(wire::encode(&index)), contents, folder })
     }

@@ -102,10 +102,12 @@ pub enum Recovery {
     Use {
         /// The file that holds the recovery key [default: standard input]
         file: Option<PathBuf>,
-        /// Somebody else has the last founder's key: undo its bans and expulsions, and ban it. If you are the founder
-        /// already, this means the key that founded the world
+        /// Somebody else has the last founder's key: undo its bans and expulsions, and ban it
         #[arg(long)]
         stolen: bool,
+        /// Once you have taken over: somebody else has the key that founded the world. Undo its expulsions for good, and ban it
+        #[arg(long, conflicts_with = "stolen")]
+        first_key_stolen: bool,
     },
 }
 
@@ -193,7 +195,11 @@ impl Recovery {
             Self::Name { key } => {
                 ("That is the recovery key".into(), Moderation::NameRecoveryKey { key: KeyText(key) })
             }
-            Self::Use { file, stolen } => {
+            Self::Use { file, first_key_stolen: true, .. } => {
+                let done = "The key that founded this world counts as stolen";
+                (done.into(), Moderation::DisownFirstKey { key: KeyText(super::key::read(file)?) })
+            }
+            Self::Use { file, stolen, .. } => {
                 let done = "You are the founder now. The moderators stay, so check them with `bans`";
                 (done.into(), Moderation::TakeOver { key: KeyText(super::key::read(file)?), stolen })
             }

@@ -11,6 +11,7 @@ mod copies;
 mod discovery;
 mod disks;
 mod divergence;
+mod followers;
 mod forwarding;
 mod inheritance;
 mod invitations;

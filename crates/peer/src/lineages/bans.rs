@@ -8,6 +8,7 @@
 
 #[cfg(test)]
 mod histories;
+mod inherited;
 mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,7 @@ const STAFF: u8 = BUCKETS;
 const MUTED: u8 = BUCKETS + 1;
 /// Like no other, it is of no use outside this folder.
 const PREPARED: u8 = BUCKETS + 2;
+const INHERITED: u8 = BUCKETS + 3;
 const SIGNED_PAGE: &str = "driftmoor bans";
 
 #[derive(Default)]
@@ -41,6 +43,7 @@ pub(crate) struct Bans {
     pub date: u32,
     /// This player's own choice, which no other peer is told.
     pub muted: BTreeSet<PeerId>,
+    pub inherited: inherited::Inherited,
     /// As the latest order has it. It is stored with the pages, which a successor needs before it has had that order.
     staff: Option<Staff>,
     is_staff_unstored: bool,
@@ -102,6 +105,8 @@ impl Bans {
         bans.prepared = each(PREPARED).find_map(|it| decode(it).ok()).unwrap_or_default();
         each(STAFF).filter_map(|it| decode(it).ok()).for_each(|it| bans.set_staff(it));
         (0..BUCKETS).flat_map(each).filter_map(|it| decode(it).ok()).for_each(|pages| _ = bans.merge(world, pages));
+        bans.inherited = each(INHERITED).find_map(|it| decode(it).ok()).unwrap_or_default();
+        bans.merge_inherited(world);
         bans
     }
 

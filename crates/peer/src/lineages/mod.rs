@@ -7,7 +7,7 @@
 pub(crate) mod bans;
 mod expulsions;
 #[cfg(test)]
-mod family;
+pub(crate) mod family;
 mod introductions;
 mod tree;
 

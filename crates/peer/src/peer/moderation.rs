@@ -65,6 +65,7 @@ impl Peer {
             Moderation::Dismiss { player, undo } => return order(StaffChange::Dismiss { player, undo }),
             Moderation::NameRecoveryKey { key } => return order(StaffChange::NameRecoveryKey(key)),
             Moderation::TakeOver { key, stolen } => return order(StaffChange::TakeOver { key, is_stolen: stolen }),
+            Moderation::DisownFirstKey { key } => return order(StaffChange::DisownFirstKey(key)),
             Moderation::Mute { player } => self.set_muted(player, true),
             Moderation::Unmute { player } => self.set_muted(player, false),
             _ if !self.is_moderator() => {

@@ -1,24 +1,36 @@
 //! Changing who runs the world: the moderators, the recovery key, and the founder's own key. Each change is an order.
 
 use protocol::{Reply, Tag};
-use wire::{Charter, KeyText, OrderTerms, PeerId};
+use wire::{Charter, KeyText, Order, OrderTerms, PeerId};
 
 use super::signing::Draft;
 use crate::lineages::bans::{MAX_MODERATORS, prefix};
 use crate::message::{KeyPrefix, Ruling};
 use crate::{ClientId, Peer};
 
+const FOUNDER_ALREADY: &str =
+    "you are the founder already. To replace your key, join with a new one, and take over there";
+
 pub(super) enum StaffChange {
     Appoint(PeerId),
-    Dismiss { player: PeerId, undo: bool },
+    Dismiss {
+        player: PeerId,
+        undo: bool,
+    },
     NameRecoveryKey(KeyText),
-    TakeOver { key: KeyText, is_stolen: bool },
+    TakeOver {
+        key: KeyText,
+        is_stolen: bool,
+    },
+    DisownFirstKey(KeyText),
+    /// The last order of the world that this one succeeds, where this key had taken over.
+    RenewTakeover(Box<Order>),
 }
 
 impl StaffChange {
     /// A signer's rulings end with its office, so the founder signs anew those that are to stay.
     pub fn adopts_rulings(&self) -> bool {
-        matches!(self, Self::Dismiss { undo: false, .. } | Self::TakeOver { .. })
+        matches!(self, Self::Dismiss { undo: false, .. } | Self::TakeOver { .. } | Self::RenewTakeover(_))
     }
 }
 
@@ -49,6 +61,8 @@ impl Peer {
     pub(super) fn draft_staff_change(&self, change: &StaffChange) -> Drafted {
         match *change {
             StaffChange::TakeOver { ref key, is_stolen } => self.take_over(key, is_stolen),
+            StaffChange::DisownFirstKey(ref key) => self.disown_first_key(key),
+            StaffChange::RenewTakeover(ref old) => self.renew_takeover(old),
             _ if self.founder() != Some(self.env.net.me.id) => {
                 Err("only the founder can name and dismiss moderators, or name a recovery key".into())
             }
@@ -93,18 +107,60 @@ impl Peer {
         self.decree(terms, Vec::new())
     }
 
+    /// `is_stolen` speaks of the key that this one replaces, or has replaced. So it means the same when it is given again.
     fn take_over(&self, key: &KeyText, is_stolen: bool) -> Drafted {
+        let me = self.env.net.me.id;
+        if let Some((last, staff)) = self.env.net.orders.latest().map(|it| (it, it.staff()))
+            && staff.founder == me
+        {
+            let has_replaced_first_key = last.takeovers() == 1 && staff.first_key != me;
+            if !is_stolen || !has_replaced_first_key || staff.is_first_key_stolen {
+                return Err(FOUNDER_ALREADY.into());
+            }
+        }
+        self.use_recovery_key(key, is_stolen)
+    }
+
+    fn disown_first_key(&self, key: &KeyText) -> Drafted {
+        let net = &self.env.net;
+        match net.lineages.bans.staff().filter(|it| it.founder == net.me.id && it.first_key != net.me.id) {
+            None => Err("only a founder who has taken over can declare the first key stolen. Take over first".into()),
+            Some(staff) => Ok(self.use_recovery_key(key, true)?.filter(|_| !staff.is_first_key_stolen)),
+        }
+    }
+
+    /// A successor that has had a takeover, or has named another recovery key, is left as it is.
+    fn renew_takeover(&self, old: &Order) -> Drafted {
+        let (net, mut terms, staff) = (&self.env.net, self.terms(), old.staff());
+        let named = std::mem::replace(&mut terms.charter.recovery, old.terms.charter.recovery.clone());
+        let is_another = named.zip(terms.charter.recovery.as_ref()).is_some_and(|(new, old)| new.key != old.key);
+        if is_another || net.orders.latest().is_some_and(|it| it.takeovers() > 0) {
+            return Ok(None);
+        }
+        let order =
+            Order::sign(&net.identity, &net.world, Some(old), terms).ok_or("that takeover does not count here")?;
+        let (bans, first_key) = (&net.lineages.bans, prefix(staff.first_key));
+        let mut rulings = self.rulings_in_place_of(staff.first_key, staff.is_first_key_stolen);
+        if staff.is_first_key_stolen && !bans.inherited.has_ruling(net.me.id, first_key) {
+            rulings.push(bans.next_ruling(first_key, u32::MAX));
+        }
+        Ok(Some(Draft { order, changes: Vec::new(), rulings }))
+    }
+
+    fn rulings_in_place_of(&self, founder: PeerId, is_stolen: bool) -> Vec<(KeyPrefix, Ruling)> {
+        let bans = &self.env.net.lineages.bans;
+        let mut rulings = bans.adopt(founder, self.env.net.me.id, |ruling| !is_stolen || ruling.until == 0);
+        rulings.extend(is_stolen.then(|| bans.undo(founder)));
+        rulings
+    }
+
+    fn use_recovery_key(&self, key: &KeyText, is_stolen: bool) -> Drafted {
         let (net, recovery) = (&self.env.net, key.identity().map_err(|it| it.to_string())?);
         let named = net.orders.latest().and_then(|it| Some((it, it.terms.charter.recovery.as_ref()?.key)));
         let (last, named) = named.ok_or("this world has no recovery key, as far as this peer has heard")?;
         let (staff, bans, me) = (last.staff(), &net.lineages.bans, net.me.id);
-        let accuses_first_key = is_stolen && staff.first_key != me && !staff.is_first_key_stolen;
         if named != recovery.id() {
             return Err(format!("that is key {:.8}, and this world's recovery key is {named:.8}", recovery.id()));
-        } else if staff.founder == me && !accuses_first_key {
-            return Err(
-                "you are the founder already. To replace your key, join with a new one, and take over there".into()
-            );
         }
         let mut terms = last.taken_over(&net.world, &recovery, me, is_stolen);
         // A thief may have ordered rules that no program has.
@@ -113,10 +169,10 @@ impl Peer {
         }
         let (order, mut rulings) = (self.sign_order(terms)?, Vec::new());
         if staff.founder != me {
-            rulings = bans.adopt(staff.founder, me, |ruling| !is_stolen || ruling.until == 0);
-            rulings.extend(is_stolen.then(|| bans.undo(staff.founder)));
+            rulings = self.rulings_in_place_of(staff.founder, is_stolen);
         }
-        if order.staff().is_first_key_stolen && staff.first_key != me {
+        // A plain takeover has adopted that ban, or its lift.
+        if is_stolen && order.staff().is_first_key_stolen && staff.first_key != me {
             rulings.push(bans.next_ruling(prefix(staff.first_key), u32::MAX));
         }
         Ok(Some(Draft { order, changes: Vec::new(), rulings }))

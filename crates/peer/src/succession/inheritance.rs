@@ -95,7 +95,10 @@ impl Inheritance {
             let notice = Notice::sign(founder, &earlier.ancestor, News { last_played, inventory, ..news.clone() });
             Announcement { notice, ..earlier }
         });
-        Some(self.records_with(Notice::sign(founder, &self.world, news.clone()), earlier))
+        Some(
+            [self.records_with(Notice::sign(founder, &self.world, news.clone()), earlier), self.order_and_bans()]
+                .concat(),
+        )
     }
 
     /// Those that this key's peer has heard of. `versions` says how far its copies have got.
@@ -110,12 +113,20 @@ impl Inheritance {
 
     /// This key's own records in a world that it [leads to](Self::leads_to).
     pub fn follow(&self, world: &World) -> Records {
-        match self.notices().into_iter().find(|it| it.news.successor == *world) {
+        let (founded, mut records) = match self.notices().into_iter().find(|it| it.news.successor == *world) {
             // Of earlier worlds' news, only a founder can sign what is true now.
-            Some(notice) => self.records_with(notice, []),
-            None if self.is_member_of(world) => self.own_records(&[]),
-            None => Vec::new(),
-        }
+            Some(notice) => (notice.news.date, self.records_with(notice, [])),
+            None if self.is_member_of(world) => (0, self.own_records(&[])),
+            None => return Vec::new(),
+        };
+        let takeover = self.authority.orders.latest().filter(|it| it.takeovers() > 0 && it.staff().founder == self.me);
+        records.push(self.authority.lineages.bans.bequeath(takeover, founded));
+        records
+    }
+
+    fn order_and_bans(&self) -> Records {
+        let order = self.authority.orders.latest().map(|it| (Record::Order.key(), encode(it)));
+        order.into_iter().chain(self.bans.clone()).collect()
     }
 
     fn records_with(&self, notice: Notice, earlier: impl IntoIterator<Item = Announcement>) -> Records {
@@ -134,16 +145,16 @@ impl Inheritance {
             (Record::Contacts, Some(encode(&self.contacts(contacts)))),
             (Record::Lineage, self.lineage().map(|own| encode(&own.chain()))),
             (Record::Expulsions, Some(encode(&self.authority.lineages.expulsions.stored()))),
-            (Record::Order, self.authority.orders.latest().map(encode)),
         ];
         let records = unchanged.into_iter().chain(made).filter_map(|(record, value)| Some((record.key(), value?)));
         let bans = &self.authority.lineages.bans;
-        records.chain(self.bans.clone()).chain((!bans.muted.is_empty()).then(|| bans.record_of_muted())).collect()
+        records.chain((!bans.muted.is_empty()).then(|| bans.record_of_muted())).collect()
     }
 
     /// The same, for a folder that only visits this world.
     pub fn visitors_records(&self) -> Records {
-        [self.own_records(&[]), vec![(Record::AddressBook.key(), encode(&self.contacts(&[])))]].concat()
+        [self.own_records(&[]), self.order_and_bans(), vec![(Record::AddressBook.key(), encode(&self.contacts(&[])))]]
+            .concat()
     }
 
     /// `first`, and then the others that the records name.
@@ -195,6 +206,21 @@ pub fn clocks_of(new: &NewWorld, records: &[(Key, Bytes)], date: Duration) -> (K
     ticks.sort_by_key(|&(cell, tick)| (cell, std::cmp::Reverse(tick)));
     ticks.dedup_by_key(|&mut (cell, _)| cell);
     (Record::Clocks.key(), encode(&Clocks { date, ticks }))
+}
+
+/// A record for a friend who collects. Two machines' dates may differ, so clocks go as they read at this one's `date`.
+pub fn as_offered(record: (Key, Bytes), date: Duration) -> (Key, Bytes) {
+    with_clocks(record, |clocks| Clocks { date, ticks: clocks.at(date).collect() })
+}
+
+/// A record that a friend has just [offered](as_offered), by this machine's `date`.
+pub fn as_received(record: (Key, Bytes), date: Duration) -> (Key, Bytes) {
+    with_clocks(record, |clocks| Clocks { date, ..clocks })
+}
+
+fn with_clocks((key, value): (Key, Bytes), change: impl FnOnce(Clocks) -> Clocks) -> (Key, Bytes) {
+    let clocks = Some(&value).filter(|_| key == Record::Clocks.key()).and_then(|it| decode(it).ok());
+    (key, clocks.map_or(value, |it| encode(&change(it))))
 }
 
 /// The order that holds by the records of several folders, of which the heir's own come first.

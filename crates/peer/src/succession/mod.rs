@@ -21,12 +21,14 @@ mod announcer;
 mod heard;
 mod inheritance;
 mod records;
+#[cfg(test)]
+mod tests;
 
 #[cfg(test)]
 pub(crate) use announcer::Announcement;
 pub(crate) use announcer::Announcer;
 pub(crate) use heard::Heard;
-pub use inheritance::{Inheritance, age_of, clocks_of, order_in};
+pub use inheritance::{Inheritance, age_of, as_offered, as_received, clocks_of, order_in};
 pub use records::Sharing;
 
 pub use crate::inquiries::Collect;

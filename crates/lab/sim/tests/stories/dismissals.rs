@@ -209,3 +209,34 @@ fn undoing_a_thiefs_expulsions_leaves_those_that_others_signed() {
     let lineages = [host, guest].map(|peer| sim.lineage(peer).unwrap());
     assert_eq!(lineages.map(|it| sim.peer(BO).unwrap().knows_of_expulsion(&it)), [false, true]);
 }
+
+#[test]
+fn a_takeover_from_a_second_keys_thief_that_is_given_again_accuses_no_other_key() {
+    let mut sim = moderated_world();
+    take_over(&mut sim, BO, false);
+    take_over(&mut sim, CY, true);
+    moderate(&mut sim, CY, Moderation::TakeOver { key: recovery_key(), stolen: true }).unwrap_err();
+    assert_all_count(&mut sim, 0);
+}
+
+#[test]
+fn a_plain_takeover_leaves_a_pardoned_first_key_unbanned() {
+    let mut sim = moderated_world();
+    take_over(&mut sim, BO, true);
+    take_over(&mut sim, MAX, false);
+    assert_all_count(&mut sim, 1);
+    let key = sim.id(FOUNDER).to_string();
+    moderate(&mut sim, MAX, Moderation::Unban { key }).unwrap();
+    take_over(&mut sim, CY, false);
+    assert_all_count(&mut sim, 0);
+}
+
+#[test]
+fn a_founder_who_replaced_another_key_can_declare_the_first_one_stolen() {
+    let mut sim = moderated_world();
+    [BO, CY].into_iter().for_each(|heir| take_over(&mut sim, heir, false));
+    let declared = [BO, CY, CY].map(|it| moderate(&mut sim, it, Moderation::DisownFirstKey { key: recovery_key() }));
+    assert_eq!(declared.map(|it| it.is_ok()), [false, true, true]);
+    assert_all_count(&mut sim, 1);
+    assert!(is_banned(&sim, FOUNDER));
+}
