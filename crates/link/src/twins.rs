@@ -12,6 +12,7 @@ use wire::Time;
 
 use crate::Condition;
 use crate::frame::{Boot, Card};
+use crate::transport::Path;
 
 /// From the leaver's last word of its goodbye.
 const KEPT_FOR: Duration = Duration::from_secs(2);
@@ -32,6 +33,9 @@ pub(crate) struct Twins {
     heard_elsewhere: Option<Time>,
     has_said_goodbye: bool,
     may_be_two_until: Option<Time>,
+    /// The path of a session that the other opened meanwhile. A session never validates its own path, so its next datagram
+    /// must count as its first.
+    pub ungreeted: Option<Box<Path>>,
 }
 
 impl Twins {

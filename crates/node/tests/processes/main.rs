@@ -13,6 +13,7 @@ mod discovery;
 mod disks;
 mod divergence;
 mod exports;
+mod followers;
 mod forwarding;
 mod inheritance;
 mod invitations;

@@ -23,13 +23,15 @@ mod heard;
 mod holdings;
 mod inheritance;
 mod records;
+#[cfg(test)]
+mod tests;
 
 #[cfg(test)]
 pub(crate) use announcer::Announcement;
 pub(crate) use announcer::Announcer;
 pub(crate) use heard::Heard;
 pub use holdings::Witnessed;
-pub use inheritance::{Inheritance, age_of, clocks_of, order_in};
+pub use inheritance::{Inheritance, age_of, as_offered, as_received, clocks_of, order_in};
 pub use records::{Sharing, merge_backed_up};
 
 pub use crate::inquiries::Collect;

@@ -1,0 +1,13 @@
+# A follower's old order replaced the successor's
+
+Found by a tester, which is a model.
+
+**How it showed.** A follower who had a higher order than the successor's took a design out of its catalog, and a stored item was lost. With another recovery key, he took no order at all.
+
+**Cause.** Orders and rulings are signed for the tree of invites, not for the world.
+
+**Fix.** A follower brings no order and no staff. His pages from before the founding count by the successor's staff. His own takeover is signed anew through the root.
+
+**Cost.** A takeover reaches a successor that lacks it only with its heir. One who follows by an invite, without the news, brings no bans.
+
+**Test.** `followers::` in the process tests, and `succession::tests::a_later_lift_…`.
