@@ -14,6 +14,7 @@ use crate::message::{
     Answer, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk, VettingTalk,
 };
 use crate::net::Net;
+use crate::sizes::OVERDUE;
 
 impl Host {
     /// Whether a peer outside the configuration claims to have joined since, or to have another history.
@@ -256,8 +257,10 @@ impl Host {
         env.net.send(&from, Message::Route(cell, hint.map_or(RouteTalk::NotHere, RouteTalk::Here)));
         if doubt {
             self.explain_stall(&mut env.net, from, cell);
-            let is_adrift = self.replicas.get(&cell).is_some_and(|it| it.group.adrift_since().is_some());
-            if is_adrift && tree::home_of(&env.net.world, from.id) == cell {
+            // An election is soon over, and its winner knows better.
+            let adrift_since = self.replicas.get(&cell).and_then(|it| it.group.adrift_since());
+            let is_frozen = adrift_since.is_some_and(|since| env.net.now - since >= OVERDUE);
+            if is_frozen && tree::home_of(&env.net.world, from.id) == cell {
                 self.touch(cell).into_iter().for_each(|home| home.give_stale_lead(env, from));
             }
         } else if let Some(replica) = self.replicas.get_mut(&cell).filter(|it| !it.is_in_a_rush()) {
