@@ -1,0 +1,14 @@
+# Stories that fail when the timing shifts
+
+At `922d9bab`, a home answered its players during the first election of every simulated world. That was too wide a fix of 346, and was narrowed to frozen homes.
+It was harmless, but it gave every story another run, as a new seed would. These then failed, and none has been traced. Each is a lead.
+
+| story | its message |
+| --- | --- |
+| `custodians::promises_to_two_custodians_count_together` | not within 120 s: the cell is thawed |
+| `lying_voters::a_coordinator_that_ignores_a_player_or_commits_nothing_…` | not within 5 s: p0 has something saved |
+| `homes::a_crowd_whose_nine_hosts_fall_to_one_megabit_…` | not all play after 14 s, [despite the fix](bug-k35-entries-pile-up-beside-a-relief.md) |
+| two of `laggards`, about the laptop | not within 120 s: its old log sleeps |
+| two of `custodians`, about recruits | the scene is not set: the root was handed over |
+
+About 1,140 of 1,506 tests had run. To replay one, check that commit out.
