@@ -90,7 +90,7 @@ impl Machine {
             Effect::ReadChunk(hash) => return Some(Input::ChunkRead(hash, self.folder.chunks.get(&hash).cloned())),
             Effect::ReadPart(_) => {}
             Effect::EraseChunk(hash) => _ = self.folder.chunks.remove(&hash),
-            Effect::Reply(_, reply) => self.replies.push(reply.decode::<api::Driftmoor>()),
+            Effect::Reply(_, reply) => self.replies.push(reply.decode::<next::Next>()),
             _ => {}
         }
         None
