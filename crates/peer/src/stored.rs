@@ -38,11 +38,6 @@ pub fn cells_that_depend_on(records: &[(Key, Bytes)]) -> usize {
     if is_only_copy(records) { 0 } else { seats.filter(is_needed).count() }
 }
 
-/// Whether this is the record of a group that has no majority without the peer.
-fn is_needed_seat(key: Key, value: &[u8]) -> bool {
-    config(key, value).is_some_and(|(me, config)| config.depends_on(me))
-}
-
 /// Whether a folder has a world that it has shared with nobody.
 pub fn is_only_copy(records: &[(Key, Bytes)]) -> bool {
     let friends = records.iter().find(|(key, _)| *key == friends_key());
