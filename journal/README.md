@@ -9,9 +9,11 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The baseline: `f0119a7`](baseline.md)
 - [Bugs](bugs.md)
 - [Certificates, in place of hearsay](certificates.md)
+- [What the guards on the commit path cost](cost-of-the-commit-path.md)
 - [One lying voter, and the lead](mandates.md)
 - [Certified deliveries](certified-deliveries.md)
 - [What a lying coordinator can put into its log](forged-entries.md)
+- [Stories that fail when the timing shifts](stories-that-flip.md)
 - [Epochs that liars used up, and what a player still believes](used-up-epochs.md)
 - [Three trips: voters answer the watchers](three-trips.md)
 - [Two trips: measured, and not kept](two-trips.md)
@@ -412,3 +414,130 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 292: [A voter that was shed unawares says that a stall has no known cause](bug-292-shed-voter-knows-no-cause.md)
 - 295: [A watcher took two of four voters for a majority](bug-295-short-list-of-voters.md)
 - 296: [A signature from another seat passed for a member's own word](bug-296-signature-from-another-seat.md)
+- 297: [A rolled-back disk opened the cells that a friend had missed](bug-297-rolled-back-disk-opens-other-cells.md)
+- 298: [A replica that was in doubt said nothing of its disk (K2)](bug-298-doubted-replica-says-nothing.md)
+- 299: [A backup from the last seconds before a crash passed for the folder (K4)](bug-299-recent-backup-passes.md)
+- 300: [300. A fenced peer said `saved` for the other machine's action](bug-300-fenced-peer-says-saved.md)
+- 301: [301. With `lock` deleted, two peers ran on one folder](bug-301-two-peers-on-one-folder.md)
+- 302: [302. `key export > FILE` exited 0 on a full disk](bug-302-output-to-a-full-disk.md)
+- 303: [A founder who was just back signed over a deputy's patch](bug-303-founder-signs-over-a-patch.md)
+- 304: [Of two patches at once, one was dropped](bug-304-two-patches-at-once.md)
+- 305: [A harvest used up what a patched building stored](bug-305-harvest-uses-up-stored-items.md)
+- 306: [306. An action that was asked for on one island was done to the next](bug-306-action-on-the-next-island.md)
+- 307: [307. `refound` gave up on a friend with a home line](bug-307-slow-friend.md)
+- 308: [308. `refound` ignored a friend's `copies/`](bug-308-friends-copies.md)
+- 309: [309. With only a key and a backup, `refound` asked nobody](bug-309-key-only-refound.md)
+- 310: [310. A successor forgot the last orders](bug-310-successor-forgets-orders.md)
+- 311: [311. An old backup lifted a moderator's bans](bug-311-old-backup-lifts-bans.md)
+- 312: [312. `doctor` pointed to the one `refound` that dropped the members](bug-312-refound-without-members.md)
+- 313: [A dismissal lost the bans that the founder had not fetched](bug-313-dismissal-loses-bans.md)
+- 314: [A dismissal dropped a ban on which another had ruled since](bug-314-dismissal-drops-an-overlaid-ban.md)
+- 315: [315. Copies were not written while friends travelled](bug-315-copies-not-renewed.md)
+- 316: [316. A successor set islands' clocks back](bug-316-successor-stops-clocks.md)
+- 317: [A seat that was taken back set its island's clock back](bug-317-seat-taken-back-stops-the-clock.md)
+- 318: [318. `act letter` went by a friend's former name](bug-318-letter-to-a-former-name.md)
+- 319: [319. A fenced peer still posted](bug-319-fenced-peer-posts.md)
+- 320: [320. After a crash, `look` was behind what `read` had shown](bug-320-look-behind-read.md)
+- 321: [321. A subscriber's `peek` was let out before the disk knew of it](bug-321-peek-ahead-of-the-disk.md)
+- 322: [322. The launcher swapped a world for its successor without a word](bug-322-launcher-swaps-a-world.md)
+- 323: [323. The page showed a letter as kept that closing the tab would lose](bug-323-letter-only-in-a-tab.md)
+- 324: [324. Letters were deleted unread](bug-324-unread-letters-pushed-out.md)
+- 325: [325. A far voter stopped taking entries](bug-325-far-voter-stops-taking-entries.md)
+- 326: [326. An upgraded world never opened if one voter was behind](bug-326-upgraded-world-never-opens.md)
+- 327: [327. A cell with one laggard deposed every coordinator](bug-327-upgraded-cell-deposes-every-coordinator.md)
+- 328: [328, K23. A majority waited for an arrival's source](bug-328-majority-waits-for-an-arrivals-source.md)
+- 329: [329, K22. Voters far behind never took an arrival](bug-329-voters-far-behind-never-take-an-arrival.md)
+- 330: [330, K24. The slower of two holders was never asked](bug-330-returning-friend-skips-the-slower-holder.md)
+- 331: [331. A woken laptop was locked out of an island that ran](bug-331-woken-laptop-follows-a-ghost.md)
+- 332: [332. A lagging replica locked its own player out](bug-332-lagging-replica-locks-its-player-out.md)
+- 333: [333. An explored world on thin lines elected for ever](bug-333-explored-world-elects-for-ever.md)
+- 334: [334. Goodbyes ran out in an explored world](bug-334-goodbyes-run-out.md)
+- 335: [335. Cells had no coordinator while newcomers took their seats](bug-335-newcomers-stop-a-world.md)
+- 336: [336. A busy cell of under 32 players was handed round, and saved next to nothing](bug-336-busy-cell-is-handed-round.md)
+- 337: [337. A peer aborted while its machine lacked the address that it listened on](bug-337-lost-address-ends-the-peer.md)
+- 338: [338. A failed `refound` left the old world unable to save](bug-338-failed-refound.md)
+- 339: [`chmod -R` before an upgrade made the folder a copy for good](bug-339-chmod-before-upgrade.md)
+- 340: [The third computer of a home hosted almost nothing](bug-340-third-computer-of-a-home.md)
+- 341: [The last friend to quit did not get the votes](bug-341-last-to-quit-lacks-the-votes.md)
+- 342: [For 20 s after a small world was reopened, one crash froze it](bug-342-reopened-world-spares-nobody.md)
+- 343: [One contested cell closed its sound neighbours at each restart (K40)](bug-343-contested-cell-closes-neighbours.md)
+- 346: [A frozen home locked out a player whose peer had died just after a sail](bug-346-frozen-home-locks-a-player-out.md)
+- 347: [After a power cut, an always-on peer never asked its router for its port again](bug-347-port-is-not-reopened.md)
+- 348: [A peer that started before its network left its port closed](bug-348-late-network-leaves-the-port-closed.md)
+- 349: [A peer could not be called while a nearer member had its old address](bug-349-old-address-hides-the-host.md)
+- 350: [A host name was never found if each lookup took over three seconds](bug-350-slow-dns-is-never-heard.md)
+- 351: [351. A flipped bit shut a guest out of the successor that he had founded](bug-351-founders-invite.md)
+- 356: [A replaced first key expelled the new founder, beyond remedy](bug-356-replaced-key-expels.md)
+- 357: [A patch that only just fitted disabled the recovery key](bug-357-full-patch-blocks-recovery.md)
+- 358: [A short outage let a release past its guard](bug-358-outage-lets-a-release-through.md)
+- 360: [Undone bans came back from a peer that was away](bug-360-undone-bans-come-back.md)
+- 361: [Undoing a thief's expulsions undid those of others](bug-361-recovery-undoes-others-expulsions.md)
+- 362: [One moderator's short ban ended another's ban for good](bug-362-short-ban-ends-a-longer.md)
+- 363: [A ban that had ended counted at each start](bug-363-ended-ban-counts-at-a-start.md)
+- 364: [364. An undone expulsion still barred `refound`](bug-364-undone-expulsion.md)
+- 366: [366. A stopped peer's backup had the moderators' inbox](bug-366-backup-has-the-inbox.md)
+- 367: [367. A backup handed on its maker's mutes](bug-367-backup-has-mutes.md)
+- 369: [369. A friend who returned to a sound world was told that its cells were lost](bug-369-returner-told-lost.md)
+- 371: [371. `key export` was allowed, and the world then waited for the old folder](bug-371-export-among-three-voters.md)
+- 372: [372. `key export` was allowed in a peer's first seconds](bug-372-export-just-after-a-start.md)
+- 379: [379. A successor did not say that it took entries which may never have been saved](bug-379-unsaved-entries.md)
+- 400: [A ban for no time said "Banned", and lifted a ban for good](bug-400-ban-for-no-time.md)
+- 403: [A damaged log took a frozen cell's sound pages with it](bug-403-damaged-log-erases-pages.md)
+- 404: [After a rename that failed but took effect, commits went where no start could read them](bug-404-failed-rename.md)
+- 405: [A torn write took the saved actions that shared its sector](bug-405-torn-sector.md)
+- 406: [406. A successor dropped eight minutes of play](bug-406-long-set-back.md)
+- 407: [407. `refound` overlooked a successor that its folder knew of](bug-407-overlooked-successor.md)
+- 408: [408. A restored folder was not told of the successor](bug-408-restored-folder-not-told.md)
+- 409: [An island first entered just before a crash lost the night](bug-409-new-island-loses-the-night.md)
+- 410: [410. Two tabs overwrote each other's undelivered letters](bug-410-two-tabs-lose-a-letter.md)
+- 411: [411. `recovery new` named the key before its file's name was durable](bug-411-recovery-key-name.md)
+- 412: [`chmod` of the folder alone made it a copy for good](bug-412-chmod-makes-a-copy.md)
+- 413: [A goodbye counted on a voter that had lost its log](bug-413-goodbye-counts-on-a-wiped-voter.md)
+- 414: [414. Quitting a fenced peer logged out the machine that played](bug-414-fenced-goodbye.md)
+- 415: [415. An old invite no longer started a peer once `ancestors/` was deleted](bug-415-old-invite.md)
+- 416: [416. No backup could be made of a peer that waited for room](bug-416-no-backup-of-a-silent-peer.md)
+- 417: [A second takeover let the first thief back in](bug-417-second-recovery-frees-the-thief.md)
+- 420: [420. `new --from` dropped `--sandbox`](bug-420-sandbox-from-copies.md)
+- 421: [421. `follow` did not say that letters were lost](bug-421-follow-hides-lost-letters.md)
+- 422: [422. A backup from a damaged folder replaced the one that had a ban](bug-422-backup-drops-a-ban.md)
+- 424: [424. `refound` dropped the moderators' inbox](bug-424-refound-drops-the-inbox.md)
+- 425: [425. A player without a replica was not told that his writings were lost](bug-425-follower-without-copies.md)
+- 426: [426. `follow` did not say that a mural was lost](bug-426-follow-hides-missing-chunks.md)
+- 427: [427. A backup hid that the end of a log was lost](bug-427-backup-hides-damage.md)
+- 428: [428. Waiting letters were lost at a clean restart](bug-428-waiting-letters-lost.md)
+- 430: [430. After a crash, the mailbox that was shown last went backward](bug-430-mailbox-after-many-peeks.md)
+- 431: [431. A letter written between islands renamed its writer](bug-431-letter-in-transit.md)
+- 432: [432. `act gather 1` followed a sail to the next island](bug-432-act-follows-to-the-next-island.md)
+- 433: [A key that ran on two machines froze cells for good](bug-433-second-machine-freezes-cells.md)
+- 435: [435. A parent directory of mode 0711 stopped every start](bug-435-parent-that-cannot-be-listed.md)
+- 436: [`run` could not start after `--listen` on a link-local address](bug-436-listen-loses-its-scope.md)
+- 437: [437. At `--max-disk`, the retry of a saved writing stayed unknown](bug-437-retry-at-the-disk-limit.md)
+- 439: [439. One long action cut the client off for 13 s](bug-439-one-long-action.md)
+- 440: [440. A saved erasure was answered with an error](bug-440-saved-erasure-answered-as-failed.md)
+- 441: [441. `act unshare -hal-` exited 0 and did nothing](bug-441-name-like-the-help-flag.md)
+- 442: [442. A backup with a damaged head stopped all later ones](bug-442-backup-with-a-damaged-head.md)
+- 443: [A follower's old order replaced the successor's](bug-443-follower-undoes-orders.md)
+- 444: [A repeated takeover accused the first key](bug-444-repeated-recovery.md)
+- 445: [A trial restore cut a friend off from the running peer](bug-445-trial-restore.md)
+- 446: [A plain takeover banned a pardoned first key](bug-446-pardoned-first-key.md)
+- 447: [A friend's date moved a successor's clocks](bug-447-friends-date.md)
+- 448: [A lone voter that lost only its last write was a copy for good](bug-448-lost-last-write.md)
+- 449: [One power cut that tore three voters' writes closed their world](bug-449-torn-sectors-of-three.md)
+- 450: [450. Goodbyes ended before a cell had had its turn](bug-450-goodbye-starves-behind-turns.md)
+- 451: [451. A departed peer kept its votes for 14 s](bug-451-turns-shed-too-slowly.md)
+- 452: [452. A peer spun at every start after a fast round trip of 300 islands](bug-452-restart-spins.md)
+- 453: [453. The twin of a letter that was read let unread ones be pushed out](bug-453-twin-letter.md)
+- 454: [454. A letter is refused though all eight before it were read](bug-454-read-letters-count-as-unread.md)
+- 455: [455. On a slow disk a subscriber could neither read its mailbox nor audit](bug-455-slow-disk-subscriber.md)
+- 456: [456. A player whose crossing waited for a frozen destination could not post](bug-456-no-post-in-transit.md)
+- 457: [457. `letters` and `act letter` failed against a running peer of the last release](bug-457-new-commands-on-an-old-peer.md)
+- 460: [Only the nearest followers were asked to endorse](bug-460-only-the-nearest-are-asked-to-endorse.md)
+- 461: [The judge missed a lost line of chat](bug-461-the-judge-missed-a-lost-line.md)
+- K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
+- K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)
+- K18: [K18. A letter's own copy was written only while a page was open](bug-k18-letters-need-an-open-page.md)
+- K26: [K26. A voter that had missed a thousand epochs was slow to catch up](bug-k26-a-thousand-epochs-behind.md)
+- K35: [K35. Entries piled up while a sagged crowd waited for its relief](bug-k35-entries-pile-up-beside-a-relief.md)
+- K39: [K39. A recruit's late lineage had an honest coordinator deposed](bug-k39-late-lineage-deposes-the-coordinator.md)
+- K5: [`vouch` opened a disk that a friend in reach showed to be old](bug-k5-vouch-opens-an-old-disk.md)
+- [The launcher said of a whole backup that it was not](bug-whole-backup-called-not-whole.md)
