@@ -439,14 +439,14 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_cell_excuses_the_players_in_it_and_those_who_need_it_to_find_their_avatars() {
+    fn a_lost_cell_excuses_the_players_in_it_but_not_those_whom_its_survivors_lead_to_their_avatars() {
         let (mut sim, blows, lost) = world_with_a_lost_cell();
         let mut excused: Vec<_> = players(&sim).filter(|peer| sim.cell_of(*peer) == Some(lost)).collect();
         let is_idle = |peer: &PeerNo| cells(&sim).all(|cell| !sim.voters(cell).contains(peer));
         let elsewhere: Vec<_> = players(&sim).filter(|peer| !excused.contains(peer)).filter(is_idle).collect();
         // Until it has resigned, a coordinator that was spared still says where an avatar went.
         sim.run_for(5 * SECOND);
-        // Both forget where they were, but only one has lost the home that would say.
+        // Both forget where they were. One's home is lost, and only its four survivors can say.
         let [homeless, housed] = [true, false].map(|homeless| {
             *elsewhere.iter().find(|peer| (home(&sim, **peer) == lost) == homeless).expect("such a player")
         });
@@ -454,12 +454,12 @@ mod tests {
             sim.crash(peer, DiskFate::Empty);
             sim.restart(peer);
         }
-        excused.push(homeless);
         excused.sort();
         assert_eq!(
             recover(&mut sim, &blows),
             (Waiver { cells: [(lost, Excuse::MajorityLost)].into(), players: excused, open_peer: None }, Ok(()))
         );
+        assert!(sim.is_in_play(homeless) && sim.is_in_play(housed));
     }
 
     /// Twelve peers, and the voters of their only cell.
