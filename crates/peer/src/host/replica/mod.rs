@@ -94,6 +94,8 @@ pub(super) struct Replica {
     pub wake: Time,
     pub dirty: bool,
     pub pacing: Pacing,
+    /// Since when the group has been short of voters and had a learner.
+    repairing_since: Option<Time>,
 }
 
 struct Awake {
@@ -138,6 +140,7 @@ impl Replica {
             deferring: None,
             controller: None,
             overrun_at: None,
+            repairing_since: None,
             wanted_by: None,
             superseded_by: None,
             tours: 0,

@@ -1,8 +1,10 @@
 //! Carrying out what the group asks for: sending, writing, and applying committed entries.
 
+use std::time::Duration;
+
 use group::{Notable, Output, Payload, Role};
 use protocol::Trouble;
-use wire::Index;
+use wire::{Index, MemberId, Time};
 
 use super::{FIRST_GAUGE, Replica, log_bytes};
 use crate::cell::Applied;
@@ -11,14 +13,24 @@ use crate::host::membership::controller::MembershipController;
 use crate::host::recovery::orphans::ask_about_history;
 use crate::io::diverged_key;
 use crate::message::Message;
-use crate::sizes::CROWD;
+use crate::sizes::{CROWD, GROUP_SIZE};
 use crate::{Edit, Key, Note, Rare};
 
 /// With this many voters an entry waits for a lost packet only if four are lost at once, so the transport need not
 /// repeat any. The member that missed it is mended by the next entry, or by being chased.
 const VOTERS_TO_SPARE: usize = 7;
+/// A repair that the spare uplink can carry has ended by then.
+const STARVED_AFTER: Duration = Duration::from_secs(120);
 
 impl Replica {
+    /// The next to fill a group that has long been short. What the events leave over may be less than the log grows by.
+    fn starved_learner(&mut self, now: Time) -> Option<MemberId> {
+        let config = self.group.config();
+        let learner = config.members.iter().find(|it| !it.voter).filter(|_| config.voters().count() < GROUP_SIZE);
+        self.repairing_since = learner.map(|_| self.repairing_since.unwrap_or(now));
+        (now - self.repairing_since? >= STARVED_AFTER).then_some(learner?.id)
+    }
+
     /// Returns false if the member has been removed.
     pub(super) fn carry_out(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> bool {
         let (cell, mut committed, mut elected, mut removed) = (self.cell, Vec::new(), false, false);
@@ -35,6 +47,7 @@ impl Replica {
         // And a rush waits for one member, its relief, while no next entry comes to mend a loss.
         let is_crowded = self.coordinator().is_some_and(|it| it.crowd() >= CROWD || it.relief.is_some());
         let is_busy = self.coordinator().is_some_and(|it| it.is_heavily_loaded() && !it.awaits_relief);
+        let starved = self.starved_learner(env.net.now).filter(|_| !is_crowded);
         for output in outputs.drain(..) {
             if let Output::Send(to, message) = &output {
                 message.receipt().inspect(|&receipt| self.sign_logged(env, receipt));
@@ -49,7 +62,10 @@ impl Replica {
                         && (self.group.is_catching_up(message.addressee())
                             || env.net.links.has_backlog_for(to.id, link::Class::Lookup)) =>
                 {
-                    env.net.send_as(link::Class::Lookup, &to, Message::Group(cell, message), Default::default())
+                    let member = message.addressee();
+                    let is_needed = starved == Some(member) && self.group.is_catching_up(member);
+                    let class = if is_needed { link::Class::Commit } else { link::Class::Lookup };
+                    env.net.send_as(class, &to, Message::Group(cell, message), Default::default())
                 }
                 Output::Send(to, message)
                     if message.is_routine()
