@@ -121,17 +121,24 @@ fn a_cell_that_outgrows_most_of_its_hosts_refuses_long_writings_and_keeps_up_wit
         let mut writings = Vec::new();
         for number in 0..=255 {
             let writing = || Action::Write { data: Data(vec![number; MAX_DATA].into()) };
-            writings.push(sim.send(writer, writing()));
-            if number % 16 == 0 {
-                sim.all_but(&[writer, talker]).into_iter().for_each(|other| _ = sim.send(other, writing()));
+            let others = if number % 16 == 0 { sim.all_but(&[writer, talker]) } else { Vec::new() };
+            for peer in [writer].into_iter().chain(others) {
+                writings.push((number, peer, sim.send(peer, writing())));
             }
             sim.gets_through(2, talker);
             sim.run_for(secs(1));
+            for peer in sim.all_but(&voters[..roomy]) {
+                let records: usize = sim.shelf(peer, cell).iter().map(|(_, value)| value.len()).sum();
+                let used = sim.status(peer).chunk_bytes + records as u64;
+                assert!(used <= room, "the cell took a writing that {peer} had no room for: {used} of {room}");
+            }
         }
-        // A checkpoint frees the room of the log before it, so a few are rightly taken now and then.
-        let mut late: Vec<_> = writings[161..=240].iter().map(|id| sim.outcome(writer, *id)).collect();
+        // A checkpoint frees the room of the log before it, so a few are rightly taken now and then, from whoever writes next.
+        let late = writings.into_iter().filter(|(number, ..)| *number > 160);
+        let mut late = Vec::from_iter(late.map(|(_, peer, id)| sim.outcome(peer, id)));
+        let sent = late.len();
         late.retain(|outcome| *outcome != Some(Outcome::Refused { why: Refusal::Overloaded }));
-        assert!(late.len() <= 8 && late.iter().all(|outcome| outcome.is_some_and(is_saved)), "{late:?}");
+        assert!(late.len() <= sent / 10 && late.iter().all(|outcome| outcome.is_some_and(is_saved)), "{late:?}");
         sim.assert_promises_kept();
     }
 }
