@@ -12,3 +12,8 @@ It was harmless, but it gave every story another run, as a new seed would. These
 | two of `custodians`, about recruits | the scene is not set: the root was handed over |
 
 About 1,140 of 1,506 tests had run. To replay one, check that commit out.
+
+`limits::a_cell_that_outgrows_most_of_its_hosts_…` fails on three seeds of six at `1e4cb48e`. On two, a writing at the brim ends as neither saved nor overloaded. On the third, chat waits over 2 s.
+
+Under Wine, at a load near 300, a peer once handed over all its cells at Ctrl-C and had not ended 90 s later. Wine's server then listed a process without handles, and a socket with a pending read.
+That looks like [Wine's leak](installing.md), but it has not been traced.
