@@ -850,7 +850,7 @@ A second reader, a model, read these changes and ran nothing.
 | `launcher.test.ts`, both `restores.rs`, `--anyway` in the backups' setup, `orders.py`, the lab's liar, `keeps_chat`, the loopback's decoder | As strict, or stricter. |
 | `a_cell_that_outgrows_most_of_its_hosts_…` demands the refusal of nine in ten of everybody's last 135 writings, and no longer of one writer's 80. Ten of those 80 were saved. | **A looser count.** The reader asked for the old limit, or for a check that what is saved has room. The test now checks each limited host's chunks and records against its limit after every writing. Nobody has read that addition. |
 | `a_lost_cell_excuses_…` expects a player whose home is lost to play, by [346](bug-346-frozen-home-locks-a-player-out.md). | Stricter on the product. It needs a case in which no host of the home survives, and the swarm's waiver should excuse only that. |
-| `manual.rs` lets a known issue's test be "none yet". | **Weaker.** 26 rows say so. |
+| `manual.rs` lets a known issue's test be "none yet". | **Weaker.** Over 25 rows say so. |
 | Nine tests of the store's log damage unpadded logs. | **Weaker,** since commits are now padded. They need padded variants. |
 | K50's expected failure tries once after 15 s. | Stricter about the cause, but it has no deadline once mended, and its message names 46. |
 | The breakdown counts a draft's wait for an earlier entry as held. | Other gaps at that step can now count as held too. |
