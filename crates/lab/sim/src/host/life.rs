@@ -78,6 +78,7 @@ impl Host {
         }
         self.inputs.clear();
         self.socket = None;
+        self.processor.forget_unread();
         let Self { disk, shelves, recorder, rng, .. } = self;
         disk.crash(fate, rng, &mut |change, contents| shelves.note(now, change, contents, recorder));
     }

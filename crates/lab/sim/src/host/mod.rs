@@ -3,6 +3,7 @@
 mod ahead;
 mod life;
 mod line;
+mod processor;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -15,6 +16,7 @@ use judge::Recorder;
 pub use line::{Arrival, Flight, Intercept, Network, Verdict};
 use line::{Leg, Line, Meter};
 use peer::{ClientId, Effect, Input, Note, Peer};
+use processor::Processor;
 use stage::scenario::DiskFate;
 use stage::{Endpoint, HomeLink, Move, PeerNo, Player, Population, Router, UDP_OVERHEAD};
 use wire::{Contact, Invite, Packet, PeerId, Rng, Time};
@@ -82,6 +84,7 @@ pub struct Host {
     inputs: Vec<Input>,
     moves: Vec<Move>,
     line: Line,
+    pub processor: Processor,
     pub disk: Disk,
     shelves: Shelves,
     pub player: Player,
@@ -109,6 +112,7 @@ impl Host {
             inputs: Vec::new(),
             moves: Vec::new(),
             line: Line { me: no, link, router, meter: Meter::default(), serial: 0, paths: Default::default() },
+            processor: Processor::default(),
             disk: Disk::default(),
             shelves: Shelves::default(),
             player: Player::new(population, no, id),
@@ -138,7 +142,7 @@ impl Host {
 
     pub fn next_timer(&self) -> Time {
         let process = self.process.as_ref().filter(|_| self.socket.is_none());
-        let timers = |process: &Process| process.wake.min(self.disk.next_wake());
+        let timers = |process: &Process| self.processor.next_turn(process.wake.min(self.disk.next_wake()));
         process.map_or(Time::NEVER, |process| timers(process)).min(self.player.next_wake())
     }
 
@@ -240,10 +244,17 @@ impl Host {
     }
 
     fn deliver(&mut self, context: &mut Context, flight: &Flight) {
-        let Some(process) = &mut self.process else { return };
         if let Some(socket) = &mut self.socket {
-            return socket.extend((socket.len() < SOCKET_BUFFER).then(|| flight.clone()));
+            socket.extend((socket.len() < SOCKET_BUFFER).then(|| flight.clone()));
+        } else if self.has_process() && !self.processor.keeps(context.now, flight) {
+            self.read(context, flight);
+            self.react(context);
         }
+    }
+
+    fn read(&mut self, context: &mut Context, flight: &Flight) {
+        let Some(process) = &mut self.process else { return };
+        self.processor.charge(context.now);
         process.tell_time(context.now);
         process.peer.receive(
             process.clock.read(context.now),
@@ -254,7 +265,6 @@ impl Host {
             diary.note(context.now, process.peer.take_trace(), Some(flight.passage()), &context.network.numbers);
         }
         process.wake = context.now;
-        self.react(context);
     }
 
     fn wake(&mut self, context: &mut Context) {
@@ -262,6 +272,9 @@ impl Host {
             self.player.wake(context.now, &mut self.moves);
         }
         if self.is_running() {
+            while let Some(flight) = self.processor.read(context.now) {
+                self.read(context, &flight);
+            }
             let Self { disk, shelves, recorder, inputs, diary, .. } = self;
             if let Some((diary, began)) = diary.as_mut().zip(disk.sync_due(context.now)) {
                 diary.note_sync(began, context.now);
@@ -282,8 +295,14 @@ impl Host {
         loop {
             self.make_moves(now);
             let Some(process) = self.process.as_mut().filter(|_| self.socket.is_none()) else { return };
-            if self.inputs.is_empty() && process.wake > now {
+            if !self.processor.may_run(now) {
+                if !self.inputs.is_empty() {
+                    process.wake = process.wake.min(now);
+                }
                 return;
+            }
+            if self.inputs.is_empty() && process.wake > now {
+                return self.processor.end_turn(now);
             }
             trace::enter(now, self.line.me);
             process.tell_time(now);
@@ -323,6 +342,7 @@ impl Host {
         match effect {
             _ if self.process.is_none() => {}
             Effect::Transmit { to, datagram } => {
+                self.processor.charge(now);
                 let is_other = |to: &Endpoint| to.peer != self.line.me && to.peer.index() < network.ids.len();
                 if let Some(to) = address::endpoint(&network.addresses, to).filter(is_other) {
                     self.line.transmit(now, to, datagram, network, &mut context.scratch.sent);

@@ -185,6 +185,16 @@ impl Sim {
         self.engine.with(peer, |host, _| host.set_limits(limits));
     }
 
+    /// From now on the peer has time for only so many datagrams a second, read and sent together.
+    pub fn starve(&mut self, peer: PeerNo, datagrams_per_s: u32) {
+        self.engine.with(peer, |host, _| host.processor.per_datagram = Duration::from_secs(1) / datagrams_per_s);
+    }
+
+    /// How many the peer has read and sent so far.
+    pub fn datagrams(&mut self, peer: PeerNo) -> u64 {
+        self.engine.with(peer, |host, _| host.processor.datagrams)
+    }
+
     /// Cuts these peers off from all others.
     pub fn partition(&mut self, who: &[PeerNo], direction: Direction) -> CutId {
         self.cut(who, Shape::Partition(direction))

@@ -1,0 +1,69 @@
+//! A processor that is short of time. Nearly all of a real peer's time goes to its datagrams, so only those are charged for.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use wire::Time;
+
+use super::Flight;
+
+/// A peer that has used less than its share may use this much of it at once.
+const SAVED_UP: Duration = Duration::from_millis(200);
+/// One that has used it all waits at least so long for its next turn, as under a busy scheduler.
+const BETWEEN_TURNS: Duration = Duration::from_millis(50);
+/// Small datagrams that fit a real peer's socket.
+const MOST_UNREAD: usize = 2048;
+
+#[derive(Default)]
+pub struct Processor {
+    /// Zero for one that is never short.
+    pub per_datagram: Duration,
+    /// All that it has read or sent.
+    pub datagrams: u64,
+    spent_until: Time,
+    next_turn: Time,
+    unread: VecDeque<Flight>,
+}
+
+impl Processor {
+    pub fn charge(&mut self, now: Time) {
+        self.datagrams += 1;
+        self.spent_until = self.spent_until.max(now) + self.per_datagram;
+    }
+
+    pub fn end_turn(&mut self, now: Time) {
+        if self.is_spent(now) {
+            self.next_turn = now + (self.spent_until - now - SAVED_UP) + BETWEEN_TURNS;
+        }
+    }
+
+    fn is_spent(&self, now: Time) -> bool {
+        self.spent_until > now + SAVED_UP
+    }
+
+    pub fn may_run(&self, now: Time) -> bool {
+        self.next_turn <= now
+    }
+
+    /// When a peer runs whose own next timer is `due`.
+    pub fn next_turn(&self, due: Time) -> Time {
+        if self.unread.is_empty() { due.max(self.next_turn) } else { self.next_turn }
+    }
+
+    /// Says whether the datagram must wait for a turn. It is lost if too many do.
+    pub fn keeps(&mut self, now: Time, flight: &Flight) -> bool {
+        let waits = !self.may_run(now) || !self.unread.is_empty();
+        self.unread.extend((waits && self.unread.len() < MOST_UNREAD).then(|| flight.clone()));
+        waits
+    }
+
+    /// The next of those that have waited, while the turn lasts.
+    pub fn read(&mut self, now: Time) -> Option<Flight> {
+        let lasts = self.may_run(now) && !self.is_spent(now);
+        self.unread.pop_front_if(|_| lasts)
+    }
+
+    pub fn forget_unread(&mut self) {
+        self.unread.clear();
+    }
+}
