@@ -286,14 +286,16 @@ impl Links {
 
     fn convict(&mut self, now: Time, slot: Slot) {
         self.report(now, slot, Health::Down);
-        self.table[slot].watch = Watch::Lost;
-        self.give_up(now, slot);
+        let watch = std::mem::replace(&mut self.table[slot].watch, Watch::Lost);
+        self.give_up(now, slot, matches!(watch, Watch::Asking(inquiry) if inquiry.is_seconded));
     }
 
     /// Ends all doubt, because the peer was heard.
     pub(crate) fn acquit(&mut self, now: Time, slot: Slot) {
         self.report(now, slot, Health::Up);
-        self.table[slot].watch = Watch::Calm;
+        if matches!(std::mem::replace(&mut self.table[slot].watch, Watch::Calm), Watch::Lost) {
+            self.hurry_retries(now);
+        }
         self.rearm(now, slot);
     }
 

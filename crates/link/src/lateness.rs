@@ -4,6 +4,8 @@
 //! and be accused, and probes, handshakes, elections and copies would starve it further. So it tells its partners how
 //! much time it has lost in the last few seconds, and both ends wait that much longer. A healthy peer loses none, and
 //! its death is noticed as soon as ever.
+//!
+//! A peer that has lost much is *starved*, and leaves out what can be spared. `journal/storms.md` has the measurements.
 
 use std::time::Duration;
 
@@ -19,6 +21,8 @@ const FIRST_LAPSE: Duration = Duration::from_millis(100);
 const A_WHILE: Duration = Duration::from_secs(2);
 /// Lost time fades over about this long.
 const MEMORY: Duration = Duration::from_secs(8);
+/// A peer that has lost more has been late for an eighth of the time. Two pauses do not come to so much.
+const STARVED: Duration = Duration::from_millis(1100);
 
 #[derive(Default)]
 pub struct Lateness {
@@ -36,6 +40,10 @@ impl Lateness {
             let is_first = lost.is_zero() || due.max(self.noted) - self.noted > A_WHILE;
             (self.lost, self.noted) = (lost + lapse.min(if is_first { FIRST_LAPSE } else { MAX_LAPSE }), now);
         }
+    }
+
+    pub fn is_starved(&self, now: Time) -> bool {
+        self.lost(now) > STARVED
     }
 
     pub fn lost(&self, now: Time) -> Duration {

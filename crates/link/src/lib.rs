@@ -227,6 +227,21 @@ impl Links {
         self.table.find(peer).map_or(Duration::ZERO, |slot| self.allowance(now, slot))
     }
 
+    /// Whether this peer is so short of processor time that it should do nothing that can wait.
+    pub fn is_starved(&self, now: Time) -> bool {
+        self.liveness.lateness.is_starved(now)
+    }
+
+    /// The same, or its dials meet congestion.
+    pub fn is_overloaded(&self, now: Time) -> bool {
+        self.is_starved(now) || self.transport.dialling.is_congested(now)
+    }
+
+    /// Whether a reliable message that was sent at that time has arrived or still will, so that a repeat would add nothing.
+    pub fn has_session_since(&self, peer: PeerId, time: Time) -> bool {
+        self.transport.has_session_since(peer, time)
+    }
+
     /// False while a third peer forwards for us.
     pub fn is_direct(&self, peer: PeerId) -> bool {
         self.table.get(peer).is_none_or(Link::is_direct)

@@ -195,13 +195,13 @@ impl Links {
         }
     }
 
-    /// Pings also measure loss and queues, so they are spared only where there are none.
+    /// Pings also measure loss and queues, so they are spared only where there are none, or a starved peer would measure itself.
     fn ping_interval(&self, now: Time, slot: Slot) -> Duration {
         let link = &self.table[slot];
         let is_sound =
             link.is_direct() && link.timing.is_trusted() && !self.is_lossy(now, slot) && self.uplink.is_clear(now);
         let spread = BETWEEN_PINGS * self.liveness.partners.len() as u32;
-        if is_sound && link.is_partner() { spread.clamp(QUIET, LONGEST_QUIET) } else { QUIET }
+        if (is_sound || self.is_starved(now)) && link.is_partner() { spread.clamp(QUIET, LONGEST_QUIET) } else { QUIET }
     }
 
     pub(crate) fn ping(&mut self, now: Time, slot: Slot) {

@@ -91,7 +91,11 @@ impl Links {
         for slot in self.table.select(|link| link.misstated_ms != misstated(link)) {
             self.table[slot].misstated_ms = misstated(&self.table[slot]);
         }
-        if now - self.locating.since < STARTING.0 && own.error_ms > 2 && !self.line.vitals.is_strained() {
+        if now - self.locating.since < STARTING.0
+            && own.error_ms > 2
+            && !self.line.vitals.is_strained()
+            && !self.is_starved(now)
+        {
             self.ask_strangers(now);
         }
     }
@@ -101,7 +105,9 @@ impl Links {
         let steady = self.line.vitals.location.filter(|&it| shift_ms(it) <= STEADY_MS.into());
         self.line.vitals.location = Some(Location { error_ms: own.error_ms, ..steady.unwrap_or(own) });
         let (told, told_at) = self.locating.told;
-        if told.is_none_or(|it| shift_ms(it) > WORTH_TELLING.0 && now - told_at >= WORTH_TELLING.1) {
+        // Overload lengthens round trips at random, so the estimate would have news every time.
+        let is_overloaded = self.is_overloaded(now);
+        if told.is_none_or(|it| shift_ms(it) > WORTH_TELLING.0 && now - told_at >= WORTH_TELLING.1 && !is_overloaded) {
             self.locating.told = (Some(own), now);
             // A coordinator's crowd does not need it, and would cost a packet each.
             if self.table.select(|link| link.is_stranger_in_use(now)).len() <= MOST_TOLD {

@@ -26,9 +26,13 @@ use crate::{Condition, Links, Output};
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 /// How long it may take to notice that a partition has healed, or to find a forwarder that is not strained.
 const MAX_RETRY_URGENT: Duration = Duration::from_secs(2);
+/// A peer that has lost more partners than a small world has is most likely cut off, and any one of them will show when that
+/// ends. So for each further one, it may wait this much longer before it dials the same one again.
+const MANY_LOST: usize = 12;
+const RETRY_PER_LOST: Duration = Duration::from_secs(1);
 /// A forwarder works, so there is less hurry, and some pairs never meet.
 const MAX_RETRY: Duration = Duration::from_secs(20);
-/// A peer that is not a partner is retried only for this long after it was last used.
+/// A peer that is not a partner is retried only for this long after it was last used. One that is lost gets one retry for each use.
 const RETRY_AFTER_USE: Duration = Duration::from_secs(5);
 /// What the far side sent before it learned of our new path must not talk us out of it.
 const SETTLE: Duration = Duration::from_secs(1);
@@ -165,9 +169,11 @@ impl Links {
     }
 
     /// No path works. Whatever is sent from now on begins a new session, since QUIC's own backoff would hide a recovery.
-    pub(crate) fn give_up(&mut self, now: Time, slot: Slot) {
+    /// There is no hurry to try again where many others have just failed too.
+    pub(crate) fn give_up(&mut self, now: Time, slot: Slot, have_others_failed: bool) {
+        let gap = if have_others_failed { self.jittered(MAX_RETRY_URGENT) } else { FIRST_RETRY };
         let link = &mut self.table[slot];
-        (link.forwarder, link.retry, link.unanswered) = (None, Some(Retry { last: now, gap: FIRST_RETRY }), 0);
+        (link.forwarder, link.retry, link.unanswered) = (None, Some(Retry { last: now, gap }), 0);
         (link.timing, link.direct_timing) = Default::default();
         self.transport.disconnect(link.id());
     }
@@ -181,22 +187,40 @@ impl Links {
     }
 
     pub(crate) fn retry_at(link: &Link, now: Time) -> Time {
-        match link.retry {
-            Some(retry) if link.is_partner() || link.used_at.is_some_and(|used| now - used < RETRY_AFTER_USE) => {
-                retry.last + retry.gap
-            }
-            _ => Time::NEVER,
-        }
+        let Some(retry) = link.retry else { return Time::NEVER };
+        // Most who are lost are dead, and each of their former partners would go on dialling them.
+        let is_wanted =
+            |used| now - used < RETRY_AFTER_USE && (!link.is_lost() || used > retry.last || retry.gap == FIRST_RETRY);
+        if link.is_partner() || link.used_at.is_some_and(is_wanted) { retry.last + retry.gap } else { Time::NEVER }
     }
 
     pub(crate) fn retry(&mut self, now: Time, slot: Slot) {
         let is_urgent = self.table[slot].is_lost() || self.has_strained_forwarder(&self.table[slot]);
         let max_gap = self.jittered(if is_urgent { MAX_RETRY_URGENT } else { MAX_RETRY });
+        let turn = if self.table[slot].is_lost() { self.turn_among_the_lost() } else { Duration::ZERO };
         let link = &mut self.table[slot];
-        link.retry = link.retry.map(|retry| Retry { last: now, gap: (retry.gap * 2).min(max_gap) });
+        link.retry = link.retry.map(|retry| Retry { last: now, gap: (retry.gap * 2).min(max_gap) + turn });
         self.try_addresses(now, slot);
         if is_urgent && !self.transport.dialling.is_congested(now) {
             self.probe_indirectly(now, slot, 1);
+        }
+    }
+
+    fn turn_among_the_lost(&mut self) -> Duration {
+        let lost = self.liveness.partners.iter().filter(|&&slot| self.table[slot].is_lost()).count();
+        match lost.saturating_sub(MANY_LOST) as u32 {
+            0 => Duration::ZERO,
+            further => RETRY_PER_LOST * further * self.rng.u32(..100) / 100,
+        }
+    }
+
+    /// One who was lost is back, so the others may be too.
+    pub(crate) fn hurry_retries(&mut self, now: Time) {
+        let waits_its_turn =
+            |link: &Link| link.is_lost() && link.retry.is_some_and(|it| it.gap > MAX_RETRY_URGENT * 7 / 6);
+        for slot in self.table.select(waits_its_turn) {
+            self.table[slot].retry.iter_mut().for_each(|retry| retry.gap = MAX_RETRY_URGENT);
+            self.rearm(now, slot);
         }
     }
 

@@ -55,6 +55,8 @@ pub struct Outside {
     /// Whether the last two helpers saw different addresses.
     is_fickle: Option<bool>,
     step: Step,
+    /// The callers of the last trials that failed. Their calls may only be slow.
+    overdue: [Option<PeerId>; 4],
     pub wake: Time,
     gap: Duration,
     doubted_at: Option<Time>,
@@ -84,6 +86,7 @@ impl Outside {
             sighting: None,
             is_fickle: None,
             step: Step::Resting,
+            overdue: [None; _],
             wake: Time::NEVER,
             gap: FIRST_GAP,
             doubted_at: None,
@@ -187,8 +190,11 @@ impl Links {
                 // The call may be unread, our side of its handshake may be queued, and a caller that has got in before
                 // is only slow.
                 let is_excused = self.liveness.woke_at.is_some_and(|woke| now - woke < STEP)
+                    || self.is_starved(now)
                     || self.queue(now) > STEP / 10
                     || self.table.get(caller).is_some_and(|link| link.heard_at.is_some() && link.is_direct());
+                self.outside.overdue.rotate_right(1);
+                self.outside.overdue[0] = Some(caller);
                 self.end_trial(now, if is_excused { 0 } else { -1 });
             }
         }
@@ -276,6 +282,8 @@ impl Links {
                 self.transport.send(now, &asker, Path::Direct(asker.addr), Class::Lookup, packet, false);
             }
             Trial::Seen { at, caller } if self.outside.step == Step::Asked(from.id) => {
+                // The helper's word to the caller, and the call's three flights, may each wait for a processor.
+                let patience = STEP + 2 * self.allowance(now, slot);
                 let outside = &mut self.outside;
                 if outside.is_telling(at)
                     && let Some((helper, seen)) = outside.sighting.replace((from.id, at))
@@ -284,19 +292,29 @@ impl Links {
                     outside.is_fickle = Some(seen != at);
                 }
                 match caller {
-                    Some(caller) => (outside.step, outside.wake) = (Step::Awaiting(caller), now + STEP),
+                    Some(caller) => (outside.step, outside.wake) = (Step::Awaiting(caller), now + patience),
                     None => self.end_trial(now, 0),
                 }
             }
             Trial::Called { by_stranger } if self.outside.step == Step::Awaiting(from.id) => {
-                let is_stranger = self.table[slot].called_at.is_some_and(|called| now - called < STEP)
-                    && now >= self.outside.old_holes_until
-                    && !self.transport.has_hole_for(now, from.id);
-                self.end_trial(now, i8::from(by_stranger && is_stranger));
+                self.end_trial(now, i8::from(by_stranger && self.has_come_as_stranger(now, slot)));
+            }
+            // Or an open peer would be called through a forwarder for ten minutes, because of a moment's overload.
+            Trial::Called { by_stranger: true }
+                if self.outside.overdue.contains(&Some(from.id)) && self.has_come_as_stranger(now, slot) =>
+            {
+                self.outside.overdue = [None; _];
+                self.doubt_reach(now);
             }
             Trial::Moved(to) if self.outside.is_telling(to) && Some(to) != self.outside.addr => self.doubt_reach(now),
             Trial::Ask(_) | Trial::Call(_) | Trial::Seen { .. } | Trial::Called { .. } | Trial::Moved(_) => {}
         }
+    }
+
+    fn has_come_as_stranger(&self, now: Time, slot: Slot) -> bool {
+        self.table[slot].called_at.is_some_and(|called| now - called < STEP)
+            && now >= self.outside.old_holes_until
+            && !self.transport.has_hole_for(now, self.table[slot].id())
     }
 
     /// A peer that we had heard speaks from another address. It may not know.

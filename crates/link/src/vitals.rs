@@ -90,7 +90,7 @@ impl Links {
         }
         self.uplink.take_drain(now).inspect(|&level| self.transport.scheduler.drain(now, level));
         let gap = SECOND_OPINIONS * if self.uplink.is_shared() { 4 } else { 1 };
-        if is_late && now - self.line.asked_at >= gap {
+        if is_late && now - self.line.asked_at >= gap && !self.is_starved(now) {
             self.line.asked_at = now;
             self.rng.choose_multiple(witnesses, 2).into_iter().for_each(|witness| self.ping(now, witness));
         }
@@ -187,7 +187,10 @@ impl Links {
             *told = *vitals;
             tracing::debug!(delay_ms, uplink_kbit, spare_kbit, is_shared = uplink.is_shared(), "the uplink is worse");
             self.outputs.push_back(Output::Strained);
-            self.tell_watchers(now);
+            // A starved peer's delay is its own, and its pings tell of that.
+            if !self.is_starved(now) {
+                self.tell_watchers(now);
+            }
         }
     }
 

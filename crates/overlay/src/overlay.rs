@@ -148,6 +148,12 @@ impl<V: Serialize> Overlay<V> {
         self.queries.patience()
     }
 
+    /// When this message was first sent, if it is the repeat of a query.
+    pub fn first_sent(&self, message: &Message<V>) -> Option<Time> {
+        let (Message::Query { nonce, .. } | Message::Addresses { nonce }) = message else { return None };
+        self.queries.open().iter().find(|it| it.nonce == *nonce && it.stage == Stage::Slow).map(|it| it.sent)
+    }
+
     pub fn tick(&mut self, now: Time) {
         if self.queries.next_due() <= now {
             for query in self.queries.overdue(now) {

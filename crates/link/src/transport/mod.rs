@@ -222,6 +222,11 @@ impl Transport {
         self.peers.contains_key(&peer)
     }
 
+    pub fn has_session_since(&self, peer: PeerId, time: Time) -> bool {
+        let in_use = self.peers.get(&peer).and_then(|sessions| sessions.last());
+        in_use.is_some_and(|id| self.sessions[id].is_open() && self.sessions[id].began <= time)
+    }
+
     pub fn rtt(&self, peer: PeerId) -> Option<Duration> {
         self.peers.get(&peer)?.iter().map(|id| &self.sessions[id]).rfind(|it| it.is_open()).map(|it| it.quic.rtt())
     }

@@ -26,6 +26,8 @@ const FORWARD_DEPTH: Duration = Duration::from_millis(500);
 
 /// A handshake's packets are long, so its third try goes in fragments.
 const FRAGMENT_AFTER: Duration = Duration::from_millis(800);
+/// Under congestion only its fourth does.
+const FRAGMENT_AT_LAST: Duration = Duration::from_millis(2000);
 /// Partners hear from each other more often than this.
 const IN_TOUCH: Duration = Duration::from_secs(4);
 
@@ -115,7 +117,7 @@ impl Transport {
     /// The packet that a handshake has just loaded, for each of its paths.
     fn handshake_parcels(&mut self, now: Time, id: SessionId) -> SmallVec<[Parcel; 2]> {
         let (packet, mut parcels) = (self.load.quic.clone(), SmallVec::<[Parcel; 2]>::new());
-        let to = self.session(id).peer;
+        let (to, is_congested) = (self.session(id).peer, self.dialling.is_congested(now));
         let (is_introduced, session) = (to.is_some_and(|to| self.is_introduced(now, to)), self.session(id));
         let purpose = session.purpose();
         let (Stage::Handshake(handshake), false) = (&mut session.stage, packet.is_empty()) else { return parcels };
@@ -126,7 +128,8 @@ impl Transport {
             handshake.paths.truncate(MAX_PATHS - 1);
             handshake.paths.push(fallback);
         }
-        if now - session.heard >= FRAGMENT_AFTER {
+        // Where congestion explains the silence, fragments would be three times the packets, and all three would have to arrive.
+        if now - session.heard >= if is_congested { FRAGMENT_AT_LAST } else { FRAGMENT_AFTER } {
             session.mtu.narrow(now);
         }
         // A hidden peer's router would drop the packet, and one byte opens our own just as well. The whole is worth trying only

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftmoor_link::{Class, Health};
-use wire::Blob;
+use wire::{Blob, Reach};
 
 use crate::net::{Net, ms, stand_in};
 
@@ -79,4 +79,66 @@ fn a_lasting_queue_on_the_way_in_is_told_to_partners_and_a_stall_is_not() {
         }
         assert_eq!(net.nodes[1].links.vitals(net.id(0)).unwrap().is_slow(), is_lasting);
     }
+}
+
+#[test]
+fn a_peer_is_starved_by_many_pauses_and_not_by_two_and_soon_recovers() {
+    let mut net = Net::settled(29, 5);
+    let is_starved = |net: &Net| net.nodes[0].links.is_starved(net.now);
+    for pauses in 0..6 {
+        assert!(pauses > 2 || !is_starved(&net));
+        net.pause(0, ms(900));
+        net.run(ms(901));
+    }
+    assert!(is_starved(&net));
+    net.run(ms(8000));
+    assert!(!is_starved(&net));
+}
+
+#[test]
+fn a_dead_peer_that_has_been_released_is_not_dialled_on_and_on() {
+    let mut net = Net::settled(29, 6);
+    net.kill(0);
+    net.run(ms(2000));
+    assert_eq!(net.reports(Health::Down), 28);
+    let dials = |net: &Net| net.nodes.iter().map(|node| node.links.usage().dials).sum::<u64>();
+    let (dead, before) = (net.id(0), dials(&net));
+    (1..29).for_each(|n| net.with(n, |links, _| links.release(dead)));
+    net.run(ms(10_000));
+    assert!(dials(&net) - before < 10, "{} dials", dials(&net) - before);
+}
+
+#[test]
+fn an_open_peer_whose_trial_calls_came_late_does_not_go_on_thinking_that_it_is_hidden() {
+    let mut net = Net::strangers(16, 7);
+    net.nodes.iter_mut().for_each(|node| node.loss = 0.0);
+    net.form((1..16).collect());
+    net.form(vec![0, 1, 2]);
+    net.run(ms(5000));
+    (3..16).for_each(|caller| net.nodes[caller].downlink_wait = ms(500));
+    net.run(ms(10_000));
+    let addr = net.nodes[0].contact.addr;
+    net.with(0, |links, now| links.listen_at(now, addr));
+    net.run(ms(8000));
+    assert_eq!(net.nodes[0].links.own_vitals().reach, Reach::Cone);
+    (3..16).for_each(|caller| net.nodes[caller].downlink_wait = ms(0));
+    net.run(ms(20_000));
+    assert_eq!(net.nodes[0].links.own_vitals().reach, Reach::Open);
+}
+
+#[test]
+fn a_peer_that_has_lost_many_partners_dials_them_in_turns_and_finds_all_soon_after_the_first() {
+    let mut net = Net::settled(35, 8);
+    let cut_off = net.id(0);
+    for n in 1..35 {
+        net.cut(0, n);
+        net.with(n, |links, _| links.release(cut_off));
+    }
+    net.run(ms(40_000));
+    net.forget();
+    net.run(ms(30_000));
+    assert!(net.nodes[0].sent.len() < 30 * 35, "{} packets a second", net.nodes[0].sent.len() / 30);
+    net.cuts.clear();
+    net.run(ms(5000));
+    assert!((1..35).all(|n| net.health(0, n) == Health::Up));
 }

@@ -215,6 +215,10 @@ impl Net {
         if to.id == self.me.id {
             return self.send(to, message);
         }
+        // Drafts and receipts are a quarter of all packets, and save one trip. A starved peer needs the processor time more.
+        if matches!(message, Message::Feed(..)) && self.links.is_starved(self.now) {
+            return;
+        }
         self.links.send_with(self.now, to, Class::Commit, Care::IfEasy, encode(&message), Blob::default());
     }
 

@@ -10,6 +10,13 @@ impl Peer {
         let (env, mut stirred) = (&mut self.env, false);
         while let Some(output) = env.net.overlay.poll() {
             match output {
+                // Or whatever makes answers slow would double the questions, and the answers.
+                overlay::Output::Send { to, message }
+                    if env
+                        .net
+                        .overlay
+                        .first_sent(&message)
+                        .is_some_and(|at| env.net.links.has_session_since(to.id, at)) => {}
                 overlay::Output::Send { to, message } => env.net.send(&to, Message::Overlay(message)),
                 overlay::Output::Found { lookup, from, value } => match env.net.quests.get(&lookup) {
                     Some(&Quest::Route(cell)) if self.host.is_of_a_given_up_birth(env, cell, &value) => {}
