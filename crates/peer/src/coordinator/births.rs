@@ -42,7 +42,7 @@ pub(super) struct Birth {
 }
 
 enum Stage {
-    Finding { look_at: Time },
+    Finding { since: Time, look_at: Time },
     Preparing(Call),
     Proposed,
     Waking { woken: Vec<PeerId> },
@@ -108,7 +108,8 @@ fn candidates(desk: &Desk, child: CellId, mut found: Vec<Contact>, askers: &[Con
     let is_in = |peer| !is_few || net.lineages.is_admitted(peer) || known.iter().any(|known| known.id == peer);
     found.retain(|it| is_in(it.id) && may_host(net, it.id));
     let voters = desk.group.config().voters().map(|voter| net.freshen(voter.contact));
-    let others = known.iter().copied().chain(voters).filter(|_| is_few);
+    // The table also has friends who have long gone, if this peer or one that it has asked has just started.
+    let others = known.iter().copied().filter(|it| net.links.heard(it.id)).chain(voters).filter(|_| is_few);
     // A coordinator is well placed, so it would win a seat in most of its 512 children, however far from their keys.
     let me = Some(net.me).filter(|_| is_few || !net.is_outlying(child, net.me.id));
     for peer in me.into_iter().chain(others).filter(|it| may_host(net, it.id)) {
@@ -142,7 +143,7 @@ impl Coordinator {
             if desk.env.routes.tellers.may_add(net, asker.id, leads.iter()) {
                 net.overlay.suggest(net.now, lookup, leads);
             }
-            let stage = Stage::Finding { look_at: net.now + LOOK_AGAIN };
+            let stage = Stage::Finding { since: net.now, look_at: net.now + LOOK_AGAIN };
             self.births.insert(child, Birth { stage, until: net.now + PATIENCE, askers: Vec::new() });
         }
         if let Some(birth) = self
@@ -156,6 +157,10 @@ impl Coordinator {
 
     pub fn on_founders_found(&mut self, desk: &mut Desk, child: CellId, closest: Vec<Contact>) {
         self.custodian.on_found(&desk.env.net, child, &closest);
+        self.call_for_founders(desk, child, closest);
+    }
+
+    fn call_for_founders(&mut self, desk: &mut Desk, child: CellId, closest: Vec<Contact>) {
         let Some(birth) = self.births.get_mut(&child).filter(|birth| matches!(birth.stage, Stage::Finding { .. }))
         else {
             return;
@@ -191,14 +196,17 @@ impl Coordinator {
 
     pub(super) fn tend_births(&mut self, desk: &mut Desk) -> Time {
         let (now, parent, slowness) = (desk.env.net.now, self.cell, desk.env.net.slowness());
-        let (mut ready, mut wake) = (Vec::new(), Time::NEVER);
+        let (mut found, mut ready, mut wake) = (Vec::new(), Vec::new(), Time::NEVER);
         // Whoever needs the cell asks again.
         self.births.retain(|_, birth| now < birth.until);
         for (&child, birth) in &mut self.births {
             let net = &mut desk.env.net;
             match &mut birth.stage {
-                Stage::Finding { look_at } => {
+                Stage::Finding { since, look_at } => {
                     if now >= *look_at {
+                        // Among few, whoever is online has answered by now, and the lookup waits for the absent.
+                        let is_among_few = net.overlay.len() < overlay::CLOSEST;
+                        found.extend((is_among_few && now >= *since + PREPARE + slowness).then_some(child));
                         *look_at = now + LOOK_AGAIN;
                         find_founders(net, parent, child);
                     }
@@ -231,6 +239,7 @@ impl Coordinator {
             }
             wake = wake.min(birth.until);
         }
+        found.into_iter().for_each(|child| self.call_for_founders(desk, child, Vec::new()));
         ready.into_iter().for_each(|command| self.submit(now, command));
         wake
     }

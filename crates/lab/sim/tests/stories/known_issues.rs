@@ -108,7 +108,6 @@ fn guests_whose_approval_is_undone_hand_their_cells_on() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 353: a first sail is refused")]
 fn no_first_sail_is_refused_while_friends_arrive_for_the_evening() {
     let mut sim = founded(1, 200_000);
     let friends = [(); 11].map(|()| {
@@ -123,7 +122,7 @@ fn no_first_sail_is_refused_while_friends_arrive_for_the_evening() {
         for second in 0..27 {
             guests.get(second / 5).filter(|_| second % 5 == 0).inspect(|guest| sim.restart(**guest));
             let outcome = sim.act(FOUNDER, Action::Sail { cell: unborn.next().unwrap() });
-            assert_ne!(outcome, SILENT_DESTINATION, "known issue 353: a first sail is refused");
+            assert_ne!(outcome, SILENT_DESTINATION);
             sim.run_for(secs(1) / 2);
         }
         guests.iter().for_each(|guest| quit(&mut sim, *guest));
