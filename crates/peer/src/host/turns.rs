@@ -12,7 +12,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use link::Class;
+use group::Standing;
+use link::{Class, Vitals};
 use wire::{CellId, PeerId, Time};
 
 use super::Host;
@@ -20,6 +21,7 @@ use super::membership::votes;
 use super::replica::Replica;
 use crate::env::Env;
 use crate::net::Net;
+use crate::sizes::GROUP_SIZE;
 
 /// The figures below are for a peer with so many fellows in each group, or more. With fewer, a cell costs less.
 const FELLOWS: usize = 7;
@@ -39,6 +41,8 @@ const FIRST_ANSWER: Duration = Duration::from_millis(1500);
 /// No turn begins while an entry would wait this long for the uplink. But one does this often, however busy the game is.
 const BACKED_UP: Duration = Duration::from_millis(30);
 const TRICKLE: Duration = Duration::from_secs(8);
+/// Nor while a partner's own traffic waits so long for its uplink. Those who ask it do not see each other's turns.
+const OVERLOADED_MS: u16 = 200;
 /// Whoever waits for a cell asks again sooner.
 const WANTED_FOR: Duration = Duration::from_secs(10);
 
@@ -94,7 +98,7 @@ impl Turns {
                 replica.pacing.quiet_at = net.now + QUIET + net.slowness() + net.wait();
                 self.running.extend((replica.crowd() == 0).then_some(replica.cell));
             } else if !is_awaited(replica, net.now) {
-                let sheds = replica.controller.is_some() && votes::shed(net, &replica.group).is_some();
+                let sheds = has_a_voter_to_shed(net, replica);
                 if net.now >= replica.pacing.quiet_at || self.is_overrun(net) && !sheds {
                     self.waiting.insert(replica.cell);
                     self.urgent.extend(sheds.then_some(replica.cell));
@@ -129,7 +133,8 @@ impl Turns {
     fn next(&mut self, net: &mut Net) -> Option<CellId> {
         let has_room = self.running.len() < self.window(net) as usize
             && net.links.wait(net.now, Class::Commit) <= BACKED_UP
-            && !net.links.fills_its_router(net.now);
+            && !net.links.fills_its_router(net.now)
+            && (!self.urgent.is_empty() || answerers(net).all(|it| it.load_ms < OVERLOADED_MS));
         if net.now < self.begun + if has_room { self.spacing(net) } else { TRICKLE } {
             return None;
         }
@@ -154,10 +159,26 @@ pub(super) fn is_awaited(replica: &Replica, now: Time) -> bool {
         || replica.coordinator().is_some_and(|it| !it.is_idle())
 }
 
+/// One without a coordinator must first have one, while its leavers can still vote.
+fn has_a_voter_to_shed(net: &Net, Replica { controller, group, .. }: &Replica) -> bool {
+    let mut voters = group.config().voters().map(|it| it.contact.id);
+    match controller {
+        Some(_) => votes::shed(net, group).is_some() && voters.any(|it| net.standing(it) != Standing::Up),
+        None => group.adrift_since().is_some() && voters.any(|it| net.is_leaving(it)),
+    }
+}
+
 /// The uplink that would carry as many cells with [`FELLOWS`].
 fn line_kbit(net: &Net) -> u32 {
     let fellows = net.links.partners().take(FELLOWS).count().max(net.overlay.len()).clamp(2, FELLOWS);
-    net.links.cautious_kbit() * FELLOWS as u32 / fellows as u32
+    let lines = answerers(net).map(|it| it.uplink_kbit).filter(|&kbit| kbit > 0);
+    lines.fold(net.links.cautious_kbit(), u32::min) * FELLOWS as u32 / fellows as u32
+}
+
+/// Among few, any partner may have to answer for nearly every cell, so its line counts like our own.
+fn answerers(net: &Net) -> impl Iterator<Item = Vitals> {
+    let partners = net.links.partners().take_while(|_| net.overlay.len() < 2 * GROUP_SIZE);
+    partners.filter(|it| net.standing(it.id) != Standing::Down).map(|it| net.vitals(it.id))
 }
 
 fn most_at_once(net: &Net) -> u32 {

@@ -123,3 +123,71 @@ fn no_cell_loses_its_coordinator_while_newcomers_take_their_seats() {
     assert!(!sim.has_taken(Rare::CoordinatorResigned, began));
     sim.assert_promises_kept();
 }
+
+/// The first friend's line is the thin one.
+fn uneven(friends: u32, cells: u32, mbit: f64) -> Sim {
+    let mut sim = explored(friends, cells, 10.0);
+    sim.condition(PeerNo(0), |line| line.uplink_mbit = mbit);
+    sim.run_for(secs(90));
+    sim
+}
+
+fn all_but_one_quit(friends: u32, cells: u32, mbit: f64) {
+    let mut sim = uneven(friends, cells, mbit);
+    let leavers = sim.all_but(&[PeerNo(0)]);
+    leavers.iter().for_each(|&peer| sim.obey(Order::Terminate(peer)));
+    let began = sim.now();
+    sim.within(300, "all have gone", |sim| leavers.iter().all(|&peer| !sim.is_running(peer)));
+    println!("they have gone after {:.0?}", sim.now() - began);
+    settle(&mut sim, &[PeerNo(0)], 10);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn friends_who_quit_together_leave_every_cell_to_one_on_a_thin_line() {
+    all_but_one_quit(6, 414, 1.0);
+}
+
+#[test]
+fn so_do_other_numbers_of_friends_with_other_numbers_of_cells() {
+    [(8, 216, 2.0), (4, 212, 1.0), (3, 459, 1.0), (6, 132, 1.0)]
+        .into_iter()
+        .for_each(|(friends, cells, mbit)| all_but_one_quit(friends, cells, mbit));
+}
+
+fn friends_back_after_a_reboot() -> Sim {
+    let mut sim = uneven(8, 448, 1.0);
+    let friends = sim.all_but(&[PeerNo(0)]);
+    for &friend in &friends {
+        sim.obey(Order::Terminate(friend));
+        sim.within(300, "it has gone", |sim| !sim.is_running(friend));
+        sim.crash(friend, DiskFate::UnsyncedLost);
+        sim.run_for(secs(20));
+    }
+    settle(&mut sim, &[PeerNo(0)], 10);
+    for &friend in &friends {
+        sim.restart(friend);
+        sim.run_for(secs(1));
+    }
+    sim
+}
+
+#[test]
+#[should_panic(expected = "known issue 484: friends wait")]
+fn friends_who_come_back_to_a_host_on_a_thin_line_are_soon_in_play() {
+    let mut sim = friends_back_after_a_reboot();
+    sim.gets_through(15, PeerNo(0));
+    let are_in_play = sim.run_until(secs(15), |sim| sim.peers().all(|player| sim.is_in_play(player)));
+    assert!(are_in_play, "known issue 484: friends wait");
+}
+
+#[test]
+fn a_lone_voter_who_quits_as_a_friend_joins_stays_until_he_has_every_cell() {
+    let mut sim = explored(1, 340, 10.0);
+    let friend = sim.join(PeerNo(0));
+    sim.gets_through(10, friend);
+    sim.obey(Order::Terminate(PeerNo(0)));
+    sim.within(300, "she has gone", |sim| !sim.is_running(PeerNo(0)));
+    settle(&mut sim, &[friend], 10);
+    sim.assert_promises_kept();
+}

@@ -80,12 +80,18 @@ impl Host {
     /// our vote until it has heard that we have none, and is waited for unless it has quit too.
     pub fn is_handing_on(&self, net: &Net, overlaps: bool) -> bool {
         let has_quit = |successor: &Member| net.links.state(successor.contact.id) == (Health::Down, Condition::Leaving);
+        // A friend takes only a few cells at a time, and the rest have no recruit meanwhile.
+        let is_filling = |net: &Net, cell| {
+            net.goodbye.as_ref().is_some_and(|it| it.is_making_progress(net.now))
+                && neighbours(net, cell).any(|it| net.links.partners().any(|partner| partner.id == it.id))
+        };
         self.untold().any(|it| !it.group.config().voters().all(has_quit))
             || self.voting().any(|replica @ Replica { cell, group, .. }| {
                 let has_successor = stayers(net, group).next().is_some() || has_recruit(replica);
                 group.has_majority_up(&Peers { net, crowd: 0 })
                     && match overlaps {
                         true => has_successor || is_dwindling(net, group) || neighbours(net, *cell).next().is_some(),
+                        false if !has_successor => is_filling(net, *cell),
                         false => has_successor && may_stop(net, replica),
                     }
             })
