@@ -23,8 +23,8 @@ const INVITATION: Duration = Duration::from_secs(20);
 /// Cells that a peer copies at once. More would only make each wait longer. It takes as many again for each voter that
 /// an endangered cell is short of, since those are copied first and must not wait at the door.
 const MAX_COPYING: usize = 12;
-/// Each chunk takes a sync, so a slow disk may hold copies up longer than any line. This much of such work is taken on, and
-/// as much again in the same way.
+/// Each chunk takes a sync, and waits for one of the log, so a slow disk may hold copies up longer than any line. This much of
+/// such work is taken on, and as much again in the same way.
 const MAX_WRITING: Duration = Duration::from_secs(10);
 /// A seat whose copy is done costs no uplink, and may wait long: its inviter may have died. It holds up no other.
 const MAX_INVITED: usize = 256;
@@ -92,7 +92,7 @@ impl Seats {
         let shortage = (ENDANGERED + 1).saturating_sub(ahead.max(SHED_FLOOR - 1));
         let unwritten = env.chunks.unwritten(|cell| self.invited.contains_key(&cell));
         let room = env.chunks.copies() < MAX_COPYING * (1 + shortage)
-            && env.disk.sync_time(env.net.now) * (unwritten as u32) < MAX_WRITING * (1 + shortage as u32)
+            && env.disk.sync_time(env.net.now) * (2 * unwritten as u32) < MAX_WRITING * (1 + shortage as u32)
             && self.invited.len() < MAX_INVITED;
         room || self.invited.contains_key(&cell)
     }
