@@ -22,7 +22,7 @@ const A_WHILE: Duration = Duration::from_secs(2);
 /// Lost time fades over about this long.
 const MEMORY: Duration = Duration::from_secs(8);
 /// A peer that has lost more has been late for an eighth of the time. Two pauses do not come to so much.
-const STARVED: Duration = Duration::from_millis(1100);
+pub const STARVED: Duration = Duration::from_millis(1100);
 
 #[derive(Default)]
 pub struct Lateness {

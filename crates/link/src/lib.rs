@@ -232,7 +232,19 @@ impl Links {
         self.liveness.lateness.is_starved(now)
     }
 
-    /// The same, or its dials meet congestion.
+    /// How much later than usual everything happens at a starved peer.
+    pub fn starvation(&self, now: Time) -> Duration {
+        if self.is_starved(now) { self.liveness.lateness.lost(now) } else { Duration::ZERO }
+    }
+
+    /// The same at whichever end of a link is worse off.
+    pub fn starvation_with(&self, now: Time, peer: PeerId) -> Duration {
+        let told =
+            self.table.get(peer).and_then(|link| link.card).map(|card| Duration::from_millis(card.lost_ms.into()));
+        told.filter(|&lost| lost > lateness::STARVED).unwrap_or_default().max(self.starvation(now))
+    }
+
+    /// Whether it is starved, or its dials meet congestion.
     pub fn is_overloaded(&self, now: Time) -> bool {
         self.is_starved(now) || self.transport.dialling.is_congested(now)
     }
@@ -316,7 +328,7 @@ impl Links {
     /// How long a question to a stranger is kept from leaving. Its handshake waits in that lane twice, and then the question.
     pub fn lookup_delay(&self, now: Time) -> Duration {
         let wait = self.transport.scheduler.age(now, Class::Lookup).max(self.transport.dialling.delay(now));
-        3 * wait.min(transport::HANDSHAKE_TIMEOUT)
+        3 * wait.min(transport::HANDSHAKE_TIMEOUT) + self.starvation(now)
     }
 
     pub fn usage(&self) -> Usage {

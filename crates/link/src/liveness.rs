@@ -55,7 +55,7 @@ pub struct Liveness {
 
 impl Liveness {
     pub fn may_alarm(&mut self, now: Time) -> bool {
-        self.alarms.admit(now, ALARM_COST, ALARM_DEPTH)
+        !self.lateness.is_starved(now) && self.alarms.admit(now, ALARM_COST, ALARM_DEPTH)
     }
 }
 
@@ -89,6 +89,10 @@ impl Links {
         let Some(slot) = self.link_to(now, &contact) else { return };
         self.note_hearsay(slot, &contact);
         self.table[slot].used_at = Some(now);
+        // Where either end is starved every answer is overdue, and probes would leave it time for nothing else.
+        if now - self.table[slot].pinged_at < self.starvation_with(now, contact.id) {
+            return;
+        }
         self.transport.hurry(now, contact.id);
         self.inquire(now, slot, Cause::Doubt);
     }

@@ -339,7 +339,8 @@ impl Host {
             let fate = if self.turns.admits(&env.net, replica, hosted) {
                 let fate = replica.drive(env, &mut self.outputs);
                 replica.take_pulse(env.net.now);
-                if !self.turns.is_behind() || replica.pacing.is_wanted(env.net.now) {
+                let is_at_leisure = !self.turns.is_behind() && !env.net.links.is_starved(env.net.now);
+                if is_at_leisure || replica.pacing.is_wanted(env.net.now) {
                     replica.ask_why(&mut env.net);
                     replica.look_if_lost(&mut env.net);
                 }

@@ -163,7 +163,8 @@ impl Beginning {
             _ => {}
         }
         self.stage = Stage::Chosen;
-        if self.start.cell != self.home {
+        // Whoever has no inviter most likely has an avatar, and all of those would call the same cell.
+        if self.start.cell != self.home && (self.start.beside.is_some() || !env.net.is_large_world()) {
             self.announce(env);
         }
         None

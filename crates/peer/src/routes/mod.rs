@@ -203,7 +203,8 @@ impl Routes {
 
     pub fn doubt(&mut self, net: &mut Net, cell: CellId) {
         // A coordinator that is only slow must not be made slower by everybody's asking after it.
-        let trusted = self.routes.get(&cell).is_some_and(|route| net.now < route.trusted_until);
+        let starvation = self.coordinator(cell).map(|it| net.links.starvation_with(net.now, it.id)).unwrap_or_default();
+        let trusted = self.routes.get(&cell).is_some_and(|route| net.now < route.trusted_until + starvation);
         match self.coordinator(cell) {
             Some(coordinator) if trusted && net.standing(coordinator.id) == Standing::Up => {}
             coordinator if self.may_search(net, cell) => {

@@ -92,7 +92,8 @@ impl Routes {
             return self.end_search(net, cell);
         }
         // The questions would only wait, and each would be a handshake more.
-        let is_unsent = net.now - search.asked < net.links.lookup_delay(net.now);
+        let starvation = hint.coordinator.map(|it| net.links.starvation_with(net.now, it.id)).unwrap_or_default();
+        let is_unsent = net.now - search.asked < net.links.lookup_delay(net.now).max(starvation);
         // Among friends it is dials to the absent that wait, and a question to those who are here needs none.
         let needs_no_dial = || {
             let mut members = hint.coordinator.iter().chain(&hint.voters);

@@ -272,7 +272,7 @@ impl Host {
             self.player.wake(context.now, &mut self.moves);
         }
         if self.is_running() {
-            while let Some(flight) = self.processor.read(context.now) {
+            for flight in self.processor.read(context.now) {
                 self.read(context, &flight);
             }
             let Self { disk, shelves, recorder, inputs, diary, .. } = self;

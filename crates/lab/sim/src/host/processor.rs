@@ -13,6 +13,8 @@ const SAVED_UP: Duration = Duration::from_millis(200);
 const BETWEEN_TURNS: Duration = Duration::from_millis(50);
 /// Small datagrams that fit a real peer's socket.
 const MOST_UNREAD: usize = 2048;
+/// As in a real peer's event loop.
+const READ_IN_A_TURN: usize = 512;
 
 #[derive(Default)]
 pub struct Processor {
@@ -32,13 +34,9 @@ impl Processor {
     }
 
     pub fn end_turn(&mut self, now: Time) {
-        if self.is_spent(now) {
+        if self.spent_until > now + SAVED_UP {
             self.next_turn = now + (self.spent_until - now - SAVED_UP) + BETWEEN_TURNS;
         }
-    }
-
-    fn is_spent(&self, now: Time) -> bool {
-        self.spent_until > now + SAVED_UP
     }
 
     pub fn may_run(&self, now: Time) -> bool {
@@ -57,10 +55,10 @@ impl Processor {
         waits
     }
 
-    /// The next of those that have waited, while the turn lasts.
-    pub fn read(&mut self, now: Time) -> Option<Flight> {
-        let lasts = self.may_run(now) && !self.is_spent(now);
-        self.unread.pop_front_if(|_| lasts)
+    /// Those that have waited, as far as this turn reads them.
+    pub fn read(&mut self, now: Time) -> Vec<Flight> {
+        let count = if self.may_run(now) { self.unread.len().min(READ_IN_A_TURN) } else { 0 };
+        self.unread.drain(..count).collect()
     }
 
     pub fn forget_unread(&mut self) {
