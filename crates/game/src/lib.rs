@@ -49,6 +49,14 @@ pub const MAX_ACTION: usize = 17 << 10;
 /// The same for a moderator's, which is rare, and may have to carry a whole chunk.
 pub const MAX_INTERVENTION: usize = 96 << 10;
 
+/// How the platform applies its own commands in a cell. A stored log must come to the same bytes for ever, so a game
+/// moves to a later version together with new rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Platform {
+    First,
+    Second,
+}
+
 /// A game's rules. They hold no state of their own.
 pub trait Game: Send + Sync {
     /// Names the latest of its rules exactly.
@@ -149,6 +157,11 @@ pub trait Cell: Send + Sync {
     /// save exactly what its own did, since each replica applies the log from another checkpoint.
     fn next_rules(&self) -> Option<RulesId> {
         None
+    }
+
+    /// It may change only with an [upgrade](Self::upgrade).
+    fn platform(&self) -> Platform {
+        Platform::First
     }
 
     /// Takes up the [next rules](Self::next_rules). Every replica does so at the same place in the log.

@@ -49,7 +49,8 @@ fn records_change_only_with_their_version() {
 #[test]
 fn a_log_and_what_it_comes_to_change_only_with_the_version_of_the_rules() {
     let schema = Schema::default().with::<Proposal>().with::<State<()>>();
-    formats::check!("cell", rules::limits::RULES_VERSION, format!("{schema}\nrandom log {:.16}\n", random_log()));
+    let hash = random_log(rules::limits::RULES_VERSION);
+    formats::check!("cell", rules::limits::RULES_VERSION, format!("{schema}\nrandom log {hash:.16}\n"));
 }
 
 /// An import whose signatures no longer held would be passed over when its log is replayed.
@@ -65,15 +66,24 @@ fn what_is_signed_in_a_logged_import_changes_only_with_the_version_of_the_rules(
 /// The hash is the one that the release of those rules recorded. It is never renewed.
 #[test]
 fn a_log_without_an_upgrade_comes_to_the_bytes_that_it_did_under_rules_17() {
-    assert_eq!(format!("{:.16}", random_log()), "dd9561da96d04fd8");
+    assert_eq!(format!("{:.16}", random_log(17)), "dd9561da96d04fd8");
+}
+
+/// This hash is never renewed either.
+#[test]
+fn a_log_without_an_order_comes_to_the_bytes_that_it_did_under_rules_18() {
+    assert_eq!(format!("{:.16}", random_log(18)), "9571b6b1e98ebbd5");
 }
 
 /// A hash of every state and event on the way through a fixed log, in which five players come and go among three cells.
-fn random_log() -> Hash {
+fn random_log(rules: u16) -> Hash {
     let (world, mut rng) =
         (World { sandbox: true, admission: wire::Admission::Relaxed, ..World::new([1; 32], 2, 3) }, Rng::with_seed(3));
     let players = [1, 2, 3, 4, 5].map(|byte| Identity::from_secret([byte; 32]));
-    let mut cells = [0, 1, 2].map(|cell| State::new(Instance::create(&rules::Driftmoor, &world, CellId(cell))));
+    let mut cells = [0, 1, 2].map(CellId).map(|cell| {
+        let game = Box::new(rules::Cell::new(&world, cell).under(rules));
+        State::new(Instance::resume(&rules::Driftmoor, cell, game, Tick(0), []))
+    });
     let (mut hash, mut events) = (Hash([0; 32]), 0);
     for step in 0..4000 {
         let (player, at) = (&players[usize::from(rng.u8(..5))], usize::from(rng.u8(..3)));

@@ -135,6 +135,12 @@ impl Cell {
         }
     }
 
+    /// Puts a new cell under earlier rules.
+    pub fn under(mut self, rules: u16) -> Self {
+        self.view.rules = rules;
+        self
+    }
+
     /// Gives a cell its starting contents. There is no event, so nobody may be watching yet.
     pub fn furnish(&mut self, pages: Vec<ChunkRef>, mural: Option<ChunkRef>) {
         self.view.pages = pages;

@@ -63,7 +63,7 @@ pub use event::Event;
 pub use game::Direction;
 pub use grid::{biome_of, hearth, leagues, neighbour};
 pub use homestead::{Crop, Homestead, Keeper, Price, Remains, Tile};
-pub use id::id;
+pub use id::{BASE, id};
 pub use island::{Node, NodeId, Spot, Walk, is_night};
 pub use item::{Item, ItemId};
 pub use labour::Approach;

@@ -43,9 +43,8 @@ impl Game for Driftmoor {
         &crate::id::RELEASED
     }
 
-    /// The release of rules 17 talks to no other, so nobody need be waited for.
     fn base(&self) -> RulesId {
-        crate::id::after(crate::id::FIRST).expect("there have been rules since the first")
+        crate::BASE
     }
 
     fn read_tables(&self, in_force: &[u8], text: &str) -> Result<game::Tables, String> {
@@ -57,7 +56,7 @@ impl Game for Driftmoor {
     }
 
     fn create(&self, world: &World, cell: CellId) -> Box<dyn game::Cell> {
-        Box::<Cell>::new(Cell::new(world, cell).map_view(|view| View { rules: crate::id::FIRST, ..view }))
+        Box::new(Cell::new(world, cell).under(crate::id::FIRST))
     }
 
     fn load(&self, saved: &Saved) -> Result<Box<dyn game::Cell>, Malformed> {
@@ -157,6 +156,10 @@ impl Game for Driftmoor {
 impl game::Cell for Cell {
     fn next_rules(&self) -> Option<RulesId> {
         crate::id::after(self.as_view().rules)
+    }
+
+    fn platform(&self) -> game::Platform {
+        if self.as_view().rules >= crate::id::SECOND_PLATFORM { game::Platform::Second } else { game::Platform::First }
     }
 
     fn upgrade(&mut self, _: Tick, out: &mut game::Effects) {

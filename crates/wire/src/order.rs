@@ -129,6 +129,15 @@ impl Order {
     /// It goes into every cell's log and checkpoint, and its tables into every view.
     pub const MAX_LEN: usize = 12 << 10;
 
+    /// Order 0, with which a new world begins under `rules`.
+    pub fn founding(founder: &Identity, world: &World, rules: RulesId) -> Option<Self> {
+        let (key, terms) = (founder.id(), OrderTerms::first(rules));
+        let root = root(world, key)?;
+        let chartered = founder.sign(CHARTER, &encode(&(root, &terms.charter)));
+        let signed = founder.sign(ORDER, &encode(&(root, &terms)));
+        Some(Self { terms, founder: (key, chartered), author: (key, signed) })
+    }
+
     /// The order that follows `last`, whose terms have been changed into these. `None` if `author` may not give it.
     pub fn sign(author: &Identity, world: &World, last: Option<&Self>, mut terms: OrderTerms) -> Option<Self> {
         terms.number = terms.number.saturating_add(1);

@@ -37,6 +37,10 @@ impl game::Cell for Cell {
         self.inner.next_rules().or(self.shouts.is_none().then_some(RULES))
     }
 
+    fn platform(&self) -> game::Platform {
+        self.inner.platform()
+    }
+
     fn upgrade(&mut self, now: Tick, out: &mut Effects) {
         if self.inner.next_rules().is_some() {
             return self.inner.upgrade(now, out);

@@ -21,7 +21,7 @@ pub(super) struct Patch {
 /// Nobody has an earlier program in a world that is only being founded.
 pub(super) fn begin_with_latest_rules(env: &mut Env) {
     if env.game.id() != env.game.base() {
-        let order = Order::sign(&env.net.identity, &env.net.world, None, OrderTerms::first(env.game.id()));
+        let order = Order::founding(&env.net.identity, &env.net.world, env.game.id());
         order.map(|order| env.take_order(order));
     }
 }

@@ -69,10 +69,20 @@ fn the_rules_do_not_change_without_their_version() {
         .with::<Event>()
         .with::<Inscription>()
         .with::<Private>();
-    let history = Hash::of(&encode(&(
+    let history = random_play();
+    formats::check!("game", limits::RULES_VERSION, format!("{schema}\nrules {}\nrandom play {history:.16}\n", id()));
+}
+
+/// The hash is the one that the release of those rules recorded. It is never renewed.
+#[test]
+fn play_under_rules_18_comes_to_the_bytes_that_it_did() {
+    assert_eq!(format!("{:.16}", under(18, random_play)), "42404764ae0b6277");
+}
+
+fn random_play() -> Hash {
+    Hash::of(&encode(&(
         play(1, 4000).map(|island| (island.history, island.cell)),
         settle(1, 4000).history,
         toil(1, 1000, true).history,
-    )));
-    formats::check!("game", limits::RULES_VERSION, format!("{schema}\nrules {}\nrandom play {history:.16}\n", id()));
+    )))
 }

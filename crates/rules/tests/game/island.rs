@@ -31,6 +31,16 @@ pub fn build(design: &str) -> Action {
     Action::Build { design: design.parse().unwrap(), at: None, inscription: Data::default() }
 }
 
+thread_local!(static RULES: std::cell::Cell<u16> = const { std::cell::Cell::new(limits::RULES_VERSION) });
+
+/// Tells a story whose islands begin under earlier rules.
+pub fn under<T>(rules: u16, story: impl FnOnce() -> T) -> T {
+    let before = RULES.replace(rules);
+    let result = story();
+    RULES.set(before);
+    result
+}
+
 pub struct Island {
     pub cell: Cell,
     pub view: View,
@@ -42,11 +52,11 @@ pub struct Island {
 
 impl Island {
     pub fn at(id: u32) -> Self {
-        Self::watch(Cell::new(&world(), CellId(id)))
+        Self::watch(Cell::new(&world(), CellId(id)).under(RULES.get()))
     }
 
     pub fn earnest(id: u32, players: &[PlayerId]) -> Self {
-        let mut island = Self::watch(Cell::new(&in_earnest(), CellId(id)));
+        let mut island = Self::watch(Cell::new(&in_earnest(), CellId(id)).under(RULES.get()));
         players.iter().for_each(|player| island.welcome(*player));
         island
     }
