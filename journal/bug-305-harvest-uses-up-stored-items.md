@@ -13,3 +13,7 @@
 **Test.** `patches::a_building_whose_harvest_would_use_up_…`. It failed before the fix. The tester's script and its control hold on real processes.
 
 **Left.** A world that has such a design already still loses items. Mending `next_harvest` changes how a log is applied, so it needs later rules.
+
+## Under rules 19
+
+A harvest uses up only a workshop's own input, so a building that an earlier release patched in keeps what it stores. And a cell keeps the design of a standing building though an order lacks it. Tests: `patches::a_building_that_an_earlier_release_let_both_hold_and_yield_keeps_what_it_holds` and `an_order_that_lacks_a_standing_building_strands_nothing_in_it`.

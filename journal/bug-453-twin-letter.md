@@ -15,3 +15,7 @@ Each entry of `shown` names one letter, the first with that date.
 
 **What is left.** A client names letters by date. One that goes on naming a date after that letter has gone, as the page does, names the twin. That takes an id for each letter in the client's protocol.
 `post::a_date_that_is_named_again_does_not_stand_for_a_letter_that_came_since` is expected to fail. By reading, a twin whose own receipt has been blurred, as by 256 later calling cards, also has its plain hash again.
+
+## Under rules 19
+
+A letter whose date the thread has had gets another id, which clients see in `ids` and the page names. Under any rules, a date stands for such a letter only while the first of that date is kept too. So under rules 18 the page may fail to mark one, and nothing is lost. `post::a_date_that_is_named_again_does_not_stand_for_a_letter_that_came_since` now passes under both.

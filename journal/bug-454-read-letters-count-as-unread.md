@@ -10,3 +10,11 @@
 The mend is a read count in each thread of the mailbox, which takes later rules.
 
 **Test.** `post::letters_that_were_read_make_room_though_the_cell_has_no_mark_of_it` is expected to fail. It loses the mark by 1,100 later posts, and not in one of the tester's three ways.
+
+## Under rules 19
+
+The mailbox counts each thread's read and unread letters, and the rules refuse a ninth. So no mark lapses, the coordinator judges nothing, a refusal is logged, and a successor has the counts with the letters.
+Nobody recorded what was read before. Such letters stay until they are shown, and take none of the writer's eight places, so a thread can hold sixteen for a while.
+Under rules 18 that cannot be had: a ninth letter pushes one out, so without a record a coordinator must either refuse it or risk a loss.
+
+Tests: `post::letters_that_were_read_make_room_however_much_mail_has_come_since`, and the random histories of `mail::a_letter_stays_until_it_is_shown_…`.

@@ -1,26 +1,13 @@
 """What other commands take and say."""
 
-import json
 import signal
 import time
 from asyncio import sleep
 
-from trials.stage import Friend, until
+from trials.stage import until
 from world import RECOVERY_S
 
 from . import issue, must, need
-
-
-@issue
-async def overlong_action_of_another_game_ends_unknown(stage):
-    ada = Friend(stage, "Ada", stage.binary.with_name("marbles")).start("new", "--local", "--cells=9")
-
-    async def plays():
-        return (await ada.run("act", json.dumps({"write": "hello"})))[0] == 0
-
-    need(await until(RECOVERY_S, plays), "Ada plays")
-    _, said = await ada.run("act", json.dumps({"write": "x" * 30_000}))
-    return "unknown" in said and said
 
 
 @issue

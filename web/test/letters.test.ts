@@ -1,6 +1,6 @@
 /** Letters and befriending, while either mailbox is frozen or full. */
 
-import type { Breach, PenFriend } from "@driftmoor/client";
+import { type Breach, type PenFriend, refusals } from "@driftmoor/client";
 import { expect, test } from "vitest";
 import { button } from "./browser";
 import { ME } from "./puppet";
@@ -190,4 +190,27 @@ test("a letter counts as shown only once its window has been opened", async () =
   expect(peer.shown).toEqual([]);
   await click("Friends");
   await expect.poll(() => peer.shown).toEqual([[BO, 7]]);
+});
+
+test("a letter with the date of one that was read is unread, and is named by its id", async () => {
+  const received = [{ ...card(), sent: 7, text: "Hello" }];
+  receive({ received });
+  await click("Friends");
+  await expect.poll(() => peer.shown).toEqual([[BO, 7]]);
+  await page.keyboard.press("Escape");
+  await page.getByLabel("Your letter").waitFor({ state: "detached" });
+  receive({ received, ids: [2 ** 52] });
+  await page.getByTitle("Unread letters").waitFor();
+  await click("Friends");
+  await expect.poll(() => peer.shown).toEqual([[BO, 2 ** 52]]);
+});
+
+test("a writer who is on probation is told so at once", async () => {
+  receive();
+  peer.onRequest = (request) => {
+    if (request.type === "post") peer.say({ type: "error", tag: request.tag, message: refusals.on_probation });
+  };
+  await click("Friends");
+  await write("Hello");
+  await outcome("undone", "on probation").waitFor();
 });

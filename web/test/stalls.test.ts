@@ -33,7 +33,9 @@ test("the seller is told of a sale, and of takings that wait when she comes back
   await outcome("news", "Takings to collect: 1 Amber").waitFor();
 });
 
-test("a new price puts no takings on sale, not even those of a sale at the last moment", async () => {
+test.each([18, 19])("under rules %i a new price puts no takings on sale, not even the latest", async (rules) => {
+  peer.scene.view.rules = rules;
+  peer.scene.view.takings = ["1.1"];
   settle("stall", ["plank", "amber"]);
   peer.arrive(BO, "Bo");
   peer.commit([price("amber")]);
@@ -56,6 +58,7 @@ test("a new price puts no takings on sale, not even those of a sale at the last 
 });
 
 test("the price stays while the satchel has no room for the takings", async () => {
+  peer.scene.view.takings = ["1.0"];
   settle("stall", ["amber"]);
   peer.commit([price("amber")]);
   carry(...Array(limits.MAX_CARRIED).fill("plank"));
@@ -64,4 +67,25 @@ test("the price stays while the satchel has no room for the takings", async () =
   await outcome("undone", "Make room in your satchel for 1 Amber").waitFor();
   expect(await actionsSoFar()).toEqual([]);
   await expect.poll(() => page.getByLabel("Price").inputValue()).toBe("amber");
+});
+
+test("a stall that was closed elsewhere still knows its takings, and a price collects them first", async () => {
+  settle("stall", ["plank"]);
+  peer.arrive(BO, "Bo");
+  peer.commit([price("amber"), SALE, price(null)]);
+  await click("Open Market Stall");
+  await page.getByText("Takings: 1").waitFor();
+  await picture("closed-with-takings");
+  await page.getByLabel("Price").selectOption("rope");
+  await expect.poll(() => peer.actions[0]?.action).toEqual({ take: { chest: 1, item: "3.0" } });
+});
+
+test("stock of the price's kind is no takings, and stays when the price changes", async () => {
+  settle("stall", ["amber"]);
+  peer.commit([price("amber")]);
+  await page.reload();
+  await button(page, "Open Market Stall").press("Enter");
+  await page.getByLabel("Price").selectOption("rope");
+  await expect.poll(() => peer.actions[0]?.action).toEqual({ price: { stall: 1, price: null } });
+  expect(await page.getByText("Takings").count()).toBe(0);
 });

@@ -54,6 +54,8 @@ pub const MAX_INTERVENTION: usize = 96 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Platform {
     First,
+    /// The game [is told](Cell::mark_shown) which letters have been shown, and itself refuses one that it has no room for.
+    /// After an order, a cell keeps fewer avatars only if they [are larger](Cell::has_outsize_avatars).
     Second,
 }
 
@@ -81,6 +83,11 @@ pub trait Game: Send + Sync {
     /// Checks the tables that a founder has written, which are to replace those in force. The error says what is wrong.
     fn read_tables(&self, _in_force: &[u8], _text: &str) -> Result<Tables, String> {
         Err("this game has no tables".into())
+    }
+
+    /// Refuses encoded tables that the latest rules can take, but not those that the world is under.
+    fn check_tables(&self, _rules: u16, _in_force: &[u8], _tables: &[u8]) -> Result<(), String> {
+        Ok(())
     }
 
     /// The text that [`read_tables`](Self::read_tables) would make these of.
@@ -162,6 +169,14 @@ pub trait Cell: Send + Sync {
     /// It may change only with an [upgrade](Self::upgrade).
     fn platform(&self) -> Platform {
         Platform::First
+    }
+
+    /// On the second platform: `reader` has been shown the letter with this hash, and its writer's earlier ones.
+    fn mark_shown(&mut self, _reader: PlayerId, _letter: wire::Hash) {}
+
+    /// On the second platform: whether a patch may have made the average avatar here larger than any could be without one.
+    fn has_outsize_avatars(&self) -> bool {
+        true
     }
 
     /// Takes up the [next rules](Self::next_rules). Every replica does so at the same place in the log.
@@ -307,8 +322,9 @@ impl Effects {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Letter {
     pub from: PlayerId,
-    /// Its date, by which a client says that it has shown it.
     pub sent: u64,
+    /// By which a client says that it has shown it. It is `sent`, unless its writer has used that date before.
+    pub id: u64,
     /// Of its writer and all that it says.
     pub hash: wire::Hash,
 }

@@ -46,4 +46,6 @@ pub enum Refusal {
     TooNew,
     #[error("you are on probation, and can do that once a moderator has approved of you")]
     OnProbation,
+    #[error("that is longer than any action may be")]
+    TooLong,
 }

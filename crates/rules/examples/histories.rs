@@ -44,6 +44,27 @@ fn patched() -> island::Island {
     island
 }
 
+/// Patches change a windmill's and a kiln's pace, and what a forge wants, and are undone.
+fn repaced() -> island::Island {
+    let (mut island, ada) = (island::Island::with(&[island::ADA]), island::ADA);
+    island.act(ada, Action::Claim { title: "Haven".into() }).expect("it is wild");
+    let [windmill, kiln, forge] = ["windmill", "kiln", "forge"].map(|design| island::raise(&mut island, design));
+    let text =
+        include_str!("../data/catalog.toml").replace("every = ", "every = 1").replace("brick = 60", "brick = 99");
+    let tables = game::Game::read_tables(&Driftmoor, &[], &text).expect("it strands nothing").encoded;
+    for (ticks, tables) in [(450, &tables[..]), (700, &[]), (90_000, &tables), (5, &[])] {
+        island.bestow(ada, &["brick"; 30]);
+        _ = island.act(ada, Action::Give { building: forge, kind: island::kind("brick") });
+        for stone in island.gather_many(ada, "floatstone", 2) {
+            island.act(ada, Action::Put { chest: kiln, item: stone.id }).expect("it has room");
+        }
+        island.wait(ticks);
+        island.change(|cell, out| cell.set_catalog(wire::decode(tables).unwrap_or_default(), out));
+        _ = [windmill, kiln].map(|building| island.act(ada, Action::Harvest { building }));
+    }
+    island
+}
+
 fn moderated() -> island::Island {
     let (mut island, player) = (island::Island::with(&[island::ADA]), island::ADA);
     careless::deface(&mut island, player);
@@ -58,7 +79,9 @@ fn moderated() -> island::Island {
 
 fn main() {
     let others = [careless::settle(1, 4000), careless::toil(1, 2000, true), careless::toil(2, 500, false), beacons()];
-    for island in (1..=2).flat_map(|seed| careless::play(seed, 4000)).chain([patched(), moderated()]).chain(others) {
+    for island in
+        (1..=2).flat_map(|seed| careless::play(seed, 4000)).chain([patched(), repaced(), moderated()]).chain(others)
+    {
         let mut view = Cell::new(&World { sandbox: island.view.sandbox, ..island::world() }, island.cell.id()).view();
         let mut satchels = vec![Satchel::default(); 5];
         println!("{}", json!({ "start": view }));

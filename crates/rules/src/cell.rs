@@ -38,7 +38,7 @@ pub struct Cell<V = View, P = ChatPace> {
     /// The crafts in progress, soonest first, so that time passes without a look at any avatar.
     due: BTreeSet<(Tick, Slot, Item)>,
     open_page: OpenPage,
-    mail: Mailboxes,
+    pub(crate) mail: Mailboxes,
     chat_pace: P,
     /// See [`game::Cell::set_era`]. The view learns of it from the first thing that is made.
     #[serde(skip)]
@@ -129,7 +129,10 @@ impl Cell {
     }
 
     /// See [`game::Cell::set_tables`]. A craft that has begun keeps its time.
-    pub fn set_catalog(&mut self, catalog: crate::Overrides, out: &mut Effects) {
+    pub fn set_catalog(&mut self, mut catalog: crate::Overrides, out: &mut Effects) {
+        if self.view.rules >= crate::id::SAFE_PATCHES {
+            catalog = catalog.keeping(&self.view.catalog, self.view.buildings.iter().map(|it| it.design));
+        }
         if catalog != self.view.catalog {
             self.emit(Event::Patched { catalog }, out);
         }
@@ -174,6 +177,8 @@ impl Cell {
         }
         self.view.buildings.iter_mut().for_each(|building| building.items.retain(|item| keep(item, false)));
         self.view.ground.retain(|litter| keep(&litter.item, false));
+        let View { takings, buildings, .. } = &mut self.view;
+        takings.retain(|paid| buildings.iter().flat_map(|it| &it.items).any(|item| item.id == *paid));
     }
 
     pub fn set_era(&mut self, era: u64) {
@@ -283,7 +288,14 @@ impl Cell {
 
     /// Takes in what was posted. See [`game::Cell::receive`].
     pub fn receive(&mut self, from: PlayerId, to: PlayerId, action: &Action) -> Result<(), Breach> {
-        self.mail.receive(from, to, action)
+        self.mail.receive(self.view.rules, from, to, action)
+    }
+
+    /// See [`game::Cell::has_outsize_avatars`]. An item that a patch has added takes less than twice the bytes of another.
+    pub(crate) fn has_outsize_avatars(&self) -> bool {
+        let items = self.residents.values().flat_map(|resident| resident.satchel.all());
+        let weight: usize = items.map(|item| if item.kind.position().is_some() { 1 } else { 2 }).sum();
+        weight > self.residents.len() * crate::limits::MAX_CARRIED
     }
 
     pub(crate) fn pushes_a_letter_out(&self, from: PlayerId, to: PlayerId, action: &Action) -> bool {

@@ -53,7 +53,16 @@ pub struct Crop {
     pub ripe: Tick,
 }
 
-/// Each item in the stall costs one of `kind`. Those of that kind are its takings.
+/// How far along a building is.
+pub(crate) struct Growth {
+    building: BuildingId,
+    pace: u64,
+    finished: u64,
+    /// The ticks until its next item, unless it is full or idle.
+    left: Option<u64>,
+}
+
+/// Each item in the stall costs one of `kind`. Those of that kind are not for sale, and nor are its takings.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Price {
     pub stall: BuildingId,
@@ -147,7 +156,7 @@ impl View {
         if self.remains.is_none() {
             self.kept_by(who)?;
         }
-        let input = self.building(id).ok_or(Breach::NoSuchBuilding)?.items.first().copied();
+        let input = self.to_use_up(self.building(id).ok_or(Breach::NoSuchBuilding)?).next().copied();
         let crop = self.crop(id).filter(|_| self.ripe(id, tick) > 0).ok_or(Breach::NotRipe)?;
         Ok((crop.kind, input))
     }
@@ -160,7 +169,8 @@ impl View {
     pub(crate) fn for_sale(&self, stall: BuildingId, item: ItemId, price: Kind) -> Result<Item, Breach> {
         let goods = &self.building(stall).ok_or(Breach::NoSuchBuilding)?.items;
         let item = goods.iter().find(|it| it.id == item).ok_or(Breach::Gone)?;
-        require(self.price(stall) == Some(price) && item.kind != price, Breach::NotForSale).map(|()| *item)
+        let is_goods = item.kind != price && !self.takings.contains(&item.id);
+        require(self.price(stall) == Some(price) && is_goods, Breach::NotForSale).map(|()| *item)
     }
 }
 
@@ -184,26 +194,78 @@ impl View {
         self.homestead.as_ref()?.prices.iter().find(|price| price.stall == stall).map(|price| price.kind)
     }
 
+    /// Earlier rules knew a stall's takings only by their kind.
+    pub(crate) fn presume_takings(&mut self) {
+        let stock = self.buildings.iter().flat_map(|stall| stall.items.iter().map(|item| (stall.id, item)));
+        self.takings = stock.filter(|(stall, it)| self.price(*stall) == Some(it.kind)).map(|(_, it)| it.id).collect();
+    }
+
     /// How many items wait in a building at `tick`.
     pub fn ripe(&self, building: BuildingId, tick: Tick) -> u64 {
         let since = self.crop(building).and_then(|crop| self.season(tick).0.checked_sub(crop.ripe.0));
         let made = since.map_or(0, |since| (since / self.pace(building)).saturating_add(1));
-        made.min(self.inputs(building).unwrap_or(MAX_RIPE))
+        made.saturating_add(self.finished(building)).min(self.most_ripe(building))
+    }
+
+    fn most_ripe(&self, building: BuildingId) -> u64 {
+        self.inputs(building).unwrap_or(MAX_RIPE)
+    }
+
+    /// How many of them it made at an earlier pace.
+    fn finished(&self, building: BuildingId) -> u64 {
+        (self.finished.iter().filter(|it| **it == building).count() as u64).min(self.most_ripe(building))
+    }
+
+    fn set_finished(&mut self, building: BuildingId, count: u64) {
+        self.finished.retain(|it| *it != building);
+        self.finished.extend((0..count).map(|_| building));
+    }
+
+    /// What harvests will use up, in that order.
+    fn to_use_up<'a>(&self, building: &'a Building) -> impl Iterator<Item = &'a Item> {
+        let input = self.catalog.design(building.design).input;
+        building.items.iter().filter(move |item| self.rules < crate::id::SAFE_PATCHES || Some(item.kind) == input)
     }
 
     /// How many inputs a building holds, if it is a workshop. Those of finished items count until they are harvested.
     fn inputs(&self, building: BuildingId) -> Option<u64> {
         self.building(building)
             .filter(|it| self.catalog.design(it.design).input.is_some())
-            .map(|it| it.items.len() as u64)
+            .map(|it| self.to_use_up(it).count() as u64)
     }
 
     /// A workshop is about to get another input. The time that it has stood idle is lost.
     pub(crate) fn restock(&mut self, building: BuildingId, tick: Tick) -> Option<()> {
-        let (inputs, pace, tick) = (self.inputs(building)?, self.pace(building), self.season(tick));
+        self.inputs(building).and_then(|_| self.lose_idle_time(building, tick))
+    }
+
+    fn lose_idle_time(&mut self, building: BuildingId, tick: Tick) -> Option<()> {
+        let (finished, pace, tick) = (self.finished(building), self.pace(building), self.season(tick));
+        let others = self.most_ripe(building) - finished;
+        self.set_finished(building, finished);
         let crop = self.crop_mut(building)?;
-        crop.ripe.0 = crop.ripe.0.max(tick.0.saturating_add(pace).saturating_sub(inputs * pace));
+        crop.ripe.0 = crop.ripe.0.max(tick.0.saturating_add(pace).saturating_sub(others * pace));
         Some(())
+    }
+
+    pub(crate) fn growth(&self, tick: Tick) -> Vec<Growth> {
+        let growth = |&Crop { building, ripe, .. }: &Crop| {
+            let (pace, finished, now) = (self.pace(building), self.ripe(building, tick), self.season(tick).0);
+            let left = now.checked_sub(ripe.0).map_or_else(|| ripe.0 - now, |since| pace - since % pace);
+            Growth { building, pace, finished, left: (finished < self.most_ripe(building)).then_some(left) }
+        };
+        self.buildings.iter().filter_map(|it| self.crop(it.id)).map(growth).collect()
+    }
+
+    /// After a patch, what was finished stays so, and what was begun takes no longer than it would have.
+    pub(crate) fn resume_growth(&mut self, before: Vec<Growth>, tick: Tick) {
+        for Growth { building, pace: former, finished, left } in before {
+            let (pace, now) = (self.pace(building), self.season(tick).0);
+            if let Some(crop) = self.crop_mut(building).filter(|_| pace != former) {
+                crop.ripe.0 = now.saturating_add(left.map_or(pace, |left| left.min(pace)));
+                self.set_finished(building, finished);
+            }
+        }
     }
 
     /// The ticks that a building takes for each item.
@@ -232,6 +294,7 @@ impl View {
     /// Has a building begin to make something, in place of whatever it made before.
     pub(crate) fn sow(&mut self, building: BuildingId, kind: Kind, tick: Tick, first: bool) {
         let ripe = Tick(tick.0.saturating_add(if first { FIRST_FRUIT_TICKS } else { self.pace(building) }));
+        self.set_finished(building, 0);
         if let Some(home) = &mut self.homestead {
             home.crops.retain(|crop| crop.building != building);
             home.crops.push(Crop { building, kind, ripe });
@@ -265,6 +328,7 @@ impl View {
                 let haste = self.haste();
                 self.buildings.retain(|it| it.id != building);
                 self.keep_growth(haste, tick);
+                self.set_finished(building, 0);
                 self.works.retain(|work| work.building != building);
                 let home = self.homestead.as_mut()?;
                 home.crops.retain(|crop| crop.building != building);
@@ -283,12 +347,14 @@ impl View {
             }
             Event::Harvested { building, item, input, .. } => {
                 self.serial = item.id.serial.saturating_add(1);
-                let (pace, most) = (self.pace(building), self.inputs(building).unwrap_or(MAX_RIPE));
+                self.lose_idle_time(building, tick)?;
+                let pace = self.pace(building);
+                match self.finished(building) {
+                    0 => self.crop_mut(building).map(|crop| crop.ripe.0 = crop.ripe.0.saturating_add(pace))?,
+                    finished => self.set_finished(building, finished - 1),
+                }
                 self.building_mut(building)?.items.retain(|item| Some(*item) != input);
-                let (tick, crop) = (self.season(tick), self.crop_mut(building)?);
-                // The time that it stood full is lost.
-                crop.ripe.0 =
-                    crop.ripe.0.max(tick.0.saturating_sub(most.saturating_sub(1) * pace)).saturating_add(pace);
+                self.takings.retain(|paid| input.is_none_or(|input| input.id != *paid));
                 return Some(self.building(building)?.at);
             }
             Event::Priced { stall, price, .. } => {
@@ -297,6 +363,7 @@ impl View {
                 prices.extend(price.map(|kind| Price { stall, kind }));
             }
             Event::Bought { stall, got, gave, .. } => {
+                self.takings.extend((self.rules >= crate::id::TAKINGS).then_some(gave.id));
                 let stall = self.building_mut(stall)?;
                 stall.items.retain(|item| *item != got);
                 stall.items.push(gave);

@@ -15,6 +15,12 @@ pub(crate) const AUTHORS: u16 = 18;
 pub(crate) const PACED_CHAT: u16 = 18;
 /// From these on, a cell is on [`game::Platform::Second`].
 pub(crate) const SECOND_PLATFORM: u16 = 19;
+/// From these on, a patch leaves what is finished, may lower what it has raised, and lets no harvest use up a stored item.
+pub(crate) const SAFE_PATCHES: u16 = 19;
+/// From these on, a stall knows which items were paid to it.
+pub(crate) const TAKINGS: u16 = 19;
+/// From these on, a mailbox knows which letters have been shown.
+pub(crate) const READ_COUNTS: u16 = SECOND_PLATFORM;
 
 /// The rules of a world that has had no order. The release of rules 17 talks to no other, so nobody need be waited for.
 pub const BASE: RulesId = RulesId { version: 18, fingerprint: [0x23, 0x3d, 0xe8, 0x4d, 0x05, 0x9e] };

@@ -27,6 +27,7 @@ mod catalog;
 mod cell;
 mod chat;
 mod decide;
+mod encoding;
 mod erasure;
 mod event;
 mod grid;

@@ -2,6 +2,9 @@
 //!
 //! A player's mailbox is in the cell that the platform takes their post to, and only they are shown it. A letter is posted
 //! twice: to the friend, and as a copy to the writer. Each is filed once, and they are kept in the order in which they came.
+//!
+//! From rules 19 on, only a letter that has been shown makes room for another. Of one from earlier rules the mailbox does not
+//! know. So it stays until it is shown, and takes none of its writer's room meanwhile.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +13,7 @@ use ts_rs::TS;
 use wire::{CellId, Hash, PlayerId, encode};
 
 use crate::decide::{nameable, require, sayable};
+use crate::id::READ_COUNTS;
 use crate::limits::{MAX_CORRESPONDENTS, MAX_LETTERS, MAX_MAIL};
 use crate::receipts::{Novelty, Receipt, Receipts, Thread};
 use crate::{Action, Breach};
@@ -29,26 +33,46 @@ pub struct Letter {
 
 /// Somebody who has written to the player, or been written to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(remote = "Self")]
 pub struct PenFriend {
     pub player: PlayerId,
     pub name: String,
     /// From the friend, and to them. Each is in the order of arrival, and only its last may be a calling card.
     pub received: Vec<Letter>,
     pub sent: Vec<Letter>,
+    /// What names each of `received` in a `mailbox` request: its `sent`, unless an earlier letter had that too.
+    #[serde(default)]
+    #[ts(as = "Option<Vec<f64>>", optional)]
+    pub ids: Vec<u64>,
 }
 
 impl PenFriend {
     /// Those that were received, without the calling card.
     pub(crate) fn letters(&self) -> impl Iterator<Item = game::Letter> {
-        let (from, written) = (self.player, self.received.iter().filter(|letter| !letter.text.is_empty()));
-        written.map(move |it| game::Letter { from, sent: it.sent, hash: Hash::of(&encode(&(from, it))) })
+        let written = self.received.iter().zip(&self.ids).filter(|(letter, _)| !letter.text.is_empty());
+        written.map(|(letter, &id)| {
+            let hash = Hash::of(&encode(&(self.player, Letter { sent: id, ..letter.clone() })));
+            game::Letter { from: self.player, sent: letter.sent, id, hash }
+        })
     }
+}
+
+/// Of one friend's letters. Any between the two kinds came under earlier rules.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Counts {
+    /// So many of the first have been shown.
+    read: usize,
+    /// So many of the last have not.
+    unread: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mailboxes {
     friends: BTreeMap<PlayerId, Vec<PenFriend>>,
     receipts: Receipts,
+    /// By reader and writer. They are saved after the rest of the cell.
+    #[serde(skip)]
+    pub counts: BTreeMap<(PlayerId, PlayerId), Counts>,
 }
 
 impl Mailboxes {
@@ -66,6 +90,15 @@ impl Mailboxes {
         self.friends.get(&owner).into_iter().flatten().flat_map(letters).collect()
     }
 
+    pub fn mark_shown(&mut self, reader: PlayerId, letter: Hash) {
+        for thread in self.letters_to(reader).chunk_by(|a, b| a.from == b.from) {
+            if let Some(at) = thread.iter().position(|it| it.hash == letter) {
+                let Counts { read, unread } = self.counts.entry((reader, thread[at].from)).or_default();
+                (*read, *unread) = ((*read).max(at + 1), (*unread).min(thread.len() - at - 1));
+            }
+        }
+    }
+
     pub fn pushes_one_out(&self, from: PlayerId, to: PlayerId, action: &Action) -> bool {
         let Action::Letter { letter, nonce, .. } = action else { return false };
         let thread = Thread { owner: to, friend: from, is_own: false };
@@ -79,23 +112,31 @@ impl Mailboxes {
             && matches!(self.receipts.novelty(thread, Receipt::of(letter, *nonce)), Novelty::New)
     }
 
-    pub fn receive(&mut self, from: PlayerId, to: PlayerId, action: &Action) -> Result<(), Breach> {
+    pub fn receive(&mut self, rules: u16, from: PlayerId, to: PlayerId, action: &Action) -> Result<(), Breach> {
         match action {
             Action::Letter { name, letter, nonce } if from != to => {
-                self.file(Thread { owner: to, friend: from, is_own: false }, name, letter, *nonce)
+                self.file(rules, Thread { owner: to, friend: from, is_own: false }, name, letter, *nonce)
             }
             Action::KeepCopy { friend, name, letter, nonce } if from == to && *friend != to => {
-                self.file(Thread { owner: to, friend: *friend, is_own: true }, name, letter, *nonce)
+                self.file(rules, Thread { owner: to, friend: *friend, is_own: true }, name, letter, *nonce)
             }
             Action::Forget { friend } if from == to => {
                 self.friends.entry(to).and_modify(|friends| friends.retain(|it| it.player != *friend));
+                self.counts.remove(&(to, *friend));
                 Ok(())
             }
             _ => Err(Breach::Malformed),
         }
     }
 
-    fn file(&mut self, thread: Thread, name: &str, letter: &Letter, nonce: Option<u64>) -> Result<(), Breach> {
+    fn file(
+        &mut self,
+        rules: u16,
+        thread: Thread,
+        name: &str,
+        letter: &Letter,
+        nonce: Option<u64>,
+    ) -> Result<(), Breach> {
         let name = nameable(name)?;
         if !letter.text.is_empty() {
             sayable(&letter.text)?;
@@ -111,19 +152,26 @@ impl Mailboxes {
         if index == known.len() {
             let all: usize = self.friends.values().map(Vec::len).sum();
             require(index < MAX_CORRESPONDENTS && all < MAX_MAIL, Breach::MailboxFull)?;
-            let (received, sent) = Default::default();
-            self.friends.entry(owner).or_default().push(PenFriend { player, name: name.into(), received, sent });
+            let (received, sent, ids) = Default::default();
+            self.friends.entry(owner).or_default().push(PenFriend { player, name: name.into(), received, sent, ids });
         }
         let friend = &mut self.friends.entry(owner).or_default()[index];
-        if !is_own {
-            friend.name = name.into();
-        }
+        let (is_counted, adds) = (!is_own && rules >= READ_COUNTS, usize::from(!letter.text.is_empty()));
         let letters = if is_own { &mut friend.sent } else { &mut friend.received };
-        letters.retain(|letter| !letter.text.is_empty());
-        // A card pushes no letter out.
-        let room = MAX_LETTERS - usize::from(!letter.text.is_empty());
-        letters.drain(..letters.len().saturating_sub(room));
-        letters.push(letter.clone());
+        // A card gives way to whatever follows it, and pushes no letter out.
+        let written = letters.iter().filter(|letter| !letter.text.is_empty()).count();
+        let mut surplus = (written + adds).saturating_sub(MAX_LETTERS);
+        if is_counted {
+            let Counts { read, unread } = self.counts.entry((owner, player)).or_default();
+            require(*unread + adds <= MAX_LETTERS, Breach::MailboxFull)?;
+            surplus = surplus.min(*read) * adds;
+            (*read, *unread) = (*read - surplus, *unread + adds);
+        }
+        *letters = [&letters[surplus..written], std::slice::from_ref(letter)].concat();
+        if !is_own {
+            let id = if is_counted { self.receipts.id_for(thread, receipt) } else { letter.sent };
+            (friend.name, friend.ids) = (name.into(), [&friend.ids[surplus..written], &[id]].concat());
+        }
         let is_shown = |thread: &Thread| {
             self.friends.get(&thread.owner).into_iter().flatten().any(|it| it.player == thread.friend)
         };

@@ -51,6 +51,10 @@ impl Game for Driftmoor {
         revision::read(in_force, text)
     }
 
+    fn check_tables(&self, rules: u16, in_force: &[u8], tables: &[u8]) -> Result<(), String> {
+        revision::check_under(rules, in_force, tables)
+    }
+
     fn write_tables(&self, tables: &[u8]) -> String {
         revision::write(tables)
     }
@@ -230,6 +234,14 @@ impl game::Cell for Cell {
 
     fn letters_to(&self, reader: PlayerId) -> Vec<game::Letter> {
         self.letters_of(reader)
+    }
+
+    fn mark_shown(&mut self, reader: PlayerId, letter: wire::Hash) {
+        self.mail.mark_shown(reader, letter);
+    }
+
+    fn has_outsize_avatars(&self) -> bool {
+        self.has_outsize_avatars()
     }
 
     fn lacks_room(&self, from: PlayerId, to: PlayerId, action: &[u8]) -> Option<game::Breach> {

@@ -73,13 +73,21 @@ impl Receipts {
         }
     }
 
-    /// Gives a new hash to each of a thread's latest letters whose date it has had before.
+    /// A new letter's date, unless the thread has had that. Then it is a number beyond all dates, which JSON can still hold.
+    pub fn id_for(&self, thread: Thread, Receipt { sent, digest }: Receipt) -> u64 {
+        const BEYOND: u64 = 1 << 52;
+        let is_taken = self.threads.get(&thread).is_some_and(|kept| kept.exact.iter().any(|it| it.sent == sent));
+        if is_taken || sent >= BEYOND { BEYOND + u64::from_le_bytes(digest) % BEYOND } else { sent }
+    }
+
+    /// Gives a new hash to each of a thread's latest letters whose date it has had before, and which has no other id.
     pub fn tell_apart(&self, thread: Thread, letters: &mut [game::Letter]) {
         let Some(kept) = self.threads.get(&thread) else { return };
         let mut earlier = kept.exact.iter().rev();
         for letter in letters.iter_mut().rev() {
             let Some(receipt) = earlier.find(|it| it.sent == letter.sent) else { return };
-            if earlier.clone().any(|it| it.sent == letter.sent) || kept.blurred.cover(letter.sent) {
+            let is_twin = earlier.clone().any(|it| it.sent == letter.sent) || kept.blurred.cover(letter.sent);
+            if is_twin && letter.id == letter.sent {
                 letter.hash = Hash::of(&encode(&(letter.hash, receipt)));
             }
         }

@@ -16,13 +16,20 @@ const LATER: u8 = 0;
 pub(crate) fn save(cell: &Cell) -> Bytes {
     match cell.as_view().rules {
         FIRST => encode(&cell.clone().map_view::<_, ()>(View17::from)),
-        _ => encode(&(LATER, cell)),
+        _ if cell.mail.counts.is_empty() => encode(&(LATER, cell)),
+        _ => encode(&(LATER, cell, &cell.mail.counts)),
     }
 }
 
 pub(crate) fn load(bytes: &[u8]) -> Result<Cell, Malformed> {
     match bytes {
-        [LATER, cell @ ..] => decode(cell),
+        [LATER, rest @ ..] => {
+            let (mut cell, counts): (Cell, _) = wire::decode_head(rest)?;
+            if !counts.is_empty() {
+                cell.mail.counts = decode(counts)?;
+            }
+            Ok(cell)
+        }
         _ => Ok(decode::<Cell<View17, ()>>(bytes)?.map_view(View::from)),
     }
 }
@@ -92,6 +99,7 @@ impl From<View17> for View {
     fn from(view: View17) -> Self {
         let chat = view.chat.into_iter().map(|(name, text)| Line { name, text, player: None }).collect();
         let festival = view.festival.map(|(host, ends)| Festival { host, ends, player: None });
-        convert!(view, rules: FIRST, catalog: Default::default(), chat, painter: None, festival)
+        let (catalog, takings, finished) = Default::default();
+        convert!(view, rules: FIRST, catalog, chat, painter: None, festival, takings, finished)
     }
 }

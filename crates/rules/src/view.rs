@@ -28,6 +28,7 @@ pub struct BuildingId(pub u64);
 pub struct OfferId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(remote = "Self")]
 pub struct View {
     /// The version of the rules that the cell is under.
     pub rules: u16,
@@ -64,7 +65,17 @@ pub struct View {
     pub terrain: Vec<Patch>,
     pub works: Vec<Work>,
     /// The last that was called. It may have ended.
+    #[serde(with = "crate::encoding::only_in_json")]
+    #[ts(as = "Option<Festival>")]
     pub festival: Option<Festival>,
+    /// The items in stalls that buyers have paid, which are not for sale. Empty before rules 19.
+    #[serde(default, with = "crate::encoding::only_in_json")]
+    #[ts(as = "Vec<ItemId>")]
+    pub takings: Vec<ItemId>,
+    /// A building is named once for each item that it had finished when a patch changed its pace. Its crop is the rest.
+    #[serde(default, with = "crate::encoding::only_in_json")]
+    #[ts(as = "Vec<BuildingId>")]
+    pub finished: Vec<BuildingId>,
 }
 
 /// A present avatar, as others see it.
@@ -170,6 +181,8 @@ impl View {
             terrain: Vec::new(),
             works: Vec::new(),
             festival: None,
+            takings: Vec::new(),
+            finished: Vec::new(),
         }
     }
 
@@ -192,6 +205,8 @@ impl View {
             terrain: Vec::new(),
             works: self.works.clone(),
             festival: self.festival.clone(),
+            takings: Vec::new(),
+            finished: Vec::new(),
             ..*self
         }
     }
@@ -283,8 +298,19 @@ impl View {
     /// Brings the view up to date with the cell's next event. What makes no sense in this view is passed over.
     pub fn apply(&mut self, tick: Tick, event: &Event) {
         match event {
-            Event::Upgraded { rules } => self.rules = *rules,
-            Event::Patched { catalog } => self.catalog = catalog.clone(),
+            Event::Upgraded { rules } => {
+                self.rules = *rules;
+                if *rules == crate::id::TAKINGS {
+                    self.presume_takings();
+                }
+            }
+            Event::Patched { catalog } if self.rules < crate::id::SAFE_PATCHES => self.catalog = catalog.clone(),
+            Event::Patched { catalog } => {
+                let growth = self.growth(tick);
+                self.catalog = catalog.clone();
+                self.resume_growth(growth, tick);
+                self.finish_stages();
+            }
             &Event::Erased { what, rest } => self.erase(what, rest),
             _ => {}
         }
@@ -316,6 +342,7 @@ impl View {
                 self.buildings.retain(|building| Some(building.id) != *crumbled);
                 self.buildings.push(Building { id: *building, design: *design, at: *at, items: Vec::new() });
                 self.keep_growth(haste, tick);
+                self.finished.retain(|maker| Some(*maker) != *crumbled);
                 self.catalog.design(*design).yields.inspect(|kind| self.sow(*building, *kind, tick, false));
                 self.pages.extend(sealed);
                 return Some(*at);
@@ -336,6 +363,7 @@ impl View {
                 return Some(chest.at);
             }
             Event::Took { chest, item, .. } => {
+                self.takings.retain(|paid| *paid != item.id);
                 let chest = self.building_mut(*chest)?;
                 chest.items.retain(|kept| kept != item);
                 return Some(chest.at);

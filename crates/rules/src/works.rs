@@ -71,9 +71,21 @@ impl View {
         let work = self.works.iter_mut().find(|work| work.building == building)?;
         work.given.resize(wants.len(), 0);
         work.given[index] = work.given[index].saturating_add(items.len() as u16);
-        if wants.iter().zip(&work.given).all(|((_, count), given)| given >= count) {
+        self.finish_stage(building);
+        Some(())
+    }
+
+    /// A patch may want no more than has been given.
+    pub(crate) fn finish_stages(&mut self) {
+        for building in Vec::from_iter(self.works.iter().map(|work| work.building)) {
+            self.finish_stage(building);
+        }
+    }
+
+    fn finish_stage(&mut self, building: BuildingId) {
+        let lacks_nothing = self.stage(building).is_some() && self.wants(building).next().is_none();
+        if let Some(work) = self.works.iter_mut().find(|work| work.building == building && lacks_nothing) {
             (work.stage, work.given) = (work.stage.saturating_add(1), Vec::new());
         }
-        Some(())
     }
 }

@@ -50,7 +50,7 @@ interface News {
   view: (scene: Scene) => void;
 }
 
-export type Posted = "posted" | "unknown" | Extract<Outcome, { against_rules: unknown }>;
+export type Posted = "posted" | Exclude<Outcome, { saved: unknown }>;
 type Answer<Type> = Extract<Reply, { type: Type }>;
 type Question = Extract<Request, { tag: number }>;
 
@@ -169,12 +169,14 @@ export class Client {
 
   /** Sends a letter or the like to a player who may be anywhere, again and again until it is answered or `patienceMs` ends. */
   async post(to: Api.PeerId, action: Action, { patienceMs = PATIENCE_MS } = {}): Promise<Posted> {
-    const nonce = drawNonce();
+    const [nonce, firstTag] = [drawNonce(), this.lastTag + 1];
     for (const deadline = performance.now() + patienceMs; !this.closed && performance.now() < deadline;) {
       const tag = ++this.lastTag;
       const request = { type: "post" as const, tag, to, action, nonce };
       const reply = await this.ask(`question ${tag}`, request, Math.min(PATIENCE_MS, deadline - performance.now()));
       if (reply?.type === "posted") return reply.breach ? { against_rules: { why: reply.breach } } : "posted";
+      if (reply?.type === "error" && reply.message === refusals.on_probation)
+        return tag === firstTag ? { refused: { why: "on_probation" } } : "unknown";
       await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }
     return "unknown";

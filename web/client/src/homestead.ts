@@ -2,9 +2,26 @@
 
 import { designInfo as info, kindInfo } from "./catalog";
 import { limits } from "./generated/rules";
-import type { BuildingId, Crop, Event, Kind, PeerId, Shape, Slot, Spot, Tick, Tile, View } from "./generated/types";
+import type {
+  BuildingId,
+  Crop,
+  Event,
+  Item,
+  Kind,
+  PeerId,
+  Shape,
+  Slot,
+  Spot,
+  Tick,
+  Tile,
+  View,
+} from "./generated/types";
 import { isLand } from "./shore";
 import type { Flat } from "./view";
+
+/** The first rules that have a view's `finished`, and its `takings`. */
+export const SAFE_PATCHES = 19;
+const TAKINGS = 19;
 
 const ACROSS = 256 / limits.TILE_STEPS;
 
@@ -44,21 +61,71 @@ function season({ remains }: View, tick: Tick): Tick {
 /** How many items wait in a building at `tick`. */
 export function ripe(view: View, building: BuildingId, tick: Tick): number {
   const since = season(view, tick) - (cropOf(view, building)?.ripe ?? Infinity);
-  return since < 0
-    ? 0
-    : Math.min(inputs(view, building) ?? limits.MAX_RIPE, Math.floor(since / pace(view, building)) + 1);
+  const made = since < 0 ? 0 : Math.floor(since / pace(view, building)) + 1;
+  return Math.min(mostRipe(view, building), made + finished(view, building));
+}
+
+function mostRipe(view: View, building: BuildingId): number {
+  return inputs(view, building) ?? limits.MAX_RIPE;
+}
+
+/** How many of them it made at an earlier pace. */
+function finished(view: View, building: BuildingId): number {
+  if (view.rules < SAFE_PATCHES) return 0;
+  return Math.min(view.finished.filter((id) => id === building).length, mostRipe(view, building));
+}
+
+function setFinished(view: View, building: BuildingId, count: number): void {
+  if (view.rules >= SAFE_PATCHES)
+    view.finished = [...view.finished.filter((id) => id !== building), ...Array<BuildingId>(count).fill(building)];
 }
 
 /** How many inputs a building holds, if it is a workshop. */
-function inputs({ buildings }: View, building: BuildingId): number | undefined {
-  return buildings.find(({ id, design }) => id === building && info(design).input)?.items.length;
+function inputs({ buildings, rules }: View, building: BuildingId): number | undefined {
+  const workshop = buildings.find(({ id, design }) => id === building && info(design).input);
+  return workshop?.items.filter(({ kind }) => rules < SAFE_PATCHES || kind === info(workshop.design).input).length;
 }
 
 /** A workshop is about to get another input. The time that it has stood idle is lost. */
 export function restock(view: View, building: BuildingId, tick: Tick): void {
-  const [crop, held] = [cropOf(view, building), inputs(view, building)];
-  if (crop && held !== undefined)
-    crop.ripe = Math.max(crop.ripe, season(view, tick) + pace(view, building) * (1 - held));
+  if (inputs(view, building) !== undefined) loseIdleTime(view, building, tick);
+}
+
+function loseIdleTime(view: View, building: BuildingId, tick: Tick): void {
+  const [crop, done] = [cropOf(view, building), finished(view, building)];
+  setFinished(view, building, done);
+  const others = mostRipe(view, building) - done;
+  if (crop) crop.ripe = Math.max(crop.ripe, season(view, tick) + pace(view, building) * (1 - others));
+}
+
+/** Across a patch, what was finished stays so, and what was begun takes no longer than it would have. */
+export function keepingGrowth(view: View, tick: Tick, patch: () => void): void {
+  const now = season(view, tick);
+  const before = view.buildings.map(({ id }) => ({ id, former: pace(view, id), done: ripe(view, id, tick) }));
+  patch();
+  for (const { id, former, done } of before) {
+    const [crop, ticks] = [cropOf(view, id), pace(view, id)];
+    if (!crop || ticks === former) continue;
+    const left = crop.ripe > now ? crop.ripe - now : former - ((now - crop.ripe) % former);
+    crop.ripe = now + (done < mostRipe(view, id) ? Math.min(left, ticks) : ticks);
+    setFinished(view, id, done);
+  }
+}
+
+/** What buyers have paid. Earlier rules know that only by its kind. */
+export function takings(view: View, stall: BuildingId): Item[] {
+  const isPaid = ({ id, kind }: Item) =>
+    view.rules < TAKINGS ? kind === priceOf(view, stall) : view.takings.includes(id);
+  return view.buildings.find(({ id }) => id === stall)?.items.filter(isPaid) ?? [];
+}
+
+export function dropTakings(view: View, item: Item | null): void {
+  if (view.rules >= TAKINGS) view.takings = view.takings.filter((id) => id !== item?.id);
+}
+
+export function upgrade(view: View, rules: number): void {
+  if (rules === TAKINGS) view.takings = view.buildings.flatMap(({ id }) => takings(view, id)).map(({ id }) => id);
+  view.rules = rules;
 }
 
 /** The ticks that a building takes for each item. */
@@ -76,6 +143,7 @@ function haste({ buildings }: View): number {
 /** Changes which buildings stand, and leaves each crop as far along as it was, though a beacon has come or gone. */
 export function setBuildings(view: View, buildings: View["buildings"], tick: Tick): void {
   const [formerHaste, now] = [haste(view), season(view, tick)];
+  for (const { id } of view.buildings.filter((it) => !buildings.includes(it))) setFinished(view, id, 0);
   view.buildings = buildings;
   for (const crop of (view.homestead ?? view.remains)?.crops ?? [])
     crop.ripe = Math.max(0, now + Math.ceil(((crop.ripe - now) * formerHaste) / haste(view)));
@@ -95,17 +163,24 @@ export function changeHomestead(view: View, slot: Slot, tick: Tick, event: Flat<
   const building = (wanted: BuildingId) => view.buildings.find(({ id }) => id === wanted);
   if (event.type === "harvested") {
     view.serial = Number(event.item.id.split(".")[1]) + 1;
-    const [crop, ticks] = [cropOf(view, event.building), pace(view, event.building)];
-    const [most, maker] = [inputs(view, event.building) ?? limits.MAX_RIPE, building(event.building)];
-    if (crop) crop.ripe = Math.max(crop.ripe, season(view, tick) - (most - 1) * ticks) + ticks;
+    loseIdleTime(view, event.building, tick);
+    const [crop, done, maker] = [
+      cropOf(view, event.building),
+      finished(view, event.building),
+      building(event.building),
+    ];
+    if (done) setFinished(view, event.building, done - 1);
+    else if (crop) crop.ripe += pace(view, event.building);
+    dropTakings(view, event.input);
     if (maker) maker.items = maker.items.filter(({ id }) => id !== event.input?.id);
     return maker?.at;
   }
   const home = view.homestead;
   if (!home) return;
   const sow = (building: BuildingId, kind: Kind | null | undefined, ticks = pace(view, building)) => {
-    if (kind)
-      home.crops = [...home.crops.filter((it) => it.building !== building), { building, kind, ripe: tick + ticks }];
+    if (!kind) return;
+    setFinished(view, building, 0);
+    home.crops = [...home.crops.filter((it) => it.building !== building), { building, kind, ripe: tick + ticks }];
   };
   switch (event.type) {
     case "built":
@@ -150,6 +225,7 @@ export function changeHomestead(view: View, slot: Slot, tick: Tick, event: Flat<
       return void (event.price && home.prices.push({ stall: event.stall, kind: event.price }));
     case "bought": {
       const stall = building(event.stall);
+      if (view.rules >= TAKINGS) view.takings.push(event.gave.id);
       if (stall) stall.items = [...stall.items.filter(({ id }) => id !== event.got.id), event.gave];
       return stall?.at;
     }

@@ -3,11 +3,11 @@
 import { adoptCatalog, kindInfo } from "./catalog";
 import { limits } from "./generated/rules";
 import type { ChunkRef, Erasure, Event, Figure, Item, Offer, PeerId, Slot, Spot, Tick, View } from "./generated/types";
-import { changeHomestead, restock, setBuildings } from "./homestead";
+import { changeHomestead, dropTakings, keepingGrowth, restock, SAFE_PATCHES, setBuildings, upgrade } from "./homestead";
 import { deplete, spotOf, walkerAt } from "./island";
 import { ashore } from "./shore";
 import { addDab, patchOf } from "./terrain";
-import { give } from "./works";
+import { finishStage, give } from "./works";
 
 /** `{ said: { text } }` as `{ type: "said", text }`, which a `switch` can tell apart. */
 export type Flat<T> = T extends unknown ? { [K in keyof T]: { type: K } & T[K] }[keyof T] : never;
@@ -54,10 +54,18 @@ export function offerOf(view: View, slot: Slot, tick: Tick): Offer | null {
   return offer && tick < offer.lapses ? offer : null;
 }
 
+function patch(view: View, tick: Tick, catalog: View["catalog"]): void {
+  adoptCatalog(view.catalog);
+  view.catalog = catalog;
+  if (view.rules < SAFE_PATCHES) return;
+  keepingGrowth(view, tick, () => adoptCatalog(catalog));
+  view.works.forEach((work) => finishStage(view, work));
+}
+
 /** Brings a view up to date with the cell's next event. What makes no sense in this view is passed over. */
 export function applyToView(view: View, tick: Tick, event: Flat<Event>): void {
-  if ("rules" in event) view.rules = event.rules;
-  if (event.type === "patched") view.catalog = event.catalog;
+  if ("rules" in event) upgrade(view, event.rules);
+  if (event.type === "patched") patch(view, tick, event.catalog);
   if (event.type === "erased") erase(view, flat(event.what), event.rest);
   adoptCatalog(view.catalog);
   const slot = subject(event);
@@ -114,6 +122,7 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
       const chest = view.buildings.find(({ id }) => id === event.chest);
       if (!chest) return;
       if (event.type === "put") restock(view, chest.id, tick);
+      else dropTakings(view, event.item);
       if (event.type === "put") chest.items.push(event.item);
       else chest.items = chest.items.filter(({ id }) => id !== event.item.id);
       return chest.at;

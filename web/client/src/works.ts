@@ -1,7 +1,7 @@
 /** Buildings that grow by stages, and festivals. Mirrors `crates/rules/src/works.rs`. */
 
 import { designInfo } from "./catalog";
-import type { BuildingId, Festival, Item, Kind, Stage, Tick, View } from "./generated/types";
+import type { BuildingId, Festival, Item, Kind, Stage, Tick, View, Work } from "./generated/types";
 
 export function festivalAt({ festival }: View, tick: Tick): Festival | null {
   return festival && tick < festival.ends ? festival : null;
@@ -36,5 +36,11 @@ export function give(view: View, building: BuildingId, items: Item[]): void {
   if (!workOf(view, building)) view.works.push({ building, stage: 0, given: [] });
   const work = workOf(view, building)!;
   work.given = before.map(([kind, has]) => has + (kind === items[0]!.kind ? items.length : 0));
-  if (progress(view, building).every(([, has, needs]) => has >= needs)) [work.stage, work.given] = [work.stage + 1, []];
+  finishStage(view, work);
+}
+
+/** If it lacks nothing, after a gift or a patch. */
+export function finishStage(view: View, work: Work): void {
+  if (stageOf(view, work.building) && progress(view, work.building).every(([, has, needs]) => has >= needs))
+    [work.stage, work.given] = [work.stage + 1, []];
 }

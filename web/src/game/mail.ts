@@ -52,25 +52,25 @@ export class Mail {
   }
 
   /** A new friend counts as one letter, though they have only sent a card. */
-  unread({ player, received }: PenFriend): number {
-    const read = this.datesRead(player);
-    const letters = received.filter(({ sent, text }) => text && !read?.includes(sent)).length;
+  unread({ player, received, ids }: PenFriend): number {
+    const read = this.idsRead(player);
+    const letters = received.filter(({ sent, text }, at) => text && !read?.includes(ids?.[at] ?? sent)).length;
     return letters || Number(!read && received.length > 0);
   }
 
   /** Each letter's own, and not only the latest, since a friend's clock may have been set back. */
-  private datesRead(friend: PeerId): number[] | undefined {
+  private idsRead(friend: PeerId): number[] | undefined {
     return preferences.get(`read ${this.game.player} ${friend}`)?.split(",").filter(Boolean).map(Number);
   }
 
   /** Only these may be pushed out by newer letters. A date that a number cannot hold would spoil the whole request. */
   private get shown(): [PeerId, number][] {
-    const dates = (friend: PeerId) => this.datesRead(friend)?.filter(Number.isSafeInteger) ?? [];
+    const dates = (friend: PeerId) => this.idsRead(friend)?.filter(Number.isSafeInteger) ?? [];
     return (this.mailbox ?? []).flatMap(({ player }) => dates(player).map((sent): [PeerId, number] => [player, sent]));
   }
 
-  markRead({ player, received }: PenFriend): void {
-    preferences.set(`read ${this.game.player} ${player}`, received.map(({ sent }) => sent).join());
+  markRead({ player, received, ids }: PenFriend): void {
+    preferences.set(`read ${this.game.player} ${player}`, (ids ?? received.map(({ sent }) => sent)).join());
   }
 
   /** With no text it is a calling card, which makes the two friends. */

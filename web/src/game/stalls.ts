@@ -6,11 +6,11 @@ import {
   type Event,
   type Flat,
   flat,
-  type Item,
   type ItemId,
   type Kind,
   limits,
   priceOf,
+  takings,
   type View,
 } from "@driftmoor/client";
 import type { Game } from "./game";
@@ -20,10 +20,10 @@ import { nameOf } from "./people";
 /** How often an owner who is away looks home. */
 const LOOK_EVERY_MS = 30_000;
 
-/** The rules sell all that is in a stall but things of its price's kind. */
-export function takings(view: View, stall: BuildingId): Item[] {
-  const price = priceOf(view, stall);
-  return view.buildings.find(({ id }) => id === stall)?.items.filter(({ kind }) => kind === price) ?? [];
+export function sums(items: { kind: Kind }[]): string {
+  return tally(items.map(({ kind }) => kind))
+    .map(([kind, many]) => `${many} ${kindInfo(kind).name}`)
+    .join(", ");
 }
 
 export class Stalls {
@@ -47,25 +47,28 @@ export class Stalls {
     if (isUnderWay) return;
     const old = priceOf(this.game.scene.view, stall);
     const set = (price: Kind | null) => this.game.scene.cell === cell && this.game.act({ price: { stall, price } });
-    const empty = () => this.game.scene.cell === cell && this.takeOut(stall, old!);
-    // Under any other price the takings would be goods. Until it is closed somebody may still buy, so it is emptied twice.
-    let goesOn = !old || ((await empty()) && (await set(null)) && (await empty()));
+    const empty = () => this.game.scene.cell === cell && this.takeOut(stall, old);
+    // Until it is closed somebody may still buy, so it is emptied twice.
+    let goesOn = old
+      ? (await empty()) && (await set(null)) && (await empty())
+      : !takings(this.game.scene.view, stall).length || (await empty());
     for (let standing: Kind | null = null; goesOn && standing !== this.repricing.get(stall);)
       goesOn = await set((standing = this.repricing.get(stall) ?? null));
     this.repricing.delete(stall);
   }
 
-  /** Says whether none of that kind is left in the stall. */
-  async takeOut(chest: BuildingId, kind: Kind): Promise<boolean> {
+  /** Says whether no takings are left. Earlier rules know them only by the price, which is `kind` or was until just now. */
+  async takeOut(chest: BuildingId, kind?: Kind): Promise<boolean> {
     const { game } = this;
     const { cell } = game.scene;
     const fail = (why: string) => (game.attempts.end(game.attempts.begin("Collect the takings"), "undone", why), false);
     // What is being watched may lack the last sale.
     const scene = await game.client.look().catch(() => undefined);
     if (!scene || scene.stale || scene.cell !== cell) return fail("The island is not answering. Try again.");
-    const items = scene.view.buildings.find(({ id }) => id === chest)?.items.filter((it) => it.kind === kind) ?? [];
+    const homestead = scene.view.homestead && { ...scene.view.homestead, prices: kind ? [{ stall: chest, kind }] : [] };
+    const items = takings({ ...scene.view, homestead }, chest);
     if (scene.satchel.items.length + scene.satchel.crafts.length + items.length > limits.MAX_CARRIED)
-      return fail(`Make room in your satchel for ${items.length} ${kindInfo(kind).name} first.`);
+      return fail(`Make room in your satchel for ${sums(items)} first.`);
     return (await Promise.all(items.map(({ id }) => game.act({ take: { chest, item: id } })))).every(Boolean);
   }
 
@@ -89,8 +92,7 @@ export class Stalls {
     const all = view.buildings.flatMap(({ id }) => takings(view, id));
     if (all.every(({ id }) => this.known.has(id))) return;
     all.forEach(({ id }) => this.known.add(id));
-    const sums = tally(all.map(({ kind }) => kind)).map(([kind, many]) => `${many} ${kindInfo(kind).name}`);
-    this.game.attempts.tell("Your stall has made a sale", `Takings to collect: ${sums.join(", ")}.`);
+    this.game.attempts.tell("Your stall has made a sale", `Takings to collect: ${sums(all)}.`);
   }
 
   /** A look from afar shows no contents, but is cheap. So an audit is asked for only if something has happened there. */

@@ -14,11 +14,12 @@ import {
   ripe,
   stagesDone,
   type View,
+  takings,
 } from "@driftmoor/client";
 import { times } from "../art/pen";
 import { designInfo, kindInfo, span } from "../game/names";
 import { withKey } from "../game/people";
-import { takings } from "../game/stalls";
+import { sums } from "../game/stalls";
 import { Icon, kindsOf, type Props, Stacks, Twice, Wares, Window } from "./parts";
 import { designPicture } from "./pictures";
 
@@ -144,7 +145,7 @@ function Contents({ game, building: { id: chest, design, items } }: Part) {
 
 function Pricing({ game, building: { id: stall } }: Part) {
   const [{ view }, { repricing }] = [game.scene, game.stalls];
-  const [price, taken] = [priceOf(view, stall), takings(view, stall).length];
+  const [price, taken] = [priceOf(view, stall), takings(view, stall)];
   const asked = repricing.has(stall) ? repricing.get(stall) : price;
   return (
     <>
@@ -161,10 +162,10 @@ function Pricing({ game, building: { id: stall } }: Part) {
           ))}
         </select>
       </label>
-      {price && taken > 0 && (
+      {taken[0] && (
         <footer>
           <p class="inline">
-            Takings: {taken} <Icon kind={price} /> {kindInfo(price).name}. <em>A new price collects them first.</em>
+            Takings: {sums(taken)} <Icon kind={taken[0].kind} /> <em>A new price collects them first.</em>
           </p>
           <button
             class="primary"
@@ -182,8 +183,10 @@ function Pricing({ game, building: { id: stall } }: Part) {
 function Goods({ game, building: { id: stall, items } }: Part) {
   const price = priceOf(game.scene.view, stall);
   if (!price) return <em>It is closed.</em>;
+  const paid = takings(game.scene.view, stall).map(({ id }) => id);
   const goods = items.filter(
-    ({ id, kind }) => kind !== price && !game.attempts.awaited("buy").some(({ item }) => item === id),
+    ({ id, kind }) =>
+      kind !== price && !paid.includes(id) && !game.attempts.awaited("buy").some(({ item }) => item === id),
   );
   const purse = count(game.attempts.freeItems(), price);
   return (

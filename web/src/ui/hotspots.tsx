@@ -17,12 +17,12 @@ import {
   neighbour,
   type Spot,
   stock,
+  takings,
 } from "@driftmoor/client";
 import type { ComponentChildren } from "preact";
 import { project } from "../art/island";
 import { times } from "../art/pen";
 import { designInfo, kindInfo, span } from "../game/names";
-import { takings } from "../game/stalls";
 import { berthOf } from "../world/archipelago";
 import { strewn } from "../world/things";
 import { Icon, type Props } from "./parts";

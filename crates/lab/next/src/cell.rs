@@ -116,6 +116,18 @@ impl game::Cell for Cell {
         self.inner.receive(from, to, action)
     }
 
+    fn letters_to(&self, reader: PlayerId) -> Vec<game::Letter> {
+        self.inner.letters_to(reader)
+    }
+
+    fn mark_shown(&mut self, reader: PlayerId, letter: wire::Hash) {
+        self.inner.mark_shown(reader, letter);
+    }
+
+    fn has_outsize_avatars(&self) -> bool {
+        self.inner.has_outsize_avatars()
+    }
+
     fn intervene(&mut self, action: &[u8], out: &mut Effects) -> Result<(), Breach> {
         self.inner.intervene(action, out)
     }

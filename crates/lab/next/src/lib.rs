@@ -76,6 +76,14 @@ impl Game for Next {
         Driftmoor.read_tables(in_force, text)
     }
 
+    fn check_tables(&self, rules: u16, in_force: &[u8], tables: &[u8]) -> Result<(), String> {
+        Driftmoor.check_tables(rules, in_force, tables)
+    }
+
+    fn letters(&self, private: &[u8]) -> Vec<game::Letter> {
+        Driftmoor.letters(private)
+    }
+
     fn write_tables(&self, tables: &[u8]) -> String {
         Driftmoor.write_tables(tables)
     }

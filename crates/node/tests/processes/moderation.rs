@@ -18,6 +18,8 @@ async fn a_newcomer_is_approved_muted_and_reported_and_what_it_left_is_erased() 
     let rogue = world.add(&["join", link.trim()]).await;
     let key = &format!("[{:.8}]", world.client(rogue).player()).to_uppercase();
     assert!(world.cli(rogue, &["act", "say", "hello"]).await.out.contains("on probation"));
+    let founder = world.client(0).player().to_string();
+    assert!(world.cli(rogue, &["act", "letter", &founder, "hello"]).await.out.contains("on probation"));
     eventually("its request", async || ok(&world, 0, &["inbox"]).await.contains("Newcomers: 1").then_some(())).await;
     assert!(ok(&world, 0, &["approve", "--waited", "1h"]).await.starts_with("Approved: 0"));
     ok(&world, 0, &["approve", key]).await;

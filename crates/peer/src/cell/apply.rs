@@ -136,8 +136,7 @@ impl State {
             Command::Crew(crew) => self.crew = crew,
             Command::Mail(from, serial, mail) => {
                 if self.homed.contains_key(&mail.to) && mail.is_from(from.id, setting.world) {
-                    let receive = || self.game.receive(from.id, mail.to, &mail.action).err();
-                    let breach = self.postmarks.once(from.id, &mail, receive);
+                    let breach = self.take_mail(from.id, &mail);
                     setting.out.facts.push(Fact::Posted(from, serial, breach));
                 }
             }

@@ -109,6 +109,10 @@ impl Instance {
         self.cell.receive(from, to, action)
     }
 
+    pub(super) fn mark_shown(&mut self, reader: PlayerId, letter: wire::Hash) {
+        self.cell.mark_shown(reader, letter);
+    }
+
     pub(super) fn intervene(&mut self, action: &[u8], out: &mut Effects) -> Result<(), Breach> {
         self.cell.intervene(action, out)
     }

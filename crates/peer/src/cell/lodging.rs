@@ -10,7 +10,7 @@ use super::{Setting, State, tree};
 pub(crate) const MAX_PRESENT: usize = 4096;
 /// Avatars that a cell keeps, present or not: well over the largest crowd that it lets in.
 const MAX_LODGED: usize = 6_000;
-/// The same once it has taken an order, since what a patch adds makes an avatar up to a fifth bigger.
+/// The same where avatars may be outsize, since what a patch adds makes an avatar up to a fifth bigger.
 const MAX_LODGED_IF_PATCHED: usize = 4_400;
 /// Avatars whose home it is. It cannot send these away, so it may hold both kinds in full, and that must fit a
 /// snapshot.
@@ -19,7 +19,11 @@ pub(super) const MAX_HOMED: usize = 4_400;
 impl State {
     /// For each arrival. Two at a time, since while all were present or at home nobody could be sent.
     pub(super) fn make_room(&mut self, setting: &mut Setting) {
-        let most = if self.order().is_some() { MAX_LODGED_IF_PATCHED } else { MAX_LODGED };
+        let cell = self.game.cell();
+        let is_tight = self.sessions.len() > MAX_LODGED_IF_PATCHED
+            && self.order().is_some()
+            && (cell.platform() == game::Platform::First || cell.has_outsize_avatars());
+        let most = if is_tight { MAX_LODGED_IF_PATCHED } else { MAX_LODGED };
         for _ in 0..self.sessions.len().saturating_sub(most).min(2) {
             // Fencing tokens are issued on arrival and at each login.
             let mut longest_here = self.tokens.values().copied();
@@ -90,7 +94,11 @@ mod tests {
 
     /// The avatar arrives, and its player goes offline.
     fn lodge(state: &mut State, elsewhere: &mut Border, player: PlayerId) -> Vec<Fact> {
-        let number = elsewhere.send(HERE, laden(player));
+        lodge_as(state, elsewhere, laden(player))
+    }
+
+    fn lodge_as(state: &mut State, elsewhere: &mut Border, traveller: Traveller) -> Vec<Fact> {
+        let (player, number) = (traveller.player, elsewhere.send(HERE, traveller));
         let (_, delivery) = elsewhere.delivery(number).unwrap();
         elsewhere.outbound.clear();
         let facts = obey(state, Command::Arrive(CellId(1), Box::new(delivery)));
@@ -189,14 +197,20 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue 377: avatars are sent home")]
-    fn an_order_that_adds_nothing_leaves_room_for_as_many() {
-        let (mut state, mut elsewhere) =
-            (State::new(Instance::create(&rules::Driftmoor, &world(), HERE)), Border::default());
-        let (founder, terms) = (wire::Identity::from_secret([1; 32]), wire::OrderTerms::first(rules::id()));
-        state.inherit_order(wire::Order::sign(&founder, &world().founded_by(founder.id()), None, terms));
-        players(false).take(MAX_LODGED).for_each(|guest| _ = lodge(&mut state, &mut elsewhere, guest));
-        assert!(state.border.outbound.is_empty(), "known issue 377: avatars are sent home");
+    fn an_order_leaves_room_for_as_many_unless_they_are_larger() {
+        for (kind, kept) in [("driftwood", MAX_LODGED), ("from_a_patch", MAX_LODGED_IF_PATCHED)] {
+            let (mut state, mut elsewhere) =
+                (State::new(Instance::create(&rules::Driftmoor, &world(), HERE)), Border::default());
+            let (founder, laden) = (wire::Identity::from_secret([1; 32]), |it| laden_with(it, kind.parse().unwrap()));
+            let order = wire::Order::founding(&founder, &world().founded_by(founder.id()), rules::id()).unwrap();
+            state.game.switch(&order, &mut Default::default());
+            state.inherit_order(Some(order));
+            players(false).take(MAX_LODGED).for_each(|guest| _ = lodge_as(&mut state, &mut elsewhere, laden(guest)));
+            assert_eq!(state.sessions.len(), kept);
+            let each = wire::encoded_len(&laden(founder.id())) + 3 * size_of::<PlayerId>();
+            let beside = group::EpochHistory::BESIDE_A_FULL_STATE + 2 * wire::Order::MAX_LEN;
+            assert!((MAX_HOMED + kept) * each + beside < link::MAX_MESSAGE, "{each} bytes each");
+        }
     }
 
     #[test]

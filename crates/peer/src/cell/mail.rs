@@ -3,8 +3,8 @@
 //! It goes to the addressee's home cell, which exists from their first login on and which anybody can work out from their
 //! key. The sender needs no avatar there, so the platform keeps no record of it, and the game must take repeats in its stride.
 //!
-//! A *read mark* is mail that no game can read. All that it leaves is its postmark, which says that a letter has been shown to
-//! its reader. Without one, a coordinator proposes nothing that would push that letter out.
+//! A *read mark* is mail that says that a letter has been shown to its reader. The game is told of it. On the first platform all
+//! that it leaves is its postmark, without which a coordinator proposes nothing that would push that letter out.
 
 use std::collections::BTreeMap;
 
@@ -67,6 +67,20 @@ fn digest(request: &[u8]) -> [u8; 8] {
 }
 
 impl State {
+    pub fn game_counts_read_letters(&self) -> bool {
+        self.game.cell().platform() >= game::Platform::Second
+    }
+
+    pub(super) fn take_mail(&mut self, from: PlayerId, mail: &Mail) -> Option<Breach> {
+        match mail.action.strip_prefix(&READ_MARK).and_then(|hash| hash.try_into().ok()) {
+            Some(letter) if from == mail.to && self.game_counts_read_letters() => {
+                self.game.mark_shown(from, Hash(letter));
+                None
+            }
+            _ => self.postmarks.once(from, mail, || self.game.receive(from, mail.to, &mail.action).err()),
+        }
+    }
+
     pub fn letters_to(&self, reader: PlayerId) -> Vec<game::Letter> {
         self.game.cell().letters_to(reader)
     }

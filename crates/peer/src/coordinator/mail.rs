@@ -40,7 +40,7 @@ impl Coordinator {
         has_waited: bool,
     ) {
         let (now, kind) = (desk.env.net.now, Repeatable::Mail(from.id, mail.to));
-        if from.id == mail.to {
+        if from.id == mail.to || desk.state.game_counts_read_letters() {
             return self.submit(now, Command::Mail(from, serial, mail));
         }
         match self.is_its_turn(desk, kind).then(|| lack_of_room(desk, from.id, &mail)) {
@@ -55,6 +55,9 @@ impl Coordinator {
 
     /// A peer of an earlier release posts no read marks. So what it is sent counts as shown, or its friends would be refused for good.
     pub fn mark_read_for(&mut self, desk: &mut Desk, reader: PlayerId) {
+        if desk.state.game_counts_read_letters() {
+            return;
+        }
         let (net, letters) = (&desk.env.net, desk.state.letters_to(reader));
         for letter in last_of_each(&letters).filter(|&it| !desk.state.has_read_mark(net.me.id, reader, it)) {
             let mark = Mail::read_mark(&net.identity, &net.world, reader, letter);

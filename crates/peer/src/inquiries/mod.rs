@@ -164,9 +164,7 @@ impl Inquiries {
         }
         scene.stale.get_or_insert(Staleness::OutOfTouch);
         let Subject::StaleRead(reading) = &inquiry.subject else { return };
-        let mut letters = game.letters(&scene.private);
-        letters.iter_mut().zip(hashes.unwrap_or_default()).for_each(|(letter, hash)| letter.hash = hash);
-        let read = reading.among(letters);
+        let read = reading.among(game.letters(&scene.private), hashes.unwrap_or_default());
         if player.show_from_afar(net, inquiry.client, inquiry.tag, proposals, scene, read) {
             self.open.remove(at);
             return;

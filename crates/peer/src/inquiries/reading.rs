@@ -20,16 +20,21 @@ const RENEW: Duration = Duration::from_secs(600);
 #[derive(PartialEq)]
 pub(crate) enum Reading {
     All,
-    /// Of each of these writers, those up to the one with that date. Each entry names one letter: the first that no other names.
+    /// Of each of these writers, those up to the one with that id. While the first letter of a date is kept, naming that
+    /// date again names the next that has it.
     UpTo(Vec<(PlayerId, u64)>),
 }
 
 impl Reading {
-    /// The letters to be marked.
-    pub(super) fn among(&self, mut letters: Vec<game::Letter>) -> Vec<Hash> {
+    /// The letters to be marked. The host has sent `hashes` if it tells apart letters that the reader cannot.
+    pub(super) fn among(&self, mut letters: Vec<game::Letter>, hashes: Vec<Hash>) -> Vec<Hash> {
+        for (twin, hash) in letters.iter_mut().zip(hashes).filter(|(letter, hash)| letter.hash != *hash) {
+            (twin.id, twin.hash) = (hash.short(), hash);
+        }
         if let Self::UpTo(shown) = self {
-            let mut shown = shown.clone();
-            letters.retain(|letter| shown.extract_if(.., |it| *it == (letter.from, letter.sent)).next().is_some());
+            let (mut shown, kept) = (shown.clone(), Vec::from_iter(letters.iter().map(|it| (it.from, it.id))));
+            let mut is_named = |name| kept.contains(&name) && shown.extract_if(.., |it| *it == name).next().is_some();
+            letters.retain(|it| is_named((it.from, it.id)) || is_named((it.from, it.sent)));
         }
         last_of_each(&letters).collect()
     }

@@ -195,8 +195,7 @@ impl Actions {
         }
         let length = env.game.check_length(&asked.action, false);
         if length.is_ok() && asked.action.len() > game::MAX_ACTION {
-            let message = format!("action {id} was not taken: it has over {} bytes", game::MAX_ACTION);
-            return net.reply(client, Reply::Error { tag: None, message });
+            return net.reply(client, Reply::Outcome { id, outcome: Outcome::Refused { why: Refusal::TooLong } });
         }
         if let Err(why) = length {
             return net.reply(client, Reply::Outcome { id, outcome: Outcome::AgainstRules { why } });

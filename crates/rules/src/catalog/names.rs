@@ -43,7 +43,7 @@ macro_rules! entry {
                 (0..catalog().$list.len()).map(|position| Self(position as $number))
             }
 
-            pub(super) fn position(self) -> Option<usize> {
+            pub(crate) fn position(self) -> Option<usize> {
                 usize::try_from(u64::from(self.0)).ok().filter(|position| *position < catalog().$list.len())
             }
 

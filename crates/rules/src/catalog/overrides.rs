@@ -41,6 +41,18 @@ impl Overrides {
         Some(wanted).filter(|changed| *changed != Catalog::default()).into()
     }
 
+    /// With each of the `standing` designs that only `earlier` has. An order that was signed beside another may lack one.
+    pub(crate) fn keeping(self, earlier: &Self, standing: impl Iterator<Item = Design>) -> Self {
+        standing.fold(self, |kept, design| {
+            if kept.designs().any(|it| it == design) || earlier.designs().all(|it| it != design) {
+                return kept;
+            }
+            let mut changed = Option::<Catalog>::from(kept).unwrap_or_default();
+            changed.designs.push(earlier.design(design).clone());
+            Some(changed).into()
+        })
+    }
+
     /// The built-in catalog with these in it.
     pub(super) fn whole(&self) -> Catalog {
         let mut whole = catalog().clone();

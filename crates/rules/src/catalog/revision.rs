@@ -8,8 +8,11 @@ use game::Tables;
 use wire::{Bytes, decode, encode};
 
 use super::file::{File, Row};
-use super::{Catalog, Cost, DesignInfo, Overrides, Stage};
+use super::{Catalog, Cost, DesignInfo, Overrides, Stage, catalog};
+use crate::id::SAFE_PATCHES;
 use crate::limits::MAX_CARRIED;
+
+const STRANDS_GIFTS: &str = "would want less or other things in its stages, which would strand what has been given";
 
 pub(crate) fn decode_tables(tables: &[u8]) -> Overrides {
     decode(tables).unwrap_or_default()
@@ -41,6 +44,20 @@ pub(crate) fn read(in_force: &[u8], text: &str) -> Result<Tables, String> {
     }
     let overrides = Overrides::leading_to(new);
     Ok(Tables { encoded: if overrides == *Overrides::NONE { Bytes::new() } else { encode(&overrides) }, changes })
+}
+
+/// What only cells of earlier rules cannot take.
+pub(crate) fn check_under(rules: u16, in_force: &[u8], tables: &[u8]) -> Result<(), String> {
+    let (old, new) = (decode_tables(in_force), decode_tables(tables));
+    for design in old.designs().filter(|_| rules < SAFE_PATCHES) {
+        let (old, new) = (old.design(design), new.design(design));
+        let is_slower = new.every > old.every || old.hastens && !new.hastens;
+        let slowing = is_slower.then_some("would make things more slowly, which takes back what is finished");
+        if let Some(fault) = slowing.or(fault_of_lowering(old, new)) {
+            return Err(format!("under rules {rules}, {design} {fault}. `patch --release` makes that safe"));
+        }
+    }
+    Ok(())
 }
 
 fn differences(before: &Row, after: &Row) -> Vec<String> {
@@ -91,23 +108,30 @@ fn fault_of_design(old: Option<&DesignInfo>, new: &DesignInfo) -> Option<&'stati
         return Some("cannot become or cease to be shared, since that one was put up with the world");
     }
     let purpose = |it: &DesignInfo| (it.is_chest(), it.every.is_some(), it.yields, it.input, it.sells);
-    let keeps_gifts = |(old, new): (&Stage, &Stage)| {
-        old.wants.len() == new.wants.len() && old.wants.iter().zip(&new.wants).all(|(a, b)| a.0 == b.0 && a.1 <= b.1)
-    };
-    // A harvest uses up the first item inside, whatever it is.
+    let kinds = |stage: &Stage| Vec::from_iter(stage.wants.iter().map(|(kind, _)| *kind));
+    // Under earlier rules, a harvest uses up the first item inside, whatever it is.
     let holds_only_input = new.input.is_some() && !new.sells;
     match old {
         None if new.is_chest() && (new.every.is_some() || new.yields.is_some()) && !holds_only_input => {
             Some("would use up what it holds at each harvest. Only a workshop, which sells nothing, can hold and make")
         }
-        Some(old) if new.holds < old.holds => Some("would hold less than may be in one already"),
         Some(old) if purpose(old) != purpose(new) => {
             Some("would change what it holds, makes or sells, which would strand what is in those that stand")
         }
         Some(old) if new.size > old.size => Some("would grow into whatever stands beside one"),
-        Some(old) if old.stages.len() != new.stages.len() || !old.stages.iter().zip(&new.stages).all(keeps_gifts) => {
-            Some("would want less or other things in its stages, which would strand what has been given")
+        Some(old) if !old.stages.iter().map(kinds).eq(new.stages.iter().map(kinds)) => Some(STRANDS_GIFTS),
+        _ => {
+            // What a patch has raised, another may lower again.
+            let built_in = catalog().designs.iter().find(|it| it.id == new.id);
+            built_in.and_then(|it| fault_of_lowering(it, new)).or(fault_of_cost(&new.cost).filter(|_| !new.shared))
         }
-        _ => fault_of_cost(&new.cost).filter(|_| !new.shared),
     }
+}
+
+fn fault_of_lowering(old: &DesignInfo, new: &DesignInfo) -> Option<&'static str> {
+    if new.holds < old.holds {
+        return Some("would hold less than may be in one already");
+    }
+    let mut wants = old.stages.iter().zip(&new.stages).flat_map(|(old, new)| old.wants.iter().zip(&new.wants));
+    wants.any(|(old, new)| new.1 < old.1).then_some(STRANDS_GIFTS)
 }

@@ -280,3 +280,30 @@ fn a_workshop_works_through_what_is_put_in_it_and_saves_up_no_idle_time() {
     });
     assert_eq!((harvests, island.satchel(ADA).count(kind("plank"))), ([6, 1, 1, 0], 10));
 }
+
+#[test]
+fn takings_are_what_was_paid_and_are_not_for_sale_at_any_price() {
+    for rules in [18, 19] {
+        let mut island = under(rules, homestead);
+        let stall = raise(&mut island, "stall");
+        let (stone, plank) = (island.gather_many(ADA, "floatstone", 1)[0], kind("plank"));
+        island.act(ADA, Action::Put { chest: stall, item: stone.id }).unwrap();
+        island.act(ADA, Action::Price { stall, price: Some(stone.kind) }).unwrap();
+        assert_eq!(island.view.takings, []);
+        island.act(ADA, Action::Price { stall, price: Some(plank) }).unwrap();
+        island.welcome(CYD);
+        island.bestow(CYD, &["plank"]);
+        island.act(CYD, Action::Buy { stall, item: stone.id, price: plank }).unwrap();
+        island.change(|cell, out| cell.upgrade(out));
+
+        let item = island.view.building(stall).unwrap().items[0].id;
+        for price in [None, Some(stone.kind)] {
+            island.act(ADA, Action::Price { stall, price }).unwrap();
+        }
+        let buy_back = Action::Buy { stall, item, price: stone.kind };
+        assert_eq!(island.act(CYD, buy_back.clone()).err(), Some(Breach::NotForSale));
+        island.act(ADA, Action::Take { chest: stall, item }).unwrap();
+        island.act(ADA, Action::Put { chest: stall, item }).unwrap();
+        island.act(CYD, buy_back).unwrap();
+    }
+}

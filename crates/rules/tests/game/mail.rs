@@ -26,6 +26,7 @@ fn a_mailbox_keeps_the_last_letters_to_arrive_whatever_their_dates_and_however_o
         Rng::with_seed(seed).shuffle(&mut all);
         for letter in all {
             cell.receive(ADA, BOB, &from(&format!("Ada {}", letter.sent), letter.clone())).unwrap();
+            show_all(&mut cell);
             if !arrived.contains(&letter) {
                 arrived.push(letter);
             }
@@ -109,4 +110,51 @@ fn a_full_mailbox_turns_strangers_away_and_not_friends() {
     let taken = (10..100).filter(|byte| cell.receive(PeerId([*byte; 32]), BOB, &hello).is_ok()).count();
     assert_eq!((taken, cell.receive(ADA, BOB, &hello)), (MAX_CORRESPONDENTS, Err(Breach::MailboxFull)));
     cell.receive(PeerId([10; 32]), BOB, &from("Somebody", letter(2, "again"))).unwrap();
+}
+
+fn show_all(cell: &mut dyn game::Cell) {
+    cell.letters_to(BOB).into_iter().for_each(|letter| cell.mark_shown(BOB, letter.hash));
+}
+
+#[test]
+fn a_letter_stays_until_it_is_shown_and_a_writer_is_refused_only_for_eight_that_are_known_to_be_unread() {
+    for seed in 0..40 {
+        let (mut rng, mut cell): (_, Box<dyn game::Cell>) =
+            (Rng::with_seed(seed), Box::new(Island::at(6).cell.under(18)));
+        let write = |cell: &mut dyn game::Cell, rng: &mut Rng, text| {
+            let action =
+                Action::Letter { name: "Ada".into(), letter: letter(rng.u64(..30), text), nonce: Some(rng.u64(..)) };
+            cell.receive(ADA, BOB, &wire::encode(&action))
+        };
+        (0..seed % 10).for_each(|_| write(&mut *cell, &mut rng, "old").unwrap());
+        cell.upgrade(wire::Tick(0), &mut Default::default());
+        // Each with whether it came after the upgrade.
+        let mut unshown = Vec::from_iter(cell.letters_to(BOB).into_iter().map(|it| (it.hash, false)));
+        let mut all = Vec::from_iter(unshown.iter().map(|(hash, _)| *hash));
+        for _ in 0..200 {
+            match rng.u8(..10) {
+                0 => cell = game::Game::load(&Driftmoor, &cell.save()).unwrap(),
+                1 => write(&mut *cell, &mut rng, "").unwrap(),
+                2 | 3 => {
+                    let Some(&shown) = rng.choice(&all) else { continue };
+                    cell.mark_shown(BOB, shown);
+                    unshown.drain(..unshown.iter().position(|it| it.0 == shown).map_or(0, |at| at + 1));
+                }
+                _ if unshown.iter().filter(|it| it.1).count() == MAX_LETTERS => {
+                    assert_eq!(write(&mut *cell, &mut rng, "new"), Err(Breach::MailboxFull.into()))
+                }
+                _ => {
+                    write(&mut *cell, &mut rng, "new").unwrap();
+                    all.push(cell.letters_to(BOB).last().unwrap().hash);
+                    unshown.push((all[all.len() - 1], true));
+                }
+            }
+            let kept = cell.letters_to(BOB);
+            assert!(unshown.iter().all(|(hash, _)| kept.iter().any(|it| it.hash == *hash)), "seed {seed}");
+            assert!(kept.len() <= 2 * MAX_LETTERS);
+        }
+        show_all(&mut *cell);
+        write(&mut *cell, &mut rng, "last").unwrap();
+        assert_eq!(cell.letters_to(BOB).len(), MAX_LETTERS);
+    }
 }

@@ -9,7 +9,6 @@ mod histories;
 mod homesteads;
 mod island;
 mod judging;
-mod known_issues;
 mod labour;
 mod mail;
 mod making;

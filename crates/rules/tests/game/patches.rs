@@ -4,6 +4,7 @@ use driftmoor_rules::*;
 use game::{Game, Tables};
 use wire::{CellId, Tick, decode, encode};
 
+use crate::homesteads::homestead;
 use crate::island::*;
 
 const SOURCE: &str = include_str!("../../data/catalog.toml");
@@ -11,7 +12,9 @@ const SLOWER_PLANKS: (&str, &str) = ("{ driftwood = 2 }, ticks = 15", "{ driftwo
 const GLIDERS: (&str, &str) =
     ("items = [", "items = [{ id = 'glider', name = 'Glider', from = { driftwood = 1 }, ticks = 7, wind = 2 },");
 
-pub fn read(in_force: &[u8], edits: &[(&str, &str)]) -> Result<Tables, String> {
+const SLOWER_KILNS: (&str, &str) = ("every = 300, from = { brick", "every = 3000, from = { brick");
+
+fn read(in_force: &[u8], edits: &[(&str, &str)]) -> Result<Tables, String> {
     let edit = |text: String, (old, new): &(&str, &str)| {
         assert!(text.contains(old), "{old}");
         text.replacen(old, new, 1)
@@ -108,5 +111,122 @@ fn a_patch_that_would_strand_something_is_refused_with_the_reason() {
     ] {
         let why = read(&[], &[(old, new)]).unwrap_err();
         assert!(why.contains(reason), "{why}");
+    }
+}
+
+fn patch(island: &mut Island, edits: &[(&str, &str)]) {
+    let catalog = decode(&read(&[], edits).unwrap().encoded).unwrap_or_default();
+    island.change(|cell, out| cell.set_catalog(catalog, out));
+    assert_eq!(decode(&encode(&island.view)).as_ref(), Ok(&island.view));
+}
+
+fn stock(island: &mut Island, chest: BuildingId, count: usize) {
+    for stone in island.gather_many(ADA, "floatstone", count) {
+        island.act(ADA, Action::Put { chest, item: stone.id }).unwrap();
+    }
+}
+
+fn harvests(island: &mut Island, building: BuildingId) -> usize {
+    (0..20).take_while(|_| island.act(ADA, Action::Harvest { building }).is_ok()).count()
+}
+
+#[test]
+fn what_a_kiln_has_finished_or_begun_outlasts_a_patch_of_its_pace() {
+    for (edit, begun, pace) in [(SLOWER_KILNS, 300, 3000), ((SLOWER_KILNS.0, "every = 3, from = { brick"), 3, 3)] {
+        let mut island = homestead();
+        let kiln = raise(&mut island, "kiln");
+        stock(&mut island, kiln, 5);
+        island.wait(island.view.crop(kiln).unwrap().ripe.0 + 600 - island.cell.tick().0);
+        patch(&mut island, &[edit]);
+        for (wait, bricks) in [(0, 3), (begun - 1, 0), (1, 1), (pace - 1, 0), (1, 1)] {
+            island.wait(wait);
+            assert_eq!(harvests(&mut island, kiln), bricks);
+        }
+    }
+}
+
+#[test]
+fn a_finished_brick_goes_with_its_stone_and_outlasts_its_homestead() {
+    let mut island = homestead();
+    let kiln = raise(&mut island, "kiln");
+    stock(&mut island, kiln, 3);
+    island.wait(1000);
+    patch(&mut island, &[SLOWER_KILNS]);
+    let item = island.view.building(kiln).unwrap().items[0].id;
+    for action in [Action::Take { chest: kiln, item }, Action::Put { chest: kiln, item }, Action::Abandon {}] {
+        island.act(ADA, action).unwrap();
+    }
+    patch(&mut island, &[]);
+    island.wait(9000);
+    assert_eq!(harvests(&mut island, kiln), 2);
+}
+
+#[test]
+fn a_slip_in_what_a_stage_wants_or_a_chest_holds_can_be_undone_from_rules_19_on() {
+    for slip in [("sunstone = 400", "sunstone = 40000"), ("holds = 12", "holds = 120")] {
+        let slip = read(&[], &[slip]).unwrap().encoded;
+        read(&slip, &[]).unwrap();
+        assert_eq!([18, 19].map(|rules| Driftmoor.check_tables(rules, &slip, &[]).is_ok()), [false, true]);
+    }
+}
+
+#[test]
+fn rules_18_take_no_patch_that_slows_a_building() {
+    for edit in [SLOWER_KILNS, ("hastens = true", "hastens = false")] {
+        let slower = read(&[], &[edit]).unwrap().encoded;
+        assert!(Driftmoor.check_tables(18, &[], &slower).unwrap_err().contains("more slowly"));
+        assert_eq!(Driftmoor.check_tables(19, &[], &slower), Ok(()));
+    }
+}
+
+/// Patches in a chest with these changes, unchecked.
+fn add_barns(island: &mut Island, change: impl FnOnce(&mut DesignInfo)) {
+    let mut barn = DesignInfo { id: "barn".into(), ..DesignInfo::clone("chest".parse::<Design>().unwrap().info()) };
+    barn.cost = Cost::default();
+    change(&mut barn);
+    island
+        .change(|cell, out| cell.set_catalog(Some(Catalog { designs: vec![barn], ..Catalog::default() }).into(), out));
+}
+
+fn barn(change: impl FnOnce(&mut DesignInfo)) -> (Island, BuildingId) {
+    let mut island = homestead();
+    add_barns(&mut island, change);
+    island.act(ADA, build("barn")).unwrap();
+    let barn = island.view.buildings.last().unwrap().id;
+    (island, barn)
+}
+
+#[test]
+fn a_building_that_an_earlier_release_let_both_hold_and_yield_keeps_what_it_holds() {
+    for (rules, left) in [(18, 0), (19, 3)] {
+        let (mut island, barn) = under(rules, || barn(|it| (it.every, it.yields) = (Some(10), Some(kind("plank")))));
+        stock(&mut island, barn, 3);
+        island.wait(100);
+        assert!(harvests(&mut island, barn) > 3);
+        assert_eq!(island.view.building(barn).unwrap().items.len(), left);
+    }
+}
+
+#[test]
+fn an_order_that_lacks_a_standing_building_strands_nothing_in_it() {
+    let (mut island, chest) = barn(|_| {});
+    stock(&mut island, chest, 1);
+    patch(&mut island, &[SLOWER_PLANKS]);
+    let item = island.view.building(chest).unwrap().items[0].id;
+    island.act(ADA, Action::Take { chest, item }).unwrap();
+}
+
+#[test]
+fn a_stage_is_finished_by_a_patch_that_wants_no_more_than_it_has_been_given() {
+    let wanting = |count| {
+        let stage = "forge".parse::<Design>().unwrap().info().stages[0].clone();
+        move |it: &mut DesignInfo| it.stages = vec![Stage { wants: vec![(kind("floatstone"), count)], ..stage }]
+    };
+    let (mut island, building) = barn(wanting(200));
+    island.gather_many(ADA, "floatstone", 3);
+    island.act(ADA, Action::Give { building, kind: kind("floatstone") }).unwrap();
+    for (count, is_finished) in [(20, false), (2, true)] {
+        add_barns(&mut island, wanting(count));
+        assert_eq!(island.view.stage(building).is_none(), is_finished);
     }
 }

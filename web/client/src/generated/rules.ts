@@ -120,6 +120,7 @@ export const refusals: Record<Refusal, string> = {
   "on_probation": "you are on probation, and can do that once a moderator has approved of you",
   "overloaded": "too many actions are waiting; slow down and try again",
   "playing_elsewhere": "this key has logged in somewhere else; restart this peer to play here again",
+  "too_long": "that is longer than any action may be",
   "too_new": "that comes with a later release, whose rules this cell has not taken up yet",
   "too_old": "this world has gone on to a later release; start that on the same folder, and you have lost nothing"
 };

@@ -696,7 +696,11 @@ export type PenFriend = { player: PeerId, name: string,
 /**
  * From the friend, and to them. Each is in the order of arrival, and only its last may be a calling card.
  */
-received: Array<Letter>, sent: Array<Letter>, };
+received: Array<Letter>, sent: Array<Letter>,
+/**
+ * What names each of `received` in a `mailbox` request: its `sent`, unless an earlier letter had that too.
+ */
+ids?: Array<number>, };
 
 /**
  * Where an item is, as one cell sees it.
@@ -721,7 +725,7 @@ cell: CellId | null, text: string, };
 export type Position = { cell: CellId, version: Version, };
 
 /**
- * Each item in the stall costs one of `kind`. Those of that kind are its takings.
+ * Each item in the stall costs one of `kind`. Those of that kind are not for sale, and nor are its takings.
  */
 export type Price = { stall: BuildingId, kind: Kind, };
 
@@ -741,7 +745,7 @@ export type Recipe = { makes: Kind, cost: Cost, ticks: number,
  */
 needs: Design | null, };
 
-export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new" | "on_probation";
+export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new" | "on_probation" | "too_long";
 
 export type RefusalCount = { why: Refusal, actions: number, };
 
@@ -1141,7 +1145,15 @@ terrain: Array<Patch>, works: Array<Work>,
 /**
  * The last that was called. It may have ended.
  */
-festival: Festival | null, };
+festival: Festival | null,
+/**
+ * The items in stalls that buyers have paid, which are not for sale. Empty before rules 19.
+ */
+takings: Array<ItemId>,
+/**
+ * A building is named once for each item that it had finished when a patch changed its pace. Its crop is the rest.
+ */
+finished: Array<BuildingId>, };
 
 export type Wait = "joining" | { "in_transit": { to: CellId, } } | "playing_elsewhere" | "two_histories" | "set_back" | { "not_admitted": { admission: Admission, } } | "too_old";
 

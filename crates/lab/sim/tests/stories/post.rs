@@ -7,6 +7,7 @@ use stage::PeerNo;
 use stage::scenario::DiskFate;
 
 use crate::requests::{PLAYER, tell, world};
+use crate::rules_18::{under_rules_18, under_rules_18_and_the_latest};
 use crate::telling::{Telling, secs};
 use crate::transfers::{departure, towards_trouble};
 use crate::unread::{WRITER, read, write};
@@ -29,32 +30,46 @@ fn ping(sim: &mut Sim, nonce: u64) {
 fn the_twin_of_a_letter_that_was_read_is_unread_until_it_is_shown() {
     // With more between them, the first has gone when its twin comes.
     for between in [6, 7] {
-        let mut sim = world();
-        ping(&mut sim, 1);
-        assert_eq!(read(&mut sim, PEEK), [100]);
-        assert_eq!(write(&mut sim, 0..between).len(), between as usize);
-        ping(&mut sim, 2);
-        assert_eq!(write(&mut sim, 10..15).len(), 7 - between as usize);
-        assert_eq!(read(&mut sim, PEEK).len(), 8);
-        assert_eq!(write(&mut sim, 20..30).len(), 8);
+        for mut sim in under_rules_18_and_the_latest() {
+            ping(&mut sim, 1);
+            assert_eq!(read(&mut sim, PEEK), [100]);
+            assert_eq!(write(&mut sim, 0..between).len(), between as usize);
+            ping(&mut sim, 2);
+            assert_eq!(write(&mut sim, 10..15).len(), 7 - between as usize);
+            assert_eq!(read(&mut sim, PEEK).len(), 8);
+            assert_eq!(write(&mut sim, 20..30).len(), 8);
+        }
     }
 }
 
 #[test]
 fn a_date_that_is_named_once_stands_for_the_first_letter_that_has_it() {
-    let mut sim = world();
-    ping(&mut sim, 1);
-    write(&mut sim, 0..6);
-    ping(&mut sim, 2);
-    let shown = vec![(sim.id(WRITER), 100)];
-    read(&mut sim, Request::Mailbox { tag: 0, shown });
-    assert_eq!(write(&mut sim, 10..15).len(), 1);
+    for mut sim in under_rules_18_and_the_latest() {
+        ping(&mut sim, 1);
+        write(&mut sim, 0..6);
+        ping(&mut sim, 2);
+        let shown = vec![(sim.id(WRITER), 100)];
+        read(&mut sim, Request::Mailbox { tag: 0, shown });
+        assert_eq!(write(&mut sim, 10..15).len(), 1);
+    }
+}
+
+#[test]
+fn letters_that_were_read_make_room_however_much_mail_has_come_since() {
+    assert_eq!(write_long_after_all_was_read(world()), [8]);
 }
 
 #[test]
 #[should_panic(expected = "known issue: letters that were read count as unread")]
-fn letters_that_were_read_make_room_though_the_cell_has_no_mark_of_it() {
-    let mut sim = world();
+fn so_they_do_under_rules_18() {
+    assert_eq!(
+        write_long_after_all_was_read(under_rules_18()),
+        [8],
+        "known issue: letters that were read count as unread"
+    );
+}
+
+fn write_long_after_all_was_read(mut sim: Sim) -> Vec<u64> {
     assert_eq!(write(&mut sim, 0..8), read(&mut sim, PEEK));
     let (to, friend) = (sim.id(PLAYER), sim.id(PeerNo(0)));
     for tag in 1..=1100 {
@@ -62,7 +77,7 @@ fn letters_that_were_read_make_room_though_the_cell_has_no_mark_of_it() {
         let replies = tell(&mut sim, 2, [forget]);
         assert!(matches!(replies[..], [Reply::Posted { breach: None, .. }]), "{tag}: {replies:?}");
     }
-    assert_eq!(write(&mut sim, 8..9), [8], "known issue: letters that were read count as unread");
+    write(&mut sim, 8..9)
 }
 
 #[test]
@@ -86,14 +101,23 @@ fn a_player_whose_crossing_waits_for_a_frozen_destination_can_post() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a date that is named again stands for a later letter")]
 fn a_date_that_is_named_again_does_not_stand_for_a_letter_that_came_since() {
-    let mut sim = world();
-    let shown = vec![(sim.id(WRITER), 100)];
-    ping(&mut sim, 1);
-    read(&mut sim, Request::Mailbox { tag: 0, shown: shown.clone() });
-    assert_eq!(write(&mut sim, 0..7).len(), 7);
-    ping(&mut sim, 2);
-    read(&mut sim, Request::Mailbox { tag: 0, shown });
-    assert!(write(&mut sim, 10..11).is_empty(), "known issue: a date that is named again stands for a later letter");
+    for mut sim in under_rules_18_and_the_latest() {
+        let shown = vec![(sim.id(WRITER), 100)];
+        ping(&mut sim, 1);
+        read(&mut sim, Request::Mailbox { tag: 0, shown: shown.clone() });
+        assert_eq!(write(&mut sim, 0..7).len(), 7);
+        ping(&mut sim, 2);
+        read(&mut sim, Request::Mailbox { tag: 0, shown });
+        assert!(write(&mut sim, 10..11).is_empty());
+    }
+}
+
+/// Between islands, that is the name with which a letter is signed.
+#[test]
+fn a_peer_knows_its_avatars_new_name_in_a_large_world_too() {
+    let mut sim = Sim::story("peers.online = 80\nworld.cells_per_peer = 0.1\nworld.cell_kb = 10");
+    sim.saves(PLAYER, Action::Rename { name: "Ada".into() });
+    sim.run_for(secs(3));
+    assert_eq!(sim.status(PLAYER).lineage.pop().unwrap().name.as_deref(), Some("Ada"));
 }

@@ -14,8 +14,12 @@ const TAKEN: Outcome = Outcome::Refused { why: Refusal::IdTaken };
 
 /// A world without the lab's own players, since those never share an id.
 pub fn world() -> Sim {
+    world_of(&rules::Driftmoor)
+}
+
+pub fn world_of(game: &'static dyn game::Game) -> Sim {
     let keys = "world.start = 'founded'\npeers.online = 5\nworld.cells_per_peer = 1";
-    let mut sim = Sim::of_game(&rules::Driftmoor, keys);
+    let mut sim = Sim::of_game(game, keys);
     sim.run_for(secs(40));
     assert_eq!(look(&mut sim).stale, None);
     sim

@@ -101,6 +101,32 @@ fn what_the_old_machine_posts_before_it_has_heard_erases_no_letter() {
 }
 
 #[test]
+fn nor_does_a_post_that_was_on_its_way_when_its_line_dropped() {
+    for online_ms in (0..300).step_by(10) {
+        let mut world = world();
+        let (to, friend) = (world.id(OLD), world.id(FRIEND));
+        let mailbox = |world: &mut Loopback, peer| {
+            let friends = |reply| if let Reply::Peek { scene, .. } = reply { Some(scene.friends) } else { None };
+            world.ask(peer, |tag| Request::Mailbox { tag, shown: Vec::new() }, friends).unwrap()
+        };
+        assert_eq!(mailbox(&mut world, OLD), []);
+        world.request(OLD, Request::Post { tag: 0, to, action: Action::Forget { friend }, nonce: None });
+        world.run_for(std::time::Duration::from_millis(online_ms));
+        world.set_online(OLD, false);
+        world.start(&[NEW]);
+        world.look(NEW).unwrap();
+        let letter = Letter { sent: 1, text: "welcome".into(), home: None, festival: None };
+        let action = Action::Letter { name: "Ann".into(), letter, nonce: None };
+        let is_posted = |reply| matches!(reply, Reply::Posted { breach: None, .. }).then_some(());
+        world.ask(FRIEND, |tag| Request::Post { tag, to, action: action.clone(), nonce: None }, is_posted).unwrap();
+        world.kill(&[NEW]);
+        world.set_online(OLD, true);
+        world.run_for(secs(13));
+        assert_eq!(mailbox(&mut world, OLD).len(), 1, "after {online_ms} ms");
+    }
+}
+
+#[test]
 fn the_old_machines_goodbye_does_not_log_the_new_one_out() {
     // By the last it has heard that it is fenced.
     for online_ms in [0, 50, 100, 150, 200, 300, 400, 600, 800, 1200, 8000] {

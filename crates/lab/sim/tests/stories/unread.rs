@@ -8,7 +8,8 @@ use rules::{Action, Breach, Letter};
 use stage::PeerNo;
 use stage::scenario::DiskFate;
 
-use crate::requests::{PLAYER, tell, world};
+use crate::requests::{PLAYER, tell};
+use crate::rules_18::under_rules_18_and_the_latest;
 use crate::telling::{Telling, secs};
 
 pub const WRITER: PeerNo = PeerNo(1);
@@ -39,35 +40,37 @@ pub fn read(sim: &mut Sim, request: Request) -> Vec<u64> {
 
 #[test]
 fn a_writer_is_refused_until_the_reader_has_been_shown_what_would_be_pushed_out() {
-    let mut sim = world();
-    let first = write(&mut sim, 0..10);
-    assert_eq!(first.len(), 8);
-    assert_eq!(write(&mut sim, 0..10).len(), 8, "a repeat is confirmed again");
-    assert_eq!(read(&mut sim, Request::Peek { tag: 0, cell: None }), first);
+    for mut sim in under_rules_18_and_the_latest() {
+        let first = write(&mut sim, 0..10);
+        assert_eq!(first.len(), 8);
+        assert_eq!(write(&mut sim, 0..10).len(), 8, "a repeat is confirmed again");
+        assert_eq!(read(&mut sim, Request::Peek { tag: 0, cell: None }), first);
 
-    for peer in sim.all_but(&[]) {
-        sim.crash(peer, DiskFate::Kept);
-        sim.restart(peer);
+        for peer in sim.all_but(&[]) {
+            sim.crash(peer, DiskFate::Kept);
+            sim.restart(peer);
+        }
+        sim.run_for(secs(20));
+        let second = write(&mut sim, 10..20);
+        assert_eq!(second.len(), 8);
+        assert_eq!(read(&mut sim, Request::Peek { tag: 0, cell: None }), second);
     }
-    sim.run_for(secs(20));
-    let second = write(&mut sim, 10..20);
-    assert_eq!(second.len(), 8);
-    assert_eq!(read(&mut sim, Request::Peek { tag: 0, cell: None }), second);
 }
 
 #[test]
 fn a_letter_that_was_only_fetched_or_was_withheld_does_not_count_as_shown() {
-    let mut sim = world();
-    let first = write(&mut sim, 0..8);
-    sim.condition(PLAYER, |it| it.disk_full = true);
-    assert!(read(&mut sim, Request::Peek { tag: 0, cell: None }).is_empty());
-    sim.run_for(secs(15));
-    sim.condition(PLAYER, |_| {});
-    tell(&mut sim, 15, []);
-    assert_eq!(read(&mut sim, Request::Mailbox { tag: 0, shown: Vec::new() }), first);
-    assert!(write(&mut sim, 8..9).is_empty());
+    for mut sim in under_rules_18_and_the_latest() {
+        let first = write(&mut sim, 0..8);
+        sim.condition(PLAYER, |it| it.disk_full = true);
+        assert!(read(&mut sim, Request::Peek { tag: 0, cell: None }).is_empty());
+        sim.run_for(secs(15));
+        sim.condition(PLAYER, |_| {});
+        tell(&mut sim, 15, []);
+        assert_eq!(read(&mut sim, Request::Mailbox { tag: 0, shown: Vec::new() }), first);
+        assert!(write(&mut sim, 8..9).is_empty());
 
-    let shown = vec![(sim.id(WRITER), first[2])];
-    read(&mut sim, Request::Mailbox { tag: 0, shown });
-    assert_eq!(write(&mut sim, 8..16).len(), 3);
+        let shown = vec![(sim.id(WRITER), first[2])];
+        read(&mut sim, Request::Mailbox { tag: 0, shown });
+        assert_eq!(write(&mut sim, 8..16).len(), 3);
+    }
 }

@@ -307,6 +307,9 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
     match by(deadline, client.post(friend, Action::Letter { name, letter: letter.clone(), nonce })).await {
         Ok(None) => {}
         Ok(Some(why)) => return Err(Unsent::Breach(why)),
+        Err(Unsent::Unreachable(client::Error::Declined(words))) if words == Refusal::OnProbation.to_string() => {
+            return Ok(Some(Outcome::Refused { why: Refusal::OnProbation }));
+        }
         Err(_) => return Ok(Some(Outcome::Unknown)),
     }
     let copy = Action::KeepCopy { friend, name: known[&friend].into(), letter, nonce };
@@ -495,7 +498,13 @@ mod tests {
             voters: Vec::new(),
             view: rules::Cell::new(&world, CellId(0)).view(),
             satchel: Default::default(),
-            friends: vec![rules::PenFriend { player, name: "Bo".into(), received: Vec::new(), sent: sent.clone() }],
+            friends: vec![rules::PenFriend {
+                player,
+                name: "Bo".into(),
+                received: Vec::new(),
+                sent: sent.clone(),
+                ids: Vec::new(),
+            }],
             mural: Data::default(),
             last_action: wire::ActionId(0),
         };
