@@ -87,6 +87,10 @@ impl Friends {
 
     /// A round of chores. `name` is that of this peer's avatar, if it is in sight.
     pub fn tend(&mut self, env: &mut Env, name: Option<String>) {
+        let is_renamed = name.is_some_and(|name| self.rename(env.net.me.id, &name));
+        if is_renamed {
+            self.save(env);
+        }
         let net = &mut env.net;
         if net.overlay.len() >= SMALL_WORLD
             || net.overlay.is_new_among_many()
@@ -94,7 +98,6 @@ impl Friends {
         {
             return;
         }
-        let is_renamed = name.is_some_and(|name| self.rename(net.me.id, &name));
         let mut online = net.overlay.contacts();
         online.retain(|contact| is_online(net, contact.id));
         let before = std::mem::replace(&mut self.online, online.iter().map(|contact| contact.id).collect());

@@ -53,7 +53,7 @@ fn repaced() -> island::Island {
         include_str!("../data/catalog.toml").replace("every = ", "every = 1").replace("brick = 60", "brick = 99");
     let tables = game::Game::read_tables(&Driftmoor, &[], &text).expect("it strands nothing").encoded;
     for (ticks, tables) in [(450, &tables[..]), (700, &[]), (90_000, &tables), (5, &[])] {
-        island.bestow(ada, &["brick"; 30]);
+        island.bestow(ada, &["brick"; 16]);
         _ = island.act(ada, Action::Give { building: forge, kind: island::kind("brick") });
         for stone in island.gather_many(ada, "floatstone", 2) {
             island.act(ada, Action::Put { chest: kiln, item: stone.id }).expect("it has room");

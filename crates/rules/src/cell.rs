@@ -125,6 +125,9 @@ impl Cell {
     pub fn upgrade(&mut self, out: &mut Effects) {
         if let Some(next) = crate::id::after(self.view.rules) {
             self.emit(Event::Upgraded { rules: next.version }, out);
+            if next.version == crate::id::READ_COUNTS {
+                self.mail.name_twins();
+            }
         }
     }
 
@@ -303,7 +306,7 @@ impl Cell {
     }
 
     pub(crate) fn letters_of(&self, reader: PlayerId) -> Vec<game::Letter> {
-        self.mail.letters_to(reader)
+        self.mail.letters_to(self.view.rules, reader)
     }
 
     /// The mailbox of a player whose post comes here.

@@ -15,7 +15,7 @@ use wire::{CellId, Hash, PlayerId, encode};
 use crate::decide::{nameable, require, sayable};
 use crate::id::READ_COUNTS;
 use crate::limits::{MAX_CORRESPONDENTS, MAX_LETTERS, MAX_MAIL};
-use crate::receipts::{Novelty, Receipt, Receipts, Thread};
+use crate::receipts::{Novelty, Receipt, Receipts, Thread, beyond_dates};
 use crate::{Action, Breach};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, TS)]
@@ -80,18 +80,34 @@ impl Mailboxes {
         self.friends.get(&player).cloned().unwrap_or_default()
     }
 
-    /// A letter that repeats the date of an earlier one may repeat all of it, so its receipt goes into its hash.
-    pub fn letters_to(&self, owner: PlayerId) -> Vec<game::Letter> {
+    /// A letter that repeats the date of an earlier one may repeat all of it. Before there were ids, its receipt goes into its hash.
+    pub fn letters_to(&self, rules: u16, owner: PlayerId) -> Vec<game::Letter> {
         let letters = |friend: &PenFriend| {
             let mut letters = Vec::from_iter(friend.letters());
-            self.receipts.tell_apart(Thread { owner, friend: friend.player, is_own: false }, &mut letters);
+            if rules < READ_COUNTS {
+                self.receipts.tell_apart(Thread { owner, friend: friend.player, is_own: false }, &mut letters);
+            }
             letters
         };
         self.friends.get(&owner).into_iter().flatten().flat_map(letters).collect()
     }
 
+    /// Gives each such letter of earlier rules an id of its own.
+    pub fn name_twins(&mut self) {
+        for (&owner, friends) in &mut self.friends {
+            for friend in friends {
+                let plain = Vec::from_iter(friend.letters());
+                let mut letters = plain.clone();
+                self.receipts.tell_apart(Thread { owner, friend: friend.player, is_own: false }, &mut letters);
+                for at in (0..plain.len()).filter(|&at| letters[at] != plain[at]) {
+                    friend.ids[at] = beyond_dates(letters[at].hash.short());
+                }
+            }
+        }
+    }
+
     pub fn mark_shown(&mut self, reader: PlayerId, letter: Hash) {
-        for thread in self.letters_to(reader).chunk_by(|a, b| a.from == b.from) {
+        for thread in self.letters_to(READ_COUNTS, reader).chunk_by(|a, b| a.from == b.from) {
             if let Some(at) = thread.iter().position(|it| it.hash == letter) {
                 let Counts { read, unread } = self.counts.entry((reader, thread[at].from)).or_default();
                 (*read, *unread) = ((*read).max(at + 1), (*unread).min(thread.len() - at - 1));

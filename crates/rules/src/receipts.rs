@@ -18,6 +18,12 @@ const MAX_IN_CELL: usize = 16_384;
 /// Twice as many as the mailboxes can show.
 const MAX_THREADS: usize = 4 * MAX_MAIL;
 const MAX_SPANS: usize = 8;
+/// From here to twice as much, a number is no likely date, and JSON still holds it exactly.
+const BEYOND_DATES: u64 = 1 << 52;
+
+pub(crate) fn beyond_dates(hash: u64) -> u64 {
+    BEYOND_DATES + hash % BEYOND_DATES
+}
 
 /// One direction of a correspondence, in one mailbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,21 +79,19 @@ impl Receipts {
         }
     }
 
-    /// A new letter's date, unless the thread has had that. Then it is a number beyond all dates, which JSON can still hold.
+    /// A new letter's date, unless the thread has had that.
     pub fn id_for(&self, thread: Thread, Receipt { sent, digest }: Receipt) -> u64 {
-        const BEYOND: u64 = 1 << 52;
         let is_taken = self.threads.get(&thread).is_some_and(|kept| kept.exact.iter().any(|it| it.sent == sent));
-        if is_taken || sent >= BEYOND { BEYOND + u64::from_le_bytes(digest) % BEYOND } else { sent }
+        if is_taken || sent >= BEYOND_DATES { beyond_dates(u64::from_le_bytes(digest)) } else { sent }
     }
 
-    /// Gives a new hash to each of a thread's latest letters whose date it has had before, and which has no other id.
+    /// Gives a new hash to each of a thread's latest letters whose date it has had before.
     pub fn tell_apart(&self, thread: Thread, letters: &mut [game::Letter]) {
         let Some(kept) = self.threads.get(&thread) else { return };
         let mut earlier = kept.exact.iter().rev();
         for letter in letters.iter_mut().rev() {
             let Some(receipt) = earlier.find(|it| it.sent == letter.sent) else { return };
-            let is_twin = earlier.clone().any(|it| it.sent == letter.sent) || kept.blurred.cover(letter.sent);
-            if is_twin && letter.id == letter.sent {
+            if earlier.clone().any(|it| it.sent == letter.sent) || kept.blurred.cover(letter.sent) {
                 letter.hash = Hash::of(&encode(&(letter.hash, receipt)));
             }
         }

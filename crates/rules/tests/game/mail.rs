@@ -55,7 +55,10 @@ fn a_letter_that_was_thrown_away_does_not_come_again_and_its_twin_with_another_n
 fn after_any_number_from_a_fast_clock_a_new_letter_arrives_and_no_old_one_comes_again() {
     let (mut cell, a_day) = (Island::at(6).cell, 86_400_000);
     let dates = Vec::from_iter((0..500).chain(a_day..a_day + 500));
-    dates.iter().for_each(|&sent| cell.receive(ADA, BOB, &from("Ada", letter(sent, "hello"))).unwrap());
+    for &sent in &dates {
+        cell.receive(ADA, BOB, &from("Ada", letter(sent, "hello"))).unwrap();
+        show_all(&mut cell);
+    }
     cell.receive(ADA, BOB, &from("Ada", letter(2000, "the clock is right again"))).unwrap();
     let before = received(&cell);
     assert_eq!(before.last().unwrap().sent, 2000);

@@ -9,7 +9,6 @@ use wire::{Bytes, CellId, Malformed, PlayerId, RulesId, Tick, World};
 
 use crate::orders::orders;
 use crate::requests::world_of;
-use crate::telling::Telling;
 
 /// Driftmoor, as far as letters need it, with no later rules than those.
 struct Rules18;
