@@ -13,3 +13,5 @@
 **Test.** `two_machines::what_the_old_machine_posts_before_it_has_heard_erases_no_letter`.
 
 **What is left.** A copy that was cleared before the new login may arrive after it. And a frozen cell's host may have missed the last login. Closing both takes a login in the mailbox's state, and so later rules.
+
+Rules 19 do not have that. It would close the gap only if each login were also committed at home, and a frozen home would then stop a login. An attempt to show the first case, cutting the line at 30 moments after the post, lost no letter: `two_machines::nor_does_a_post_that_was_on_its_way_when_its_line_dropped`.

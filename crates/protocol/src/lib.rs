@@ -96,7 +96,7 @@ pub enum Request<A = Bytes> {
         cell: Option<CellId>,
     },
     /// Answered as a `peek` with no `cell` is. But a friend's letters count as shown only up to the one that `shown` names, by
-    /// its writer and its date.
+    /// its writer and its id, which is its date unless an earlier letter had that.
     Mailbox {
         tag: Tag,
         #[serde(default)]

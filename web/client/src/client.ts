@@ -162,7 +162,7 @@ export class Client {
     return (await this.question({ type: "peek", tag: ++this.lastTag, cell })).scene;
   }
 
-  /** Unlike `peek()`, it counts a friend's letters as shown only up to the one whose writer and date are in `shown`. */
+  /** Unlike `peek()`, it counts a friend's letters as shown only up to the one whose writer and id are in `shown`. */
   async mailbox(shown: [Api.PeerId, number][] = []): Promise<Scene> {
     return (await this.question({ type: "mailbox", tag: ++this.lastTag, shown }, "peek")).scene;
   }

@@ -58,6 +58,10 @@ impl Peer {
                 }
                 link::Output::Message { from, head, body } => {
                     match admission::read(&mut self.env, &self.host, from, &head) {
+                        // Its answer is no longer than itself, so it takes no allowance. Every new acquaintance sends one.
+                        Some(Message::Order(OrderTalk::Rank(rank))) if rank >= self.env.net.orders.rank() => {
+                            self.dispatch(from, Message::Order(OrderTalk::Rank(rank)), body)
+                        }
                         Some(message) if self.allowances.admit(self.env.net.now, from.id, &message, head.len()) => {
                             // A friend who returns is needed at once, and its own lookups may be held up by all who have left.
                             if self.env.net.is_small_world() && self.env.net.standing(from.id) == group::Standing::Up {
