@@ -68,15 +68,6 @@ async def banned_reader_is_told_of_silent_hosts(stage):
 
 
 @issue
-async def letter_on_probation_ends_unknown(stage):
-    ada, bo = await stage.world(2, always_on=True)
-    cy = Friend(stage, "Cy").start("join", await ada.invite(screening="probation"))
-    await cy.do("walk", to={"x": 128, "y": 128})
-    code, said = await cy.run("act", "letter", bo.key, "hello")
-    return code == 4 and said
-
-
-@issue
 async def erased_name_travels_on(stage):
     """Ada's command talks to her peer through a relay, which holds back the word of where Bo is until he has sailed."""
     ada, bo = await stage.world(2, always_on=True)

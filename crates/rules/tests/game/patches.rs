@@ -198,13 +198,17 @@ fn barn(change: impl FnOnce(&mut DesignInfo)) -> (Island, BuildingId) {
 
 #[test]
 fn a_building_that_an_earlier_release_let_both_hold_and_yield_keeps_what_it_holds() {
-    for (rules, left) in [(18, 0), (19, 3)] {
-        let (mut island, barn) = under(rules, || barn(|it| (it.every, it.yields) = (Some(10), Some(kind("plank")))));
-        stock(&mut island, barn, 3);
-        island.wait(100);
-        assert!(harvests(&mut island, barn) > 3);
-        assert_eq!(island.view.building(barn).unwrap().items.len(), left);
-    }
+    let (mut island, barn) = barn(|it| (it.every, it.yields) = (Some(10), Some(kind("plank"))));
+    stock(&mut island, barn, 3);
+    island.wait(100);
+    assert!(harvests(&mut island, barn) > 3);
+    assert_eq!(island.view.building(barn).unwrap().items.len(), 3, "stored items were used up");
+}
+
+#[test]
+#[should_panic(expected = "stored items were used up")]
+fn so_it_does_under_rules_18() {
+    under(18, a_building_that_an_earlier_release_let_both_hold_and_yield_keeps_what_it_holds);
 }
 
 #[test]
