@@ -18,6 +18,12 @@ const MAX_IN_CELL: usize = 16_384;
 /// Twice as many as the mailboxes can show.
 const MAX_THREADS: usize = 4 * MAX_MAIL;
 const MAX_SPANS: usize = 8;
+/// From here to twice as much, a number is no likely date, and JSON still holds it exactly.
+const BEYOND_DATES: u64 = 1 << 52;
+
+pub(crate) fn beyond_dates(hash: u64) -> u64 {
+    BEYOND_DATES + hash % BEYOND_DATES
+}
 
 /// One direction of a correspondence, in one mailbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +77,12 @@ impl Receipts {
         } else {
             Novelty::New
         }
+    }
+
+    /// A new letter's date, unless the thread has had that.
+    pub fn id_for(&self, thread: Thread, Receipt { sent, digest }: Receipt) -> u64 {
+        let is_taken = self.threads.get(&thread).is_some_and(|kept| kept.exact.iter().any(|it| it.sent == sent));
+        if is_taken || sent >= BEYOND_DATES { beyond_dates(u64::from_le_bytes(digest)) } else { sent }
     }
 
     /// Gives a new hash to each of a thread's latest letters whose date it has had before.

@@ -21,7 +21,7 @@ pub(super) struct Patch {
 /// Nobody has an earlier program in a world that is only being founded.
 pub(super) fn begin_with_latest_rules(env: &mut Env) {
     if env.game.id() != env.game.base() {
-        let order = Order::sign(&env.net.identity, &env.net.world, None, OrderTerms::first(env.game.id()));
+        let order = Order::founding(&env.net.identity, &env.net.world, env.game.id());
         order.map(|order| env.take_order(order));
     }
 }
@@ -118,6 +118,7 @@ impl Peer {
         }
         if let Some(text) = tables {
             let tables = game.read_tables(&terms.tables, &text)?;
+            game.check_tables(terms.charter.rules.version, &terms.tables, &tables.encoded)?;
             // A change that it would not make to the tables that its writer saw overwrites somebody else's.
             let meant = game.read_tables(&patch.seen_tables, &text).map(|it| it.changes).unwrap_or_default();
             if let Some(change) = tables.changes.iter().find(|it| !meant.contains(it)) {
