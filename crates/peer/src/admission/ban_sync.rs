@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use wire::{Contact, Rank, Time};
+use wire::{Contact, PeerId, Rank, Time};
 
 use super::ban_poll::{BanPoll, Completeness};
 use crate::lineages::bans::BUCKETS;
@@ -21,6 +21,8 @@ const BUCKETS_A_ROUND: usize = 2;
 const MAX_PAGES: usize = 24;
 /// A source that has given nothing new for this long is dropped.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// An outgoing signer's rulings count for at least so long. It is time for a few comparisons, which bring the founder's tally.
+const HANDOVER: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(crate) struct BanSync {
@@ -28,6 +30,8 @@ pub(crate) struct BanSync {
     unpushed: Vec<BanPage>,
     fetch: Option<Fetch>,
     poll: Option<BanPoll>,
+    /// The outgoing signers, and since when they have been those.
+    outgoing: (Vec<PeerId>, Time),
 }
 
 struct Fetch {
@@ -68,7 +72,14 @@ impl BanSync {
     pub fn tend(&mut self, net: &mut Net) {
         self.push(net);
         self.fetch(net);
-        if net.now >= self.compare_at && net.lineages.bans.digest() != 0 {
+        let outgoing = net.lineages.bans.outgoing();
+        if outgoing != self.outgoing.0 {
+            self.outgoing = (outgoing, net.now);
+        }
+        if net.now >= self.compare_at && !self.outgoing.0.is_empty() {
+            self.compare_at = net.now + COMPARE_EVERY;
+            net.any_warm_acquaintance().inspect(|peer| compare(net, peer, true));
+        } else if net.now >= self.compare_at && net.lineages.bans.digest() != 0 {
             self.compare_at = net.now + COMPARE_EVERY;
             net.any_warm_acquaintance().inspect(|peer| offer(net, peer));
         }
@@ -86,12 +97,14 @@ impl BanSync {
                     differing.filter(|&(_, (theirs, ours))| theirs != 0 && theirs != ours).map(|(it, _)| it),
                 );
                 self.poll.iter_mut().for_each(|poll| poll.on_answer(from.id, !buckets.is_empty()));
+                let has_ended = buckets.is_empty() && self.end_handover(net);
                 net.rng.shuffle(&mut buckets);
                 answer.then(|| compare(net, &from, false));
                 if self.fetch.is_none() {
                     self.fetch = Some(Fetch { from, buckets, until: net.now + PATIENCE, has_brought_news: false });
                     self.fetch(net);
                 }
+                return has_ended;
             }
             BanTalk::Want { bucket, have } => {
                 let lacked = bans.bucket(bucket).filter(|(id, _)| !have.contains(id));
@@ -115,6 +128,16 @@ impl BanSync {
             }
         }
         false
+    }
+
+    /// Another peer has nothing that this one lacks. Returns whether that ends the outgoing signers' rulings.
+    fn end_handover(&self, net: &mut Net) -> bool {
+        let ((signers, since), bans) = (&self.outgoing, &mut net.lineages.bans);
+        let has_waited = !signers.is_empty() && *signers == bans.outgoing() && net.now - *since >= HANDOVER;
+        let is_fetching = self.poll.is_some() || self.fetch.as_ref().is_some_and(|it| it.has_brought_news);
+        let is_over = has_waited && !is_fetching && !bans.lacks_copies();
+        is_over.then(|| bans.drop_outgoing());
+        is_over
     }
 
     pub fn push(&mut self, net: &mut Net) {

@@ -9,6 +9,7 @@
 #[cfg(test)]
 mod histories;
 mod inherited;
+mod outgoing;
 mod standing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,7 @@ const MUTED: u8 = BUCKETS + 1;
 /// Like no other, it is of no use outside this folder.
 const PREPARED: u8 = BUCKETS + 2;
 const INHERITED: u8 = BUCKETS + 3;
+const OUTGOING: u8 = BUCKETS + 4;
 const SIGNED_PAGE: &str = "driftmoor bans";
 
 #[derive(Default)]
@@ -50,6 +52,9 @@ pub(crate) struct Bans {
     /// This peer's own pages, which count once it is the founder. It may hear of that only after a crash.
     prepared: Vec<BanPage>,
     is_prepared_unstored: bool,
+    /// The signers of some pages who are no longer of the staff.
+    outgoing: BTreeSet<PeerId>,
+    is_outgoing_unstored: bool,
     /// By bucket and id, each with the number of its rulings that count.
     pages: BTreeMap<(u8, u64), (BanPage, u32)>,
     /// Each signer's latest on each key, with its page's serial and id.
@@ -105,6 +110,7 @@ impl Bans {
         bans.prepared = each(PREPARED).find_map(|it| decode(it).ok()).unwrap_or_default();
         each(STAFF).filter_map(|it| decode(it).ok()).for_each(|it| bans.set_staff(it));
         (0..BUCKETS).flat_map(each).filter_map(|it| decode(it).ok()).for_each(|pages| _ = bans.merge(world, pages));
+        each(OUTGOING).filter_map(|it| decode(it).ok()).for_each(|pages| bans.restore_outgoing(pages));
         bans.inherited = each(INHERITED).find_map(|it| decode(it).ok()).unwrap_or_default();
         bans.merge_inherited(world);
         bans
@@ -117,8 +123,11 @@ impl Bans {
         let staff = self.staff.as_ref().filter(|_| is_staff_due).map(|it| (record_key(STAFF), encode(it)));
         let prepared =
             std::mem::take(&mut self.is_prepared_unstored).then(|| (record_key(PREPARED), encode(&self.prepared)));
+        let outgoing = std::mem::take(&mut self.is_outgoing_unstored)
+            .then(|| (record_key(OUTGOING), encode(&self.outgoing_pages())));
         let record = |bucket| (record_key(bucket), encode(&Vec::from_iter(self.bucket(bucket).map(|(_, page)| page))));
-        (0..BUCKETS).filter(|bucket| unstored >> bucket & 1 == 1).map(record).chain(staff).chain(prepared).collect()
+        let buckets = (0..BUCKETS).filter(|bucket| unstored >> bucket & 1 == 1).map(record);
+        buckets.chain(staff).chain(prepared).chain(outgoing).collect()
     }
 
     pub fn record_of_muted(&self) -> (Key, Bytes) {
@@ -177,8 +186,10 @@ impl Bans {
         })
     }
 
+    /// The pages that are compared and passed on.
     pub fn bucket(&self, bucket: u8) -> impl Iterator<Item = (u64, &BanPage)> {
-        self.pages.range((bucket, 0)..=(bucket, u64::MAX)).map(|(&(_, id), (page, _))| (id, page))
+        let pages = self.pages.range((bucket, 0)..=(bucket, u64::MAX)).map(|(&(_, id), (page, _))| (id, page));
+        pages.filter(|(_, page)| !self.outgoing.contains(&page.by))
     }
 
     /// Zero for an empty bucket.
@@ -188,7 +199,7 @@ impl Bans {
 
     /// The same at any two peers that know the same. Zero in a world without moderation.
     pub fn digest(&self) -> u64 {
-        self.pages.keys().fold(0, |digest, (_, id)| digest ^ id)
+        (0..BUCKETS).flat_map(|bucket| self.bucket(bucket)).fold(0, |digest, (id, _)| digest ^ id)
     }
 
     /// Returns those that are new. It stops at a forgery, so a sender's signatures are checked in vain only once.
@@ -236,21 +247,6 @@ impl Bans {
         }
     }
 
-    /// All that anybody else has signed goes. The founder has [adopted](Self::adopt) or [undone](Self::undo) it, so it
-    /// makes no difference whether it comes back with its signer.
-    pub fn set_staff(&mut self, staff: Staff) {
-        if self.staff.as_ref() != Some(&staff) {
-            let signers = Vec::from_iter(staff.moderators.iter().copied().chain([staff.founder]).map(prefix));
-            let void = Vec::from_iter(self.rulings.extract_if(.., |(_, signer), _| !signers.contains(signer)));
-            void.into_iter().for_each(|(_, (.., id))| self.discount(id));
-            for page in Vec::from_iter(self.prepared.extract_if(.., |page| page.by == staff.founder)) {
-                self.is_prepared_unstored = true;
-                self.insert(id_of(&page), page);
-            }
-            (self.staff, self.is_staff_unstored) = (Some(staff), true);
-        }
-    }
-
     pub fn prepare(&mut self, pages: Vec<BanPage>) {
         (self.prepared, self.is_prepared_unstored) = (pages, true);
     }
@@ -273,7 +269,7 @@ impl Bans {
         let serial = own().map(|page| page.serial.saturating_add(1)).max().unwrap_or(0);
         let unfinished = own().filter(|page| page.rulings.len() < PAGE).flat_map(|page| &page.rulings);
         let copied = unfinished.map(|&(key, _)| (key, self.rulings[&(key, prefix(by))].0));
-        let all = Vec::from_iter(BTreeMap::from_iter(copied.chain(rulings)));
+        let all = standing::in_pairs(&BTreeMap::from_iter(copied.chain(rulings)));
         (own().count() + all.len().div_ceil(PAGE) <= MAX_PAGES).then_some(())?;
         let page = |rulings: &[_]| {
             let signature = signer.sign(SIGNED_PAGE, &signed_form(world, founder, (serial, rulings))?);
@@ -318,6 +314,7 @@ mod tests {
         bans.appoint(&[7]);
         let page = bans.rule(&family, 7, 2, u32::MAX).remove(0);
         bans.appoint(&[]);
+        bans.drop_outgoing();
         let forged = BanPage { by: identity(0).id(), ..page.clone() };
         assert!(bans.merge(&family.0, vec![page, forged]).is_empty() && bans.is_empty());
     }

@@ -144,6 +144,7 @@ impl Peer {
             return Ok(Vec::new());
         }
         let (net, me) = (&self.env.net, self.env.net.me);
+        let rulings = net.lineages.bans.with_tally(me.id, rulings);
         let pages = net.lineages.bans.sign_under(&net.world, first_key, &net.identity, rulings).ok_or(NO_ROOM)?;
         if self.founder() == Some(me.id) {
             self.on_ban_talk(me, BanTalk::Pages { pages: pages.clone(), is_news: true });

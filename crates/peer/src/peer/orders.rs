@@ -43,6 +43,10 @@ impl Peer {
         } else {
             tracing::info!(order, rules, "the world has a new order");
         }
+        // The founder has signed the copies herself.
+        if self.founder() == Some(self.env.net.me.id) {
+            self.env.net.lineages.bans.drop_outgoing();
+        }
         self.on_rulings_changed();
         self.host.stir_all(false);
         self.player.wake = self.env.net.now;

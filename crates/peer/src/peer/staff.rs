@@ -87,7 +87,7 @@ impl Peer {
         if terms.charter.moderators.extract_if(.., |it| *it == player).count() == 0 {
             return Err(format!("player {player:.8} is no moderator"));
         }
-        let rulings = if undo { vec![bans.undo(player)] } else { bans.adopt(player, self.env.net.me.id, |_| true) };
+        let rulings = if undo { vec![bans.undo(player)] } else { bans.adopt(&[player], self.env.net.me.id, |_| true) };
         self.decree(terms, rulings)
     }
 
@@ -149,7 +149,10 @@ impl Peer {
 
     fn rulings_in_place_of(&self, founder: PeerId, is_stolen: bool) -> Vec<(KeyPrefix, Ruling)> {
         let bans = &self.env.net.lineages.bans;
-        let mut rulings = bans.adopt(founder, self.env.net.me.id, |ruling| !is_stolen || ruling.until == 0);
+        // She may have gone before her copies of their rulings had spread.
+        let outgoing = bans.outgoing().into_iter().filter(|_| !is_stolen && bans.lacks_copies());
+        let signers = Vec::from_iter(outgoing.chain([founder]));
+        let mut rulings = bans.adopt(&signers, self.env.net.me.id, |ruling| !is_stolen || ruling.until == 0);
         rulings.extend(is_stolen.then(|| bans.undo(founder)));
         rulings
     }

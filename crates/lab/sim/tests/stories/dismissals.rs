@@ -91,15 +91,60 @@ fn a_takeover_keeps_the_bans_that_were_made_while_the_heir_was_away() {
     assert_all_count(&mut sim, 1);
 }
 
-#[test]
-#[should_panic(expected = "known issue: they lapse")]
-fn many_bans_hold_without_a_break_when_their_signer_is_dismissed() {
+#[track_caller]
+fn assert_no_break(sim: &mut Sim, peers: &[PeerNo], bans: u32, seconds: u32) {
+    for second in 0..seconds {
+        for peer in peers {
+            assert_eq!(moderate(sim, *peer, None).unwrap().count, bans, "at {peer}, after {second} s");
+        }
+        sim.run_for(secs(1));
+    }
+}
+
+/// Mo has made 3,000 bans, and has just been dismissed.
+fn after_a_large_dismissal(before_it: impl FnOnce(&mut Sim)) -> Sim {
     let mut sim = moderated_world();
     ban_strangers(&mut sim, 3000);
+    before_it(&mut sim);
     let player = sim.id(MO);
     moderate(&mut sim, FOUNDER, Moderation::Dismiss { player, undo: false }).unwrap();
-    sim.run_for(secs(2));
-    assert_eq!(moderate(&mut sim, CY, None).unwrap().count, 3000, "known issue: they lapse");
+    sim
+}
+
+#[test]
+fn many_bans_hold_without_a_break_when_their_signer_is_dismissed() {
+    let mut sim = after_a_large_dismissal(|sim| sim.crash(BO, DiskFate::Kept));
+    assert_no_break(&mut sim, &[FOUNDER, MO, CY], 3000, 60);
+    sim.restart(BO);
+    assert_no_break(&mut sim, &[BO], 3000, 60);
+    assert!(moderate(&mut sim, BO, None).unwrap().latest.iter().all(|it| it.by == sim.id(FOUNDER)));
+}
+
+#[test]
+fn so_they_do_through_restarts_and_a_takeover_if_the_founder_is_gone_before_her_copies_have_spread() {
+    let mut sim = after_a_large_dismissal(|_| ());
+    sim.crash(FOUNDER, DiskFate::Empty);
+    assert_no_break(&mut sim, &[MO, CY], 3000, 40);
+    sim.crash(CY, DiskFate::UnsyncedLost);
+    sim.restart(CY);
+    assert_no_break(&mut sim, &[CY], 3000, 40);
+    moderate(&mut sim, CY, Moderation::TakeOver { key: recovery_key(), stolen: false }).unwrap();
+    assert_no_break(&mut sim, &[BO, CY], 3000, 60);
+    let newcomer = guest_of(&mut sim, CY);
+    sim.run_for(secs(60));
+    assert_no_break(&mut sim, &[newcomer], 3000, 1);
+}
+
+#[test]
+fn what_a_dismissed_moderator_signs_before_it_hears_of_that_ends_everywhere() {
+    let mut sim = moderated_world();
+    let cut = sim.partition(&[MO, BO], Direction::Both);
+    sim.run_for(secs(10));
+    assert!(dismiss(&mut sim, MO, false));
+    ban(&mut sim, MO, CY, None).unwrap();
+    sim.run_for(secs(10));
+    sim.mend(cut);
+    assert_all_count(&mut sim, 0);
 }
 
 #[test]

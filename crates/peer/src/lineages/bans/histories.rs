@@ -32,6 +32,7 @@ impl Listener {
             Fact::Staff(rank, staff) => {
                 self.rank = rank;
                 self.bans.set_staff(staff);
+                self.bans.drop_outgoing();
             }
             Fact::Page(page) => _ = self.bans.merge(world, vec![page]),
         }
@@ -121,7 +122,7 @@ impl History {
         let void = self.witness.pages().into_iter().filter(|page| undo && page.by == key);
         self.undone.extend(void.flat_map(|page| page.rulings).map(|(name, ruling)| (name, ruling, key)));
         let bans = &self.witness.bans;
-        self.sign(founder, if undo { vec![bans.undo(key)] } else { bans.adopt(key, staff.founder, |_| true) });
+        self.sign(founder, if undo { vec![bans.undo(key)] } else { bans.adopt(&[key], staff.founder, |_| true) });
         staff.moderators.retain(|it| *it != key);
         self.order(staff);
         assert!(undo || self.witness.standing() == before, "a dismissal has changed who is banned");
@@ -130,7 +131,7 @@ impl History {
     /// The heir crashes between signing and hearing that its order holds.
     fn take_over(&mut self, founder: u32, heir: u32) {
         let (staff, heir, before) = (self.staff(), identity(heir), self.witness.standing());
-        let rulings = self.witness.bans.adopt(identity(founder).id(), heir.id(), |_| true);
+        let rulings = self.witness.bans.adopt(&[identity(founder).id()], heir.id(), |_| true);
         let pages = self.witness.bans.sign_under(&self.world, staff.first_key, &heir, rulings).unwrap();
         self.witness.bans.prepare(pages.clone());
         self.witness.restart(&self.world);

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 
 use wire::PeerId;
 
+use super::outgoing::TALLY;
 use super::{Bans, place, prefix};
 use crate::message::{BanPage, KeyPrefix, Ruling};
 
@@ -33,11 +34,19 @@ fn with_reach(key: KeyPrefix, ruling: Ruling, reach: u32) -> impl Iterator<Item 
     [(key, ruling)].into_iter().chain(is_for_a_time.then_some((reach_name(key), Ruling { date: reach, until: 0 })))
 }
 
+/// In an order in which no page ends between a ruling and its reach. Without that it would overrule too much.
+pub(super) fn in_pairs(rulings: &BTreeMap<KeyPrefix, Ruling>) -> Vec<(KeyPrefix, Ruling)> {
+    let mut all = Vec::from_iter(rulings.clone());
+    all.sort_by_cached_key(|&(name, _)| (!rulings.contains_key(&reach_name(name)), name.min(reach_name(name))));
+    all
+}
+
 impl Bans {
     /// The ruling that holds. It bans the key while the date is before its end.
     pub fn ruling_on(&self, key: KeyPrefix) -> Option<(Ruling, &BanPage)> {
         let floor = self.overruled_before(key);
-        self.valid_on(key).filter(|(it, _)| it.date >= floor).max_by_key(|(it, page)| (it.until, it.date, page.by))
+        let standing = self.valid_on(key).filter(|(it, _)| it.date >= floor);
+        standing.max_by_key(|(it, page)| (it.until, it.date, !self.outgoing.contains(&page.by), page.by))
     }
 
     /// Each signer's ruling, unless it has been undone.
@@ -94,16 +103,18 @@ impl Bans {
         (name, Ruling { date, ..next })
     }
 
-    /// What `heir` is to sign to make its own those of `signer`'s rulings that it `keeps`, whether or not they hold just now.
-    pub fn adopt(&self, signer: PeerId, heir: PeerId, keeps: impl Fn(Ruling) -> bool) -> Vec<(KeyPrefix, Ruling)> {
+    /// What `heir` is to sign to make its own those of the `signers`' rulings that it `keeps`, whether or not they hold just now.
+    pub fn adopt(&self, signers: &[PeerId], heir: PeerId, keeps: impl Fn(Ruling) -> bool) -> Vec<(KeyPrefix, Ruling)> {
         let mut adopted = BTreeMap::new();
-        for (key, theirs) in self.rulings_of(signer).filter(|&(_, it)| keeps(it)) {
-            // The heir has room for one ruling on the key, which must say what both did.
-            let own = self.valid_by(heir, key).unwrap_or(theirs);
-            let (earlier, later) = (own.min(theirs), own.max(theirs));
-            let stands = earlier.date >= self.overruled_before(key);
-            let both = Ruling { until: if stands { later.until.max(earlier.until) } else { later.until }, ..later };
-            for (name, ruling) in with_reach(key, both, self.reach(signer, key).max(self.reach(heir, key))) {
+        let theirs = signers.iter().flat_map(|it| self.rulings_of(*it));
+        for (key, kept) in theirs.filter(|&(key, it)| key != TALLY && keeps(it)) {
+            // The heir has room for one ruling on the key, which must say what all did.
+            let all = || signers.iter().chain([&heir]);
+            let rulings = || all().filter_map(|it| self.valid_by(*it, key));
+            let (latest, floor) = (rulings().fold(kept, Ruling::max), self.overruled_before(key));
+            let until = rulings().filter(|it| it.date >= floor).map(|it| it.until).fold(latest.until, u32::max);
+            let reach = all().map(|it| self.reach(*it, key)).fold(0, u32::max);
+            for (name, ruling) in with_reach(key, Ruling { until, ..latest }, reach) {
                 adopted.entry(name).and_modify(|it| *it = ruling.max(*it)).or_insert(ruling);
             }
         }

@@ -1,0 +1,86 @@
+//! The rulings of a signer whose office has ended, for as long as the founder's copies of them are on their way.
+//!
+//! An order spreads in a second, and thousands of copies take minutes. So a peer goes on heeding the pages that it holds of
+//! an outgoing signer, unless they are undone. It takes no more of them and passes none on, since that key could backdate any.
+//!
+//! The founder signs a *tally* of her rulings with each adoption or undo. A peer that holds fewer than that keeps the pages
+//! however long she is away. A founder of protocol 22 signs none.
+
+use wire::{PeerId, Staff};
+
+use super::{Bans, id_of, place, prefix};
+use crate::message::{BanPage, KeyPrefix, Ruling};
+
+/// The name of a ruling that bans nobody, and has the count in place of a date.
+pub(super) const TALLY: KeyPrefix = *b"my tally";
+
+impl Bans {
+    pub fn set_staff(&mut self, staff: Staff) {
+        if self.staff.as_ref() == Some(&staff) {
+            return;
+        }
+        let outgoing = self.pages.values().map(|(page, _)| page.by).filter(|it| !staff.includes(*it)).collect();
+        if self.outgoing != outgoing {
+            // Pages move between the buckets' records and their own.
+            self.unstored |= self.pages.keys().fold(0, |bits, (bucket, _)| bits | 1 << bucket);
+            (self.outgoing, self.is_outgoing_unstored) = (outgoing, true);
+        }
+        for page in Vec::from_iter(self.prepared.extract_if(.., |page| page.by == staff.founder)) {
+            self.is_prepared_unstored = true;
+            self.insert(id_of(&page), page);
+        }
+        (self.staff, self.is_staff_unstored) = (Some(staff), true);
+    }
+
+    pub fn outgoing(&self) -> Vec<PeerId> {
+        self.outgoing.iter().copied().collect()
+    }
+
+    /// Whether the founder is known to have signed more than this peer holds.
+    pub fn lacks_copies(&self) -> bool {
+        self.tally().is_some_and(|(count, page)| self.count_of(page.by) < count as usize)
+    }
+
+    /// It goes along with an order, and nearly always has the undo that was signed with that.
+    pub fn page_of_tally(&self) -> Option<&BanPage> {
+        self.tally().map(|(_, page)| page)
+    }
+
+    fn tally(&self) -> Option<(u32, &BanPage)> {
+        let &(tally, _, id) = self.rulings.get(&(TALLY, prefix(self.staff.as_ref()?.founder)))?;
+        Some((tally.date, &self.pages[&place(id)].0))
+    }
+
+    /// What `founder` is to sign with an order, if that is these rulings.
+    pub fn with_tally(&self, founder: PeerId, rulings: Vec<(KeyPrefix, Ruling)>) -> Vec<(KeyPrefix, Ruling)> {
+        let names = wire::Set::from_iter(rulings.iter().map(|(name, _)| *name).chain([TALLY]));
+        let added = names.iter().filter(|name| !self.rulings.contains_key(&(**name, prefix(founder)))).count();
+        [rulings, vec![(TALLY, Ruling { date: (self.count_of(founder) + added) as u32, until: 0 })]].concat()
+    }
+
+    fn count_of(&self, signer: PeerId) -> usize {
+        self.rulings.keys().filter(|(_, by)| *by == prefix(signer)).count()
+    }
+
+    /// The founder has [adopted](Self::adopt) or [undone](Self::undo) them, so it makes no difference whether they come
+    /// back with their signer.
+    pub fn drop_outgoing(&mut self) {
+        let signers = Vec::from_iter(std::mem::take(&mut self.outgoing).into_iter().map(prefix));
+        self.is_outgoing_unstored |= !signers.is_empty();
+        let void = Vec::from_iter(self.rulings.extract_if(.., |(_, signer), _| signers.contains(signer)));
+        void.into_iter().for_each(|(_, (.., id))| self.discount(id));
+    }
+
+    pub(super) fn outgoing_pages(&self) -> Vec<&BanPage> {
+        self.pages.values().map(|(page, _)| page).filter(|page| self.outgoing.contains(&page.by)).collect()
+    }
+
+    /// They are from this peer's own disk.
+    pub(super) fn restore_outgoing(&mut self, pages: Vec<BanPage>) {
+        for page in pages {
+            self.outgoing.extend(self.staff.iter().filter(|it| !it.includes(page.by)).map(|_| page.by));
+            self.is_outgoing_unstored = true;
+            self.insert(id_of(&page), page);
+        }
+    }
+}
