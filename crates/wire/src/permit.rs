@@ -12,6 +12,8 @@ use crate::{Chain, Grant, Identity, Lineage, PeerId, Screening, Secrets, Signatu
 
 const PURPOSE: &str = "driftmoor permit";
 const PROOF: &str = "driftmoor proof of a code";
+/// Begins a share whose next four bytes are a date, for which the format has no field. That leaves it 80 secret bits.
+const DATED: [u8; 2] = *b"at";
 
 /// The secret in an invite's text. It has 96 bits, since players can read its [id](Self::id).
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +83,7 @@ impl fmt::Debug for Code {
 
 impl Permit {
     pub fn issue(maker: &Identity, lineage: &Lineage, terms: Terms, secrets: &mut Secrets) -> (Code, Self) {
-        Self::issue_with(maker, lineage, terms, Screening::None, secrets)
+        Self::issue_with(maker, lineage, terms, Screening::None, None, secrets)
     }
 
     pub fn issue_with(
@@ -89,10 +91,14 @@ impl Permit {
         lineage: &Lineage,
         terms: Terms,
         screening: Screening,
+        last_expulsion: Option<u32>,
         secrets: &mut Secrets,
     ) -> (Code, Self) {
         let mut draw = || (u128::from(secrets.u64()) << 64 | u128::from(secrets.u64())).to_le_bytes();
-        let ([code @ .., _, _, _, _], share) = (draw(), draw());
+        let ([code @ .., _, _, _, _], mut share) = (draw(), draw());
+        if let Some(date) = last_expulsion {
+            share[..6].copy_from_slice(&[&DATED[..], &date.to_le_bytes()].concat());
+        }
         let code = Code(code);
         let grant = lineage.grant_with(maker, code.key(share).id(), screening);
         let stub = Stub { grant, terms, code: code.id(), share };
@@ -109,6 +115,11 @@ impl Permit {
 }
 
 impl Stub {
+    /// The date of the latest expulsion that its maker knew of. `None` if it knew none, or ran protocol 22.
+    pub fn last_expulsion(&self) -> Option<u32> {
+        self.share.strip_prefix(&DATED)?.first_chunk().copied().map(u32::from_le_bytes)
+    }
+
     /// The lineage of `peer` as a guest of this invite. `None` if the code is another's, or the world refuses the key.
     pub fn admit(&self, world: &World, maker: &Lineage, code: Code, peer: PeerId) -> Option<Lineage> {
         maker.admit(world, self.grant, &code.key(self.share), peer)

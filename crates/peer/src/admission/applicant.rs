@@ -10,7 +10,8 @@ use wire::{CellId, Chain, Code, Invite, Lineage, PeerId, Stub, Time};
 
 use crate::cell::{MAX_LABEL, tree};
 use crate::env::Env;
-use crate::message::{Application, CellRequest, Ticket, Turn};
+use crate::lineages::Entrant;
+use crate::message::{Appended, Application, CellRequest, Ticket, Turn};
 use crate::net::Net;
 
 /// Longer than a handshake and a commit take.
@@ -39,8 +40,17 @@ impl Applicant {
     pub fn new(net: &Net, invite: &Invite, name: &str) -> Option<Self> {
         let (maker, code, name) = (invite.maker()?, invite.code, name.chars().take(MAX_LABEL).collect());
         let (proof, permit) = (code.prove(net.me.id), invite.permit.clone());
-        let application =
-            Application { maker, code: code.id(), proof, name, permit, pardoned: invite.expelled, ticket: None };
+        let came_by = Appended(net.lineages.own.as_ref().and_then(Lineage::branch));
+        let application = Application {
+            maker,
+            code: code.id(),
+            proof,
+            name,
+            permit,
+            pardoned: invite.expelled,
+            ticket: None,
+            came_by,
+        };
         Some(Self {
             cell: tree::home_of(&net.world, maker),
             code,
@@ -85,14 +95,15 @@ impl Applicant {
 
     /// Who has expelled this key since the invite was made, if that bars it from the invite.
     pub fn expeller(&self, net: &Net) -> Option<PeerId> {
-        let barring = |maker| net.lineages.expulsions.unpardoned(net.me.id, self.application.pardoned, maker);
-        let any = barring(None)?.by;
+        let Application { permit, pardoned, came_by, .. } = &self.application;
+        let barring = |entrant| net.lineages.expulsions.unpardoned(entrant).map(|it| it.by);
+        let me =
+            Entrant { key: net.me.id, came_by: came_by.0.as_slice(), filter: 0, last_expulsion: None, maker: None };
+        let any = barring(me)?;
         // Only the cell knows who is above the maker of a short invite.
-        let Some(permit) = &self.application.permit else {
-            return (self.rejection == Some(Rejection::Outdated)).then_some(any);
-        };
-        let maker = permit.maker.verify(&net.world)?;
-        barring(Some(&maker)).map(|it| it.by)
+        let Some(permit) = permit else { return (self.rejection == Some(Rejection::Outdated)).then_some(any) };
+        let (maker, last_expulsion) = (permit.maker.verify(&net.world)?, permit.stub.last_expulsion());
+        barring(Entrant { filter: *pardoned, last_expulsion, maker: Some(&maker), ..me })
     }
 
     /// Puts the halves together.

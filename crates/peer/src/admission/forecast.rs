@@ -137,11 +137,8 @@ impl Walk {
         let is_complete = self.asked.iter().chain(&self.unasked).all(|maker| self.answered.contains(maker))
             && self.invites.iter().all(|(_, it)| !it.is_public);
         // An expulsion bars the key that it names from the older invites below its signer, and all are below the founder.
-        let is_barred = |peer| {
-            let founder = own.filter(|own| own.inviter().is_none()).map(Lineage::peer);
-            let mut naming = targets.iter().filter(|it| it.guest == Some(peer));
-            founder.is_some_and(|me| naming.any(|it| !lineages.expulsions.could_be_mistaken(me, it.invite, peer)))
-        };
+        let is_barred =
+            |peer| own.is_some_and(|own| own.inviter().is_none()) && targets.iter().any(|it| it.guest == Some(peer));
         let mut forecast = Forecast { followed, is_complete, ..Forecast::default() };
         for guest @ &Guest { peer, .. } in losers {
             let is_last_shown_left =

@@ -100,7 +100,8 @@ impl Gossip {
         let admitted: Vec<_> =
             net.lineages.known().map(|it| it.peer()).filter(|&it| !net.lineages.is_expelled(it)).collect();
         let before = net.lineages.expulsions.ids();
-        let news = net.lineages.expulsions.merge(&net.world, &one_message(expulsions.iter().cloned()));
+        let taken = if from.id == net.me.id { expulsions } else { &one_message(expulsions.iter().cloned()) };
+        let news = net.lineages.expulsions.merge(&net.world, taken);
         if news.is_empty() {
             return false;
         }

@@ -5,10 +5,11 @@
 //! A public link has no limit to keep. Its guest waits only for an entry that shows the link not to have been withdrawn.
 
 use protocol::Rejection;
-use wire::{CodeId, Contact, PeerId, Permit};
+use wire::{Branch, CodeId, Contact, Lineage, PeerId, Permit};
 
 use super::{Coordinator, Desk, Question};
 use crate::cell::{Command, InviteChange, MAX_LABEL, tree};
+use crate::lineages::Entrant;
 use crate::message::{AdmissionTalk, Admittance, Answer, Application, InviteRequest, Message};
 
 impl Coordinator {
@@ -62,7 +63,7 @@ impl Coordinator {
     }
 
     pub(super) fn on_application(&mut self, desk: &mut Desk, from: Contact, application: Application) {
-        let Application { maker, code, proof, name, permit, pardoned, ticket } = application;
+        let Application { maker, code, proof, name, permit, pardoned, ticket, came_by } = application;
         let is_waiting =
             |(asker, it, _): &(Contact, _, _)| asker.id == from.id && matches!(it, Question::Admission(..));
         if self.questions.iter().any(is_waiting) || !code.is_held_by(from.id, &proof) {
@@ -70,9 +71,10 @@ impl Coordinator {
         }
         let is_its_own = |it: &Permit| it.stub.code == code && it.maker.peer() == maker;
         let permit = permit.filter(|permit| is_its_own(permit));
-        let chain =
-            desk.state.invites.find(maker, code).map(|(chain, _)| chain).or(permit.as_ref().map(|it| &it.maker));
-        let lineage = chain.and_then(|chain| chain.verify(&desk.env.net.world));
+        let recorded = desk.state.invites.find(maker, code).map(|(chain, it)| (chain, &it.stub));
+        let invite = recorded.or(permit.as_ref().map(|it| (&it.maker, &it.stub)));
+        let lineage = invite.and_then(|(chain, _)| chain.verify(&desk.env.net.world));
+        let last_expulsion = invite.and_then(|(_, stub)| stub.last_expulsion());
         let verdict = match (verdict(desk, from.id, maker, code), permit) {
             (Some(Err(Rejection::Unknown)), Some(permit)) => self.record(desk, permit).err().map(Err),
             // A new coordinator may have yet to apply the permit.
@@ -82,8 +84,11 @@ impl Coordinator {
         if let Some(verdict) = verdict {
             return desk.env.net.answer(&from, self.cell, Answer::Admission(verdict));
         }
+        let listed = lineage.iter().flat_map(Lineage::ancestry).flat_map(|above| invites_used(desk, above, from.id));
+        let came_by = &Vec::from_iter(listed.chain(came_by.0));
+        let entrant = Entrant { key: from.id, came_by, filter: pardoned, last_expulsion, maker: lineage.as_ref() };
         let net = &mut desk.env.net;
-        if let Some(expulsion) = net.lineages.expulsions.unpardoned(from.id, pardoned, lineage.as_ref()) {
+        if let Some(expulsion) = net.lineages.expulsions.unpardoned(entrant) {
             // A peer without a lineage hears no gossip.
             net.send(
                 &from,
@@ -117,6 +122,12 @@ impl Coordinator {
             desk.env.net.answer(&applicant, self.cell, Answer::Admission(verdict));
         }
     }
+}
+
+/// Those of this maker, as far as this cell lists them. A key in a new folder cannot say itself.
+fn invites_used(desk: &Desk, maker: &Lineage, guest: PeerId) -> Vec<Branch> {
+    let invites = desk.state.invites.of(maker.peer()).flat_map(|it| &it.invites);
+    invites.filter(|it| it.has_guest(guest)).map(|it| maker.branch_of(it.stub.grant.key)).collect()
 }
 
 fn public_link(desk: &Desk, maker: PeerId, code: CodeId) -> Option<Box<Admittance>> {

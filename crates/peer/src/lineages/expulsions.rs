@@ -1,15 +1,20 @@
 //! The expulsions that a peer knows of. They form a set that only grows, so any two peers can merge theirs, in any order
 //! and without a clock. Each is signed, so it does not matter who passes one on.
 
+mod pardons;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wire::{Branch, Hash, Identity, Lineage, Map, PeerId, World, encode, encoded_len};
 
+pub(crate) use self::pardons::Entrant;
 use super::tree::{StoredTree, Tree};
 use crate::message::{Expulsion, ExpulsionId};
 
-/// Every peer keeps them all. Beyond this, the branch that has signed the most loses one.
+/// Every peer keeps them all. Beyond this, the branch that has signed the most loses one. Their stamps are counted apart.
 const MAX_EXPULSIONS: usize = 1024;
 /// In the lineages of their makers, each counted once. With this many the set fills 1 MB.
 const MAX_LINKS: usize = 4500;
@@ -58,19 +63,6 @@ impl ExpulsionId {
     fn of(key: Key, depth: usize) -> Self {
         Self(Hash::of(&encode(&(key, depth))).0.as_chunks().0[0])
     }
-}
-
-/// Its part of a [filter](Expulsions::filter).
-fn bits_of(target: &Target) -> u64 {
-    Hash::of(&encode(target)).0[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
-}
-
-fn filter_of<'a>(expulsions: impl Iterator<Item = &'a Verified>) -> u64 {
-    expulsions.fold(0, |bits, it| bits | bits_of(&it.named))
-}
-
-fn is_in(filter: u64, target: &Target) -> bool {
-    bits_of(target) & !filter == 0
 }
 
 /// The two that would take this peer itself.
@@ -190,20 +182,6 @@ impl Expulsions {
         self.all.range(((branch, None), None)..).next().is_some_and(|(_, it)| it.named.0 == branch)
     }
 
-    /// An expulsion that keeps `key` from coming in by an invite: one that names it, that is not in the invite's
-    /// [`filter`](Self::filter), and whose signer is the invite's maker or above. With no `maker`, any signer counts.
-    pub fn unpardoned(&self, key: PeerId, filter: u64, maker: Option<&Lineage>) -> Option<Expulsion> {
-        let mut own = self.all.values().filter(|it| it.signed.guest == Some(key) && !is_in(filter, &it.named));
-        let found = own.find(|it| maker.is_none_or(|maker| maker.passes_through(it.signed.by)))?;
-        Some(found.signed.with(found.signed.maker.chain()))
-    }
-
-    /// Whether an invite from before `signer` expelled this guest may pass for a later one, by a false hit in its filter.
-    pub fn could_be_mistaken(&self, signer: PeerId, branch: Branch, guest: PeerId) -> bool {
-        let named = (branch, Some(guest));
-        is_in(filter_of(self.all.values().filter(|it| (it.named, it.signed.by) != (named, signer))), &named)
-    }
-
     /// The maker, the invite's key, the guest and the scope of each that `signer` has yet to ask a cell about.
     pub fn to_review(&self, signer: PeerId) -> impl Iterator<Item = (&Lineage, PeerId, PeerId, Scope)> {
         let is_open = |it: &Verified| matches!(it.scope, Scope::ToReview | Scope::Suspending);
@@ -214,16 +192,6 @@ impl Expulsions {
     /// The same at any two peers that know the same. `None` in a world where nobody has been expelled.
     pub fn digest(&self) -> Option<Hash> {
         self.digest
-    }
-
-    /// A Bloom filter, short enough for an invite. With ten in it, it takes one in twenty others for its own.
-    pub fn filter(&self) -> u64 {
-        filter_of(self.all.values())
-    }
-
-    /// Whether whoever made `filter` may have known this lineage to be expelled.
-    pub fn may_be_in(filter: u64, lineage: &Lineage) -> bool {
-        targets_of(lineage).any(|target| is_in(filter, &target))
     }
 
     pub fn ids(&self) -> Vec<ExpulsionId> {
@@ -325,8 +293,12 @@ impl Expulsions {
 
     /// It is of the branch that has most of what there is too much of.
     fn one_too_many(&self) -> Option<Key> {
-        if self.all.len() > MAX_EXPULSIONS {
-            return self.ranked(vec![1; self.all.len()]).pop();
+        for are_stamps in [false, true] {
+            let counts = |it: &Verified| it.stamped().is_some() == are_stamps;
+            let weights = Vec::from_iter(self.all.values().map(|it| usize::from(counts(it))));
+            if weights.iter().sum::<usize>() > MAX_EXPULSIONS {
+                return self.ranked(weights).into_iter().rfind(|key| counts(&self.all[key]));
+            }
         }
         let (tree, places) = Some(self.makers()).filter(|(tree, _)| tree.links() > MAX_LINKS)?;
         let users = tree.totals(places.iter().map(|&place| (place, 1)));
@@ -356,221 +328,5 @@ impl Expulsions {
         let mut ranks = Vec::from_iter(self.all.iter().zip(places).map(rank));
         ranks.sort();
         ranks.into_iter().map(|(_, key)| key).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::super::family::{Family, identity};
-    use super::*;
-
-    impl Family {
-        fn expel(&self, by: u32, peers: &[u32]) -> Expulsion {
-            self.expel_with(Scope::Named, by, peers)
-        }
-
-        fn expel_with(&self, scope: Scope, by: u32, peers: &[u32]) -> Expulsion {
-            let guest = self.line(peers);
-            let (maker, invite) = (guest.inviter().unwrap(), guest.invite_key().unwrap());
-            Expulsion::sign_with(scope, &identity(by), maker, invite, Some(guest.peer()))
-        }
-    }
-
-    #[test]
-    fn only_somebody_above_can_expel_and_it_takes_all_below_and_nobody_beside() {
-        let (family, mut set) = (Family::new(), Expulsions::default());
-        for by in [2, 3, 4, 9] {
-            assert!(set.merge(&family.0, &[family.expel(by, &[1, 2])]).is_empty(), "by {by}");
-        }
-        let forged = Expulsion { by: identity(0).id(), ..family.expel(9, &[1, 2]) };
-        let widened = Expulsion { guest: None, ..family.expel(0, &[1, 2]) };
-        assert!(set.merge(&family.0, &[forged]).is_empty() && set.merge(&family.0, &[widened]).is_empty());
-        assert_eq!(set.digest(), None);
-
-        assert_eq!(set.merge(&family.0, &[family.expel(0, &[1, 2])]).len(), 1);
-        let is_out = |peers: &[u32]| set.expeller(&family.line(peers)).is_some();
-        assert!(is_out(&[1, 2]) && is_out(&[1, 2, 3, 4]) && !is_out(&[1]) && !is_out(&[1, 4]) && !is_out(&[]));
-    }
-
-    #[test]
-    fn a_filter_has_the_expelled_and_all_below_them() {
-        let (family, mut set) = (Family::new(), Expulsions::default());
-        let whole_invite = Expulsion::sign(&identity(0), &family.line(&[5]), identity(1005).id(), None);
-        set.merge(&family.0, &[family.expel(0, &[1, 2]), whole_invite]);
-        let is_in = |peers: &[u32]| Expulsions::may_be_in(set.filter(), &family.line(peers));
-        assert!(is_in(&[1, 2]) && is_in(&[1, 2, 3]) && is_in(&[5, 6]) && !is_in(&[1, 4]) && !is_in(&[5]));
-    }
-
-    #[test]
-    fn the_order_in_which_expulsions_come_makes_no_difference() {
-        let family = Family::new();
-        let all =
-            [family.expel(2, &[1, 2, 3]), family.expel(1, &[1, 2]), family.expel(0, &[1, 2]), family.expel(0, &[5])];
-        let digests = [[0, 1, 2, 3], [3, 2, 1, 0], [2, 0, 3, 1]].map(|order| {
-            let mut set = Expulsions::default();
-            order.into_iter().for_each(|at| _ = set.merge(&family.0, &all[at..=at]));
-            assert_eq!(set.ids().len(), 2);
-            set.digest()
-        });
-        assert!(digests.iter().all(|digest| *digest == digests[0]));
-    }
-
-    #[test]
-    fn a_review_ends_a_suspension_one_way_or_the_other_whichever_comes_first() {
-        let (family, guests) = (Family::new(), [[1, 2], [1, 3]]);
-        for (review, is_fellow_out) in [(Scope::Named, false), (Scope::WithInvite, true)] {
-            let [suspension, review] = [Scope::Suspending, review].map(|scope| [family.expel_with(scope, 0, &[1, 2])]);
-            let mut set = Expulsions::default();
-            set.merge(&family.0, &suspension);
-            assert_eq!(guests.map(|it| set.suspended_under(&family.line(&it))), [None, Some(identity(1).id())]);
-            assert_eq!([&review, &suspension].map(|it| set.merge(&family.0, it).len()), [1, 0]);
-            let set = Expulsions::load(&family.0, set.stored());
-            assert_eq!(guests.map(|it| set.expeller(&family.line(&it)).is_some()), [true, is_fellow_out]);
-            assert_eq!((set.ids().len(), set.to_review(identity(0).id()).count()), (1, 0));
-        }
-    }
-
-    #[test]
-    fn a_suspension_is_lifted_by_nobody_below_its_signer_and_takes_no_other_expulsion_with_it() {
-        let (family, mut set) = (Family::new(), Expulsions::default());
-        let suspension = family.expel_with(Scope::Suspending, 0, &[1, 2]);
-        set.merge(&family.0, &[suspension, family.expel(1, &[1, 2]), family.expel(3, &[1, 3, 4])]);
-        assert!(set.expeller(&family.line(&[1, 3])).is_some());
-        set.merge(&family.0, &[family.expel(0, &[1, 2])]);
-        assert_eq!([&[1, 3][..], &[1, 3, 4]].map(|it| set.expeller(&family.line(it)).is_some()), [false, true]);
-    }
-
-    #[test]
-    fn a_key_is_barred_from_the_older_invites_below_its_expeller_and_from_no_other() {
-        let (family, mut set) = (Family::new(), Expulsions::default());
-        let older = set.filter();
-        // The second takes a branch that the key was in.
-        set.merge(&family.0, &[family.expel_with(Scope::WithInvite, 1, &[1, 2, 3]), family.expel(1, &[1, 2])]);
-        let bars = |key, filter, maker: &[u32]| {
-            set.unpardoned(identity(key).id(), filter, Some(&family.line(maker))).is_some()
-        };
-        assert!(bars(3, older, &[1]) && bars(3, older, &[1, 4]));
-        assert!(!bars(3, set.filter(), &[1]) && !bars(3, older, &[]) && !bars(3, older, &[5]) && !bars(6, older, &[1]));
-    }
-
-    #[test]
-    fn the_signer_knows_whenever_an_older_invite_would_pass_for_a_pardon() {
-        let (family, mut set, mut mistaken) = (Family::new(), Expulsions::default(), 0);
-        for guest in 1..60 {
-            let (older, key) = (set.filter(), identity(guest).id());
-            let branch = family.line(&[guest]).branch().unwrap();
-            let before = set.could_be_mistaken(identity(0).id(), branch, key);
-            set.merge(&family.0, &[family.expel(0, &[guest])]);
-            let passes = set.unpardoned(key, older, None).is_none();
-            assert_eq!([before, set.could_be_mistaken(identity(0).id(), branch, key)], [passes; 2]);
-            mistaken += usize::from(passes);
-        }
-        assert!(mistaken > 0, "the filter has not filled");
-    }
-
-    #[test]
-    fn a_peer_that_signs_without_end_pushes_out_nobody_elses_and_goes_with_all_of_its_own() {
-        let (family, mut set) = (Family::new(), Expulsions::default());
-        set.merge(&family.0, &[family.expel(0, &[6]), family.expel(1, &[1, 7])]);
-        let (spammer, key) = (family.line(&[1, 2]), identity(2));
-        let spam = (0..MAX_EXPULSIONS as u32 + 20).map(|n| Expulsion::sign(&key, &spammer, identity(n).id(), None));
-        set.merge(&family.0, &spam.collect::<Vec<_>>());
-        assert_eq!(set.ids().len(), MAX_EXPULSIONS);
-        assert!([&[6][..], &[1, 7]].iter().all(|peers| set.expeller(&family.line(peers)).is_some()));
-        set.merge(&family.0, &[family.expel(1, &[1, 2])]);
-        assert_eq!(set.ids().len(), 3);
-    }
-
-    #[test]
-    fn a_guest_of_a_shared_invite_does_not_push_out_what_a_fellow_guest_signed() {
-        let (family, mut set) = (Family::new(), Expulsions::default());
-        let guests = Vec::from_iter(10..30);
-        set.merge(&family.0, &Vec::from_iter(guests.iter().map(|&guest| family.expel(1, &[1, guest]))));
-        let (spammer, key) = (family.line(&[2]), identity(2));
-        let spam = (0..2 * MAX_EXPULSIONS as u32).map(|n| Expulsion::sign(&key, &spammer, identity(n).id(), None));
-        set.merge(&family.0, &Vec::from_iter(spam));
-        assert!(guests.iter().all(|&guest| set.expeller(&family.line(&[1, guest])).is_some()));
-    }
-
-    #[test]
-    fn a_guest_cannot_undo_an_expulsion_by_covering_it_and_then_pushing_out_its_own() {
-        let family = Family::new();
-        let (guest, key) = (family.line(&[1]), identity(1));
-        let covers = [family.expel(1, &[1, 2]), Expulsion::sign(&key, &guest, identity(1001).id(), None)];
-        let spam =
-            (0..MAX_EXPULSIONS as u32 + 20).map(|n| Expulsion::sign(&key, &guest, identity(5000 + n).id(), None));
-        let spam = Vec::from_iter(spam);
-        for (expelled, is_first) in [(&[1, 2][..], true), (&[1, 2], false), (&[1, 2, 3], true), (&[1, 2, 3], false)] {
-            let (mut set, mut others) = (Expulsions::default(), Expulsions::default());
-            let founders = [family.expel(0, expelled)];
-            set.merge(&family.0, if is_first { &founders } else { &covers });
-            others.merge(&family.0, if is_first { &covers } else { &founders });
-            set.merge(&family.0, &Vec::from_iter(others.except(&set.ids())));
-            set.merge(&family.0, &spam);
-            assert!(set.all.values().any(|it| it.signed.by == identity(0).id()), "{expelled:?}, first: {is_first}");
-            assert!(set.expeller(&family.line(expelled)).is_some());
-        }
-    }
-
-    /// Each peer of a world of 40,000 was invited by an earlier one, drawn at random.
-    #[test]
-    fn a_large_world_keeps_as_many_as_a_small_one() {
-        let (family, mut rng) = (Family::new(), wire::Rng::with_seed(1));
-        let inviters = Vec::from_iter((0..40_000).map(|peer| rng.u32(..peer.max(1))));
-        let line = |peer| {
-            let mut line = Vec::from_iter(
-                std::iter::successors(Some(peer), |&it| Some(inviters[it as usize])).take_while(|&it| it > 0),
-            );
-            line.reverse();
-            line
-        };
-        // None of them has invited anybody, so no expulsion covers another.
-        let guests = (1..40_000).rev().filter(|peer| !inviters.contains(peer)).take(MAX_EXPULSIONS);
-        let wide = Vec::from_iter(guests.map(|guest| family.expel(inviters[guest as usize], &line(guest))));
-        let (maker, key) = (family.line(&Vec::from_iter(1..64)), identity(63));
-        let deep =
-            Vec::from_iter((0..MAX_EXPULSIONS as u32).map(|n| Expulsion::sign(&key, &maker, identity(n).id(), None)));
-        for all in [wide, deep] {
-            let mut set = Expulsions::default();
-            set.merge(&family.0, &all);
-            assert_eq!(set.ids().len(), MAX_EXPULSIONS);
-            let record = encode(&set.stored());
-            assert!(record.len() < 1 << 20);
-            assert_eq!(Expulsions::load(&family.0, wire::decode(&record).unwrap()).digest(), set.digest());
-        }
-    }
-
-    #[test]
-    fn long_lineages_take_no_more_room_and_are_passed_on_last() {
-        let (family, mut set) = (Family::new(), Expulsions::default());
-        let (spammer, key) = (family.line(&Vec::from_iter(1..60)), identity(59));
-        let spam = (0..100).map(|n| Expulsion::sign(&key, &spammer, identity(n).id(), None));
-        set.merge(&family.0, &Vec::from_iter(spam.chain([family.expel(1, &[1, 70])])));
-        let kept = Vec::from_iter(set.except(&[]));
-        assert!(encoded_len(&set.stored()) < 1 << 20 && kept[0].by == identity(1).id());
-    }
-
-    /// Peer 2 signs for makers whose lineages have only its own in common.
-    fn of_separate_lines(family: &Family, count: u32, links: u32) -> Vec<Expulsion> {
-        let line = |n: u32| Vec::from_iter([2].into_iter().chain((0..=links).map(|step| 2000 + 100 * n + step)));
-        (0..count).map(|n| family.expel(2, &line(n))).collect()
-    }
-
-    #[test]
-    fn lineages_that_share_nothing_take_no_more_room_and_push_out_nobody_elses() {
-        let (family, mut set) = (Family::new(), Expulsions::default());
-        let guests = Vec::from_iter((100..1040).map(|guest| [1, 3, 4, 5, 6, 7, 8, guest]));
-        set.merge(&family.0, &Vec::from_iter(guests.iter().map(|it| family.expel(8, it))));
-        set.merge(&family.0, &of_separate_lines(&family, 84, 60));
-        assert!(set.ids().len() < MAX_EXPULSIONS && encoded_len(&set.stored()) < 1 << 20);
-        assert!(guests.iter().all(|it| set.expeller(&family.line(it)).is_some()));
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue 252: fewer are kept")]
-    fn as_many_are_kept_whatever_their_lineages() {
-        let (family, mut set) = (Family::new(), Expulsions::default());
-        set.merge(&family.0, &of_separate_lines(&family, MAX_EXPULSIONS as u32, 5));
-        assert_eq!(set.ids().len(), MAX_EXPULSIONS, "known issue 252: fewer are kept");
     }
 }

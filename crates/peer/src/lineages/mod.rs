@@ -18,7 +18,7 @@ use wire::{Bytes, Chain, Lineage, Map, PeerId, Screening, Staff, Time, World, de
 pub(crate) use self::bans::Bans;
 #[cfg(test)]
 pub(crate) use self::expulsions::StoredExpulsions;
-pub(crate) use self::expulsions::{Expulsions, Scope};
+pub(crate) use self::expulsions::{Entrant, Expulsions, Scope};
 pub(crate) use self::introductions::{INTRODUCED, Introductions};
 
 /// As many as a peer can have links.

@@ -1,7 +1,9 @@
 //! Invites, lineages and expulsions.
 
 use serde::{Deserialize, Serialize};
-use wire::{Chain, CodeId, Contact, Hash, PeerId, Permit, Signature, Stub};
+use wire::{Branch, Chain, CodeId, Contact, Hash, PeerId, Permit, Signature, Stub};
+
+use super::Appended;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Application {
@@ -14,6 +16,9 @@ pub(crate) struct Application {
     /// The invite's filter of the expulsions that its maker knew of.
     pub pardoned: u64,
     pub ticket: Option<Ticket>,
+    /// The invite by which the applicant came before.
+    #[serde(skip_serializing_if = "Appended::is_absent")]
+    pub came_by: Appended<Branch>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

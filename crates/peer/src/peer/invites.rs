@@ -391,6 +391,7 @@ impl Peer {
             Some(scope) => Expulsion::sign_with(scope, by, &invite.maker, invite.key, guest),
             None => Expulsion::sign(by, &invite.maker, invite.key, None),
         };
+        let stamp = net.lineages.expulsions.stamp(by, &invite.maker, (branch, guest), net.lineages.bans.date);
         let is_unrecorded = |fellow: &&PeerId| {
             guest.is_some_and(|guest| guest != **fellow)
                 && invite.recorded.is_none_or(|it| !it.is_public() && !it.has_guest(**fellow))
@@ -401,7 +402,7 @@ impl Peer {
             self.requests.spared.extend(fellows);
             self.requests.write_spared(&mut self.env);
         }
-        self.on_expulsions(me, &[expulsion], true);
+        self.on_expulsions(me, &Vec::from_iter([expulsion].into_iter().chain(stamp)), true);
         self.requests.begin_reviews(&mut self.env.net);
     }
 
@@ -480,7 +481,8 @@ impl Peer {
         let Env { net, secrets, .. } = &mut self.env;
         let own = net.lineages.own.as_ref().filter(|own| own.depth() < MAX_DEPTH)?;
         terms.label = terms.label.chars().take(MAX_LABEL).collect();
-        let (code, permit) = Permit::issue_with(&net.identity, own, terms, screening, secrets);
+        let last_expulsion = net.lineages.expulsions.last_date();
+        let (code, permit) = Permit::issue_with(&net.identity, own, terms, screening, last_expulsion, secrets);
         Some(self.invite_with(code, permit))
     }
 }

@@ -59,7 +59,7 @@ impl Peer {
         // Two who are equally far behind agree too, so we must also know all that the invite's maker knew.
         let known = &net.lineages.expulsions;
         let is_current = net.lineages.is_admitted(from.id) && digest == known.digest();
-        self.gate.reserve.take_if(|(_, pardoned)| is_current && *pardoned & !known.filter() == 0);
+        self.gate.reserve.take_if(|(_, pardoned)| is_current && known.covers(*pardoned));
         self.gossip.on_digest(net, from, digest);
     }
 

@@ -11,54 +11,12 @@ use stage::{FOUNDER, Order, PeerNo};
 use wire::{CellId, Screening};
 
 use crate::bans::moderate;
-use crate::invitations::{admit, expel, invitations, invite, seats, uses};
+use crate::invitations::{invitations, invite, seats};
+use crate::old_invites::{gets_to_play, quit};
 use crate::small_worlds::{founded, world_of};
 use crate::telling::{Telling, is_saved, secs};
 
 const SILENT_DESTINATION: Outcome = Outcome::Refused { why: Refusal::DestinationUnavailable };
-
-fn quit(sim: &mut Sim, peer: PeerNo) {
-    sim.obey(Order::Terminate(peer));
-    sim.within(30, "its goodbye ends", |sim| sim.peer(peer).is_none());
-}
-
-fn gets_to_play(sim: &mut Sim, peer: PeerNo) -> bool {
-    sim.run_for(secs(20));
-    sim.admission(peer) == Admission::Admitted && is_saved(sim.say(peer, "here I am"))
-}
-
-/// The founder lets a guest in, makes a spare invite, and then has the guest expelled. It tries the spare.
-fn returns_by_an_older_invite(sim: &mut Sim, expel: impl FnOnce(&mut Sim, PeerNo)) -> bool {
-    let [own, spare] = [(); 2].map(|()| invite(sim, FOUNDER, uses(1)));
-    let guest = admit(sim, &own);
-    expel(sim, guest);
-    sim.within(60, "it is told", |sim| matches!(sim.admission(guest), Admission::Expelled { .. }));
-    quit(sim, guest);
-    sim.restart_with(guest, spare);
-    let returns = gets_to_play(sim, guest);
-    sim.crash(guest, DiskFate::Kept);
-    returns
-}
-
-#[test]
-#[should_panic(expected = "known issue 354: an expelled key plays again")]
-fn no_expelled_key_returns_by_an_older_invite_however_many_were_expelled_before() {
-    let mut sim = world_of(3);
-    let mut returns = || returns_by_an_older_invite(&mut sim, |sim, guest| assert!(expel(sim, FOUNDER, guest)));
-    assert!(!returns());
-    assert!(!(0..60).any(|_| returns()), "known issue 354: an expelled key plays again");
-}
-
-/// `aef3d4e` signed the expulsion of an invite's only guest in this way.
-#[test]
-#[should_panic(expected = "known issue 365: an expelled key plays again")]
-fn nor_does_one_whose_expulsion_names_only_its_invite() {
-    let returns = returns_by_an_older_invite(&mut world_of(3), |sim, guest| {
-        let (maker, invite) = (sim.id(FOUNDER), sim.lineage(guest).unwrap().branch().unwrap());
-        sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest: None });
-    });
-    assert!(!returns, "known issue 365: an expelled key plays again");
-}
 
 #[test]
 #[should_panic(expected = "known issue 355: an invite that was called withdrawn admits")]

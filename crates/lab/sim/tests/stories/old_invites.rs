@@ -1,0 +1,68 @@
+//! Invites that must no longer admit: older than an expulsion, or withdrawn.
+
+use api::{Admission, Request};
+use driftmoor_sim::Sim;
+use stage::scenario::DiskFate;
+use stage::{FOUNDER, Order, PeerNo};
+
+use crate::invitations::{admit, expel, invite, uses};
+use crate::small_worlds::world_of;
+use crate::telling::{Telling, is_saved, secs};
+
+pub fn quit(sim: &mut Sim, peer: PeerNo) {
+    sim.obey(Order::Terminate(peer));
+    sim.within(30, "its goodbye ends", |sim| sim.peer(peer).is_none());
+}
+
+pub fn gets_to_play(sim: &mut Sim, peer: PeerNo) -> bool {
+    sim.run_for(secs(20));
+    sim.admission(peer) == Admission::Admitted && is_saved(sim.say(peer, "here I am"))
+}
+
+/// The founder lets a guest in, makes a spare invite, and then has the guest expelled. It tries the spare.
+fn returns_by_an_older_invite(sim: &mut Sim, expel: impl FnOnce(&mut Sim, PeerNo)) -> bool {
+    let [own, spare] = [(); 2].map(|()| invite(sim, FOUNDER, uses(1)));
+    let guest = admit(sim, &own);
+    expel(sim, guest);
+    sim.within(60, "it is told", |sim| matches!(sim.admission(guest), Admission::Expelled { .. }));
+    quit(sim, guest);
+    sim.restart_with(guest, spare);
+    let returns = gets_to_play(sim, guest);
+    sim.crash(guest, DiskFate::Kept);
+    returns
+}
+
+#[test]
+fn no_expelled_key_returns_by_an_older_invite_however_many_were_expelled_before() {
+    let mut sim = world_of(3);
+    let mut returns = || returns_by_an_older_invite(&mut sim, |sim, guest| assert!(expel(sim, FOUNDER, guest)));
+    assert!(!returns());
+    assert!(!(0..60).any(|_| returns()), "an expelled key plays again");
+}
+
+/// `aef3d4e` signed the expulsion of an invite's only guest in this way.
+#[test]
+fn nor_does_one_whose_expulsion_names_only_its_invite() {
+    let returns = returns_by_an_older_invite(&mut world_of(3), |sim, guest| {
+        let (maker, invite) = (sim.id(FOUNDER), sim.lineage(guest).unwrap().branch().unwrap());
+        sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest: None });
+    });
+    assert!(!returns, "an expelled key plays again");
+}
+
+#[test]
+fn a_later_invite_pardons_however_many_are_expelled_before_it_is_used() {
+    let mut sim = world_of(3);
+    let pardons = [(); 30].map(|()| {
+        let own = invite(&mut sim, FOUNDER, uses(1));
+        let guest = admit(&mut sim, &own);
+        assert!(expel(&mut sim, FOUNDER, guest));
+        sim.run_for(secs(5));
+        quit(&mut sim, guest);
+        (guest, invite(&mut sim, PeerNo(1), uses(1)))
+    });
+    for (guest, pardon) in pardons.into_iter().step_by(7) {
+        sim.restart_with(guest, pardon);
+        assert!(gets_to_play(&mut sim, guest));
+    }
+}
