@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use wire::{Contact, Identity};
 
 use super::collect::{self, Collected};
-use super::refound::{EXPELLED, Members, Refounding, read_sources};
+use super::refound::{Members, Refounding, SHUT_OUT, read_sources};
 use super::succession::{Old, moved_to, say_where};
 use crate::cli::reader::{self, Reader};
 use crate::cli::text::Sheet;
@@ -169,17 +169,21 @@ impl Founding<'_> {
         Ok(refounding)
     }
 
-    /// Reads all sources afresh, and refuses if they show an expulsion of this key, or a successor.
+    /// Reads all sources afresh, and refuses if they show that this key is out, or a successor.
     fn read(&self, collected: Option<PathBuf>) -> Result<(Vec<Source>, Inheritance)> {
         let own = Some(if self.holds_the_world { self.dir.to_owned() } else { self.dir.join(VISITORS_DIR) });
         let own = own.filter(|dir| dir.join(store::PROFILE_FILE).exists());
         let paths = Vec::from_iter(own.iter().chain(self.from).cloned().chain(collected));
         let sources = read_sources(self.game, &paths)?;
         let (world, (own, others)) = (sources[0].world, sources.split_at(own.iter().len()));
-        let inheritance =
-            Inheritance::of(world, self.identity.id(), own.iter().flat_map(|it| it.own_records.clone()).collect());
+        let inheritance = Inheritance::of(
+            world,
+            self.identity.id(),
+            own.iter().flat_map(|it| it.own_records.clone()).collect(),
+            std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        );
         let inheritance = inheritance.with(others.iter().flat_map(|it| &it.own_records));
-        ensure!(!inheritance.is_expelled(), EXPELLED);
+        ensure!(!inheritance.is_out(), SHUT_OUT);
         if !self.consent.anyway && !inheritance.successors(&Default::default()).is_empty() {
             let survey = Survey::of(self.game, world, sources.iter().flat_map(|it| &it.snapshots))?;
             let holdings = Holdings::of(&survey, &sources[0].witnessed, self.identity.id());

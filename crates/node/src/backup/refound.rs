@@ -17,7 +17,7 @@ use super::some_of;
 use crate::cli::text::{Sheet, ago, plain, wrap};
 use crate::random;
 
-pub(super) const EXPELLED: &str = "this key has been expelled, so nobody would hear of its successor. `driftmoor new --from` makes a world of your own";
+pub(super) const SHUT_OUT: &str = "this key has been expelled or is banned, so nobody would hear of its successor. `driftmoor new --from` makes a world of your own";
 const NEWCOMER: &str = "This folder's key has no avatar in these copies, so you play as a newcomer. A backup holds nobody's \
     key. If you have played, your avatar waits here for the key that you had then.";
 const SINCE: &str = "Whatever was played after that. A later copy of this folder has run, and only that or an absent \
@@ -110,7 +110,7 @@ impl Refounding {
         let mut has_inbox = false;
         let (inherited, providers) = match members {
             Members::Kept(founder, name, inheritance) => {
-                ensure!(!inheritance.is_expelled(), EXPELLED);
+                ensure!(!inheritance.is_out(), SHUT_OUT);
                 has_inbox = inheritance.inbox_cell().is_some_and(|cell| new.keep_inbox(game, &old, cell, &snapshots));
                 new.lists_details = true;
                 (inheritance.found(&mut new, founder, name, date), None)

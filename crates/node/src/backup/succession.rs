@@ -151,7 +151,12 @@ impl<'a> Old<'a> {
     /// With the successors that the folder knows of.
     fn successors(&self) -> Result<(Inheritance, Vec<Successor>)> {
         let own = Source::salvage(self.dir, self.app.game)?;
-        let inheritance = Inheritance::of(self.world, self.identity.id(), own.own_records);
+        let inheritance = Inheritance::of(
+            self.world,
+            self.identity.id(),
+            own.own_records,
+            std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+        );
         let survey = Survey::of(self.app.game, self.world, &own.snapshots)?;
         let known = inheritance.successors(&Holdings::of(&survey, &own.witnessed, self.identity.id()));
         Ok((inheritance, known))

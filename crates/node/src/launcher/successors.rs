@@ -75,7 +75,12 @@ impl Folders {
         let generation = |number| {
             let (dir, own) = (self.path(number), self.player(number).filter(|own| player.is_none_or(|it| it == *own))?);
             let old = store::read_profile(&dir, game).ok()?.filter(|old| old.world.seed == world.seed)?.world;
-            let inheritance = Inheritance::of(old, own, Source::salvage(&dir, game).ok()?.own_records);
+            let inheritance = Inheritance::of(
+                old,
+                own,
+                Source::salvage(&dir, game).ok()?.own_records,
+                std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            );
             inheritance.leads_to(world).then_some((old.generation, number))
         };
         self.list().into_iter().filter_map(generation).max().map(|(_, number)| number)

@@ -134,6 +134,10 @@ impl Bans {
         (record_key(MUTED), encode(&self.muted))
     }
 
+    pub fn set_date(&mut self, date: std::time::Duration) {
+        self.date = date.as_secs().min(u64::from(u32::MAX - 1)) as u32;
+    }
+
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty()
     }

@@ -9,8 +9,10 @@ mod expulsions;
 #[cfg(test)]
 pub(crate) mod family;
 mod introductions;
+mod standing;
 mod tree;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wire::{Bytes, Chain, Lineage, Map, PeerId, Screening, Staff, Time, World, decode};
@@ -29,6 +31,8 @@ const FEW: usize = 64;
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// Longer than the gap between two looks at an idle cell.
 const WITHHELD: Duration = Duration::from_secs(15);
+/// A member who has not shown its approval after so many has none. They are a second apart.
+const APPROVAL_REQUESTS: u8 = 5;
 
 #[derive(Default)]
 pub(crate) struct Lineages {
@@ -49,6 +53,8 @@ struct Acquaintance {
     is_idle: bool,
     /// When the present run of asking began, and when it was last asked.
     asked: Option<(Time, Time)>,
+    /// How often it has been asked for an approval that is still unknown here.
+    unmet_requests: u8,
 }
 
 impl Lineages {
@@ -72,11 +78,35 @@ impl Lineages {
         self.of(peer).is_some_and(|lineage| !self.is_out(lineage) && !self.is_kept_waiting(lineage))
     }
 
-    /// Its approval may only be unknown here, so it is not [out](Self::is_out), and loses no seat. A peer that is not in
-    /// yet knows no approvals, and must find its way by somebody.
+    /// Its approval may only be unknown here, so it is not [out](Self::is_out). A peer that is not in yet knows no approvals,
+    /// and must find its way by somebody.
     pub fn is_kept_waiting(&self, lineage: &Lineage) -> bool {
-        let waits = |it| self.bans.screening_of(it) == Screening::Approval;
-        waits(lineage) && self.own.as_ref().is_some_and(|own| own == lineage || !waits(own))
+        self.waits(lineage) && self.own.as_ref().is_some_and(|own| own == lineage || !self.waits(own))
+    }
+
+    fn waits(&self, lineage: &Lineage) -> bool {
+        self.bans.screening_of(lineage) == Screening::Approval
+    }
+
+    /// Whether it needs an approval, and has none to show. A peer always holds its own.
+    pub fn is_unapproved(&self, peer: PeerId) -> bool {
+        let was_asked = || self.others.get(&peer).is_some_and(|it| it.unmet_requests >= APPROVAL_REQUESTS);
+        self.of(peer).is_some_and(|it| self.waits(it) && (self.own.as_ref() == Some(it) || was_asked()))
+    }
+
+    /// Those who are to be asked for their approvals in this round of chores, of the peers that `matter`.
+    pub fn ask_for_approvals(&mut self, matters: impl Fn(PeerId) -> bool) -> Vec<PeerId> {
+        let waiting = BTreeSet::from_iter(self.known().filter(|it| self.waits(it)).map(Lineage::peer));
+        let mut due = Vec::new();
+        for (&peer, Acquaintance { unmet_requests, .. }) in &mut self.others {
+            if !waiting.contains(&peer) {
+                *unmet_requests = 0;
+            } else if *unmet_requests < APPROVAL_REQUESTS && matters(peer) {
+                *unmet_requests += 1;
+                due.push(peer);
+            }
+        }
+        due
     }
 
     pub fn screening_of(&self, peer: PeerId) -> Screening {
@@ -86,11 +116,6 @@ impl Lineages {
     pub fn set_staff(&mut self, staff: Staff) {
         staff.is_first_key_stolen.then(|| self.expulsions.disown(staff.first_key));
         self.bans.set_staff(staff);
-    }
-
-    /// Expelled or banned. While a ban lasts, the rest of the peer treats the two alike.
-    pub fn is_out(&self, lineage: &Lineage) -> bool {
-        self.expulsions.expeller(lineage).is_some() || self.bans.ban_of(lineage).is_some()
     }
 
     pub fn may_anybody_be_out(&self) -> bool {

@@ -49,11 +49,11 @@ impl Net {
 
     /// Whether it is to be given no seat, and is to lose those that it has as soon as its groups can do without it.
     pub fn is_unfit(&self, peer: PeerId) -> bool {
-        self.lineages.is_expelled(peer) || self.is_too_old(peer)
+        self.lineages.is_expelled(peer) || self.lineages.is_unapproved(peer) || self.is_too_old(peer)
     }
 
     pub fn date_bans(&mut self) {
-        self.lineages.bans.date = self.date().as_secs().min(u64::from(u32::MAX - 1)) as u32;
+        self.lineages.bans.set_date(self.date());
     }
 
     pub fn tell_rank(&mut self, to: &Contact) {

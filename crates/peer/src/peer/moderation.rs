@@ -20,6 +20,7 @@ impl Peer {
         self.env.net.date_bans();
         self.ban_sync.tend(&mut self.env.net);
         self.seek_approval();
+        self.check_approvals();
         if matches!(self.player.admission(), told @ Admission::Banned { .. } if told != self.admission()) {
             self.mind_own_standing();
         }

@@ -46,6 +46,15 @@ impl Peer {
         }
     }
 
+    /// A fellow member whose approval has been undone loses its seats.
+    pub(super) fn check_approvals(&mut self) {
+        let net = &mut self.env.net;
+        for peer in net.lineages.ask_for_approvals(|peer| self.host.is_partner(peer)) {
+            net.links.contact(peer).inspect(|it| net.send(it, Message::Bans(BanTalk::IsApproved(peer))));
+            self.host.on_peer(peer, false);
+        }
+    }
+
     pub(super) fn on_listed(&mut self, cell: CellId, is_listed: bool) {
         if self.env.net.inbox_cell() == Some(cell) {
             self.approval_request.ask_at = self.env.net.now + if is_listed { REST.1 } else { REST.0 };

@@ -156,21 +156,19 @@ impl Peer {
 
     pub fn admission(&self) -> Admission {
         let (net, lineages) = (&self.env.net, &self.env.net.lineages);
-        match (&self.applicant, lineages.own.as_ref().map(|own| lineages.expulsions.expeller(own))) {
-            (_, Some(None)) => match self.lineage().and_then(|own| lineages.bans.ban_of(own)) {
-                Some((ruling, page)) => Admission::Banned { by: page.by, until: ruling.end() },
-                None if !lineages.is_admitted(net.me.id) => Admission::Unapproved,
-                None => Admission::Admitted,
-            },
+        match (&self.applicant, lineages.own.as_ref().map(|own| lineages.standing(own))) {
+            (_, Some(standing)) if !matches!(standing, Admission::Expelled { .. }) => standing,
             (Some(applicant), _) if let Some(by) = applicant.expeller(net) => Admission::Expelled { by },
             (Some(applicant), _) if applicant.rejection.is_none() && !applicant.has_gone_ahead => {
                 Admission::Applying { cell: applicant.cell, queued: applicant.queued() }
             }
             (Some(applicant), None) if let Some(why) = applicant.rejection => Admission::Rejected { why },
-            (_, Some(Some(by))) => match self.lineage().and_then(|own| lineages.expulsions.suspended_under(own)) {
-                Some(maker) => Admission::Applying { cell: tree::home_of(&net.world, maker), queued: None },
-                None => Admission::Expelled { by },
-            },
+            (_, Some(Admission::Expelled { by })) => {
+                match self.lineage().and_then(|own| lineages.expulsions.suspended_under(own)) {
+                    Some(maker) => Admission::Applying { cell: tree::home_of(&net.world, maker), queued: None },
+                    None => Admission::Expelled { by },
+                }
+            }
             _ => Admission::Rejected { why: Rejection::Unknown },
         }
     }
@@ -185,6 +183,11 @@ impl Peer {
 
     pub fn lineage(&self) -> Option<&wire::Lineage> {
         self.env.net.lineages.own.as_ref()
+    }
+
+    /// Where that peer stands, as far as this one knows, and what holds for it until it is approved.
+    pub fn standing_of(&self, lineage: &Lineage) -> (Admission, wire::Screening) {
+        (self.env.net.lineages.standing(lineage), self.env.net.lineages.bans.screening_of(lineage))
     }
 
     /// Whether this peer knows that this lineage has been expelled.

@@ -15,7 +15,7 @@ use crate::disk::Record;
 use crate::env::Env;
 use crate::friends::is_online;
 use crate::host::Host;
-use crate::lineages::Expulsions;
+use crate::lineages::Lineages;
 use crate::message::{Message, News, Notice, SuccessorTalk};
 use crate::net::Net;
 use crate::sizes::SMALL_WORLD;
@@ -58,9 +58,9 @@ impl Heard {
         }
     }
 
-    /// An expulsion may come after the news.
-    pub fn notices<'a>(&'a self, expulsions: &'a Expulsions) -> impl Iterator<Item = &'a Notice> {
-        self.notices.iter().filter(|(founder, _)| expulsions.expeller(founder).is_none()).map(|(_, notice)| notice)
+    /// An expulsion or a ban may come after the news, and a ban may end.
+    pub fn notices<'a>(&'a self, lineages: &'a Lineages) -> impl Iterator<Item = &'a Notice> {
+        self.notices.iter().filter(|(founder, _)| !lineages.is_out(founder)).map(|(_, notice)| notice)
     }
 
     pub fn on_talk(&mut self, env: &mut Env, host: &Host, from: Contact, talk: SuccessorTalk) {
@@ -81,7 +81,7 @@ impl Heard {
 
     /// Returns whether anything was new.
     fn learn(&mut self, net: &Net, from: Contact, mut notice: Notice) -> bool {
-        let is_member = |founder: &Lineage| !net.lineages.is_out(founder);
+        let is_member = |founder: &Lineage| net.lineages.expulsions.expeller(founder).is_none();
         let Some(founder) = notice.verify(&net.world).filter(is_member) else { return false };
         // A teller who is alone in its world does not know where others see it.
         if notice.contacts.first().is_some_and(|it| it.id == from.id && it.via.is_none()) {
@@ -105,9 +105,9 @@ impl Heard {
             Some(_) => {}
             None => self.told.clear(),
         }
-        self.notices.retain(|(other, _)| other.peer() != founder.peer() && is_member(other));
+        self.notices.retain(|(other, _)| other.peer() != founder.peer());
         self.notices.push((founder, notice));
-        self.notices.sort_by_key(|(founder, _)| founder.depth());
+        self.notices.sort_by_key(|(founder, _)| (net.lineages.is_out(founder), founder.depth()));
         self.notices.truncate(MAX_SUCCESSORS);
         true
     }
@@ -175,7 +175,7 @@ impl Heard {
         let mut untold = net.overlay.contacts();
         untold.retain(|it| !self.told.contains(&it.id) && is_online(net, it.id) && net.lineages.is_admitted(it.id));
         let Some(friend) = net.rng.choice(untold) else { return };
-        for notice in Vec::from_iter(self.notices(&net.lineages.expulsions).cloned()) {
+        for notice in Vec::from_iter(self.notices(&net.lineages).cloned()) {
             let message = Message::Successor(SuccessorTalk::Notice(Box::new(notice)));
             net.send_as(Class::Repair, &friend, message, Blob::default());
         }
@@ -189,7 +189,7 @@ impl Heard {
             holdings
         };
         let is_shown = self.has_read_all && !self.awaits_copies && net.lineages.is_admitted(net.me.id);
-        let shown = self.notices(&net.lineages.expulsions).filter(|_| is_shown);
+        let shown = self.notices(&net.lineages).filter(|_| is_shown);
         shown.map(|it| describe(&it.news, net.me.id, &holdings())).collect()
     }
 }

@@ -35,23 +35,25 @@ pub struct Inheritance {
 }
 
 impl Inheritance {
-    /// `records` are those of this key's own folder.
-    pub fn of(world: World, me: PeerId, records: Records) -> Self {
+    /// `records` are those of this key's own folder. Bans are judged by the `date`.
+    pub fn of(world: World, me: PeerId, records: Records, date: Duration) -> Self {
         let mut authority = Authority::load(&world, me, &records);
+        authority.lineages.bans.set_date(date);
         Self { world, me, records, bans: authority.lineages.bans.take_records(), authority }
     }
 
     /// Adds the records of backups and of other folders.
     pub fn with<'a>(self, others: impl IntoIterator<Item = &'a (Key, Bytes)>) -> Self {
-        Self::of(self.world, self.me, [self.records, Sharing::BackedUp.select(others)].concat())
+        let date = Duration::from_secs(self.authority.lineages.bans.date.into());
+        Self::of(self.world, self.me, [self.records, Sharing::BackedUp.select(others)].concat(), date)
     }
 
     fn lineage(&self) -> Option<&Lineage> {
         self.authority.lineages.own.as_ref()
     }
 
-    pub fn is_expelled(&self) -> bool {
-        self.lineage().is_some_and(|own| self.authority.lineages.expulsions.expeller(own).is_some())
+    pub fn is_out(&self) -> bool {
+        self.lineage().is_some_and(|own| self.authority.lineages.is_out(own))
     }
 
     /// The cell that keeps the moderators' inbox.
@@ -80,7 +82,7 @@ impl Inheritance {
     }
 
     fn announce(&self, new: &mut NewWorld, founder: &Identity, name: &str, date: Duration) -> Option<Records> {
-        let lineage = self.lineage().filter(|_| !self.is_expelled())?;
+        let lineage = self.lineage().filter(|_| !self.is_out())?;
         let providers = self.world.providers.filter(|_| self.each(Record::Providers).next().is_some());
         new.world = World { providers, ..new.world }.with_members_of(lineage);
         new.keep_guests();
@@ -175,8 +177,7 @@ impl Inheritance {
 
     fn notices(&self) -> Vec<Notice> {
         let heard = Vec::from_iter(self.each(Record::Successors).map(|it| Heard::load(&self.world, Some(it))));
-        let (all, mut seen) =
-            (heard.iter().flat_map(|it| it.notices(&self.authority.lineages.expulsions)), Set::default());
+        let (all, mut seen) = (heard.iter().flat_map(|it| it.notices(&self.authority.lineages)), Set::default());
         all.filter(|it| seen.insert(it.news.successor.id())).cloned().collect()
     }
 

@@ -1,15 +1,16 @@
 //! What becomes of bans and expulsions when their signers disagree, are dismissed, or are replaced.
 
-use api::{Admission, Moderation, Reply, Request};
+use api::{Admission, InviteOptions, Moderation, Reply, Request};
 use driftmoor_sim::{Sim, Verdict};
 use stage::scenario::{Direction, DiskFate};
 use stage::{FOUNDER, PeerNo};
-use wire::{Hash, Identity, KeyText, PeerId};
+use wire::{CellId, Hash, Identity, KeyText, PeerId, Screening};
 
 use crate::bans::{ban, is_banned, moderate};
 use crate::forgeries::is_of_kind;
-use crate::invitations::{admit, invitations, invite, uses};
+use crate::invitations::{admit, invitations, invite, seats, uses};
 use crate::moderation::appoint;
+use crate::small_worlds::world_of;
 use crate::telling::{Telling, secs};
 
 const MO: PeerNo = PeerNo(1);
@@ -177,6 +178,35 @@ fn undone_bans_stay_undone_when_their_signer_is_appointed_again() {
         assert_all_count(&mut sim, 0);
         ban(&mut sim, MO, PeerNo(5), None).unwrap();
         assert_all_count(&mut sim, 1);
+    }
+}
+
+#[test]
+fn guests_whose_approval_is_undone_hand_their_cells_on() {
+    for (friends, count) in [(3, 5), (2, 22)] {
+        let mut sim = world_of(friends);
+        appoint(&mut sim, MO);
+        let options = InviteOptions { screening: Some(Screening::Approval), ..Default::default() };
+        let guests = Vec::from_iter((0..count).map(|_| {
+            let link = invite(&mut sim, FOUNDER, options.clone());
+            sim.join_with(link)
+        }));
+        sim.run_for(secs(30));
+        let players = guests.iter().map(|guest| sim.id(*guest)).collect();
+        moderate(&mut sim, MO, Moderation::Approve { players }).unwrap();
+        guests.iter().for_each(|guest| sim.gets_through(30, *guest));
+        sim.within(120, "they have seats", |sim| seats(sim, &guests) > 0);
+        let cells = (0..sim.population().world().cells).map(CellId);
+        cells.clone().for_each(|cell| _ = sim.audit_of(FOUNDER, cell));
+        sim.run_for(secs(30));
+
+        assert!(dismiss(&mut sim, MO, true));
+        sim.within(45, "each is told", |sim| guests.iter().all(|guest| sim.admission(*guest) == Admission::Unapproved));
+        sim.within(300, "they hand their cells on", |sim| seats(sim, &guests) == 0);
+        sim.crash(FOUNDER, DiskFate::Kept);
+        sim.restart(FOUNDER);
+        sim.gets_through(30, FOUNDER);
+        cells.for_each(|cell| _ = sim.audit_of(FOUNDER, cell));
     }
 }
 

@@ -45,27 +45,6 @@ fn a_long_invite_that_is_withdrawn_after_its_makers_restart_admits_nobody() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 345: guests who must wait outside keep their seats")]
-fn guests_whose_approval_is_undone_hand_their_cells_on() {
-    let (mut sim, moderator) = (world_of(3), PeerNo(1));
-    let player = sim.id(moderator);
-    moderate(&mut sim, FOUNDER, Moderation::Appoint { player }).unwrap();
-    let link = invite(&mut sim, FOUNDER, InviteOptions { screening: Some(Screening::Approval), ..Default::default() });
-    let guests = [(); 5].map(|()| sim.join_with(link.clone()));
-    sim.run_for(secs(30));
-    let players = guests.iter().map(|guest| sim.id(*guest)).collect();
-    moderate(&mut sim, moderator, Moderation::Approve { players }).unwrap();
-    guests.iter().for_each(|guest| sim.gets_through(30, *guest));
-    sim.within(120, "they have seats", |sim| seats(sim, &guests) > 0);
-    sim.run_for(secs(30));
-
-    moderate(&mut sim, FOUNDER, Moderation::Dismiss { player, undo: true }).unwrap();
-    sim.within(60, "each is told", |sim| guests.iter().all(|guest| sim.admission(*guest) == Admission::Unapproved));
-    let hand_on = sim.run_until(secs(300), |sim| seats(sim, &guests) == 0);
-    assert!(hand_on, "known issue 345: guests who must wait outside keep their seats");
-}
-
-#[test]
 #[should_panic(expected = "known issue 353: a first sail is refused")]
 fn no_first_sail_is_refused_while_friends_arrive_for_the_evening() {
     let mut sim = founded(1, 200_000);

@@ -136,7 +136,7 @@ pub(super) fn ask_lineages(net: &mut Net, group: &Group) {
     }
 }
 
-/// Removes a member that is expelled or too old, as soon as the others can do without it. Until then its vote counts,
+/// Removes a member that is out, unapproved or too old, as soon as the others can do without it. Until then its vote counts,
 /// since a group cannot change without its majority.
 pub(super) fn replace_unfit(net: &Net, group: &Group) -> Option<Change> {
     if !net.lineages.may_anybody_be_out() && net.orders.latest().is_none() {
