@@ -247,6 +247,10 @@ impl<D: Dialect> Client<D> {
         self.question(|tag| Request::Withdraw { tag, maker, invite }).await.map(drop)
     }
 
+    pub async fn withdraw_long(&self, invite: &wire::Invite) -> Result<(), Error> {
+        self.question(|tag| Request::WithdrawLong { tag, invite: invite.to_string() }).await.map(drop)
+    }
+
     /// Expels one guest of an invite, or all of them, with all whom they invited.
     pub async fn expel(&self, invitation: &Invitation, guest: Option<PlayerId>) -> Result<(), Error> {
         let Invitation { maker, id: invite, .. } = *invitation;

@@ -49,6 +49,8 @@ pub(crate) enum Record {
     Verdict,
     /// Those that have come since [`Self::Clocks`] was written.
     NewClocks,
+    /// Those of this peer's long invites that their cell is not known to have recorded.
+    Permits,
 }
 
 impl Record {

@@ -118,6 +118,7 @@ impl<A: Serialize> Request<A> {
             Self::Invite { tag, options } => Request::Invite { tag, options },
             Self::Invitations { tag, maker } => Request::Invitations { tag, maker },
             Self::Withdraw { tag, maker, invite } => Request::Withdraw { tag, maker, invite },
+            Self::WithdrawLong { tag, invite } => Request::WithdrawLong { tag, invite },
             Self::Expel { tag, maker, invite, guest } => Request::Expel { tag, maker, invite, guest },
             Self::Vouch { tag, accept_loss } => Request::Vouch { tag, accept_loss },
             Self::Order { tag, amendment, dry_run } => Request::Order { tag, amendment, dry_run },

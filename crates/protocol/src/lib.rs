@@ -165,6 +165,11 @@ pub enum Request<A = Bytes> {
         maker: PlayerId,
         invite: Branch,
     },
+    /// The same by the text of a long invite, which its cell may not list yet.
+    WithdrawLong {
+        tag: Tag,
+        invite: String,
+    },
     /// Expels one guest of an invite, or all of them, with all whom they invited, and closes the invite. It cannot be
     /// undone. Answered by the maker's [`Reply::Invitations`].
     Expel {

@@ -113,6 +113,10 @@ impl Command {
                 tree.gap().inspect(|gap| sheet.line(gap));
                 Ok(sheet.0)
             }
+            Self::Withdraw { invite, .. } if let Ok(long @ Invite { permit: Some(_), .. }) = invite.parse() => {
+                client.withdraw_long(&long).await?;
+                Ok("That invite admits nobody more. Those who came by it stay.".into())
+            }
             Self::Withdraw { invite, top } => {
                 let tree = below(top).await?;
                 let (invitation, _) = tree.find(&invite, false)?[0];

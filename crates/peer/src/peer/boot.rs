@@ -171,7 +171,7 @@ impl Peer {
             greeter: Default::default(),
             gossip: Gossip::default(),
             ban_sync: Default::default(),
-            requests: Requests::load(record(Record::Spared)),
+            requests: Requests::load(record(Record::Spared), record(Record::Permits)),
             overviews: Default::default(),
             listening: addr,
             mapped: None,

@@ -127,6 +127,7 @@ impl Peer {
             Request::Withdraw { tag, maker, invite } => {
                 self.requests.begin(&mut env.net, (client, tag), maker, Task::Withdraw(invite, None))
             }
+            Request::WithdrawLong { tag, invite } => self.withdraw_long((client, tag), &invite),
             Request::Expel { tag, maker, invite, guest } => {
                 self.requests.begin(&mut env.net, (client, tag), maker, Task::Expel(invite, guest))
             }

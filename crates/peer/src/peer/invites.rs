@@ -6,18 +6,20 @@
 //! was the only one of an open invite, so it is asked afterwards about each who seemed so when this peer expelled it. And it is
 //! told of the fellow guests who went ahead on a long invite, or it would turn them away now that the invite is closed.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod found;
+
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use protocol::{Guest, Invitation, Rejection, Reply, Tag};
+use protocol::{Reply, Tag};
 use serde::{Deserialize, Serialize};
 use wire::{Branch, Bytes, CodeId, Invite, Lineage, MAX_DEPTH, PeerId, Permit, Screening, Terms, Time, decode, encode};
 
+use self::found::{Found, describe, find};
 use crate::admission::Walk;
-use crate::cell::{Listing, MAX_LABEL, MAX_USES, Maker, Recorded, State, tree};
+use crate::cell::{Listing, MAX_LABEL, MAX_USES, State, tree};
 use crate::disk::{Record, Waiter};
 use crate::env::Env;
-use crate::friends::Friends;
 use crate::lineages::Scope;
 use crate::message::{CellRequest, Expulsion, InviteRequest};
 use crate::net::Net;
@@ -26,18 +28,19 @@ use crate::{ClientId, Peer};
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// How long the cell is waited for: by a request that can do without it, and by one that cannot.
 const PATIENCE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(12));
-/// A long invite's permit is brought to its cell for this long, so that it can be listed and withdrawn before it is used.
-const KEEP_RECORDING: Duration = Duration::from_secs(3600);
 /// Nobody waits for a review, and its cell may be away for days.
 const REVIEW_AGAIN: Duration = Duration::from_secs(10);
 /// The cell may lack the invite until one of its guests returns, which may be never.
 const SPARE_AGAIN: Duration = Duration::from_secs(60);
 const MAX_OPEN: usize = 64;
+/// As many as a cell records for one maker. Any more can be withdrawn by their text.
+const MAX_UNRECORDED: usize = 600;
 /// A forecast is answered with what has been found by then, for a client waits only 13 s.
 const WALK_FOR: Duration = Duration::from_secs(10);
 const VISITS_AT_ONCE: usize = 16;
-/// Of a public link's unlisted guests, a list names so many whom this peer has met. Clients ask each one's home in turn.
-const MAX_MET: usize = 64;
+
+const UNRECORDED: &str = "nothing was withdrawn: that is a long invite which its cell has yet to hear of. Withdraw it by its \
+                          whole text, or once its maker has been online";
 
 #[derive(Default)]
 pub(crate) struct Requests {
@@ -47,6 +50,8 @@ pub(crate) struct Requests {
     /// The expulsions whose review has ended in this run.
     reviewed: BTreeSet<(Branch, PeerId)>,
     spared: Vec<Spared>,
+    /// A long invite's permit is brought to its cell, so that it can be listed and withdrawn before it is used.
+    unrecorded: Vec<Permit>,
 }
 
 /// A fellow of a guest whom this peer has expelled, and whom the maker's home cell is not known to have recorded.
@@ -77,7 +82,11 @@ pub(crate) enum Task {
     },
     /// With the permit.
     Record(Box<Invite>),
+    /// Has the permits of long invites recorded.
+    RecordLate,
     List,
+    /// Has a long invite's permit recorded, and then withdraws it.
+    Revoke(Box<Permit>, Branch),
     /// With the id of its code, once that is known.
     Withdraw(Branch, Option<CodeId>),
     Expel(Branch, Option<PeerId>),
@@ -91,25 +100,15 @@ pub(crate) enum Task {
     Visit(u32),
 }
 
-/// One invite, from its cell or from the lineages of its guests.
-struct Found<'a> {
-    maker: Lineage,
-    key: PeerId,
-    guests: Vec<PeerId>,
-    recorded: Option<&'a Recorded>,
-    is_full: bool,
-}
-
-impl Found<'_> {
-    /// Then anybody may be its guest.
-    fn is_public(&self) -> bool {
-        self.recorded.is_some_and(Recorded::is_public)
-    }
-}
-
 impl Requests {
-    pub fn load(spared: Option<&Bytes>) -> Self {
-        Self { spared: spared.and_then(|it| decode(it).ok()).unwrap_or_default(), ..Self::default() }
+    pub fn load(spared: Option<&Bytes>, permits: Option<&Bytes>) -> Self {
+        let unrecorded = permits.and_then(|it| decode(it).ok()).unwrap_or_default();
+        Self { spared: spared.and_then(|it| decode(it).ok()).unwrap_or_default(), unrecorded, ..Self::default() }
+    }
+
+    fn write_permits(&self, env: &mut Env) {
+        env.disk.put_casually(Record::Permits, encode(&self.unrecorded));
+        env.disk.hurry();
     }
 
     fn write_spared(&self, env: &mut Env) {
@@ -144,6 +143,10 @@ impl Requests {
             if is_admitted && is_due && self.open.len() < MAX_OPEN / 2 {
                 self.open(net, None, maker, Task::Review(branch, guest));
             }
+        }
+        if is_admitted && !self.unrecorded.is_empty() && !self.open.iter().any(|it| matches!(it.task, Task::RecordLate))
+        {
+            self.open(net, None, net.me.id, Task::RecordLate);
         }
         for Spared { maker, invite, .. } in self.spared.clone() {
             let is_open = self.open.iter().any(|it| matches!(it.task, Task::Spare(of, _) if of == invite));
@@ -186,6 +189,18 @@ impl Requests {
 }
 
 impl Peer {
+    pub(super) fn withdraw_long(&mut self, asker: (ClientId, Tag), text: &str) {
+        let permit = text.parse::<Invite>().ok().and_then(|it| it.permit);
+        let Some((maker, permit)) = permit.and_then(|it| Some((it.verify(&self.env.net.world)?, it))) else {
+            return fail(&mut self.env.net, Some(asker), "that is no long invite of this world");
+        };
+        if maker.peer() != self.env.net.me.id && self.is_replaced_first_key() {
+            return self.refuse_replaced(asker.0, asker.1);
+        }
+        let branch = maker.branch_of(permit.stub.grant.key);
+        self.requests.begin(&mut self.env.net, asker, maker.peer(), Task::Revoke(permit, branch));
+    }
+
     pub(super) fn tend_requests(&mut self) {
         let now = self.env.net.now;
         // The others stay in the list meanwhile, or an expulsion would begin their reviews a second time.
@@ -230,9 +245,19 @@ impl Peer {
                         tag,
                         invite: invite.to_string(),
                     });
+                    self.requests.unrecorded.insert(0, Permit::clone(permit));
+                    self.requests.unrecorded.truncate(MAX_UNRECORDED);
+                    self.requests.write_permits(&mut self.env);
+                    self.requests.begin_reviews(&mut self.env.net);
+                    return false;
                 }
                 InviteRequest::Record(permit.clone())
             }
+            Task::RecordLate => match self.requests.unrecorded.last() {
+                Some(permit) => InviteRequest::Record(Box::new(permit.clone())),
+                None => return false,
+            },
+            Task::Revoke(permit, _) => InviteRequest::Record(permit.clone()),
             Task::List | Task::Expel(..) | Task::Visit(_) if waited >= PATIENCE.0 => {
                 return self.conclude(request, None);
             }
@@ -245,11 +270,11 @@ impl Peer {
             _ => InviteRequest::List(maker),
         };
         let cell = tree::home_of(&self.env.net.world, maker);
-        if let Task::Review(..) = request.task {
+        if let Task::Review(..) | Task::RecordLate = request.task {
             request.next = now + waited.clamp(ASK_AGAIN, REVIEW_AGAIN);
         } else if let Task::Spare(..) = request.task {
             request.next = now + (waited / 4).clamp(ASK_AGAIN, SPARE_AGAIN);
-        } else if waited >= if request.asker.is_some() { PATIENCE.1 } else { KEEP_RECORDING } {
+        } else if waited >= PATIENCE.1 {
             let why = format!("the hosts of cell {cell}, which keeps these invites, did not answer; try again later");
             fail(&mut self.env.net, request.asker, &why);
             return false;
@@ -300,10 +325,28 @@ impl Peer {
         let (net, open) = (&mut self.env.net, &mut self.requests.open);
         let is_it = |it: &mut Request| it.serial == serial && tree::home_of(&net.world, it.maker) == cell;
         let Some(mut request) = open.extract_if(.., is_it).next() else { return };
+        let lists = |code| listing.makers.iter().flat_map(|it| &it.invites).any(|it| it.stub.code == code);
+        // The cell takes no permit of a maker who has been expelled.
+        let can_be_recorded = |net: &Net, permit: &Permit| {
+            let is_in =
+                permit.maker.verify(&net.world).is_some_and(|it| net.lineages.expulsions.expeller(&it).is_none());
+            is_in && !listing.is_full && !lists(permit.stub.code)
+        };
         let is_open = match &request.task {
+            Task::RecordLate => {
+                if self.requests.unrecorded.extract_if(.., |it| !can_be_recorded(net, it)).count() > 0 {
+                    (request.began, request.next, request.tries) = (net.now, net.now, 0);
+                    self.requests.write_permits(&mut self.env);
+                }
+                true
+            }
+            Task::Revoke(permit, _) if can_be_recorded(net, permit) => true,
+            &Task::Revoke(_, branch) => {
+                request.task = Task::Withdraw(branch, None);
+                self.conclude(&mut request, Some(listing))
+            }
             Task::Record(invite) => {
-                let &Listing { ref makers, is_full, .. } = listing;
-                let is_recorded = makers.iter().flat_map(|it| &it.invites).any(|it| it.stub.code == invite.code.id());
+                let (is_recorded, is_full) = (lists(invite.code.id()), listing.is_full);
                 if is_recorded {
                     let invite = Invite { permit: None, ..Invite::clone(invite) }.to_string();
                     reply(net, request.asker, |tag| Reply::Invite { tag, invite });
@@ -436,7 +479,20 @@ impl Peer {
                     }
                     return true;
                 }
-                (Task::Withdraw(..), _) => {}
+                (Task::Withdraw(..), Some(_)) => {}
+                (Task::Withdraw(..), None) => {
+                    let Some(permit) = self
+                        .requests
+                        .unrecorded
+                        .iter()
+                        .find(|it| it.stub.grant.key == invite.key && listing.is_some_and(|it| !it.is_full))
+                    else {
+                        fail(net, request.asker, UNRECORDED);
+                        return false;
+                    };
+                    request.task = Task::Revoke(Box::new(permit.clone()), branch);
+                    return true;
+                }
                 _ => {
                     self.expel(invite, guest, listing.is_some());
                     if let Some((Err(message), (client, tag))) = guest.map(|it| self.follow(it)).zip(request.asker) {
@@ -485,75 +541,6 @@ impl Peer {
         let (code, permit) = Permit::issue_with(&net.identity, own, terms, screening, last_expulsion, secrets);
         Some(self.invite_with(code, permit))
     }
-}
-
-fn find<'a>(net: &Net, maker: PeerId, listing: Option<&'a Listing>) -> BTreeMap<Branch, Found<'a>> {
-    let mut found = BTreeMap::new();
-    for Maker { lineage, invites } in listing.iter().flat_map(|it| &it.makers) {
-        let Some(maker) = lineage.verify(&net.world) else { continue };
-        for recorded in invites {
-            let (key, guests) = (recorded.stub.grant.key, recorded.guests.iter().map(|(guest, _)| *guest).collect());
-            let is_full = listing.is_some_and(|it| it.full.contains(&recorded.stub.code));
-            let invite = Found { maker: maker.clone(), key, guests, recorded: Some(recorded), is_full };
-            found.insert(maker.branch_of(key), invite);
-        }
-    }
-    // This also brings to light any guest that has signed for itself.
-    for guest in net.lineages.known().chain(&net.lineages.own).flat_map(Lineage::ancestry) {
-        if let Some((inviter, key)) = guest.inviter().filter(|it| it.peer() == maker).zip(guest.invite_key()) {
-            let unrecorded =
-                || Found { maker: inviter.clone(), key, guests: Vec::new(), recorded: None, is_full: false };
-            let invite = found.entry(inviter.branch_of(key)).or_insert_with(unrecorded);
-            let is_enough =
-                invite.recorded.is_some_and(|it| it.is_public() && invite.guests.len() >= it.guests.len() + MAX_MET);
-            if !is_enough && !invite.guests.contains(&guest.peer()) {
-                invite.guests.push(guest.peer());
-            }
-        }
-    }
-    found
-}
-
-fn describe(
-    env: &Env,
-    friends: &Friends,
-    id: Branch,
-    Found { maker, guests, recorded, is_full, .. }: Found,
-) -> Invitation {
-    let (net, expulsions) = (&env.net, &env.net.lineages.expulsions);
-    let above = expulsions.expeller(&maker);
-    let guest = |peer| {
-        let came_as = recorded.and_then(|it| it.guests.iter().find(|(guest, _)| *guest == peer)).map(|it| plain(&it.1));
-        let name = friends.get(peer).name.or(came_as).filter(|name| !name.is_empty());
-        let has_moved = net.lineages.of(peer).map(|it| it.branch() != Some(id) && net.lineages.is_admitted(peer));
-        Guest { peer, name, expelled_by: expulsions.expeller_of_guest(&maker, id, peer), has_moved }
-    };
-    let Terms { uses, expires, label } = recorded.map(|it| it.stub.terms.clone()).unwrap_or_default();
-    let met =
-        || net.lineages.known().chain(&net.lineages.own).flat_map(Lineage::ancestry).find(|it| it.branch() == Some(id));
-    let granted = recorded.and_then(|it| maker.screening_of(&it.stub.grant));
-    let screening = granted.or_else(|| met().map(Lineage::screening)).unwrap_or_default();
-    let closed = (above.is_some() || expulsions.closes(id)).then_some(Rejection::Expelled);
-    Invitation {
-        id,
-        maker: maker.peer(),
-        code: recorded.map(|it| it.stub.code),
-        label: plain(&label),
-        uses,
-        expires,
-        screening,
-        closed: closed
-            .or(recorded.and_then(|it| it.rejection(net.date().as_secs())))
-            .or(is_full.then_some(Rejection::Full)),
-        is_public: recorded.is_some_and(Recorded::is_public),
-        guests: guests.into_iter().map(guest).collect(),
-        is_below_you: maker.passes_through(net.me.id),
-    }
-}
-
-/// Labels and applicants' names are no actions, so no rule has looked at them.
-fn plain(text: &str) -> String {
-    text.replace(|c| !wire::printable(c), "")
 }
 
 fn reply(net: &mut Net, asker: Option<(ClientId, Tag)>, reply: impl FnOnce(Tag) -> Reply) {

@@ -33,6 +33,7 @@ impl Sharing {
                 | Record::LastSeen
                 | Record::Shown
                 | Record::Spared
+                | Record::Permits
                 | Record::Habit
                 | Record::Hidden,
             ) => Self::Dropped,

@@ -3,46 +3,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use api::{Admission, InviteOptions, Moderation, Outcome, Refusal, Reply, Request};
+use api::{Outcome, Refusal, Reply, Request};
 use driftmoor_sim::Sim;
 use rules::Action;
 use stage::scenario::{Direction, DiskFate};
 use stage::{FOUNDER, Order, PeerNo};
-use wire::{CellId, Screening};
+use wire::CellId;
 
-use crate::bans::moderate;
-use crate::invitations::{invitations, invite, seats};
 use crate::old_invites::{gets_to_play, quit};
 use crate::small_worlds::{founded, world_of};
 use crate::telling::{Telling, is_saved, secs};
 
 const SILENT_DESTINATION: Outcome = Outcome::Refused { why: Refusal::DestinationUnavailable };
-
-#[test]
-#[should_panic(expected = "known issue 355: an invite that was called withdrawn admits")]
-fn a_long_invite_that_is_withdrawn_after_its_makers_restart_admits_nobody() {
-    let (mut sim, majority) = (world_of(5), [2, 3, 4].map(PeerNo));
-    majority.iter().for_each(|friend| sim.crash(*friend, DiskFate::Kept));
-    sim.run_for(secs(3));
-    let long = invite(&mut sim, FOUNDER, InviteOptions::default());
-    sim.crash(FOUNDER, DiskFate::Kept);
-    sim.restart(FOUNDER);
-    let first = sim.join_with(long.clone());
-    sim.within(60, "it admits", |sim| sim.lineage(first).is_some());
-    let (maker, invite) = (sim.id(FOUNDER), sim.lineage(first).unwrap().branch().unwrap());
-    sim.run_for(secs(3));
-    quit(&mut sim, first);
-    majority.iter().for_each(|friend| sim.restart(*friend));
-    sim.gets_through(30, FOUNDER);
-    sim.run_for(secs(5));
-
-    assert!(invitations(&mut sim, FOUNDER, FOUNDER).iter().any(|it| it.id == invite));
-    let reply = sim.ask(FOUNDER, |tag| Request::Withdraw { tag, maker, invite });
-    sim.run_for(secs(3));
-    let second = sim.join_with(long);
-    let is_false = matches!(reply, Reply::Invitations { .. }) && gets_to_play(&mut sim, second);
-    assert!(!is_false, "known issue 355: an invite that was called withdrawn admits");
-}
 
 #[test]
 #[should_panic(expected = "known issue 353: a first sail is refused")]

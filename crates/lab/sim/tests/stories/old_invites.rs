@@ -1,11 +1,11 @@
 //! Invites that must no longer admit: older than an expulsion, or withdrawn.
 
-use api::{Admission, Request};
+use api::{Admission, InviteOptions, Rejection, Reply, Request};
 use driftmoor_sim::Sim;
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, Order, PeerNo};
 
-use crate::invitations::{admit, expel, invite, uses};
+use crate::invitations::{admit, assert_rejects, expel, invitations, invite, uses};
 use crate::small_worlds::world_of;
 use crate::telling::{Telling, is_saved, secs};
 
@@ -65,4 +65,46 @@ fn a_later_invite_pardons_however_many_are_expelled_before_it_is_used() {
         sim.restart_with(guest, pardon);
         assert!(gets_to_play(&mut sim, guest));
     }
+}
+
+const MAKER: PeerNo = PeerNo(1);
+
+/// It was made, and used once, while its cell was silent. That answers again, and its maker has crashed.
+fn unrecorded_invite() -> (Sim, wire::Invite, wire::Branch) {
+    let (mut sim, majority) = (world_of(5), [2, 3, 4].map(PeerNo));
+    majority.iter().for_each(|friend| sim.crash(*friend, DiskFate::Kept));
+    sim.run_for(secs(3));
+    let long = invite(&mut sim, MAKER, InviteOptions::default());
+    let first = sim.join_with(long.clone());
+    sim.within(60, "it admits", |sim| sim.lineage(first).is_some());
+    let invite = sim.lineage(first).unwrap().branch().unwrap();
+    sim.run_for(secs(3));
+    quit(&mut sim, first);
+    sim.crash(MAKER, DiskFate::Kept);
+    majority.iter().for_each(|friend| sim.restart(*friend));
+    sim.gets_through(30, FOUNDER);
+    (sim, long, invite)
+}
+
+#[test]
+fn a_long_invite_that_is_withdrawn_after_its_makers_restart_admits_nobody() {
+    let (mut sim, long, invite) = unrecorded_invite();
+    sim.restart(MAKER);
+    sim.gets_through(30, MAKER);
+    sim.run_for(secs(5));
+    assert!(invitations(&mut sim, MAKER, MAKER).iter().any(|it| it.code == Some(long.code.id())));
+    let maker = sim.id(MAKER);
+    assert!(matches!(sim.ask(MAKER, |tag| Request::Withdraw { tag, maker, invite }), Reply::Invitations { .. }));
+    assert_rejects(&mut sim, &long, Rejection::Withdrawn);
+}
+
+#[test]
+fn one_that_its_cell_has_not_recorded_is_withdrawn_only_by_its_text() {
+    let (mut sim, long, invite) = unrecorded_invite();
+    assert!(invitations(&mut sim, FOUNDER, MAKER).iter().any(|it| it.id == invite && it.code.is_none()));
+    let maker = sim.id(MAKER);
+    assert!(matches!(sim.ask(FOUNDER, |tag| Request::Withdraw { tag, maker, invite }), Reply::Error { .. }));
+    let reply = sim.ask(FOUNDER, |tag| Request::WithdrawLong { tag, invite: long.to_string() });
+    assert!(matches!(reply, Reply::Invitations { .. }));
+    assert_rejects(&mut sim, &long, Rejection::Withdrawn);
 }
