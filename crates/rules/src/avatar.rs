@@ -25,7 +25,7 @@ pub struct Avatar {
     pub(crate) past: Past,
 }
 
-pub(crate) fn plain_name(player: PlayerId) -> String {
+pub fn plain_name(player: PlayerId) -> String {
     format!("Drifter {player:.4}")
 }
 

@@ -52,7 +52,7 @@ mod view;
 mod works;
 
 pub use action::{Action, Breach};
-pub use avatar::{Avatar, Craft, Feat, Satchel, Slot};
+pub use avatar::{Avatar, Craft, Feat, Satchel, Slot, plain_name};
 pub use catalog::{
     Biome, BiomeInfo, Catalog, Cost, Creature, Design, DesignInfo, Hours, Kind, KindInfo, Overrides, Recipe, Stage,
     Surface, SurfaceInfo, catalog, recipes,

@@ -248,12 +248,29 @@ export class Client {
     return (await this.question({ type: "locate", tag: ++this.lastTag, player }, "located")).cell;
   }
 
+  /** Wherever the avatar is. An erasure also succeeds in a cell that it has just left, so it is followed. */
+  async eraseName(player: Api.PeerId): Promise<void> {
+    for (let pursuit = 0; pursuit < 8; pursuit++) {
+      const cell = await this.locate(player);
+      const breach = await this.intervene(cell, { name: { player } });
+      if (breach && breach !== "gone") throw new Error(breaches[breach]);
+      const { view, ledger } = await this.audit(cell);
+      const isNamed = view.avatars.some((it) => it?.player === player && it.name !== plainName(player));
+      if (!breach && ledger.avatars.includes(player) && !isNamed) return;
+    }
+    throw new Error("that player may still have the name, since the avatar keeps moving on. Try again");
+  }
+
   async erase(cell: CellId, what: Api.Erasure): Promise<void> {
+    const breach = await this.intervene(cell, what);
+    if (breach) throw new Error(breaches[breach]);
+  }
+
+  private async intervene(cell: CellId, what: Api.Erasure): Promise<Api.Breach | null> {
     const old = "entries" in what && what.entries.page ? await this.read(cell, what.entries.page) : "";
     const action = { erase: { what, old } };
     const request = { type: "intervene" as const, tag: ++this.lastTag, cell, action, nonce: drawNonce() };
-    const { breach } = await this.question(request, "posted");
-    if (breach) throw new Error(breaches[breach]);
+    return (await this.question(request, "posted")).breach;
   }
 
   /** A new secret key, which the peer does not keep. */

@@ -192,6 +192,9 @@ function change(view: View, slot: Slot, tick: Tick, event: Flat<Event>): Spot | 
   }
 }
 
+/** What an erased name becomes. */
+export const plainName = (player: string) => `Drifter ${player.slice(0, 4)}`;
+
 /** Mirrors `crates/rules/src/erasure.rs`. */
 function erase(view: View, what: Flat<Erasure>, rest: ChunkRef | null): void {
   if (what.type === "entries") {
@@ -200,7 +203,7 @@ function erase(view: View, what: Flat<Erasure>, rest: ChunkRef | null): void {
   } else if (what.type === "mural") [view.mural, view.painter] = [null, null];
   else if (what.type === "chat") view.chat = view.chat.filter(({ player }) => player !== what.player);
   else {
-    const [name, home] = [`Drifter ${what.player.slice(0, 4)}`, view.homestead];
+    const [name, home] = [plainName(what.player), view.homestead];
     for (const named of [...view.avatars, ...view.chat, home?.owner, ...(home?.friends ?? [])])
       if (named?.player === what.player) named.name = name;
     if (view.festival?.player === what.player) view.festival.host = name;

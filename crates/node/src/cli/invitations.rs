@@ -62,8 +62,11 @@ pub enum Command {
     /// Expel somebody whom you invited, or anybody below them, with all whom they invited
     Expel {
         /// A player's name or key, or for all who came by one invite, its label or id. A public link's guest
-        /// whom `invites` does not list is named by its whole key
+        /// whom `invites` does not list is named by its whole key, with --link
         who: String,
+        /// The label or id of the public link by which an unlisted guest came. It is closed for good
+        #[arg(long, value_name = "INVITE")]
+        link: Option<String>,
         /// Do it. Without this, it only says who would go
         #[arg(long)]
         yes: bool,
@@ -123,13 +126,23 @@ impl Command {
                 client.withdraw(invitation).await?;
                 Ok(format!("Invite {:.8} admits nobody more. Those who came by it stay.", invitation.id.0))
             }
-            Self::Expel { who, yes, top } => expel::<P>(client, dir, &below(top).await?, &who, yes).await,
+            Self::Expel { who, link, yes, top } => expel::<P>(client, dir, &below(top).await?, &who, link, yes).await,
         }
     }
 }
 
-async fn expel<P: super::Play>(client: &Client, dir: &Path, tree: &Tree, who: &str, yes: bool) -> Result<String> {
-    let mut targets = tree.find(who, true)?;
+async fn expel<P: super::Play>(
+    client: &Client,
+    dir: &Path,
+    tree: &Tree,
+    who: &str,
+    link: Option<String>,
+    yes: bool,
+) -> Result<String> {
+    let mut targets = match link {
+        Some(link) => vec![tree.unlisted_guest(who, &link)?],
+        None => tree.find(who, true)?,
+    };
     targets.retain(|(invite, _)| invite.is_below_you);
     ensure!(!targets.is_empty(), "only whoever invited them can expel them, or somebody above");
     let is_by_name = super::names::check::<P>(dir, who, &targets).await?;
@@ -187,6 +200,12 @@ async fn expel<P: super::Play>(client: &Client, dir: &Path, tree: &Tree, who: &s
         sheet.line("More may go, and whoever uses another invite plays on. See `driftmoor invites --all`.");
     }
     Ok(sheet.0)
+}
+
+/// All the keys that `invites --all` shows.
+pub(super) async fn members(client: &Client) -> Result<Vec<PeerId>> {
+    let founder = client.status().await?.lineage.first().map_or(client.player(), |it| it.peer);
+    Ok(Tree::below(client, founder).await?.guests().chain([founder]).collect())
 }
 
 /// The invites of one player, and of everybody below.
@@ -265,9 +284,13 @@ impl Tree {
             let is_pasted = code.is_some() && invite.code == code;
             found.extend(((is_it || is_pasted) && found.len() == before).then_some((invite, None)));
         }
-        if let Some(key) = words.parse().ok().filter(|_| with_players && found.is_empty()) {
-            let links = self.invites.values().flatten().filter(|it| it.is_public);
-            found.extend(links.map(|link| (link, Some(key))));
+        if let Some(key) = words.parse::<PeerId>().ok().filter(|_| with_players && found.is_empty()) {
+            ensure!(self.guests().all(|it| it != key), "nothing was changed: player {key:.8} is expelled already");
+            ensure!(
+                self.invites.values().flatten().all(|it| !it.is_public),
+                "nothing was changed: no invite below you lists that key. If it came by a public link, name that with \
+                 --link, which closes it. `ban` leaves it open"
+            );
         }
         let ids = found.iter().map(|(invite, guest)| guest.map_or(invite.id.0, |guest| wire::Hash(guest.0)));
         let ids = BTreeSet::from_iter(ids);
@@ -277,6 +300,16 @@ impl Tree {
         let advice = self.gap().unwrap_or("See `driftmoor invites`.");
         ensure!(!found.is_empty(), "there is no such invite or player below you. {advice}");
         Ok(found)
+    }
+
+    fn unlisted_guest(&self, key: &str, link: &str) -> Result<(&Invitation, Option<PeerId>)> {
+        let (Ok(key), (link, _)) = (key.parse(), self.find(link, false)?[0]) else { bail!("--link takes a whole key") };
+        ensure!(link.is_public, "that invite is no public link, so `invites` lists all its guests. Leave out --link");
+        Ok((link, Some(key)))
+    }
+
+    fn guests(&self) -> impl Iterator<Item = PeerId> {
+        self.invites.values().flatten().flat_map(|it| &it.guests).map(|it| it.peer)
     }
 
     /// A key that has been invited twice is `drawn` with its invites only once.

@@ -20,7 +20,7 @@ const LONGEST_FETCH: Duration = Duration::from_secs(300);
 pub enum Command {
     /// As the founder or a moderator, shut keys out, with all whom they invited. Their invites stay open
     Ban {
-        /// Whole keys, or their first digits as `look` and `inbox` show them
+        /// Whole keys, or their first digits as `look`, `inbox` and `bans` show them
         #[arg(required = true, value_name = "KEY")]
         players: Vec<Digits>,
         /// For how long, as in 12h or 7d [default: for good]
@@ -149,7 +149,12 @@ impl Command {
             }
             Self::Ban { players, span } => {
                 let seconds = span.map(|span| u32::try_from(span.as_secs()).unwrap_or(u32::MAX));
-                ("Banned".into(), Moderation::Ban { players: all(&players).await?, seconds })
+                let (known, bans) = (shown::<P>(dir, &players).await?, client.moderate(None).await?.latest);
+                let key = |it: &Digits| match known.iter().any(|key| it.begins(*key)) {
+                    true => it.among(known.iter().copied()),
+                    false => it.among_banned(&bans),
+                };
+                ("Banned".into(), Moderation::Ban { players: players.iter().map(key).collect::<Result<_>>()?, seconds })
             }
             Self::Approve { players, waited } => {
                 let mut players = all(&players).await?;

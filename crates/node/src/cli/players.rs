@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+use protocol::Ban;
 use tokio::time::timeout;
 use wire::{KeyText, PeerId};
 
@@ -34,10 +35,19 @@ impl std::str::FromStr for Digits {
 }
 
 impl Digits {
+    pub fn begins(&self, key: PeerId) -> bool {
+        key.to_string().starts_with(&self.0)
+    }
+
+    /// A key that begins as the listed ban's does. It will do for another ban, and for nothing else.
+    pub fn among_banned(&self, bans: &[Ban]) -> Result<PeerId> {
+        self.among(bans.iter().filter_map(|it| format!("{:0<64}", it.key).parse().ok()))
+    }
+
     pub fn among(&self, known: impl IntoIterator<Item = PeerId>) -> Result<PeerId> {
         let Self(digits) = self;
         let all = known.into_iter().chain(digits.parse().ok());
-        let mut fitting = BTreeSet::from_iter(all.filter(|it| it.to_string().starts_with(digits))).into_iter();
+        let mut fitting = BTreeSet::from_iter(all.filter(|it| self.begins(*it))).into_iter();
         match (fitting.next(), fitting.next()) {
             (Some(key), None) => Ok(key),
             (Some(one), Some(other)) => Err(anyhow!("both {one} and {other} begin with {digits}. Give the whole key")),
@@ -46,7 +56,7 @@ impl Digits {
     }
 }
 
-/// The keys that this player is shown: by the game, as muted or moderators, and in the inbox. None if all `sought` are whole.
+/// The keys that this player is shown: by the game, as muted, banned or moderators, and in the inbox. None if all `sought` are whole.
 pub async fn shown<P: Play>(dir: &Path, sought: &[Digits]) -> Result<Vec<PeerId>> {
     if sought.iter().all(|it| it.among([]).is_ok()) {
         return Ok(Vec::new());
@@ -58,7 +68,13 @@ pub async fn shown<P: Play>(dir: &Path, sought: &[Digits]) -> Result<Vec<PeerId>
     let inbox = inbox.ok().and_then(Result::ok).unwrap_or_default();
     let waiting =
         inbox.reports.iter().flat_map(|it| [it.by, it.player]).chain(inbox.newcomers.iter().map(|it| it.player));
-    Ok(names.into_iter().map(|(key, _)| key).chain(list.moderators).chain(list.muted).chain(waiting).collect())
+    let named = names.into_iter().map(|(key, _)| key);
+    let mut known = Vec::from_iter(named.chain(list.moderators).chain(list.muted).chain(waiting));
+    // A ban keeps only the beginning of its key.
+    if sought.iter().any(|it| it.among(known.iter().copied()).is_err() && it.among_banned(&list.latest).is_ok()) {
+        known.extend(super::invitations::members(&client).await?);
+    }
+    Ok(known)
 }
 
 #[test]

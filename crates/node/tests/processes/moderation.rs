@@ -1,9 +1,12 @@
 //! Moderating a world from the command line.
 
 use rules::Action;
+use rustix::process::Signal;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::command_line::assert_fails;
-use crate::world::{World, eventually, save};
+use crate::world::{World, eventually, fresh, save};
 
 pub async fn ok(world: &World, peer: usize, words: &[&str]) -> String {
     let ran = world.cli(peer, words).await;
@@ -70,4 +73,63 @@ async fn more_keys_than_one_request_holds_are_banned_at_once() {
     let players = (0..7000u32).map(|number| wire::PeerId(wire::Hash::of(&number.to_le_bytes()).0)).collect();
     let list = world.client(0).moderate(Some(api::Moderation::Ban { players, seconds: None })).await;
     assert_eq!(list.unwrap().count, 7000);
+}
+
+#[tokio::test]
+async fn the_digits_that_bans_shows_are_taken_for_the_key() {
+    let mut world = World::of(3).await;
+    let (stranger, member) = ("ab".repeat(32), world.client(2).player().to_string());
+    save(world.client(2), Action::Cross { direction: rules::Direction::East }).await;
+    world.stop(2, Signal::TERM).await;
+    ok(&world, 0, &["ban", &stranger, &member, "--for", "7d"]).await;
+    ok(&world, 0, &["ban", &stranger[..16], &member[..8]]).await;
+    assert_eq!(ok(&world, 0, &["bans"]).await.matches("for good").count(), 2);
+    ok(&world, 0, &["erase", "name", &member[..16]]).await;
+}
+
+#[tokio::test]
+async fn a_name_is_erased_though_its_avatar_moves_on_just_after_it_was_found() {
+    let world = World::of(2).await;
+    let (rogue, file) = (world.client(1), world.folder(0).join("api.url"));
+    save(rogue, Action::Say { text: "buy gold".into() }).await;
+    // The command talks to its peer through a relay, which holds back the word of where the avatar is.
+    let (url, relay) = (std::fs::read_to_string(&file).unwrap(), TcpListener::bind((world.ip(0), 0)).await.unwrap());
+    let peer = url.split('/').nth(2).unwrap();
+    std::fs::write(&file, url.replace(peer, &relay.local_addr().unwrap().to_string())).unwrap();
+    let pass_on = async {
+        let (mut from_command, mut to_command) = relay.accept().await.unwrap().0.into_split();
+        let (mut from_peer, mut to_peer) = TcpStream::connect(peer).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_command, &mut to_peer).await });
+        let mut seen = Vec::new();
+        while !seen.ends_with(b"\"located\"") {
+            seen.push(from_peer.read_u8().await.unwrap());
+            to_command.write_all(&seen[seen.len() - 1..]).await.unwrap();
+        }
+        save(rogue, Action::Cross { direction: rules::Direction::East }).await;
+        tokio::spawn(async move { tokio::io::copy(&mut from_peer, &mut to_command).await });
+    };
+    let words = ["erase", "name", &rogue.player().to_string()];
+    tokio::join!(ok(&world, 0, &words), pass_on);
+    let view = rogue.audit(fresh(rogue).await.cell).await.unwrap().view;
+    let (_, figure) = view.figures().find(|(_, it)| it.player == rogue.player()).unwrap();
+    assert_eq!(figure.name, rules::plain_name(rogue.player()));
+}
+
+#[tokio::test]
+async fn a_public_link_is_closed_for_a_key_that_it_does_not_list_only_if_it_is_named() {
+    let mut world = World::of(3).await;
+    let link = ok(&world, 0, &["invite", "--approval", "--for", "all"]).await;
+    for _ in 0..40 {
+        let guest = world.add(&["join", link.trim()]).await;
+        let admission = async || Some(world.client(guest).status().await.ok()?.admission);
+        eventually("its verdict", async || admission().await.filter(|it| *it == api::Admission::Unapproved)).await;
+        world.kill(&[guest]).await;
+    }
+    let (friend, stranger) = (world.client(2).player().to_string(), "ab".repeat(32));
+    ok(&world, 0, &["expel", &friend, "--yes"]).await;
+    assert_fails(world.cli(0, &["expel", &friend, "--yes"]).await, 1, "expelled already");
+    assert_fails(world.cli(0, &["expel", &stranger, "--yes"]).await, 1, "--link");
+    assert!(ok(&world, 0, &["invites"]).await.contains("for all: open"));
+    ok(&world, 0, &["expel", &stranger, "--link", "all", "--yes"]).await;
+    assert!(!ok(&world, 0, &["invites"]).await.contains("for all: open"));
 }

@@ -203,3 +203,19 @@ async fn a_backup_on_a_fresh_machine_asks_for_the_key_and_with_it_has_the_avatar
     new.add(&["new", "--from", &file]).await;
     assert!(new.output(1).contains("No avatar"), "{}", new.output(1));
 }
+
+#[tokio::test]
+async fn a_banned_key_founds_no_successor_and_its_earlier_one_is_hidden_while_the_ban_lasts() {
+    let mut world = World::of(4).await;
+    world.settled(0).await;
+    succeed(&mut world, 3, &["refound"]).await;
+    news(&world, 0).await;
+    let [two, three] = [2, 3].map(|peer| world.client(peer).player().to_string());
+    crate::moderation::ok(&world, 0, &["ban", &two, &three, "--for", "1h"]).await;
+    assert_eq!(world.client(0).status().await.unwrap().successors, []);
+    eventually("the ban", async || world.client(2).status().await.ok().filter(|it| it.admission.is_turned_away()))
+        .await;
+    assert_fails(world.cli(2, &["refound"]).await, 1, "banned");
+    crate::moderation::ok(&world, 0, &["unban", &three]).await;
+    news(&world, 0).await;
+}

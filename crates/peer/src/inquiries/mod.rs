@@ -190,11 +190,20 @@ impl Inquiries {
     }
 
     /// The avatar that is sought has gone on to `next`.
-    pub fn follow_trail(&mut self, now: Time, serial: Tag, cell: CellId, next: CellId) {
+    pub fn follow_trail(&mut self, at: Time, serial: Tag, cell: CellId, next: CellId) {
         let seeks = |it: &&mut Inquiry| matches!(it.subject, Subject::Moderation(ModerationRequest::Locate(_)));
         if let Some(inquiry) = self.open.iter_mut().filter(seeks).find(|it| (it.serial, it.cell) == (serial, cell)) {
-            (inquiry.cell, inquiry.tries, inquiry.next, self.wake) = (next, 0, now, Some(now));
+            (inquiry.cell, inquiry.tries, inquiry.next) = (next, 0, at);
+            self.wake = Some(self.wake.map_or(at, |wake| wake.min(at)));
         }
+    }
+
+    /// Whose avatar that inquiry looks for.
+    pub fn sought(&self, serial: Tag) -> Option<wire::PlayerId> {
+        self.open.iter().find_map(|it| match it.subject {
+            Subject::Moderation(ModerationRequest::Locate(player)) if it.serial == serial => Some(player),
+            _ => None,
+        })
     }
 
     fn close(&mut self, is_about: fn(&Subject) -> bool, serial: Tag, cell: CellId) -> Option<Inquiry> {

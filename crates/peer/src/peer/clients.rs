@@ -6,8 +6,7 @@ use std::net::SocketAddr;
 use group::{Doubt, Standing};
 use link::{Class, Condition};
 use protocol::{
-    API_VERSION, Admission, Alarm, InviteOptions, Outcome, Refusal, Reply, Request, Restored, Status, Trouble, Uplink,
-    WorldInfo,
+    API_VERSION, Alarm, InviteOptions, Outcome, Refusal, Reply, Request, Restored, Status, Trouble, Uplink, WorldInfo,
 };
 use wire::{Code, Contact, Invite, Permit, Reach, Terms};
 
@@ -41,8 +40,7 @@ impl Peer {
     /// Why no host will answer this player, if that is so.
     fn why_turned_away(&self) -> Option<String> {
         let admission = self.admission();
-        matches!(admission, Admission::Expelled { .. } | Admission::Rejected { .. } | Admission::Unapproved)
-            .then(|| admission.to_string())
+        admission.is_turned_away().then(|| admission.to_string())
     }
 
     pub(super) fn tend_inquiries(&mut self) {

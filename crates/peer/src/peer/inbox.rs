@@ -1,5 +1,7 @@
 //! A client's requests about moderation that a cell answers: reports, the inbox, finding an avatar, and interventions.
 
+use std::time::Duration;
+
 use protocol::{Inbox, MAX_REPORT, Newcomer, Reply, Tag};
 use wire::{Bytes, CellId, PlayerId, printable};
 
@@ -11,6 +13,8 @@ use crate::{ClientId, Peer};
 
 /// Newcomers that one request takes out of the inbox, which is 64 KB.
 const RESOLVED_AT_ONCE: usize = 2048;
+/// About as long as a crossing takes.
+const LOOK_AGAIN: Duration = Duration::from_millis(200);
 
 type Asker = (ClientId, Tag);
 
@@ -80,6 +84,13 @@ impl Peer {
             && self.env.net.world.contains(next)
         {
             return self.inquiries.follow_trail(self.env.net.now, serial, cell, next);
+        }
+        // A traveller has yet to arrive there, or its trail has been cleared since its home was asked.
+        if matches!(answer, ModerationAnswer::Located(None))
+            && let Some(home) = self.inquiries.sought(serial).map(|it| tree::home_of(&self.env.net.world, it))
+            && home != cell
+        {
+            return self.inquiries.follow_trail(self.env.net.now + LOOK_AGAIN, serial, cell, home);
         }
         let Some(asker @ (client, tag)) = self.inquiries.on_moderation(serial, cell) else { return };
         match answer {

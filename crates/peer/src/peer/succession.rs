@@ -39,7 +39,7 @@ impl Peer {
     }
 
     pub fn knows_of_a_successor(&self) -> bool {
-        self.successors.notices(&self.env.net.lineages.expulsions).next().is_some()
+        self.successors.notices(&self.env.net.lineages).next().is_some()
     }
 
     /// Has the peers of any successor tell of it again, since this folder may be from before they did.

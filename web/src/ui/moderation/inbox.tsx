@@ -62,7 +62,7 @@ export function Inbox({ game: { client }, attempt, change, edition, inspect }: T
                 label="Erase name"
                 again="Erase it?"
                 onClick={() =>
-                  attempt(async () => client.erase(await client.locate(player), { name: { player } }), "Erased.")
+                  attempt(() => client.eraseName(player), "Erased.")
                 }
               />
               <button class="plain" onClick={resolve([number])}>

@@ -98,3 +98,13 @@ fn a_hundred_thousand_bans_reach_everybody_and_hold_up_no_newcomer() {
     assert!(sim.peers().all(|peer| moderate(&mut sim, peer, None).unwrap().count == 100_000));
     sim.assert_promises_kept();
 }
+
+#[test]
+fn a_banned_reader_is_told_why_at_once() {
+    let (mut sim, player) = (Sim::story("peers.online = 14"), PeerNo(13));
+    ban(&mut sim, FOUNDER, player, None).unwrap();
+    sim.run_for(secs(30));
+    let (asked, reply) = (sim.now(), sim.ask(player, |tag| Request::Peek { tag, cell: None }));
+    assert!(matches!(&reply, Reply::Error { message, .. } if message.contains("banned")), "{reply:?}");
+    assert!(sim.now() - asked < secs(1));
+}

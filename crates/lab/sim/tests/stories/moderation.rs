@@ -220,3 +220,18 @@ fn an_erasure_that_is_sent_again_with_its_nonce_gets_the_first_answer() {
     });
     assert_eq!(is_saved, [true, true, false]);
 }
+
+#[test]
+fn an_avatar_is_found_at_any_moment_of_a_crossing() {
+    let mut sim = Sim::story("peers.online = 20\nworld.cells_per_peer = 0.5");
+    let traveller = PeerNo(7);
+    for delay_ms in (0..300).step_by(10) {
+        let cell = wire::CellId((sim.cell_of(traveller).unwrap().0 + 1) % sim.population().world().cells);
+        sim.send(traveller, Action::Sail { cell });
+        sim.run_for(secs(delay_ms) / 1000);
+        let player = sim.id(traveller);
+        let reply = sim.ask(FOUNDER, |tag| Request::Locate { tag, player });
+        assert!(matches!(reply, Reply::Located { .. }), "{reply:?}");
+        sim.within(10, "it arrives", |sim| sim.cell_of(traveller) == Some(cell));
+    }
+}

@@ -6,11 +6,14 @@ use anyhow::{Context, Result, bail, ensure};
 use api::Audit;
 use driftmoor::cli::players::{Digits, shown};
 use driftmoor::cli::text::Sheet;
-use rules::{Action, Erasure, read_page};
+use rules::{Action, Breach, Erasure, plain_name, read_page};
 use wire::{CellId, Data, Hash, PlayerId, Tick};
 
 use crate::Client;
 use crate::look::author;
+
+/// How often a travelling avatar is followed to another cell.
+const MAX_PURSUITS: usize = 8;
 
 #[derive(clap::Subcommand)]
 pub enum What {
@@ -67,7 +70,7 @@ pub async fn read(dir: &Path, cell: Option<u32>, number: Option<usize>) -> Resul
 pub async fn erase(dir: &Path, named: Option<u32>, what: What) -> Result<String> {
     let client = Client::in_folder(dir).await?;
     let audit = audit(&client, named).await?;
-    let (view, mut cell) = (&audit.view, audit.cell);
+    let (view, cell) = (&audit.view, audit.cell);
     let (sealed, contents) =
         page(&client, &audit, if let What::Entry { page, .. } = what { page } else { None }).await?;
     let key = async |digits: Digits| {
@@ -87,13 +90,31 @@ pub async fn erase(dir: &Path, named: Option<u32>, what: What) -> Result<String>
         What::Name { player } => Erasure::Name { player: key(player).await? },
     };
     if let (Erasure::Name { player }, None) = (what, named) {
-        cell = client.locate(player).await?;
+        return erase_name(&client, player).await;
     }
     let old = sealed.map(|_| contents).unwrap_or_default();
     match client.intervene(cell, Action::Erase { what, old }).await? {
         None => Ok(format!("Erased, in cell {cell}.")),
         Some(why) => bail!("nothing was erased: {why}"),
     }
+}
+
+/// An erasure also succeeds in a cell that the avatar has just left, if something there has its name.
+async fn erase_name(client: &Client, player: PlayerId) -> Result<String> {
+    for _ in 0..MAX_PURSUITS {
+        let cell = client.locate(player).await?;
+        let breach =
+            client.intervene(cell, Action::Erase { what: Erasure::Name { player }, old: Data::default() }).await?;
+        if let Some(why) = breach.filter(|it| *it != Breach::Gone) {
+            bail!("nothing was erased: {why}");
+        }
+        let Audit { view, ledger, .. } = client.audit(cell).await?;
+        let is_named = view.figures().any(|(_, it)| it.player == player && it.name != plain_name(player));
+        if breach.is_none() && ledger.avatars.contains(&player) && !is_named {
+            return Ok(format!("Erased, in cell {cell}."));
+        }
+    }
+    bail!("that player may still have the name, since the avatar keeps moving on. Try again, or ban the key first")
 }
 
 async fn audit(client: &Client, cell: Option<u32>) -> Result<Audit> {
