@@ -15,6 +15,8 @@
 //! In each of the three ranges, the seeds from [`HABITS`] on also draw what people do that is no fault, and those from [`PATCHES`] on
 //! patches of the catalog too. From [`LIARS`] on, one peer also runs altered code.
 //!
+//! With [`MODERATED`] added to it, a seed has the same faults while players are expelled, banned, put on probation and so on.
+//!
 //! Changing a draw here changes what seeds mean, so the failures that the tests keep are scenarios.
 
 use std::ops::RangeInclusive;
@@ -30,6 +32,7 @@ use wire::Rng;
 
 pub const SMALL_WORLDS: u64 = 1_000_000_000;
 pub const THAWS: u64 = 2_000_000_000;
+pub const MODERATED: u64 = 10_000_000_000;
 /// Counted from the start of a range.
 pub const HABITS: u64 = 1_000;
 pub const PATCHES: u64 = 50_000_000;
@@ -72,6 +75,12 @@ const SORTS: [Sort; 17] = {
 };
 
 pub fn draw(seed: u64) -> Scenario {
+    if seed / MODERATED == 1 {
+        let mut scenario = draw(seed - MODERATED);
+        scenario.about = format!("Drawn by the swarm from seed {seed}");
+        Dice(dice::rng(seed, "swarm moderation", &[])).add_moderation(&mut scenario);
+        return scenario;
+    }
     let mut dice = Dice(dice::rng(seed, "swarm", &[]));
     let mut scenario = dice.world(seed);
     let sorts: Vec<_> = (0..dice.0.usize(2..=5)).map(|_| dice.one_of(&SORTS)).collect();
@@ -293,6 +302,16 @@ impl Dice {
             let at = Span(self.one_of(&others).saturating_sub(self.span(10..=3_000).0));
             scenario.events.push(Event { at, lasts: None, every: None, until: None, kind: Kind::Patch });
         }
+    }
+
+    /// The lab signs its own orders beside the founder's, and they would undo her appointments.
+    fn add_moderation(&mut self, scenario: &mut Scenario) {
+        scenario.events.retain(|it| !matches!(it.kind, Kind::Upgrade { .. } | Kind::Order | Kind::Patch));
+        for _ in 0..self.0.u8(8..=24) {
+            let at = Span(Duration::from_millis(self.0.u64(..50_000)));
+            scenario.events.push(Event { at, lasts: None, every: None, until: None, kind: Kind::Moderate });
+        }
+        scenario.events.sort_by_key(|event| event.at);
     }
 
     /// One peer begins to lie shortly before another event. In a world this small, two would leave no cell to judge.

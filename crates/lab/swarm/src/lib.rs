@@ -13,6 +13,7 @@ mod hermits;
 mod laggards;
 mod leap;
 mod majority;
+mod moderation;
 mod open_peer;
 mod shrink;
 mod shut_out;
@@ -25,7 +26,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-pub use draw::{HABITS, LIARS, PATCHES, SMALL_WORLDS, THAWS, draw};
+pub use draw::{HABITS, LIARS, MODERATED, PATCHES, SMALL_WORLDS, THAWS, draw};
 use peer::Rare;
 pub use shrink::shrink;
 pub use successor::Verdict;

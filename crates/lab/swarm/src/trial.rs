@@ -17,6 +17,7 @@ use stage::{PeerNo, Scenario, judging};
 use wire::{CellId, Planted};
 
 use crate::blows::Blows;
+use crate::moderation::{Moderators, is_put_out};
 use crate::truth::{self, Watch};
 use crate::waiver::{Excuse, Waiver, cells, serving};
 use crate::{laggards, leap, majority, open_peer, successor};
@@ -110,15 +111,17 @@ fn live_through(scenario: &Scenario, planted: Planted) -> (Sim, Waiver, Result<(
     let setup = judging::setup(scenario, "swarm", Mode::Sim, String::new());
     let mut sim = Sim::new(scenario, setup, Options { planted, ..Options::default() }).expect("nothing is recorded");
     let mut blows = Blows::default();
-    let mut watch = Watch::default();
+    let (mut watch, mut moderators) = (Watch::default(), Moderators::of(scenario));
     let (moment, mut resumed) = (majority::moment(scenario), None);
     blows.play(&mut sim, |sim| {
         watch.glance(sim);
+        moderators.act(sim);
         (sim.now() >= moment).then(|| resumed.get_or_insert_with(|| majority::resumes(sim)));
     });
     let (waiver, recovered) = recover(&mut sim, &blows);
     sim.run_for(REST);
-    (sim, waiver, recovered.and(resumed.unwrap_or(Ok(()))), watch.lie)
+    let lie = watch.lie.or_else(|| moderators.check(&mut sim, |peer| blows.took_disk_of(peer)).err());
+    (sim, waiver, recovered.and(resumed.unwrap_or(Ok(()))), lie)
 }
 
 fn play(scenario: &Scenario, planted: Planted) -> Trial {
@@ -155,8 +158,7 @@ fn was_reached(report: &Report, path: Rare) -> bool {
 pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
     laggards::update_unless_spared(sim, blows);
     let running: Vec<_> = welcome(sim).collect();
-    let mut players: Vec<_> =
-        sim.players().filter(|peer| sim.is_running(*peer) && !laggards::is_too_old(sim, *peer)).collect();
+    let mut players: Vec<_> = sim.players().filter(|peer| running.contains(peer)).collect();
     // It lost its disk while nobody was there to invite it again.
     let is_uninvited =
         |peer: &PeerNo| blows.took_disk_of(*peer) && sim.lineage(*peer).is_none() && sim.invite_of(*peer).is_none();
@@ -215,10 +217,13 @@ fn are_led(sim: &mut Sim, lost: &[CellId]) -> Result<(), String> {
     unled.first().map_or(Ok(()), |&cell| Err(format!("cell {cell} has no coordinator among {:?}", sim.voters(cell))))
 }
 
-/// The running peers, but for those that were turned away or are too old.
+/// The running peers, but for those that were turned away or put out, or are too old.
 pub(crate) fn welcome(sim: &Sim) -> impl Iterator<Item = PeerNo> {
     sim.peers().filter(|peer| {
-        sim.is_running(*peer) && !sim.population().is_turned_away(*peer) && !laggards::is_too_old(sim, *peer)
+        sim.is_running(*peer)
+            && !sim.population().is_turned_away(*peer)
+            && !laggards::is_too_old(sim, *peer)
+            && !is_put_out(sim, *peer)
     })
 }
 

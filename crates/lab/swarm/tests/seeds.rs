@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-use driftmoor_swarm::{HABITS, PATCHES, SMALL_WORLDS, THAWS, draw, on_all_cores, swarm, trial};
+use driftmoor_swarm::{HABITS, MODERATED, PATCHES, SMALL_WORLDS, THAWS, draw, on_all_cores, swarm, trial};
 use peer::Rare;
 use stage::{Overrides, Scenario};
 use wire::Planted;
@@ -50,6 +50,13 @@ fn worlds_with_shared_and_void_invites_overlapping_goodbyes_and_lost_disks_keep_
 fn small_worlds_that_are_patched_among_their_faults_keep_their_promises_and_recover() {
     let is_patched = |seed: &u64| draw(*seed).events.iter().any(|event| event.kind == stage::scenario::Kind::Patch);
     let seeds = (SMALL_WORLDS + PATCHES..).filter(is_patched).take(20);
+    let findings = swarm(seeds, Planted::default(), |_| ControlFlow::Continue(()));
+    assert!(findings.failures.is_empty(), "{:?}", findings.failures);
+}
+
+#[test]
+fn worlds_that_are_moderated_among_their_faults_keep_their_promises_and_agree_on_who_is_out() {
+    let seeds = (1..=10).chain(SMALL_WORLDS..SMALL_WORLDS + 30).map(|seed| MODERATED + seed);
     let findings = swarm(seeds, Planted::default(), |_| ControlFlow::Continue(()));
     assert!(findings.failures.is_empty(), "{:?}", findings.failures);
 }

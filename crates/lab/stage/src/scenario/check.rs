@@ -138,6 +138,7 @@ impl Scenario {
             | Kind::Upgrade { .. }
             | Kind::Order
             | Kind::Patch
+            | Kind::Moderate
             | Kind::Lie { .. }
             | Kind::Crash { .. }
             | Kind::Pause { .. }

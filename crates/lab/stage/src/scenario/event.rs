@@ -36,6 +36,7 @@ pub enum Kind {
     Upgrade { who: Who, over: Span },
     Order,
     Patch,
+    Moderate,
 }
 
 /// What a crashed peer finds when it starts again. All but `Kept` are reboots too.
@@ -114,7 +115,7 @@ pub enum Amount {
 macro_rules! who_of {
     ($kind:expr) => {
         match $kind {
-            Kind::Login { .. } | Kind::Crowd { .. } | Kind::Order | Kind::Patch => None,
+            Kind::Login { .. } | Kind::Crowd { .. } | Kind::Order | Kind::Patch | Kind::Moderate => None,
             Kind::Logoff { who, .. }
             | Kind::Scatter { who, .. }
             | Kind::Crash { who, .. }
@@ -153,6 +154,7 @@ impl Kind {
             Self::Upgrade { .. } => "upgrade",
             Self::Order => "order",
             Self::Patch => "patch",
+            Self::Moderate => "moderate",
         }
     }
 

@@ -97,11 +97,12 @@ impl EventTable {
             "upgrade" => Kind::Upgrade { who: who()?, over: over() },
             "order" => Kind::Order,
             "patch" => Kind::Patch,
+            "moderate" => Kind::Moderate,
             "lie" => Kind::Lie { who: who()?, only: self.only.take() },
             other => {
                 return Err(format!(
                     "unknown kind `{other}`, expected logoff, login, crowd, scatter, crash, pause, partition, flaky, \
-                     degrade, upload, stall, disk_full, clock, lie, upgrade, order or patch"
+                     degrade, upload, stall, disk_full, clock, lie, upgrade, order, patch or moderate"
                 ));
             }
         })
@@ -140,7 +141,8 @@ impl From<Event> for EventTable {
             | Kind::Stall { .. }
             | Kind::DiskFull { .. }
             | Kind::Order
-            | Kind::Patch => common,
+            | Kind::Patch
+            | Kind::Moderate => common,
             Kind::Partition { direction, links, .. } => {
                 Self { direction: Some(direction), links: Some(links), ..common }
             }
