@@ -4,7 +4,7 @@ import type { Action, ActionId, CellId, Committed, Outcome, Reply, Request, Scen
 import { spotOf } from "./island";
 import { powerOf, workedAt } from "./labour";
 import { Sight } from "./sight";
-import { slotOf } from "./view";
+import { plainName, slotOf } from "./view";
 
 /** A little longer than the peer takes to answer anything. */
 const PATIENCE_MS = 13_000;

@@ -363,3 +363,28 @@ fn terms(Invitation { id, label, uses, expires, closed, is_public, guests, scree
     };
     format!("invite {:.8}{label}: {state}{uses}{screening}{public}", id.0)
 }
+
+#[test]
+fn a_key_that_a_public_link_does_not_list_means_that_link_only_if_it_is_named() {
+    let [me, friend, stranger] = [1, 2, 3].map(|byte| PeerId([byte; 32]));
+    let invite = |label: &str, guests: Vec<Guest>| Invitation {
+        id: wire::Branch(wire::Hash::of(label.as_bytes())),
+        maker: me,
+        code: None,
+        label: label.into(),
+        uses: None,
+        expires: None,
+        screening: Screening::None,
+        closed: None,
+        is_public: guests.is_empty(),
+        guests,
+        is_below_you: true,
+    };
+    let expelled = Guest { peer: friend, name: None, expelled_by: Some(me), has_moved: None };
+    let invites = [(me, vec![invite("Bo", vec![expelled]), invite("all", Vec::new())])].into();
+    let tree = Tree { top: me, invites, unanswered: BTreeSet::new(), is_complete: true, lineage: vec![me] };
+    for (key, why) in [(friend, "expelled already"), (stranger, "--link")] {
+        assert!(tree.find(&key.to_string(), true).unwrap_err().to_string().contains(why));
+    }
+    assert_eq!(["all", "Bo"].map(|link| tree.unlisted_guest(&stranger.to_string(), link).is_ok()), [true, false]);
+}

@@ -114,22 +114,3 @@ async fn a_name_is_erased_though_its_avatar_moves_on_just_after_it_was_found() {
     let (_, figure) = view.figures().find(|(_, it)| it.player == rogue.player()).unwrap();
     assert_eq!(figure.name, rules::plain_name(rogue.player()));
 }
-
-#[tokio::test]
-async fn a_public_link_is_closed_for_a_key_that_it_does_not_list_only_if_it_is_named() {
-    let mut world = World::of(3).await;
-    let link = ok(&world, 0, &["invite", "--approval", "--for", "all"]).await;
-    for _ in 0..40 {
-        let guest = world.add(&["join", link.trim()]).await;
-        let admission = async || Some(world.client(guest).status().await.ok()?.admission);
-        eventually("its verdict", async || admission().await.filter(|it| *it == api::Admission::Unapproved)).await;
-        world.kill(&[guest]).await;
-    }
-    let (friend, stranger) = (world.client(2).player().to_string(), "ab".repeat(32));
-    ok(&world, 0, &["expel", &friend, "--yes"]).await;
-    assert_fails(world.cli(0, &["expel", &friend, "--yes"]).await, 1, "expelled already");
-    assert_fails(world.cli(0, &["expel", &stranger, "--yes"]).await, 1, "--link");
-    assert!(ok(&world, 0, &["invites"]).await.contains("for all: open"));
-    ok(&world, 0, &["expel", &stranger, "--link", "all", "--yes"]).await;
-    assert!(!ok(&world, 0, &["invites"]).await.contains("for all: open"));
-}

@@ -6,8 +6,6 @@
 //!
 //! This file keeps the signed facts. What follows from them is in [`standing`].
 
-#[cfg(test)]
-mod histories;
 mod inherited;
 mod outgoing;
 mod standing;

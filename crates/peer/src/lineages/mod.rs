@@ -8,6 +8,8 @@ pub(crate) mod bans;
 mod expulsions;
 #[cfg(test)]
 pub(crate) mod family;
+#[cfg(test)]
+mod histories;
 mod introductions;
 mod standing;
 mod tree;

@@ -137,6 +137,18 @@ fn so_they_do_through_restarts_and_a_takeover_if_the_founder_is_gone_before_her_
 }
 
 #[test]
+#[should_panic(expected = "known issue K12: it is lost")]
+fn a_dismissal_keeps_a_ban_that_only_absent_peers_hold() {
+    let mut sim = moderated_world();
+    let cut = sim.partition(&[MO], Direction::Both);
+    ban_strangers(&mut sim, 1);
+    assert!(dismiss(&mut sim, MO, false));
+    sim.mend(cut);
+    sim.run_for(secs(60));
+    assert_eq!(moderate(&mut sim, FOUNDER, None).unwrap().count, 1, "known issue K12: it is lost");
+}
+
+#[test]
 fn what_a_dismissed_moderator_signs_before_it_hears_of_that_ends_everywhere() {
     let mut sim = moderated_world();
     let cut = sim.partition(&[MO, BO], Direction::Both);

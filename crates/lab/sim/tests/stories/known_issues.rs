@@ -7,12 +7,12 @@ use api::{Outcome, Refusal, Reply, Request};
 use driftmoor_sim::Sim;
 use rules::Action;
 use stage::scenario::{Direction, DiskFate};
-use stage::{FOUNDER, Order, PeerNo};
+use stage::{FOUNDER, PeerNo};
 use wire::CellId;
 
 use crate::old_invites::{gets_to_play, quit};
 use crate::small_worlds::{founded, world_of};
-use crate::telling::{Telling, is_saved, secs};
+use crate::telling::{Telling, secs};
 
 const SILENT_DESTINATION: Outcome = Outcome::Refused { why: Refusal::DestinationUnavailable };
 

@@ -35,9 +35,12 @@ fn with_reach(key: KeyPrefix, ruling: Ruling, reach: u32) -> impl Iterator<Item 
 }
 
 /// In an order in which no page ends between a ruling and its reach. Without that it would overrule too much.
+/// The tally is last, since the last pages are pushed at once.
 pub(super) fn in_pairs(rulings: &BTreeMap<KeyPrefix, Ruling>) -> Vec<(KeyPrefix, Ruling)> {
     let mut all = Vec::from_iter(rulings.clone());
-    all.sort_by_cached_key(|&(name, _)| (!rulings.contains_key(&reach_name(name)), name.min(reach_name(name))));
+    all.sort_by_cached_key(|&(name, _)| {
+        (name == TALLY, !rulings.contains_key(&reach_name(name)), name.min(reach_name(name)))
+    });
     all
 }
 

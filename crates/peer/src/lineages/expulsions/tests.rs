@@ -115,6 +115,17 @@ fn no_older_invite_passes_for_a_pardon_and_each_later_one_does_whatever_the_cloc
 }
 
 #[test]
+#[should_panic(expected = "known issue K17: an older invite passes")]
+fn nor_does_one_if_the_expulsion_has_no_stamp() {
+    let (family, mut set) = (Family::new(), Expulsions::default());
+    for guest in 1..60 {
+        let older = entrant(guest, set.filter(), set.last_date());
+        set.merge(&family.0, &[family.expel(0, &[guest])]);
+        assert!(set.unpardoned(older).is_some(), "known issue K17: an older invite passes");
+    }
+}
+
+#[test]
 fn a_peer_that_signs_without_end_pushes_out_nobody_elses_and_goes_with_all_of_its_own() {
     let (family, mut set) = (Family::new(), Expulsions::default());
     set.merge(&family.0, &[family.expel(0, &[6]), family.expel(1, &[1, 7])]);
