@@ -13,8 +13,8 @@ use crate::{ClientId, Peer};
 
 /// Newcomers that one request takes out of the inbox, which is 64 KB.
 const RESOLVED_AT_ONCE: usize = 2048;
-/// About as long as a crossing takes.
-const LOOK_AGAIN: Duration = Duration::from_millis(200);
+/// Between two steps along an avatar's trail. While it crosses, two cells may each name the other, and both may be this peer's.
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
 
 type Asker = (ClientId, Tag);
 
@@ -83,7 +83,7 @@ impl Peer {
             && next != cell
             && self.env.net.world.contains(next)
         {
-            return self.inquiries.follow_trail(self.env.net.now, serial, cell, next);
+            return self.inquiries.follow_trail(self.env.net.now + LOOK_AGAIN, serial, cell, next);
         }
         // A traveller has yet to arrive there, or its trail has been cleared since its home was asked.
         if matches!(answer, ModerationAnswer::Located(None))

@@ -802,7 +802,7 @@ cell?: CellId, } | { "type": "look", tag: number, } | { "type": "audit", tag: nu
 /**
  * Drawn at random for each request, and the same when it is sent again.
  */
-nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, options?: InviteOptions, } | { "type": "invitations", tag: number, maker: PeerId, } | { "type": "withdraw", tag: number, maker: PeerId, invite: Branch, } | { "type": "expel", tag: number, maker: PeerId, invite: Branch, guest: PeerId | null, } | { "type": "vouch", tag: number,
+nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, options?: InviteOptions, } | { "type": "invitations", tag: number, maker: PeerId, } | { "type": "withdraw", tag: number, maker: PeerId, invite: Branch, } | { "type": "withdraw_long", tag: number, invite: string, } | { "type": "expel", tag: number, maker: PeerId, invite: Branch, guest: PeerId | null, } | { "type": "vouch", tag: number,
 /**
  * A request with this is refused, and gives no word: a world is never rolled back.
  */

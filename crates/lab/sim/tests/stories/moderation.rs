@@ -223,10 +223,17 @@ fn an_erasure_that_is_sent_again_with_its_nonce_gets_the_first_answer() {
 
 #[test]
 fn an_avatar_is_found_at_any_moment_of_a_crossing() {
-    let mut sim = Sim::story("peers.online = 20\nworld.cells_per_peer = 0.5");
-    let traveller = PeerNo(7);
+    is_found_as_it_goes_round(Sim::story("peers.online = 20\nworld.cells_per_peer = 0.5"), PeerNo(7), 10);
+}
+
+#[test]
+fn so_is_one_that_goes_to_and_fro_between_the_seekers_own_cells() {
+    is_found_as_it_goes_round(crate::small_worlds::world_of(3), PeerNo(1), 2);
+}
+
+fn is_found_as_it_goes_round(mut sim: Sim, traveller: PeerNo, cells: u32) {
     for delay_ms in (0..300).step_by(10) {
-        let cell = wire::CellId((sim.cell_of(traveller).unwrap().0 + 1) % sim.population().world().cells);
+        let cell = wire::CellId((sim.cell_of(traveller).unwrap().0 + 1) % cells);
         sim.send(traveller, Action::Sail { cell });
         sim.run_for(secs(delay_ms) / 1000);
         let player = sim.id(traveller);
