@@ -204,6 +204,12 @@ impl Judge {
         self.promised.push(cell);
     }
 
+    /// A moderator has asked that cell to erase the player's chat, which may happen while nobody watches.
+    pub fn note_erasure(&mut self, cell: CellId, player: wire::PlayerId) {
+        let shard = shard_of(cell.0.into(), self.cells.len());
+        self.cells[shard].note_erasure(cell, player);
+    }
+
     /// Their majorities run, but symmetric routers keep them apart until an open peer starts.
     pub fn cells_that_lack_an_open_peer(&self) -> Vec<CellId> {
         sorted(self.hosts.cells_that_lack_an_open_peer().into_iter())

@@ -13,6 +13,7 @@ use stage::scenario::Kind;
 use stage::{PeerNo, Scenario, dice};
 use wire::{CellId, MemberId, PeerId, Rng, Time};
 
+use crate::moderation::is_out_anywhere;
 use crate::waiver::cells;
 
 /// Time for a peer to write down what it has found out about its disk.
@@ -32,9 +33,11 @@ pub(crate) fn resumes(sim: &Sim) -> Result<(), String> {
     let mut rng = dice::rng(scenario.seed, "swarm majority", &[sim.now().0]);
     let Some(cell) = rng.choice(Vec::from_iter(cells(sim))).filter(|_| !has_liar) else { return Ok(()) };
     let Some((mut peers, back)) = start_majority(sim, cell, &mut rng) else { return Ok(()) };
+    // One that is expelled or banned votes, but may ask nothing.
+    let Some(asker) = (0..back.len()).rfind(|&it| !is_out_anywhere(sim, back[it])) else { return Ok(()) };
     // A coordinator answers an audit only once it has committed an entry.
     let audited = |reply| matches!(reply, Reply::Audit { .. }).then_some(());
-    peers.ask(back.len() - 1, |tag| Request::Audit { tag, cell }, audited).map_err(|_| {
+    peers.ask(asker, |tag| Request::Audit { tag, cell }, audited).map_err(|_| {
         let roles = Vec::from_iter(back.iter().enumerate().map(|(place, peer)| (peer.0, role(&peers, place, cell))));
         format!("stopped at {:?}, cell {cell} commits nothing with only these of its voters: {roles:?}", sim.now())
     })

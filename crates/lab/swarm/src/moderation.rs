@@ -1,7 +1,7 @@
 //! The `moderate` events: the staff and the inviters use their powers among the faults, and what was confirmed must hold.
 
 use api::{Admission, InviteOptions, Moderation, Outcome, Reply, Request, Tag};
-use rules::{Action, Erasure};
+use rules::{Action, Erasure, Spot};
 use sim::Sim;
 use stage::scenario::{Kind, Nat};
 use stage::{FOUNDER, PeerNo, Scenario, dice};
@@ -118,8 +118,10 @@ impl Moderators {
             Power::Approve => moderate(Moderation::Approve { players: vec![player] }),
             Power::Erase => {
                 let what = dice.choice([Erasure::Name { player }, Erasure::Chat { player }])?;
+                let cell = sim.cell_of(sim.number(player))?;
+                matches!(what, Erasure::Chat { .. }).then(|| sim.note_erasure(cell, player));
                 let action = Action::Erase { what, old: Default::default() };
-                Request::Intervene { tag, cell: sim.cell_of(sim.number(player))?, action, nonce: None }
+                Request::Intervene { tag, cell, action, nonce: None }
             }
             Power::Appoint => moderate(Moderation::Appoint { player: sim.id(MODERATOR) }),
             Power::Dismiss | Power::Undo => {
@@ -207,4 +209,19 @@ pub(crate) fn is_put_out(sim: &Sim, peer: PeerNo) -> bool {
         admission,
         Some(Admission::Expelled { .. } | Admission::Banned { .. } | Admission::Rejected { why: Closed })
     )
+}
+
+/// One that must be saved in a world that has recovered.
+pub(crate) fn last_action(sim: &Sim, player: PeerNo) -> Action {
+    match sim.peer(player).and_then(|it| Some(it.standing_of(it.lineage()?))) {
+        Some((_, Screening::Probation)) => Action::Walk { to: Spot::CENTRE },
+        _ => Action::Say { text: "all is well".into() },
+    }
+}
+
+/// By the word of any peer that runs.
+pub(crate) fn is_out_anywhere(sim: &Sim, peer: PeerNo) -> bool {
+    let Some(lineage) = sim.lineage(peer) else { return false };
+    let mut views = sim.peers().filter_map(|it| sim.peer(it)).map(|it| it.standing_of(&lineage).0);
+    views.any(|it| it != Admission::Admitted)
 }

@@ -10,14 +10,13 @@ use api::{Outcome, Role};
 use judge::{Mode, Report, Violation};
 use peer::genesis::GROUP_SIZE;
 use peer::{Rare, stored};
-use rules::Action;
 use sim::{Options, Sim};
 use stage::scenario::Nat;
 use stage::{PeerNo, Scenario, judging};
 use wire::{CellId, Planted};
 
 use crate::blows::Blows;
-use crate::moderation::{Moderators, is_put_out};
+use crate::moderation::{Moderators, is_put_out, last_action};
 use crate::truth::{self, Watch};
 use crate::waiver::{Excuse, Waiver, cells, serving};
 use crate::{laggards, leap, majority, open_peer, successor};
@@ -244,7 +243,7 @@ fn routers(sim: &Sim) -> String {
 
 fn can_act(sim: &mut Sim, running: &[PeerNo]) -> Result<(), String> {
     running.iter().for_each(|peer| sim.listen_to(*peer));
-    let say = |peer: &PeerNo| (*peer, sim.send(*peer, Action::Say { text: "all is well".into() }));
+    let say = |peer: &PeerNo| (*peer, sim.send(*peer, last_action(sim, *peer)));
     let said: Vec<_> = running.iter().map(say).collect();
     let unsaved =
         |sim: &Sim| said.iter().find(|(peer, id)| !matches!(sim.outcome(*peer, *id), Some(Outcome::Saved { .. })));

@@ -47,6 +47,10 @@ impl Shard {
         Self { cells, busy, seeded, audited, tally }
     }
 
+    pub fn note_erasure(&mut self, cell: CellId, player: wire::PlayerId) {
+        self.cells.entry(cell).or_default().replay.erased.push(player);
+    }
+
     /// Takes in the news up to `now`, and gives what the players' shards should hear of it.
     pub fn judge(&mut self, now: At, letters: Vec<Vec<ToCell>>, players: &Players) -> Post<ToPlayer> {
         letters.into_iter().flatten().for_each(|letter| self.read(letter));

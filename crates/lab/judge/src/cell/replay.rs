@@ -10,7 +10,7 @@ use std::time::Duration;
 use api::{Committed, Position};
 use rules::limits::MAX_CHAT;
 use rules::{Event, Item, View};
-use wire::{CellId, Version};
+use wire::{CellId, PlayerId, Version};
 
 use super::history::{Account, History};
 use crate::at::{At, Who};
@@ -42,6 +42,8 @@ pub(super) struct Replay {
     state: Option<Snapshot>,
     events: BTreeMap<Version, Sighting>,
     snapshots: BTreeMap<Version, Vec<Snapshot>>,
+    /// Those whose chat a moderator has asked this cell to erase.
+    pub erased: Vec<PlayerId>,
 }
 
 impl Replay {
@@ -107,7 +109,7 @@ impl Replay {
     fn take_up(&mut self, cell: CellId, next: Snapshot, tally: &mut Tally) {
         let Some(state) = &self.state else { return self.state = Some(next) };
         let Some(unseen) = next.version.0.checked_sub(state.version.0) else { return };
-        if let Some((kind, what)) = beyond_reach(&state.view, &next.view, unseen) {
+        if let Some((kind, what)) = beyond_reach(&state.view, &next.view, unseen, &self.erased) {
             let violation = Violation::new(kind, cell, format!("a view does not follow from the history: {what}"))
                 .given(state.at, format!("{} and what led to it give {}", state.name(), summary(&state.view)))
                 .given(next.at, format!("{} shows {}", next.name(), summary(&next.view)));
@@ -181,7 +183,7 @@ fn summary(view: &View) -> String {
 
 /// Why `unseen` events cannot lead from one view to the other. Each event seats or unseats one avatar, or else makes at
 /// most one thing, and lays down and takes away at most one item.
-fn beyond_reach(before: &View, after: &View, unseen: u64) -> Option<(Kind, &'static str)> {
+fn beyond_reach(before: &View, after: &View, unseen: u64, erased: &[PlayerId]) -> Option<(Kind, &'static str)> {
     if before == after {
         return None;
     }
@@ -201,16 +203,18 @@ fn beyond_reach(before: &View, after: &View, unseen: u64) -> Option<(Kind, &'sta
         Some((Kind::ForkedHistory, "other things have been made"))
     } else if unseen == 0 || (deeds == 0 && (&before.chat, &before.buildings) != (&after.chat, &after.buildings)) {
         Some((Kind::ForkedHistory, "other things have been done"))
-    } else if !keeps_chat(before, after, deeds) {
+    } else if !keeps_chat(before, after, deeds, erased) {
         Some((Kind::ForkedHistory, "lines of chat are missing"))
     } else {
         None
     }
 }
 
-/// A line goes only when a new one pushes it out. As with pages, an erasure that nobody saw counts as a loss.
-fn keeps_chat(before: &View, after: &View, deeds: u64) -> bool {
-    let [had, has] = [before, after].map(|view| Vec::from_iter(view.chat.iter().map(|line| &line.text)));
-    let most_pushed_out = if has.len() < MAX_CHAT { 0 } else { had.len().min(deeds as usize) };
+/// A line goes only when a new one pushes it out, unless its author's were to be `erased`.
+fn keeps_chat(before: &View, after: &View, deeds: u64, erased: &[PlayerId]) -> bool {
+    let stays = |line: &&rules::Line| line.player.is_none_or(|it| !erased.contains(&it));
+    let [had, has] = [before, after].map(|view| Vec::from_iter(view.chat.iter().filter(stays).map(|line| &line.text)));
+    let fullest = if erased.is_empty() { has.len() } else { before.chat.len() + deeds as usize };
+    let most_pushed_out = if fullest < MAX_CHAT { 0 } else { had.len().min(deeds as usize) };
     (0..=most_pushed_out).any(|gone| has.starts_with(&had[gone..]))
 }

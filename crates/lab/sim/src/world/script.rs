@@ -399,6 +399,10 @@ impl Sim {
         self.judge.note_promised(cell);
     }
 
+    pub fn note_erasure(&mut self, cell: CellId, player: PeerId) {
+        self.judge.note_erasure(cell, player);
+    }
+
     pub fn coordinator(&mut self, cell: CellId) -> Option<PeerNo> {
         self.judge().coordinator(cell).map(|id| self.number(id))
     }
