@@ -83,6 +83,11 @@ test("a newcomer is approved, muted, reported and cleaned up after, and the foun
   }
   await press(rowOn(ada), "Erase name", "Erase it?");
   await expect.poll(() => ada.getByText(/Rude|gold/).count()).toBe(0);
+  await press(ada, "Inbox");
+  await ada.getByText("Erased.").waitFor({ state: "hidden" });
+  await press(ada, "Erase name", "Erase it?");
+  await ada.getByText("Erased.").waitFor();
+  await shoot(ada, "erased");
 
   await press(ada, "Staff", "Make a recovery key");
   const key = await ada.getByLabel("New recovery key").inputValue();

@@ -203,12 +203,13 @@ fn dispensable(sim: &Sim) -> Vec<Lineage> {
 
 /// By its own word.
 pub(crate) fn is_put_out(sim: &Sim, peer: PeerNo) -> bool {
-    use api::Rejection::Expelled as Closed;
     let admission = sim.peer(peer).map(|it| it.admission());
-    matches!(
-        admission,
-        Some(Admission::Expelled { .. } | Admission::Banned { .. } | Admission::Rejected { why: Closed })
-    )
+    matches!(admission, Some(Admission::Expelled { .. } | Admission::Banned { .. })) || has_closed_invite(sim, peer)
+}
+
+/// It may be a member that lost its disk, and was given an expelled peer's invite. The others then still let it host.
+pub(crate) fn has_closed_invite(sim: &Sim, peer: PeerNo) -> bool {
+    sim.peer(peer).is_some_and(|it| it.admission() == Admission::Rejected { why: api::Rejection::Expelled })
 }
 
 /// One that must be saved in a world that has recovered.

@@ -16,7 +16,7 @@ use stage::{PeerNo, Scenario, judging};
 use wire::{CellId, Planted};
 
 use crate::blows::Blows;
-use crate::moderation::{Moderators, is_put_out, last_action};
+use crate::moderation::{Moderators, has_closed_invite, is_put_out, last_action};
 use crate::truth::{self, Watch};
 use crate::waiver::{Excuse, Waiver, cells, serving};
 use crate::{laggards, leap, majority, open_peer, successor};
@@ -209,7 +209,8 @@ fn has_recovered(sim: &mut Sim, lost: &[CellId], players: &[PeerNo]) -> Result<(
 fn are_led(sim: &mut Sim, lost: &[CellId]) -> Result<(), String> {
     let mut unled = Vec::from_iter(cells(sim).filter(|cell| !lost.contains(cell)));
     _ = sim.run_until(ANSWER, |sim| {
-        let hosted = welcome(sim).filter_map(|peer| sim.peer(peer)).flat_map(|peer| peer.status().hosted);
+        let hosts = welcome(sim).chain(sim.peers().filter(|peer| has_closed_invite(sim, *peer)));
+        let hosted = hosts.filter_map(|peer| sim.peer(peer)).flat_map(|peer| peer.status().hosted);
         hosted.filter(|it| it.role == Role::Coordinator).for_each(|led| unled.retain(|cell| *cell != led.cell));
         unled.is_empty()
     });

@@ -61,9 +61,7 @@ export function Inbox({ game: { client }, attempt, change, edition, inspect }: T
               <Twice
                 label="Erase name"
                 again="Erase it?"
-                onClick={() =>
-                  attempt(() => client.eraseName(player), "Erased.")
-                }
+                onClick={() => attempt(() => client.eraseName(player), "Erased.")}
               />
               <button class="plain" onClick={resolve([number])}>
                 Resolve

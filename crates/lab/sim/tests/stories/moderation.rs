@@ -234,6 +234,13 @@ fn so_is_one_that_goes_to_and_fro_between_the_seekers_own_cells() {
 fn is_found_as_it_goes_round(mut sim: Sim, traveller: PeerNo, cells: u32) {
     for delay_ms in (0..300).step_by(10) {
         let cell = wire::CellId((sim.cell_of(traveller).unwrap().0 + 1) % cells);
+        let held_until = sim.now() + secs(delay_ms % 20) / 10;
+        sim.intercept(move |now, _, _, packet| {
+            match now < held_until && peer::hostile::delivers_an_avatar(&packet.head) {
+                true => driftmoor_sim::Verdict::Drop,
+                false => driftmoor_sim::Verdict::Pass,
+            }
+        });
         sim.send(traveller, Action::Sail { cell });
         sim.run_for(secs(delay_ms) / 1000);
         let player = sim.id(traveller);
