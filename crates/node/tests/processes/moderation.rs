@@ -4,6 +4,7 @@ use rules::Action;
 use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::command_line::assert_fails;
 use crate::world::{World, eventually, fresh, save};
@@ -87,30 +88,60 @@ async fn the_digits_that_bans_shows_are_taken_for_the_key() {
     ok(&world, 0, &["erase", "name", &member[..16]]).await;
 }
 
+/// Relays between a command and its peer, but holds back the word of where an avatar is until that has moved.
+async fn pass_on(
+    command: TcpStream,
+    peer: String,
+    found: watch::Sender<bool>,
+    mut has_moved: watch::Receiver<bool>,
+) -> std::io::Result<()> {
+    let (mut from_command, mut to_command) = command.into_split();
+    let (mut from_peer, mut to_peer) = TcpStream::connect(peer).await?.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut from_command, &mut to_peer).await });
+    let mut seen = Vec::new();
+    while let len @ 1.. = from_peer.read_buf(&mut seen).await? {
+        if String::from_utf8_lossy(&seen).contains("\"located\"") {
+            found.send_replace(true);
+            _ = has_moved.wait_for(|it| *it).await;
+        }
+        to_command.write_all(&seen[seen.len() - len..]).await?;
+    }
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_name_is_erased_though_its_avatar_moves_on_just_after_it_was_found() {
     let world = World::of(2).await;
     let (rogue, file) = (world.client(1), world.folder(0).join("api.url"));
     save(rogue, Action::Say { text: "buy gold".into() }).await;
-    // The command talks to its peer through a relay, which holds back the word of where the avatar is.
     let (url, relay) = (std::fs::read_to_string(&file).unwrap(), TcpListener::bind((world.ip(0), 0)).await.unwrap());
     let peer = url.split('/').nth(2).unwrap();
     std::fs::write(&file, url.replace(peer, &relay.local_addr().unwrap().to_string())).unwrap();
-    let pass_on = async {
-        let (mut from_command, mut to_command) = relay.accept().await.unwrap().0.into_split();
-        let (mut from_peer, mut to_peer) = TcpStream::connect(peer).await.unwrap().into_split();
-        tokio::spawn(async move { tokio::io::copy(&mut from_command, &mut to_peer).await });
-        let mut seen = Vec::new();
-        while !seen.ends_with(b"\"located\"") {
-            seen.push(from_peer.read_u8().await.unwrap());
-            to_command.write_all(&seen[seen.len() - 1..]).await.unwrap();
+    let (peer, (found, mut is_found), (moved, has_moved)) =
+        (peer.to_owned(), watch::channel(false), watch::channel(false));
+    tokio::spawn(async move {
+        while let Ok((command, _)) = relay.accept().await {
+            tokio::spawn(pass_on(command, peer.clone(), found.clone(), has_moved.clone()));
         }
+    });
+    let move_on = async {
+        is_found.wait_for(|it| *it).await.unwrap();
         save(rogue, Action::Cross { direction: rules::Direction::East }).await;
-        tokio::spawn(async move { tokio::io::copy(&mut from_peer, &mut to_command).await });
+        moved.send_replace(true);
     };
     let words = ["erase", "name", &rogue.player().to_string()];
-    tokio::join!(ok(&world, 0, &words), pass_on);
+    tokio::join!(ok(&world, 0, &words), move_on);
     let view = rogue.audit(fresh(rogue).await.cell).await.unwrap().view;
     let (_, figure) = view.figures().find(|(_, it)| it.player == rogue.player()).unwrap();
     assert_eq!(figure.name, rules::plain_name(rogue.player()));
+}
+
+#[tokio::test]
+#[should_panic(expected = "no key that you are shown begins with")]
+async fn the_digits_of_a_banned_key_that_no_invite_lists_are_taken_too() {
+    let (world, stranger) = (World::of(1).await, "ab".repeat(32));
+    ok(&world, 0, &["ban", &stranger]).await;
+    let muted = world.cli(0, &["mute", &stranger[..16]]).await;
+    drop(world);
+    assert_eq!(muted.code, 0, "{}", muted.err);
 }

@@ -3,13 +3,11 @@
 use std::ops::Range;
 
 use protocol::Admission;
-use wire::{Lineage, PeerId, Rng, Screening, Staff, World, encode};
+use wire::{Lineage, PeerId, Rng, Screening, Staff, World};
 
 use super::bans::{BUCKETS, approval, prefix};
 use super::family::{Family, identity};
-use super::{Entrant, Lineages, Scope};
-use crate::authority::Authority;
-use crate::disk::Record;
+use super::{Bans, Entrant, Lineages, Scope};
 use crate::message::{BanPage, Expulsion, KeyPrefix, Ruling};
 
 const MODERATORS: Range<u32> = 1..4;
@@ -45,10 +43,11 @@ impl Listener {
 
     fn restart(&mut self, world: &World) {
         self.disk.extend(self.known.bans.take_records());
-        self.disk.insert(Record::Expulsions.key(), encode(&self.known.expulsions.stored()));
-        let date = self.known.bans.date;
-        self.known = Authority::load(world, identity(99).id(), &Vec::from_iter(self.disk.clone())).lineages;
-        self.known.bans.date = date;
+        let bans = Bans::load(world, &Vec::from_iter(self.disk.clone()));
+        let before = std::mem::replace(&mut self.known, Lineages { bans, ..Lineages::default() });
+        self.known.bans.date = before.bans.date;
+        self.known.bans.staff().cloned().into_iter().for_each(|staff| self.known.set_staff(staff));
+        self.known.expulsions.merge_stored(world, &before.expulsions.stored());
     }
 
     fn pages(&self) -> Vec<BanPage> {
