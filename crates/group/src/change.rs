@@ -20,8 +20,9 @@
 //! a voter that it has demoted, if that runs and would make up the majority.
 //!
 //! An *inherited* change may be of any age, so its roll call shows nothing. Unless the acknowledgments that commit it are a
-//! majority of the new voters too, the reverse is logged at once. To wait until the rest are missed would take seconds, in
-//! which a crash of the coordinator would leave the change for good.
+//! majority of the new voters too, the reverse is logged at once. To wait until the rest are missed would take seconds.
+//!
+//! A coordinator that crashes or is deposed first can still [undo](crate::undo) the change.
 
 use std::time::Duration;
 
@@ -124,10 +125,10 @@ impl Group {
 
     /// Logs the reverse, if the group has not been seen to work since it became even.
     pub(crate) fn undo_change(&mut self) {
-        if let Some(undo) = self.spacing().and_then(|spacing| spacing.undo.take())
-            && !self.is_borne_out()
-            && self.configs().len() == 1
-        {
+        let Some(undo) = self.spacing().and_then(|spacing| spacing.undo.take()) else { return };
+        if self.is_borne_out() {
+            self.erase_undo();
+        } else if self.configs().len() == 1 {
             self.node.force_change(*undo);
         }
     }
@@ -167,6 +168,7 @@ impl Group {
         };
         if self.is_borne_out() {
             self.spacing().into_iter().for_each(|spacing| spacing.undo = None);
+            self.erase_undo();
         } else if self.tip().index == fence && self.config().voters().any(|it| self.is_vacant(it.id)) {
             self.node.propose(Bytes::new());
         }
@@ -255,6 +257,12 @@ impl Group {
         log.config.and_those_after(log.after(log.applied))
     }
 
+    /// The same with a change that has been proposed since the last flush.
+    pub fn proposed_configs(&self) -> Vec<Configuration> {
+        let later = self.logged(self.last_index(), &[]).into_iter().map(|it| it.after);
+        [self.config().clone()].into_iter().chain(later).collect()
+    }
+
     /// The other voters that this member may go by.
     pub(crate) fn config_ahead(&self) -> Option<Configuration> {
         let [applied, logged] = <[Configuration; 2]>::try_from(self.configs()).ok()?;
@@ -276,6 +284,7 @@ impl Group {
         self.outputs.push(Output::Put(CONFIGURATION, config_record(self.me, &config)));
         self.outputs.push(Output::ConfigurationChanged);
         self.chain.on_applied(index);
+        self.erase_undo();
         // One that has acknowledged nothing may hold another history, which it must not give up on our word alone.
         let has_our_log = matches!(change, Change::Remove(member) if self.node.progress(member).is_some_and(|it| it.matched > Index(0)));
         self.node.count_by(&config);
@@ -287,6 +296,7 @@ impl Group {
             reign.spacing.undo = change.reverse().filter(|_| before.voters().count() % 2 == 1).map(Box::new);
             let undo = reign.spacing.undo.as_deref().filter(|_| config.voters().count() > 2);
             reign.spacing.demoted = if let Some(&Change::Promote(demoted)) = undo { Some(demoted) } else { None };
+            self.may_have_to_undo().then(|| self.store_undo(&config));
             let is_inherited = !self.is_established() && self.committed().epoch == self.epoch();
             if is_inherited {
                 self.undo_change();

@@ -40,6 +40,8 @@ pub(crate) struct Candidacy {
     put_off: Option<Box<(Message, Time)>>,
     /// When it last gave way to another's campaign. It may have followed the coordinator until its own verdict, a moment later.
     gave_way_at: Option<Time>,
+    /// Raft counts by the voters before the last change, which it is to [undo](crate::undo).
+    stands_to_undo: bool,
 }
 
 struct Adrift {
@@ -86,10 +88,10 @@ impl Group {
         voters_up(self.config(), peers)
     }
 
-    /// Whether they are a majority, of the configuration or of one that this member may go ahead by.
+    /// Whether they are a majority, of the configuration or of one that this member may stand among.
     pub fn has_majority_up(&self, peers: &impl Liveness) -> bool {
         let suffices = |config: &Configuration| voters_up(config, peers) >= config.majority();
-        suffices(self.config()) || !self.is_established() && self.config_ahead().is_some_and(|ahead| suffices(&ahead))
+        suffices(self.config()) || !self.is_established() && self.other_electorate().is_some_and(|it| suffices(&it))
     }
 
     /// That of the slowest voter who is not down. On healthy machines it is zero.
@@ -148,6 +150,11 @@ impl Group {
     pub(crate) fn track_role(&mut self, now: Time) {
         let (leading, epoch) = (self.node.is_leader(), self.epoch());
         match &self.phase {
+            Phase::Member(candidacy) if leading && candidacy.stands_to_undo => {
+                self.draw_opening();
+                self.on_winning(now);
+                self.log_stored_reverse();
+            }
             Phase::Member(candidacy) if leading => {
                 let handover = candidacy.handover.is_some_and(|handover| handover.epoch.next() == epoch);
                 self.draw_opening();
@@ -235,7 +242,12 @@ impl Group {
 
     fn can_stand(&self, peers: &impl Liveness) -> bool {
         let could_win = |config: &Configuration| self.could_win(config, peers);
-        !self.is_suspended && (could_win(self.config()) || self.config_ahead().is_some_and(|ahead| could_win(&ahead)))
+        !self.is_suspended && (could_win(self.config()) || self.other_electorate().is_some_and(|it| could_win(&it)))
+    }
+
+    /// The voters that this member may stand among in place of the applied ones.
+    pub(crate) fn other_electorate(&self) -> Option<Configuration> {
+        self.config_ahead().or_else(|| self.config_before())
     }
 
     fn could_win(&self, config: &Configuration, peers: &impl Liveness) -> bool {
@@ -248,9 +260,18 @@ impl Group {
     /// turns.
     fn choose_electorate(&mut self, attempt: u32, peers: &impl Liveness) {
         let is_due = attempt.is_multiple_of(2) || !self.could_win(self.config(), peers);
-        let ahead = self.config_ahead().filter(|ahead| is_due && self.could_win(ahead, peers));
+        let other = self.other_electorate().filter(|it| is_due && self.could_win(it, peers));
         self.step_down();
-        let electorate = ahead.unwrap_or_else(|| self.config().clone());
+        self.stand_among(other);
+    }
+
+    /// Has Raft count by the [other](Self::other_electorate) voters, or else by the applied ones.
+    pub(crate) fn stand_among(&mut self, other: Option<Configuration>) {
+        let stands_to_undo = other.is_some() && self.config_ahead().is_none();
+        if let Phase::Member(candidacy) = &mut self.phase {
+            candidacy.stands_to_undo = stands_to_undo;
+        }
+        let electorate = other.unwrap_or_else(|| self.config().clone());
         self.node.count_by(&electorate);
     }
 

@@ -19,6 +19,7 @@ use crate::records::{self, HardState, Repute, Stored};
 use crate::renunciation::Renunciation;
 use crate::replication::Reign;
 use crate::restart::{Confirmation, Incarnations};
+use crate::undo::Undo;
 use crate::{
     Checkpoint, ChunkList, Configuration, Entry, Liveness, LogSnapshot, Message, Notable, Output, Payload, Signer,
     Verdict,
@@ -51,6 +52,7 @@ pub struct Group {
     pub(crate) outputs: Vec<Output>,
     pub(crate) signer: Signer,
     pub(crate) chain: CertificateLog,
+    pub(crate) undo: Option<Box<Undo>>,
     pub(crate) exchange: Exchange,
     pub(crate) newcomers: Newcomers,
     pub(crate) allegiance: Allegiance,
@@ -94,7 +96,7 @@ pub(crate) enum Phase {
 impl Group {
     /// A replica read from disk. It is unconfirmed unless the disk is `proven` to be the one that it last wrote.
     pub fn resume(now: Time, stored: Stored, proven: bool, signer: Signer, rng: Rng, planted: Planted) -> Self {
-        let Stored { me, snapshot, hard_state, config_written, chain, predates_certificates } = stored;
+        let Stored { me, snapshot, hard_state, config_written, chain, predates_certificates, undo } = stored;
         let mut group = Self {
             me,
             node: Node::new(me, snapshot, hard_state.epoch, hard_state.vote),
@@ -107,6 +109,7 @@ impl Group {
             outputs: Vec::new(),
             signer,
             chain,
+            undo,
             exchange: Exchange::default(),
             newcomers: Newcomers::default(),
             allegiance: Allegiance::default(),

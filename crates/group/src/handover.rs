@@ -202,8 +202,7 @@ impl Group {
         if self.config().voters().count() == 1 && !self.node.is_all_written() {
             return;
         }
-        let config = self.config().clone();
-        self.node.count_by(&config);
+        self.stand_among(None);
         // Raft refuses until it has applied every change of the configuration, such as this voter's own promotion.
         self.node.campaign_at_once();
         if let Phase::Member(candidacy) = &mut self.phase

@@ -56,6 +56,7 @@ mod restart;
 mod standby;
 mod succession;
 mod thrift;
+mod undo;
 
 pub use certificate::{Attestation, ExportCertificate, Proof, Signer, Standpoint, Subject, Verdict};
 pub use checkpoint::{Checkpoint, ChunkList};

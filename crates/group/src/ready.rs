@@ -56,7 +56,10 @@ impl Group {
             self.certify_commits();
             if let Some(config) = self.unrecorded_config() {
                 let record = Output::Put(records::CONFIGURATION, records::config_record(self.me, &config));
-                self.outputs.extend((self.persisted.committed < config.index).then_some(record));
+                if self.persisted.committed < config.index {
+                    self.outputs.push(record);
+                    self.store_undo(&config);
+                }
                 break;
             }
             ready = Some(self.take_ready(now, &mut prompt));

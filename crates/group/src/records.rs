@@ -9,6 +9,7 @@ use wire::{Bytes, Epoch, Index, MemberId, decode, encode};
 use crate::certificate::CertificateLog;
 use crate::log::NUMBER_LIMIT;
 use crate::restart::{Doubt, Incarnations};
+use crate::undo::Undo;
 use crate::{Checkpoint, Configuration, Entry, LogSnapshot, Payload};
 
 pub(crate) const HARD_STATE: u64 = 0;
@@ -18,6 +19,7 @@ pub(crate) const CHECKPOINT: u64 = 2;
 pub(crate) const CHECKPOINT_CERTIFICATE: u64 = 3;
 /// The changes that the log had before there were certificates. Disk format 16 lacks this slot.
 pub(crate) const UNSIGNED: u64 = 4;
+pub(crate) const UNDO: u64 = 5;
 /// Slots that a group never uses, for what its owner keeps beside the replica.
 pub const SPARE: Range<u64> = 8..16;
 pub(crate) const ENTRIES: Range<u64> = SPARE.end..0xA << 60;
@@ -66,6 +68,7 @@ pub struct Stored {
     pub(crate) config_written: Index,
     pub(crate) chain: CertificateLog,
     pub(crate) predates_certificates: bool,
+    pub(crate) undo: Option<Box<Undo>>,
 }
 
 impl Stored {
@@ -86,6 +89,7 @@ impl Stored {
             hard_state,
             chain: CertificateLog::default(),
             predates_certificates: false,
+            undo: None,
         }
     }
 
@@ -122,7 +126,8 @@ impl Stored {
             (snapshot.checkpoint.index.0 + 1..).map(Index).zip(&snapshot.entries).skip(snapshot.history().count());
         let chain = CertificateLog::read(&certificates, &snapshot.config.and_those_after(unapplied))?;
         let predates_certificates = certificates.iter().all(|(slot, _)| *slot != UNSIGNED);
-        Some(Self { me, snapshot, hard_state, config_written, chain, predates_certificates })
+        let undo = certificates.iter().find(|(slot, _)| *slot == UNDO).and_then(|(_, it)| decode(it).ok());
+        Some(Self { me, snapshot, hard_state, config_written, chain, predates_certificates, undo })
     }
 
     /// The slots that [`read`](Self::read) would make this of.
@@ -209,7 +214,8 @@ mod tests {
             .with::<Checkpoint>()
             .with::<Entry>()
             .with::<crate::certificate::Link>()
-            .with::<crate::certificate::CheckpointCertificate>();
+            .with::<crate::certificate::CheckpointCertificate>()
+            .with::<Undo>();
         let slots = [
             HARD_STATE,
             CONFIGURATION,
@@ -218,6 +224,7 @@ mod tests {
             CHECKPOINT_CERTIFICATE,
             UNSIGNED,
             LINKS.start,
+            UNDO,
         ];
         formats::check!("records", wire::DISK_VERSION, format!("{schema}\nslots {slots:?}\n"));
     }

@@ -81,7 +81,7 @@ impl Group {
             online().count() > config.majority()
                 || online().filter(|it| is_confirmed(it.id)).count() == config.majority()
         };
-        now < self.summoned_until || suffices(self.config()) || self.config_ahead().is_some_and(|it| suffices(&it))
+        now < self.summoned_until || suffices(self.config()) || self.other_electorate().is_some_and(|it| suffices(&it))
     }
 
     /// Only a member that has a majority in reach stands or coordinates. If its configuration is later, it knows better

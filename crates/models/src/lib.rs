@@ -2,12 +2,14 @@
 //!
 //! - [`transfer`]: an avatar crosses between cells, and is in exactly one of them at every moment.
 //! - [`exports`]: its destination takes it on the signatures of the source's voters, before any of them knows of the commit.
+//! - [`arrivals`]: any follower of the destination can check that entry by itself.
 //! - [`switch`]: it does so while the cells take up later rules.
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
 //! - [`restart::lost`]: it has no disk at all, or another member has an old one too.
 //! - [`restart::marked`]: its original catches up from another member, and is not confirmed.
 //! - [`restart::receipts`]: a watcher counts that group's acknowledgments itself, and shows only what is kept.
 //! - [`restart::thaw`]: a custodian gives that group a successor, and nothing is lost or forked.
+//! - [`restart::undo`]: the voters before a change elect one of them to undo it.
 //! - [`restart::verdict`]: what one cell shows of a disk stops the lone voters of the others.
 //! - [`ring`]: custodians that are in each other's care never wait for each other.
 //! - [`certificates`]: signatures show only committed changes of a group, and every commit yields them.
@@ -17,6 +19,7 @@
 //! them and fails without each. The models share no code with the peer: they check the rules, and the lab checks the
 //! code. `journal/model-checking.md` tells the counterexamples and what is left out.
 
+pub mod arrivals;
 pub mod certificates;
 pub mod exports;
 pub mod mandates;
@@ -36,6 +39,7 @@ pub trait Checkable:
 {
 }
 
+impl Checkable for arrivals::Arrivals {}
 impl Checkable for certificates::Certificates {}
 impl Checkable for exports::Exports {}
 impl Checkable for mandates::Mandates {}
@@ -44,6 +48,7 @@ impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::marked::CatchingUp {}
 impl Checkable for restart::receipts::Receipts {}
 impl Checkable for restart::thaw::Thaws {}
+impl Checkable for restart::undo::LateUndo {}
 impl Checkable for restart::verdict::Verdicts {}
 impl Checkable for ring::Ring {}
 impl Checkable for switch::Switches {}

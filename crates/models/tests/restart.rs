@@ -3,6 +3,7 @@
 use driftmoor_models::restart::lost::{self, LostDisks};
 use driftmoor_models::restart::marked::{self, CatchingUp};
 use driftmoor_models::restart::receipts::{self, Receipts, SHOWN_IS_KEPT};
+use driftmoor_models::restart::undo::{self, LateUndo};
 use driftmoor_models::restart::{
     Appends, Guard, Members, NOTHING_LOST, ONE_COORDINATOR, ONE_HISTORY, ProcessId, Restarts, Step,
 };
@@ -174,6 +175,30 @@ fn a_group_that_undoes_an_inherited_change_keeps_one_history() {
     const SCENES: [&[Members]; 2] = [&[THREE, Members::of(&[1, 2]), THREE], &[THREE, FOUR, THREE]];
     for configurations in SCENES {
         verify(Restarts { opening: UNDONE_BY_AN_HEIR, ..undoing(configurations) });
+    }
+}
+
+/// A fourth has been promoted, which may be undone. Meanwhile the coordinator goes on to demote member 2.
+#[rustfmt::skip]
+const UNDONE_OR_MOVED: Restarts = Restarts {
+    opening: &[
+        vote(1, 2, 1), append(2, 1), commit(1), propose(1), append(2, 2), commit(2),
+        ENTRY, append(0, 3), append(3, 3), commit(3), propose(3),
+    ],
+    ..small_world(&[THREE, FOUR, THREE, Members::of(&[0, 1, 3])])
+};
+
+#[test]
+fn the_voters_before_a_change_may_undo_it_in_a_later_epoch_unless_a_roll_call_has_followed() {
+    #[rustfmt::skip]
+    const ELECTED_AGAIN: &[Step] = &[
+        vote(1, 2, 1), append(2, 1), commit(1), propose(1), append(2, 2), commit(2),
+        vote(1, 0, 2), vote(1, 3, 2), append(0, 3), append(3, 3), commit(3),
+    ];
+    verify(LateUndo { group: UNDONE_OR_MOVED, without: None });
+    let elected_again = Restarts { opening: ELECTED_AGAIN, last_epoch: 3, ..UNDONE_OR_MOVED };
+    for (guard, group) in [(undo::Guard::NoRollCall, UNDONE_OR_MOVED), (undo::Guard::RollCallFirst, elected_again)] {
+        refute(guard, LateUndo { group, without: Some(guard) }, ONE_COORDINATOR);
     }
 }
 

@@ -1,5 +1,7 @@
 //! The certificates that a replica keeps, to show to those who have been away.
 
+use std::ops::Range;
+
 use wire::{Bytes, Index, PeerId, decode, encode};
 
 use super::proof::Step;
@@ -238,12 +240,22 @@ impl Group {
 
     /// Whether some configurations between the applied one and the certified one are not known.
     pub(super) fn has_skipped(&self) -> bool {
-        let links = self.chain.links_after(self.config().index).0;
+        self.skipped().next().is_some()
+    }
+
+    /// The stretches of the log in which those were made.
+    fn skipped(&self) -> impl Iterator<Item = Range<Index>> {
         let mut last = self.config().index;
-        links.iter().any(|link| {
+        self.chain.links_after(last).0.into_iter().filter_map(move |link| {
             let follows = std::mem::replace(&mut last, link.index);
-            link.before.as_ref().is_some_and(|before| before.index != follows)
+            link.before.filter(|before| before.index != follows).map(|before| follows..before.index)
         })
+    }
+
+    /// The last certified configuration before an entry that has yet to be applied, unless a skip has passed over that entry.
+    pub fn config_at(&self, index: Index) -> Option<&Configuration> {
+        let last = self.believed().take_while(|it| it.index < index).last();
+        last.filter(|_| index > self.certified().index || !self.skipped().any(|it| it.contains(&index)))
     }
 
     /// Takes what was asked for from the applied configuration on, since a skip had passed over the signers of a checkpoint.

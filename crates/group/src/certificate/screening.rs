@@ -102,8 +102,8 @@ impl Group {
         }
     }
 
-    /// A frozen group makes no later checkpoint, so the signers of the one that it has must be found.
-    fn ask_for_skipped(&mut self, sender: Contact, message: &Message) {
+    /// A frozen group makes no later checkpoint, so the signers of the one that it has must be found. So must those of an entry.
+    pub fn ask_for_skipped(&mut self, sender: Contact, message: &Message) {
         if self.has_skipped() {
             let applied = Body::Unproven(Standpoint::of(self.me, self.config()));
             self.outbox.push((sender, self.envelope(message.from, self.epoch(), applied)));

@@ -437,19 +437,3 @@ fn founders_whom_no_parent_wakes_get_the_log_from_one_that_it_did() {
         crew.assert_agreed("ABC");
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue: a change loses its undo")]
-fn two_of_three_go_on_though_the_coordinator_crashed_as_they_promoted_a_fourth() {
-    let mut crew = Crew::of("ABC");
-    let admit = crew.invite('D', seat('D'));
-    crew.change('A', admit);
-    crew.rest();
-    crew.hold(|letter| "CD".contains(letter.to));
-    crew.log('A', Change::Promote(seat('D')));
-    crew.until("both have applied it", |crew| crew.voters('B') == "ABCD");
-    crew.crash("ACD");
-    crew.restart("A");
-    let goes_on = crew.comes_to(|crew| "AB".chars().any(|it| crew.group(it).can_change()));
-    assert!(goes_on, "known issue: a change loses its undo");
-}

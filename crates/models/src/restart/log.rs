@@ -16,15 +16,15 @@ impl Members {
         }
     }
 
-    pub(super) const fn with(self, member: MemberId) -> Self {
+    pub(crate) const fn with(self, member: MemberId) -> Self {
         Self(self.0 | 1 << member)
     }
 
-    pub(super) fn contains(self, member: MemberId) -> bool {
+    pub(crate) fn contains(self, member: MemberId) -> bool {
         self.0 >> member & 1 == 1
     }
 
-    pub(super) fn len(self) -> usize {
+    pub(crate) fn len(self) -> usize {
         self.0.count_ones() as usize
     }
 
@@ -32,11 +32,11 @@ impl Members {
         (self.0 ^ other.0).count_ones() == 1
     }
 
-    pub(super) fn iter(self) -> impl Iterator<Item = MemberId> {
-        (0..MEMBERS).filter(move |&member| self.contains(member))
+    pub(crate) fn iter(self) -> impl Iterator<Item = MemberId> {
+        (0..(u8::BITS - self.0.leading_zeros()) as usize).filter(move |&member| self.contains(member))
     }
 
-    pub(super) fn count(self, test: impl Fn(MemberId) -> bool) -> usize {
+    pub(crate) fn count(self, test: impl Fn(MemberId) -> bool) -> usize {
         self.iter().filter(|&member| test(member)).count()
     }
 

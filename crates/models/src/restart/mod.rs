@@ -21,6 +21,7 @@ pub mod receipts;
 mod steps;
 mod symmetry;
 pub mod thaw;
+pub mod undo;
 pub mod variant;
 pub mod verdict;
 

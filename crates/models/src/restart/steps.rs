@@ -21,7 +21,7 @@ impl Process {
 impl Restarts {
     pub(super) fn take(&self, state: &mut State, step: Step) -> Option<()> {
         match step {
-            Step::Vote { candidate, voter, epoch, ahead } => self.vote(state, candidate, voter, epoch, ahead),
+            Step::Vote { candidate, voter, epoch, ahead } => self.vote(state, (candidate, voter), epoch, ahead, None),
             Step::Append { coordinator, follower, index } => self.append(state, coordinator, follower, index),
             Step::Commit { coordinator, index } => self.commit(state, coordinator, index),
             Step::ProposeChange { coordinator, configuration } => {
@@ -71,7 +71,7 @@ impl Restarts {
     }
 
     /// The configuration that the applied one followed.
-    fn before(&self, process: &Process) -> Option<Members> {
+    pub(super) fn before(&self, process: &Process) -> Option<Members> {
         let place = |index| usize::from(process.log.at(index).configuration);
         (0..process.commit).rev().map(place).find(|&it| it != place(process.commit)).map(|it| self.configurations[it])
     }
@@ -108,7 +108,8 @@ impl Restarts {
         }
     }
 
-    fn vote(&self, state: &mut State, candidate: ProcessId, voter: ProcessId, epoch: u8, ahead: bool) -> Option<()> {
+    /// The candidate stands `among` those, or else among the voters that it counts by.
+    pub(super) fn vote(&self, state: &mut State, (candidate, voter): (ProcessId, ProcessId), epoch: u8, ahead: bool, among: Option<Members>) -> Option<()> {
         let (asker, asked) = (state.processes[candidate], state.processes[voter]);
         require(epoch > asked.epoch || (epoch == asked.epoch && !asked.has_voted))?;
         require(asker.log.position() >= asked.log.position())?;
@@ -118,7 +119,7 @@ impl Restarts {
             let role = Role::Candidate { votes: Members::of(&[member(candidate)]), ahead };
             state.processes[candidate] = Process { role, epoch, has_voted: true, ..asker };
         }
-        let voters = self.voters(&state.processes[candidate]);
+        let voters = among.unwrap_or(self.voters(&state.processes[candidate]));
         require(voters.contains(member(candidate)) && voters.contains(member(voter)))?;
         if voter != candidate {
             state.processes[voter] = Process { role: Role::Follower, epoch, has_voted: true, ..asked };
