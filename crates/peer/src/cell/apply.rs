@@ -104,6 +104,7 @@ impl State {
                 setting.out.facts.push(Fact::Delivered { from, departure, player, receipt });
             }
             Command::Import(import) => self.import(setting, *import),
+            Command::Countersign(_) => {}
             Command::Forget(number) => {
                 if let Some((to, traveller)) = self.border.outbound.remove(&number)
                     && setting.planted.has(Bug::AbortAfterDeparture)

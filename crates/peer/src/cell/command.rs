@@ -127,7 +127,7 @@ pub(crate) enum Command {
         date: u32,
     },
 
-    /// This and the rest count only with their player's signature: see `consent`.
+    /// This and the next four count only with their player's signature: see `consent`.
     Act {
         token: FencingToken,
         key: RequestKey,
@@ -161,6 +161,9 @@ pub(crate) enum Command {
         start: Start,
         signature: Box<Signature>,
     },
+
+    /// Followers check it before they take the entry. Applying ignores it.
+    Countersign(Box<super::Countersignature>),
 }
 
 impl Command {
@@ -175,6 +178,7 @@ impl Command {
             Act { .. } | Depart { .. } | Abort { .. } | Login { .. } | Register { .. } | Logout(_) => false,
             Reserve { .. } | Import(_) | CreateChild(..) | Settle(_) | Crew(_) | Mail(..) | Thaw(..) => false,
             Upgrade(_) | Invites(_) | Switch(_) | Moderate { .. } | ListNewcomer { .. } => false,
+            Countersign(_) => false,
         }
     }
 }

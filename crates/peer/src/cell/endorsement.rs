@@ -2,15 +2,20 @@
 //!
 //! A certificate names its own voters, so anybody can make one with keys of its own. A coordinator checks the signers against what
 //! it knows of the source, and has one follower do the same. That follower's *endorsement* goes into the entry, and spares the others the trouble.
+//! The coordinator *countersigns* the entry, which then shows two voters to anybody, at any later time.
 
 use std::collections::BTreeSet;
 
 use group::ExportCertificate;
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Identity, PeerId, Signature, World, encode};
+use wire::{Bytes, CellId, Identity, PeerId, Signature, World, encode};
 
+use super::{Command, Import};
 use crate::sizes::SHED_FLOOR;
 
+/// The first rules under which imports are countersigned.
+pub(crate) const COUNTERSIGNED_SINCE: u16 = 19;
+const COUNTERSIGNING: &str = "driftmoor countersignature";
 const PURPOSE: &str = "driftmoor endorsement";
 /// A majority of five voters. A majority of nine still has so many known signers after two have been replaced.
 const MOST_NEEDED: usize = 3;
@@ -61,5 +66,32 @@ impl Endorsement {
 
     pub fn is_genuine(&self, world: &World, source: CellId) -> bool {
         self.by.signed(PURPOSE, &encode(&(world, source, &self.signers)), &self.signature)
+    }
+}
+
+/// A proposer's word for all the imports of its entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Countersignature {
+    by: PeerId,
+    signature: Signature,
+}
+
+pub(crate) fn imports_among(commands: &[Command]) -> impl Iterator<Item = &Import> {
+    commands.iter().filter_map(|command| if let Command::Import(import) = command { Some(&**import) } else { None })
+}
+
+impl Countersignature {
+    pub fn new(proposer: &Identity, world: &World, cell: CellId, commands: &[Command]) -> Self {
+        Self { by: proposer.id(), signature: proposer.sign(COUNTERSIGNING, &Self::text(world, cell, commands)) }
+    }
+
+    /// Whose genuine countersignature is the last of these commands.
+    pub fn signer(world: &World, cell: CellId, commands: &[Command]) -> Option<PeerId> {
+        let Command::Countersign(it) = commands.last()? else { return None };
+        it.by.signed(COUNTERSIGNING, &Self::text(world, cell, commands), &it.signature).then_some(it.by)
+    }
+
+    fn text(world: &World, cell: CellId, commands: &[Command]) -> Bytes {
+        encode(&Vec::from_iter(imports_among(commands).map(|import| import.subject(world, cell))))
     }
 }

@@ -9,8 +9,9 @@ use wire::{CellId, Contact, PeerId, PlayerId};
 use super::outbox::OutboxItem;
 use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
-use crate::cell::{Command, Departure, Export, Import, Receipt, TransferNotice};
+use crate::cell::{COUNTERSIGNED_SINCE, Command, Countersignature, Departure, Export, Import, Receipt, TransferNotice, imports_among, orders_in};
 use crate::message::{CellMessage, CellRequest, Hint, Message};
+use crate::routes::vouch_with_us;
 use crate::sizes::{CROWD, SHED_FLOOR};
 
 /// Whatever is dropped for want of room costs only a trip.
@@ -27,13 +28,36 @@ pub(super) struct Imports {
     /// Their whole certificates follow, and need no answer of their own.
     taken: VecDeque<Subject>,
     unendorsed: VecDeque<Import>,
-    /// The queue may have one that was taken while the group was too small to ask for endorsements.
-    is_any_unvouched: bool,
 }
 
 fn push_within<T>(list: &mut VecDeque<T>, most: usize, item: T) {
     list.truncate(most - 1);
     list.push_front(item);
+}
+
+/// The voters may have changed while an import was queued, and the followers would now refuse it, and us with it.
+pub(super) fn withhold_unvouched(desk: &Desk, commands: &mut Vec<Command>) -> Vec<Import> {
+    let is_vouched = |it: &Import| {
+        let vouchers = it.certificate.signers().chain(it.endorsement.as_ref().map(|it| it.by));
+        vouch_with_us(&desk.env.net, &desk.group.proposed_configs(), vouchers)
+    };
+    let withheld = commands.extract_if(.., |command| matches!(command, Command::Import(it) if !is_vouched(it)));
+    imports_among(&Vec::from_iter(withheld)).cloned().collect()
+}
+
+/// Followers demand it in any entry that follows the switch to its rules, which we may not have applied yet.
+pub(super) fn countersign(Desk { env, group, state, .. }: &Desk, commands: &mut Vec<Command>) {
+    let is_ordered = || {
+        let logged = orders_in(group.checkpoint(), group.entries_after(group.applied()).map(|(_, entry)| entry));
+        logged.iter().any(|it| it.rules().version >= COUNTERSIGNED_SINCE && it.supersedes(state.rank(), &env.net.world))
+    };
+    if imports_among(commands).next().is_some()
+        && group.proposed_configs().iter().any(|config| config.voters().count() >= SHED_FLOOR)
+        && (state.ordered_rules() >= COUNTERSIGNED_SINCE || is_ordered())
+    {
+        let signed = Countersignature::new(&env.net.identity, &env.net.world, state.id(), commands);
+        commands.push(Command::Countersign(Box::new(signed)));
+    }
 }
 
 impl Coordinator {
@@ -100,24 +124,6 @@ impl Coordinator {
         push_within(&mut self.imports.unendorsed, MAX_UNENDORSED, import);
     }
 
-    /// The group may have grown while an import was queued, and its followers would now refuse it, and us with it.
-    pub(super) fn withhold_unvouched(&mut self, desk: &Desk, commands: &mut Vec<Command>) -> Vec<Import> {
-        let mut withheld = Vec::new();
-        if self.imports.is_any_unvouched {
-            let (env, config) = (&desk.env, desk.group.config());
-            let needs_none =
-                |it: &Import| matches!(env.routes.endorsement(&env.net, config, it.from, &it.certificate), Some(None));
-            for command in std::mem::take(commands) {
-                match command {
-                    Command::Import(it) if it.endorsement.is_none() && !needs_none(&it) => withheld.push(*it),
-                    _ => commands.push(command),
-                }
-            }
-            self.imports.is_any_unvouched = !self.queue.is_empty();
-        }
-        withheld
-    }
-
     /// Undoes the queueing of an import, and takes it afresh.
     pub(super) fn retake_import(&mut self, desk: &mut Desk, import: Import) {
         let now = desk.env.net.now;
@@ -132,11 +138,10 @@ impl Coordinator {
 
     fn take_import(&mut self, desk: &mut Desk, mut import: Import) {
         let (now, from) = (desk.env.net.now, import.from);
-        match desk.env.routes.endorsement(&desk.env.net, desk.group.config(), from, &import.certificate) {
+        match desk.env.routes.endorsement(&desk.env.net, &desk.group.proposed_configs(), from, &import.certificate) {
             Some(endorsement) => import.endorsement = endorsement,
             None => return self.await_endorsement(desk, import),
         }
-        self.imports.is_any_unvouched |= desk.group.config().voters().count() < SHED_FLOOR;
         let command = |import| Command::Import(Box::new(import));
         match import.export {
             Export::Delivery(ref delivery) => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use wire::{Contact, Time, encode};
 
 use super::budget::{Budget, entry_beside_relief};
+use super::imports::{countersign, withhold_unvouched};
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::cell::{Command, Proposal};
 use crate::net::Net;
@@ -90,9 +91,10 @@ impl Coordinator {
         };
         let count = self.queue.iter().take_while(fits).count();
         let mut commands = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
-        let withheld = self.withhold_unvouched(desk, &mut commands);
+        let withheld = withhold_unvouched(desk, &mut commands);
         let mut proposal = Proposal { tick: desk.clock.tick_at(now), commands };
         desk.env.alter(|lie, env| lie.proposes(env, desk.group, desk.state, &mut proposal));
+        countersign(desk, &mut proposal.commands);
         let data = encode(&proposal);
 
         let copies = self.cascade.copies(desk.group);

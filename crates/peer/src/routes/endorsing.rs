@@ -42,20 +42,28 @@ fn is_fellow(net: &Net, config: &Configuration, peer: PeerId) -> bool {
     peer != net.me.id && config.on_peer(peer).is_some_and(|it| it.voter)
 }
 
+/// Whether the word of these peers and our own is enough in each of these configurations.
+pub(crate) fn vouch_with_us(net: &Net, configs: &[Configuration], peers: impl IntoIterator<Item = PeerId>) -> bool {
+    let votes = |peer| configs.iter().all(|config| config.on_peer(peer).is_some_and(|it| it.voter));
+    configs.iter().all(|config| config.voters().count() < SHED_FLOOR)
+        || votes(net.me.id) && peers.into_iter().any(|peer| peer != net.me.id && votes(peer))
+}
+
 impl Routes {
     /// What the followers need in order to take this certificate: `Some(None)` if nothing, and `None` if that is not at hand.
+    /// They may go by any of these `configs`.
     pub fn endorsement(
         &self,
         net: &Net,
-        config: &Configuration,
+        configs: &[Configuration],
         source: CellId,
         certificate: &ExportCertificate,
     ) -> Option<Option<Endorsement>> {
-        if config.voters().count() < SHED_FLOOR || certificate.signers().any(|it| is_fellow(net, config, it)) {
+        if vouch_with_us(net, configs, certificate.signers()) {
             return Some(None);
         }
         let mut kept = self.routes.get(&source)?.endorsements.as_ref()?.kept.iter();
-        kept.find(|it| is_fellow(net, config, it.by) && it.signers.cover(certificate)).cloned().map(Some)
+        kept.find(|it| vouch_with_us(net, configs, [it.by]) && it.signers.cover(certificate)).cloned().map(Some)
     }
 
     /// Whether a certificate from `source` would probably have to wait for one.

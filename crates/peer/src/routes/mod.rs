@@ -31,6 +31,7 @@ use wire::{CellId, Contact, Epoch, Index, Map, PeerId, Time};
 use self::claims::Claims;
 pub(crate) use self::crowd::Company;
 use self::crowd::Crowd;
+pub(crate) use self::endorsing::vouch_with_us;
 use self::endorsing::{Endorsements, Owed};
 use self::eras::Eras;
 use self::evictions::Evictions;

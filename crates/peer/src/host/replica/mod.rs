@@ -4,6 +4,7 @@ mod callers;
 mod changes;
 mod checkpoints;
 mod complaints;
+mod imports;
 mod outputs;
 mod probes;
 mod receipts;

@@ -1,7 +1,7 @@
 //! What a follower checks before it takes an entry: whatever cannot be judged from the state when the entry is applied.
 //!
-//! An entry is *doubted* if it cannot be read, has an obsolete command, is stamped too far ahead of our clock, or imports something
-//! that no fellow voter has signed or endorsed, and so are some `changes`. The follower then holds the message back, and asks the other voters.
+//! An entry is *doubted* if it cannot be read, has an obsolete command, or is stamped too far ahead of our clock, and so are some
+//! `imports` and `changes`. The follower then holds the message back, and asks the other voters.
 //!
 //! * If one of them has the entry, it is taken. Either that voter or the sender is honest, and an honest log has only what some honest
 //!   voter found sound. So a wrong clock or an old release costs a member a round trip, and no more.
@@ -9,7 +9,7 @@
 //! * Those who have a checkpoint in the entry's place cannot second it. So a doubt that lasts asks for a snapshot.
 //! * If that does not end it, and those who answer could go on without the sender, the sender gets no more votes.
 //! * If they could not, the follower *yields*: it takes what an honest sender could have. A liar can abuse that, but otherwise an
-//!   honest majority would wait for good.
+//!   honest majority would wait for good. An import that ought to carry its own proof is not taken even then.
 //!
 //! The voters are those of the latest certified configuration. Those in the log of a member that is behind may all have left.
 //!
@@ -22,7 +22,7 @@ use link::Condition;
 use wire::{Contact, Hash, Index, PeerId, Tick, Time, encode};
 
 use super::Replica;
-use crate::cell::{Clock, Command, Import, Proposal};
+use crate::cell::{Clock, Command, Proposal};
 use crate::env::Env;
 use crate::message::{Message, VettingTalk};
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
@@ -96,7 +96,11 @@ impl Vetting {
         self.voters = [&self.voters[former..], &present].concat();
     }
 
-    fn yields_to(&self, now: Time, peer: PeerId) -> bool {
+    pub fn has_asked_in_vain(&self, now: Time, sender: PeerId) -> bool {
+        self.case.as_ref().is_some_and(|it| it.sender.id == sender && now >= it.since + ASK_AGAIN)
+    }
+
+    pub fn yields_to(&self, now: Time, peer: PeerId) -> bool {
         self.yielding.as_ref().is_some_and(|it| it.0 == peer && now < it.1)
     }
 
@@ -199,13 +203,10 @@ impl Replica {
         }
         let is_timely = self.clock.admits(tick, env.net.now)
             || self.clock.tolerates(tick, env.net.now) && self.depends_on(env, sender);
+        let takes_obsolete = || self.group.predates_certificates() && self.depends_on(env, sender);
         is_timely
-            && commands.iter().all(|command| match command {
-                Command::Import(import) => {
-                    self.vetting.yields_to(env.net.now, sender) || self.is_well_signed(env, sender, import)
-                }
-                _ => !command.is_obsolete() || self.group.predates_certificates() && self.depends_on(env, sender),
-            })
+            && (!commands.iter().any(Command::is_obsolete) || takes_obsolete())
+            && self.takes_imports(env, sender, index, &commands)
     }
 
     /// Whether the group may be unable to go on but with this peer's log. One that an honest peer could have must then be taken.
@@ -226,27 +227,8 @@ impl Replica {
         [self.group.config(), self.group.certified()].iter().any(|it| it.on_peer(peer).is_some_and(|it| it.voter))
     }
 
-    /// An honest signer signs only for a cell that it hosts, and only beside that cell's true voters.
-    fn is_well_signed(&self, Env { net, routes, .. }: &mut Env, sender: PeerId, import: &Import) -> bool {
-        let Import { from, certificate, endorsement, .. } = import;
-        let is_second = |peer| peer != sender && (self.vetting.has_voted(peer) || self.group.is_known_voter(peer));
-        let is_known = certificate.signers().any(is_second)
-            || endorsement.as_ref().is_some_and(|it| {
-                is_second(it.by) && it.signers.cover(certificate) && it.is_genuine(&net.world, *from)
-            });
-        if is_known {
-            return true;
-        }
-        // The endorser may be the very one who has inherited the entry, and nobody else may have it.
-        let is_known = routes.has_signers_of(*from, certificate);
-        tracing::debug!(cell = %self.cell, %from, is_known, "no fellow vouches for an import");
-        if !is_known
-            && net.world.contains(*from)
-            && self.vetting.case.as_ref().is_some_and(|it| it.sender.id == sender && net.now >= it.since + ASK_AGAIN)
-        {
-            routes.seek_signers(net, *from, None);
-        }
-        is_known
+    pub(super) fn has_voted(&self, peer: PeerId) -> bool {
+        self.vetting.has_voted(peer) || self.group.is_known_voter(peer)
     }
 
     /// Returns when to look again.
@@ -301,6 +283,9 @@ impl Replica {
         let is_said_committed = held.is_some_and(|(doubted, (_, committed))| doubted <= committed);
         if age >= ANSWERED_WITHIN && coordinator == Some(sender) && is_said_committed {
             self.group.ask_for_snapshot();
+        }
+        if let Some(Case { sender, message: Some(message), .. }) = self.vetting.case.as_deref() {
+            self.group.ask_for_skipped(*sender, message);
         }
         if age < YIELD_AFTER || self.vetting.yields_to(now, sender) {
             return;
