@@ -22,3 +22,15 @@ There is still one link to a key. A cell that needs one machine's vote may stall
 **Left.** In 400 random runs in which machines came and went, four stalled until one of the two quit, and three stayed frozen. By the statuses of one of those, a machine was away while it voted
 alone in some cells and as one of a pair in another. The other took that pair's seat back and was confirmed, which the first cannot tell from a later copy of its own disk.
 `twins::nor_does_one_that_stood_in_…` shows such a freeze, and is expected to fail.
+
+## A second attempt
+
+One of the 400 runs froze this time, and one stalled. In the frozen one, the two machines had unseated each other in a pair that had logged the other voter's demotion. Each might have gone on alone, for all that the other knew.
+
+**Fix.** A running voter of a pair that a doubted twin unseats stays contested, but goes on after a poll if no answer has a better log than it had then. The twin can have saved nothing without the other voter.
+A pair that has just been three is left out. The model `restart::superseded` holds in four scenes, and loses an entry without that condition. The two stories of a group are back, and fail without the fix. A third shows the wait where the twin did go on.
+The frozen run had flipped with other changes by then, so it shows nothing of this fix.
+
+**Failed attempts,** at the stalls. Of 800 runs two stalled until one machine quit. With an unseated member silent for five seconds, the same two did. With a friend also deaf to doubted disks for its first five seconds, one did. Neither was kept.
+
+**Still left.** The stalls, and the expected failure above. To hold a taken-back seat's entries against that cell only would also acquit a true backup, restored after its successor was wiped.

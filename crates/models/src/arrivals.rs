@@ -121,7 +121,9 @@ impl Model for Arrivals {
                 let last = state.entry.map_or(state.certified, |it| it.logged.min(state.certified));
                 state.applied = last.min(state.applied + 1);
             }
-            Step::Propose { proposer, endorser } => state.entry = entry(self.signers(before, proposer, endorser)?, true),
+            Step::Propose { proposer, endorser } => {
+                state.entry = entry(self.signers(before, proposer, endorser)?, true)
+            }
             Step::Invent => state.entry = entry(Members::of(&[LIAR]), false),
         }
         Some(state)

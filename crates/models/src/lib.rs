@@ -7,6 +7,7 @@
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
 //! - [`restart::lost`]: it has no disk at all, or another member has an old one too.
 //! - [`restart::marked`]: its original catches up from another member, and is not confirmed.
+//! - [`restart::superseded`]: its original, as one of two voters, takes the seat back.
 //! - [`restart::receipts`]: a watcher counts that group's acknowledgments itself, and shows only what is kept.
 //! - [`restart::thaw`]: a custodian gives that group a successor, and nothing is lost or forked.
 //! - [`restart::undo`]: the voters before a change elect one of them to undo it.
@@ -47,6 +48,7 @@ impl Checkable for restart::Restarts {}
 impl Checkable for restart::lost::LostDisks {}
 impl Checkable for restart::marked::CatchingUp {}
 impl Checkable for restart::receipts::Receipts {}
+impl Checkable for restart::superseded::Superseded {}
 impl Checkable for restart::thaw::Thaws {}
 impl Checkable for restart::undo::LateUndo {}
 impl Checkable for restart::verdict::Verdicts {}

@@ -171,7 +171,7 @@ impl Group {
             (Weight::Enough, _) => true,
             (Weight::TooFewVoters, _) => {
                 confirmation.needs_poll = true;
-                polled && confirmation.doubt == Doubt::Unproven
+                polled && (confirmation.doubt == Doubt::Unproven || confirmation.unseated_at == Some(tip))
             }
             // Old disks wait for each other. A poll may find those who have gone on without them.
             (Weight::Short, Weight::Enough | Weight::TooFewVoters) if confirmation.doubt > Doubt::Unproven => {

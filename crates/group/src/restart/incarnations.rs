@@ -190,8 +190,14 @@ impl Group {
         if stage != Stage::Refuted && before.map_or(self.awaits_poll, |doubt| doubt == Doubt::Unproven) {
             self.refutations.push(Refutation::Incarnation);
         }
+        let is_pair = self.configs().iter().all(|it| it.depends_on(self.me) && it.demoted().is_none());
+        let unseated_at = match &self.phase {
+            Phase::Unconfirmed(confirmation) => confirmation.unseated_at,
+            _ => (is_pair && !self.awaits_poll).then(|| self.tip()),
+        };
         self.unconfirm(now);
         if let Phase::Unconfirmed(confirmation) = &mut self.phase {
+            confirmation.unseated_at = unseated_at.filter(|_| stage == Stage::Refuted);
             confirmation.doubt = before.unwrap_or(Doubt::Contested).max(Doubt::Contested);
             confirmation.wake = if before.is_none() { now + TWIN_TRUCE } else { now };
         }

@@ -29,6 +29,8 @@
 //! *catches up*: it takes their log as an unconfirmed one does, but in the incarnation that it had, so that any copy's
 //! is still the later. If a poll then finds nothing beyond that log, it counts itself. If one does, the mark is lost.
 //!
+//! One of two voters that a doubted twin unseats goes on if the other has logged nothing since, for then the twin has saved nothing.
+//!
 //! `crates/models` checks the rule, and that it fails without each of its parts.
 
 mod answers;
@@ -43,6 +45,7 @@ use self::answers::Answer;
 pub use self::hearsay::Refutation;
 pub(crate) use self::incarnations::Incarnations;
 use crate::group::Phase;
+use crate::log::Tip;
 use crate::message::Body;
 use crate::records::Repute;
 use crate::{Configuration, Group};
@@ -64,6 +67,8 @@ pub(crate) struct Confirmation {
     needs_poll: bool,
     /// Only while nothing is known against the disk.
     mark: Option<CatchUp>,
+    /// Where the log ended when a doubted twin took its seat as one of two, if nothing else is known against it.
+    unseated_at: Option<Tip>,
 }
 
 /// Of a member that is catching up.
@@ -149,6 +154,7 @@ impl Group {
             own_end,
             needs_poll: false,
             mark,
+            unseated_at: None,
         };
         self.phase = Phase::Unconfirmed(Box::new(confirmation));
     }
@@ -174,6 +180,7 @@ impl Group {
     pub fn doubt_disk(&mut self, doubt: Doubt) {
         let Phase::Unconfirmed(confirmation) = &mut self.phase else { return };
         confirmation.doubt = confirmation.doubt.max(doubt);
+        confirmation.unseated_at.take_if(|_| doubt > Doubt::Unproven);
         if doubt > Doubt::Unproven && confirmation.mark.take().is_some() {
             // Those who have answered have yet to record the new incarnation.
             confirmation.answers.clear();

@@ -19,6 +19,7 @@ pub mod lost;
 pub mod marked;
 pub mod receipts;
 mod steps;
+pub mod superseded;
 mod symmetry;
 pub mod thaw;
 pub mod undo;

@@ -98,7 +98,7 @@ impl Restarts {
         Some(())
     }
 
-    fn learn_of_new_life(&self, process: &mut Process) {
+    pub(super) fn learn_of_new_life(&self, process: &mut Process) {
         if !std::mem::replace(&mut process.knows_new_life, true) && self.has(Guard::VoidOldLife) {
             match &mut process.role {
                 Role::Coordinator { matched, .. } => matched[X] = 0,
@@ -109,7 +109,14 @@ impl Restarts {
     }
 
     /// The candidate stands `among` those, or else among the voters that it counts by.
-    pub(super) fn vote(&self, state: &mut State, (candidate, voter): (ProcessId, ProcessId), epoch: u8, ahead: bool, among: Option<Members>) -> Option<()> {
+    pub(super) fn vote(
+        &self,
+        state: &mut State,
+        (candidate, voter): (ProcessId, ProcessId),
+        epoch: u8,
+        ahead: bool,
+        among: Option<Members>,
+    ) -> Option<()> {
         let (asker, asked) = (state.processes[candidate], state.processes[voter]);
         require(epoch > asked.epoch || (epoch == asked.epoch && !asked.has_voted))?;
         require(asker.log.position() >= asked.log.position())?;

@@ -47,7 +47,8 @@ impl LateUndo {
         let is_last = own.log.last().configuration == own.committed().last().configuration
             && (!own.has_roll_call(own.log.len()) || self.without == Some(Guard::NoRollCall));
         (is_last && epoch <= self.group.last_epoch).then_some(())?;
-        let configuration = self.group.successors(&own).find(|&it| self.group.configurations[usize::from(it)] == former)?;
+        let configuration =
+            self.group.successors(&own).find(|&it| self.group.configurations[usize::from(it)] == former)?;
         self.group.vote(state, (candidate, voter), epoch, false, Some(former))?;
         let winner = &mut state.processes[candidate];
         if winner.is_coordinator() {
