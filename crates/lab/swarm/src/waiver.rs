@@ -138,11 +138,14 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
         })
     };
     let is_bare = serving.len() == majority && (majority < voters.len() || serving.iter().all(counts_on_more));
+    let is_known_copy = |voter: &PeerNo| stored::is_no_witness(&sim.shelf(*voter, cell));
     // The other of a settled pair has all that the two of them committed, unless it has agreed to give up its vote.
     let may_be_alone = |voter: &PeerNo| {
         let logged = |peer: &PeerNo| stored::logged_group(&sim.shelf(*peer, cell));
         let is_left_alone = |group: stored::Group| matches!(group.voters[..], [(_, last)] if last == sim.id(*voter));
-        is_refilled(voter) && voters.iter().all(|it| logged(it).is_some_and(is_left_alone))
+        blows.took_disk_of(*voter)
+            && is_known_copy(voter)
+            && voters.iter().all(|it| logged(it).is_some_and(is_left_alone))
     };
     // What two who were just three may lack, the third has.
     let is_sound = |third: PeerNo| sim.is_running(third) && !blows.took_disk_of(third);
@@ -150,7 +153,6 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
         let shelf = sim.shelf(*voter, cell);
         !stored::is_settled_pair(&shelf) && !stored::demoted(&shelf).is_some_and(|third| is_sound(sim.number(third)))
     };
-    let is_known_copy = |voter: &PeerNo| stored::is_no_witness(&sim.shelf(*voter, cell));
     let has_no_witness = match voters.len() {
         1 => true,
         2 if blows.took_both_disks(cell, [voters[0], voters[1]]) && intact.iter().all(is_known_copy) => true,
@@ -267,6 +269,30 @@ mod tests {
         assert_eq!(serving(sim, CELL).len(), 4);
         assert!(TWO.into_iter().all(|peer| unconfirmed(sim, peer, CELL).is_some()));
         excuse(sim, blows, CELL)
+    }
+
+    #[test]
+    fn an_old_disk_of_a_pair_is_excused_if_the_other_had_agreed_to_leave_it_alone() {
+        for is_a_blow in [true, false] {
+            let mut sim = Sim::story("peers.online = 2\npeers.always_on = 2\nworld.cells_per_peer = 0.5");
+            sim.run_for(A_WHILE);
+            let (last, mut blows) = (sim.coordinator(CELL).unwrap(), Blows::default());
+            let leaver = PeerNo(1 - last.0);
+            sim.back_up(last);
+            blows.deal(&mut sim, Order::Terminate(leaver));
+            let has_agreed = |_| {
+                sim.run_for(Duration::from_millis(1));
+                stored::logged_group(&sim.shelf(leaver, CELL)).unwrap().voters.len() == 1
+            };
+            assert!((0..2000).any(has_agreed), "the scene is not set");
+            is_a_blow.then(|| blows.note(&sim, &old_disk(last)));
+            put_back(&mut sim, last);
+            sim.crash(leaver, DiskFate::Kept);
+            TWO.into_iter().for_each(|peer| sim.restart(peer));
+            sim.run_for(A_WHILE);
+            assert!(unconfirmed(&mut sim, last, CELL).is_some() && !stored::is_outdated(&sim.shelf(last, CELL)));
+            assert_eq!(excuse(&mut sim, &blows, CELL), is_a_blow.then_some(Excuse::AwaitsOwner));
+        }
     }
 
     #[test]
