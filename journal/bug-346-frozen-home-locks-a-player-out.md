@@ -9,3 +9,5 @@
 **Cost.** The replica wakes to answer. If no member of the home runs at all, she still waits.
 
 **Tests.** `frozen_homes::a_player_who_was_killed_at_sea_…`, which failed before.
+
+**Left.** `frozen_homes::so_does_one_of_whose_home_no_host_runs` is expected to fail. Her peer would have to sync the destination before each crossing, or the source keep every trail. Neither was tried.

@@ -8,7 +8,7 @@ use super::Host;
 use super::membership::seats::Seat;
 use super::recovery::sleeping::Objection;
 use super::replica::Replica;
-use crate::cell::{Clock, Export, Import, tree};
+use crate::cell::{Clock, Export, Import};
 use crate::env::Env;
 use crate::message::{
     Answer, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk, VettingTalk,
@@ -260,8 +260,8 @@ impl Host {
             // An election is soon over, and its winner knows better.
             let adrift_since = self.replicas.get(&cell).and_then(|it| it.group.adrift_since());
             let is_frozen = adrift_since.is_some_and(|since| env.net.now - since >= OVERDUE);
-            if is_frozen && tree::home_of(&env.net.world, from.id) == cell {
-                self.touch(cell).into_iter().for_each(|home| home.give_stale_lead(env, from));
+            if is_frozen {
+                self.touch(cell).into_iter().for_each(|replica| replica.give_stale_lead(env, from));
             }
         } else if let Some(replica) = self.replicas.get_mut(&cell).filter(|it| !it.is_in_a_rush()) {
             replica.note_caller(env.net.now, from);

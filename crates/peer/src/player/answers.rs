@@ -103,6 +103,10 @@ impl Player {
                     self.follow_lead(env, lead, if is_new { now + REQUEST_AGAIN } else { now });
                 }
             }
+            Answer::MayHaveGone(to, hint) if self.cell() == Some(cell) && to != cell && env.net.world.contains(to) => {
+                env.routes.learn(&mut env.net, to, from, hint.into_hearsay());
+                self.other_lead = Some(to);
+            }
             // The cell that was remembered has forgotten the avatar, which it does once the home knows better.
             Answer::Elsewhere(None) if self.cell() == Some(cell) && !self.logged_in => {
                 if let Some(request) =
@@ -162,6 +166,7 @@ impl Player {
             return;
         }
         self.actions.islands.on_moved(lead.cell);
+        self.other_lead = None;
         self.clearances.source = self.cell();
         self.interrupt(env.net.now, self.cell().is_some_and(|cell| cell != lead.cell));
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, stale_read: None });

@@ -148,6 +148,10 @@ impl Player {
             self.enter(env, home);
             env.doubt(home);
         }
+        if let Some(other) = self.other_lead.take() {
+            self.enter(env, other);
+            env.doubt(other);
+        }
         if matches!(self.place, Place::Seeking { .. }) && self.lead.is_some() && self.viewers.would_settle(now) {
             ask_voters(env, cell, RouteTalk::Peek);
             if let Some(LastSeen { crossings, scene }) = self.last_seen.as_deref().filter(|_| !self.logged_in) {

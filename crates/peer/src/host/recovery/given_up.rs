@@ -27,7 +27,7 @@ impl Replica {
     }
 
     /// With the entries up to `end`, whether or not they are known to be committed.
-    pub(super) fn state_at(&self, env: &Env, end: wire::Index) -> Option<State> {
+    pub(in crate::host) fn state_at(&self, env: &Env, end: wire::Index) -> Option<State> {
         let (group, out) = (&self.group, &mut Applied::default());
         let entries = group.entries().take(end.0.saturating_sub(group.checkpoint().index.0) as usize);
         State::replay(env.game, &env.net.world, env.planted, group.checkpoint(), entries, out)

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use group::Role;
 use protocol::{Scene, Staleness};
-use wire::Contact;
+use wire::{Contact, PlayerId};
 
 use super::{Awake, Replica};
-use crate::cell::Whereabouts;
+use crate::cell::{Command, FencingToken, Proposal, Whereabouts, tree};
 use crate::env::Env;
 use crate::message::{Answer, Appended};
 
@@ -73,12 +73,24 @@ impl Replica {
     }
 
     /// A home without a coordinator still says where it last knew the avatar to be. The player follows only a later lead
-    /// than its own.
+    /// than its own. Any cell also says where the avatar may have gone from it, since it may have frozen before it told the home.
     pub fn give_stale_lead(&mut self, env: &mut Env, player: Contact) {
         let Some(Awake { state, .. }) = self.rouse(env, self.group.applied()) else { return };
-        if let Some(lead) = state.lead_to(player.id) {
-            let hint = env.routes.hint(lead.cell).cloned().unwrap_or_default();
-            env.net.answer(&player, self.cell, Answer::Elsewhere(Some((lead, hint))));
+        let (lead, token) = (state.lead_to(player.id), state.session(player.id).map(|(token, _)| token));
+        let hint = |env: &Env, cell| env.routes.hint(cell).cloned().unwrap_or_default();
+        if let Some(lead) = lead.filter(|_| tree::home_of(&env.net.world, player.id) == self.cell) {
+            env.net.answer(&player, self.cell, Answer::Elsewhere(Some((lead, hint(env, lead.cell)))));
         }
+        if let Some(to) = token.map_or(lead, |token| self.logged_departure(env, player.id, token)) {
+            env.net.answer(&player, self.cell, Answer::MayHaveGone(to.cell, hint(env, to.cell)));
+        }
+    }
+
+    /// A traveller may land before any follower of its source knows that the departure is committed.
+    fn logged_departure(&self, env: &Env, player: PlayerId, token: FencingToken) -> Option<Whereabouts> {
+        let entries = self.group.entries_after(self.group.applied());
+        let mut commands = entries.flat_map(|(_, it)| Proposal::of(env.game, it)).flatten().flat_map(|it| it.commands);
+        commands.find(|command| matches!(command, Command::Depart { token: it, .. } if *it == token))?;
+        self.state_at(env, self.group.last_index())?.lead_to(player)
     }
 }
