@@ -92,3 +92,16 @@ fn nothing_is_undone_once_the_others_have_gone_on_from_the_change() {
     crew.heal();
     crew.assert_agreed("ABCZ");
 }
+
+#[test]
+#[should_panic(expected = "known issue K28: a change that leaves two voters loses its undo")]
+fn two_of_three_go_on_though_the_coordinator_crashed_as_they_demoted_one_of_themselves() {
+    let mut crew = Crew::of("ABC");
+    crew.hold(|letter| letter.to == 'B');
+    crew.log('A', Change::Demote(seat('C')));
+    crew.until("both have applied it", |crew| crew.voters('C') == "AB");
+    crew.crash("AB");
+    crew.restart("A");
+    let goes_on = crew.comes_to(|crew| "AC".chars().any(|it| crew.group(it).can_change()));
+    assert!(goes_on, "known issue K28: a change that leaves two voters loses its undo");
+}

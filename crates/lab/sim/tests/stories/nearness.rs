@@ -65,6 +65,19 @@ fn a_group_comes_to_a_player_who_stays_and_goes_on_when_the_cable_is_cut_but_non
 }
 
 #[test]
+fn a_group_that_moves_never_has_eleven_voters() {
+    let (mut sim, player) = (world(""), PeerNo(7));
+    sim.run_for(secs(20));
+    let cell = overseas(&mut sim, player)[0];
+    sim.travel(player, cell);
+    sim.within(90, "the group is near its player", |sim| {
+        let logged = sim.coordinator(cell).and_then(|it| peer::stored::logged_group(&sim.shelf(it, cell)));
+        assert!(logged.is_none_or(|it| it.voters.len() <= 10));
+        is_near(sim, cell, player)
+    });
+}
+
+#[test]
 fn an_empty_cell_stays_on_its_continent_while_all_its_voters_are_replaced() {
     let mut sim = world("");
     sim.run_for(secs(80));

@@ -513,7 +513,6 @@ impl MembershipController {
     fn next_change(&mut self, net: &mut Net, group: &Group, crowd: usize) -> Option<Change> {
         let config = group.config();
         let voters = config.voters().count();
-        let serving = config.voters().filter(|voter| loss(net, group, voter).is_none()).count();
         if let Some(change) = votes::shed(net, group).or_else(|| votes::replace_unfit(net, group)) {
             return Some(change);
         }
@@ -521,24 +520,15 @@ impl MembershipController {
             if crowd >= CROWD {
                 (self.compare, self.handover_at) = (true, net.now);
             }
-            return Some(change);
+            // Eleven would become ten by a removal, which cannot be undone.
+            let makes_eleven = voters > GROUP_SIZE && matches!(change, Change::Promote(_));
+            return makes_eleven.then(|| self.drop_spare(net, group, crowd)).flatten().or(Some(change));
         }
         if let Some(change) = self.recruiter.admit(net, group) {
             return Some(change);
         }
-        if let Some(retiring) = self.retiring(net, group).filter(|_| serving > GROUP_SIZE) {
-            return Some(Change::Remove(retiring));
-        }
         if voters > GROUP_SIZE {
-            let costs = self.costs(net, group, crowd);
-            let mut voters: Vec<_> = config.voters().collect();
-            voters.sort_by_key(|voter| costs.of(voter.contact.id));
-            // A successor would not know whom a move is for.
-            // And we may just have been handed the cell for a crowd whose offers have yet to find us.
-            let is_new = crowd > 0 && group.reigning_since().is_some_and(|since| net.now - since < CROWD_ROUND);
-            let may_go = crowd < CROWD && !self.recruiter.moving.is_under_way && !is_new;
-            let spare = voters.drain(strong_seats(crowd)..).filter(|voter| may_go || voter.id != group.me());
-            return self.recruiter.least_needed(net, group, spare).map(Change::Remove);
+            return self.drop_spare(net, group, crowd);
         }
         if let Some(change) = self.recruiter.drop_bystander(net, group) {
             return Some(change);
@@ -548,6 +538,22 @@ impl MembershipController {
         }
         let moved = config.members.iter().find(|member| net.has_moved(member.contact))?;
         Some(Change::Readdress(moved.id, net.freshen(moved.contact).addr))
+    }
+
+    fn drop_spare(&self, net: &Net, group: &Group, crowd: usize) -> Option<Change> {
+        let serving = group.config().voters().filter(|voter| loss(net, group, voter).is_none()).count();
+        if let Some(retiring) = self.retiring(net, group).filter(|_| serving > GROUP_SIZE) {
+            return Some(Change::Remove(retiring));
+        }
+        let costs = self.costs(net, group, crowd);
+        let mut voters: Vec<_> = group.config().voters().collect();
+        voters.sort_by_key(|voter| costs.of(voter.contact.id));
+        // A successor would not know whom a move is for.
+        // And we may just have been handed the cell for a crowd whose offers have yet to find us.
+        let is_new = crowd > 0 && group.reigning_since().is_some_and(|since| net.now - since < CROWD_ROUND);
+        let may_go = crowd < CROWD && !self.recruiter.moving.is_under_way && !is_new;
+        let spare = voters.drain(strong_seats(crowd)..).filter(|voter| may_go || voter.id != group.me());
+        self.recruiter.least_needed(net, group, spare).map(Change::Remove)
     }
 
     fn retiring(&self, net: &Net, group: &Group) -> Option<MemberId> {
