@@ -11,3 +11,5 @@
 **Test.** `doubted_entries::a_coordinator_is_not_blamed_for_a_recruit_whose_lineage_comes_late`.
 
 **Cost.** A liar that promotes a made-up key can hold up its cell for 3 s.
+
+**Left.** A lineage that is later still costs one election. Followers cannot tell it from a made-up key's, so more patience would only be a longer hold for a liar. `doubted_entries::nor_for_one_whose_lineage_comes_later_still` is expected to fail.

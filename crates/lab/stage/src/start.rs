@@ -133,6 +133,9 @@ impl StartingWorld {
             let id = CellId(id);
             let chunks: Vec<_> = pages(population, id).into_iter().map(|page| (name(page), page)).collect();
             let mut game = Cell::new(world, id);
+            if population.scenario().world.base_rules {
+                game = game.under(rules::BASE.version);
+            }
             let written = chunks.iter().filter(|(_, page)| page.patch().is_none());
             let of_kind = |mural| written.clone().filter(move |(_, page)| (page.index == MURAL) == mural).map(|c| c.0);
             for (chunk, patch) in chunks.iter().filter_map(|(chunk, page)| Some((*chunk, page.patch()?))) {

@@ -2,7 +2,7 @@
 //!
 //! A certificate names its own voters, so anybody can make one with keys of its own. A coordinator checks the signers against what
 //! it knows of the source, and has one follower do the same. That follower's *endorsement* goes into the entry, and spares the others the trouble.
-//! The coordinator *countersigns* the entry, which then shows two voters to anybody, at any later time.
+//! From [`game::Platform::Second`] on, the coordinator *countersigns* the entry, which then shows two voters to anybody, at any later time.
 
 use std::collections::BTreeSet;
 
@@ -13,8 +13,6 @@ use wire::{Bytes, CellId, Identity, PeerId, Signature, World, encode};
 use super::{Command, Import};
 use crate::sizes::SHED_FLOOR;
 
-/// The first rules under which imports are countersigned.
-pub(crate) const COUNTERSIGNED_SINCE: u16 = 19;
 const COUNTERSIGNING: &str = "driftmoor countersignature";
 const PURPOSE: &str = "driftmoor endorsement";
 /// A majority of five voters. A majority of nine still has so many known signers after two have been replaced.

@@ -94,6 +94,10 @@ pub(crate) fn may_export(rules: &dyn game::Game, entry: &group::Entry) -> bool {
 }
 
 impl State {
+    pub fn wants_countersignatures(&self) -> bool {
+        self.game.cell().platform() >= game::Platform::Second
+    }
+
     pub(super) fn import(&mut self, setting: &mut Setting, import: Import) {
         if !import.certificate.certifies(import.subject(setting.world, self.id())) {
             return;

@@ -9,7 +9,10 @@ use wire::{CellId, Contact, PeerId, PlayerId};
 use super::outbox::OutboxItem;
 use super::{Coordinator, Desk, Repeatable};
 use crate::Rare;
-use crate::cell::{COUNTERSIGNED_SINCE, Command, Countersignature, Departure, Export, Import, Receipt, TransferNotice, imports_among, orders_in};
+use crate::cell::{
+    Applied, Command, Countersignature, Departure, Export, Import, Proposal, Receipt, State, TransferNotice,
+    imports_among,
+};
 use crate::message::{CellMessage, CellRequest, Hint, Message};
 use crate::routes::vouch_with_us;
 use crate::sizes::{CROWD, SHED_FLOOR};
@@ -47,13 +50,16 @@ pub(super) fn withhold_unvouched(desk: &Desk, commands: &mut Vec<Command>) -> Ve
 
 /// Followers demand it in any entry that follows the switch to its rules, which we may not have applied yet.
 pub(super) fn countersign(Desk { env, group, state, .. }: &Desk, commands: &mut Vec<Command>) {
-    let is_ordered = || {
-        let logged = orders_in(group.checkpoint(), group.entries_after(group.applied()).map(|(_, entry)| entry));
-        logged.iter().any(|it| it.rules().version >= COUNTERSIGNED_SINCE && it.supersedes(state.rank(), &env.net.world))
+    let is_about_to = || {
+        let mut logged = group.entries_after(group.applied()).flat_map(|(_, it)| Proposal::of(env.game, it)).flatten();
+        let out = &mut Applied::default();
+        logged.any(|it| matches!(it.commands.first(), Some(Command::Switch(_) | Command::Upgrade(_))))
+            && State::replay(env.game, &env.net.world, env.planted, group.checkpoint(), group.entries(), out)
+                .is_some_and(|it| it.wants_countersignatures())
     };
     if imports_among(commands).next().is_some()
         && group.proposed_configs().iter().any(|config| config.voters().count() >= SHED_FLOOR)
-        && (state.ordered_rules() >= COUNTERSIGNED_SINCE || is_ordered())
+        && (state.wants_countersignatures() || is_about_to())
     {
         let signed = Countersignature::new(&env.net.identity, &env.net.world, state.id(), commands);
         commands.push(Command::Countersign(Box::new(signed)));

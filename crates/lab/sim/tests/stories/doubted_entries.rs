@@ -23,8 +23,8 @@ pub fn drop_where(sim: &mut Sim, rule: impl Fn(PeerNo, PeerNo, &str) -> bool + S
 }
 
 /// A traveller, and a cell that shares no voter with the traveller's own.
-fn far_apart() -> (Sim, PeerNo, CellId) {
-    let mut sim = Sim::story("peers.online = 50\nworld.cells_per_peer = 1\nworld.cell_kb = 10");
+fn far_apart(more: &str) -> (Sim, PeerNo, CellId) {
+    let mut sim = Sim::story(&format!("peers.online = 50\nworld.cells_per_peer = 1\nworld.cell_kb = 10\n{more}"));
     sim.run_for(secs(25));
     let traveller = PeerNo(0);
     let near = [sim.voters(sim.cell_of(traveller).unwrap()), vec![traveller]].concat();
@@ -35,7 +35,7 @@ fn far_apart() -> (Sim, PeerNo, CellId) {
     (sim, traveller, cell)
 }
 
-fn has_logged(sim: &Sim, host: PeerNo, cell: CellId, traveller: PeerNo) -> bool {
+pub fn has_logged(sim: &Sim, host: PeerNo, cell: CellId, traveller: PeerNo) -> bool {
     let (_, audit) = stage::judging::logged_audit(sim.population().world(), &sim.shelf(host, cell)).unwrap();
     audit.ledger.avatars.contains(&sim.id(traveller))
 }
@@ -53,8 +53,17 @@ fn resumes_with_only(sim: &mut Sim, back: &[PeerNo], disk: DiskFate, cell: CellI
 
 #[test]
 fn a_majority_takes_an_arrival_that_only_its_endorser_holds() {
+    resumes_with_the_endorsers_arrival("", 8);
+}
+
+#[test]
+fn under_earlier_rules_it_has_to_yield_first() {
+    resumes_with_the_endorsers_arrival("world.base_rules = true", 30);
+}
+
+fn resumes_with_the_endorsers_arrival(world: &str, seconds: u64) {
     for (disk, others) in [(DiskFate::Kept, 4), (DiskFate::UnsyncedLost, 5)] {
-        let (mut sim, traveller, cell) = far_apart();
+        let (mut sim, traveller, cell) = far_apart(world);
         let (coordinator, endorser) = (sim.coordinator(cell).unwrap(), Arc::new(OnceLock::new()));
         let first = endorser.clone();
         drop_where(&mut sim, move |from, to, kind| {
@@ -66,14 +75,14 @@ fn a_majority_takes_an_arrival_that_only_its_endorser_holds() {
         sim.within(3, "the endorser logs the arrival", |sim| endorser.get().is_some_and(|&it| has_logged(sim, it)));
         let mut back = Vec::from_iter(sim.voters(cell).into_iter().filter(|&it| !has_logged(&sim, it)).take(others));
         back.extend(endorser.get());
-        resumes_with_only(&mut sim, &back, disk, cell, 30);
+        resumes_with_only(&mut sim, &back, disk, cell, seconds);
         assert!(back.iter().all(|&it| has_logged(&sim, it)));
     }
 }
 
 #[test]
 fn voters_who_are_behind_take_an_arrival_whose_endorser_came_and_went_meanwhile() {
-    let (mut sim, traveller, cell) = far_apart();
+    let (mut sim, traveller, cell) = far_apart("");
     let (coordinator, old) = (sim.coordinator(cell).unwrap(), sim.voters(cell));
     let followers = Vec::from_iter(old.iter().copied().filter(|&it| it != coordinator));
     let (behind, known) = ([followers[0], followers[1]], old.clone());
@@ -119,6 +128,16 @@ fn a_fifth_voter_that_only_coordinators_know_to_be_lost_is_shed_by_the_second_of
 
 #[test]
 fn a_coordinator_is_not_blamed_for_a_recruit_whose_lineage_comes_late() {
+    assert!(!is_blamed_for_a_lineage_late_by(2));
+}
+
+#[test]
+#[should_panic(expected = "known issue K39: an honest coordinator is deposed")]
+fn nor_for_one_whose_lineage_comes_later_still() {
+    assert!(!is_blamed_for_a_lineage_late_by(5), "known issue K39: an honest coordinator is deposed");
+}
+
+fn is_blamed_for_a_lineage_late_by(seconds: u64) -> bool {
     let (mut sim, cell) = (friends(7), CellId(0));
     sim.run_for(secs(25));
     let (coordinator, is_doubted) = (sim.coordinator(cell).unwrap(), Arc::new(OnceLock::new()));
@@ -129,16 +148,17 @@ fn a_coordinator_is_not_blamed_for_a_recruit_whose_lineage_comes_late() {
     });
     sim.join(coordinator);
     sim.within(60, "the promotion is doubted", |_| is_doubted.get().is_some());
-    sim.run_for(secs(2));
+    sim.run_for(secs(seconds));
     sim.intercept(|_, _, _, _| Verdict::Pass);
     sim.within(3, "the recruit votes", |sim| sim.voters(cell).contains(&recruit));
-    assert!(!is_distrusted(&sim, coordinator));
+    let is_blamed = is_distrusted(&sim, coordinator);
     sim.assert_promises_kept();
+    is_blamed
 }
 
 #[test]
 fn a_voter_gets_past_an_arrival_that_its_fellows_have_replaced_by_a_checkpoint() {
-    let (mut sim, traveller, cell) = far_apart();
+    let (mut sim, traveller, cell) = far_apart("");
     let (coordinator, source) = (sim.coordinator(cell).unwrap(), sim.voters(sim.cell_of(traveller).unwrap()));
     // One whose player is in the source would know its signers.
     let is_a_stranger = |&it: &PeerNo| it != coordinator && sim.cell_of(it) != sim.cell_of(traveller);

@@ -238,3 +238,21 @@ fn a_bare_majority_beside_a_wiped_voter_follows_the_one_whose_clock_has_run_ahea
     sim.gets_through(30, player);
     sim.assert_promises_kept();
 }
+
+#[test]
+fn a_coordinator_whom_the_majority_needs_invents_no_avatar_however_long_they_wait() {
+    let mut sim = Sim::story(WORLD);
+    sim.run_for(secs(10));
+    let (player, cell, liar) = sim.guest();
+    let mut voters = sim.voters(cell);
+    voters.sort_by_key(|it| ![player, liar].contains(it));
+    voters.drain(5..).for_each(|voter| sim.crash(voter, DiskFate::Kept));
+    sim.have_lie(liar, &[LogInvented]);
+    sim.send(player, rules::Action::Say { text: "hello".into() });
+    sim.run_for(secs(40));
+    assert!(times_told(&sim, LogInvented, cell) > 0);
+    for voter in voters.into_iter().filter(|&it| it != liar) {
+        let (_, audit) = stage::judging::logged_audit(sim.population().world(), &sim.shelf(voter, cell)).unwrap();
+        assert!(audit.ledger.avatars.iter().all(|&avatar| sim.peers().any(|peer| sim.id(peer) == avatar)));
+    }
+}

@@ -58,6 +58,8 @@ pub struct World {
     // See journal/thaws-by-default.md.
     /// As `driftmoor new --thaws`.
     pub thaws: bool,
+    /// A seeded world is under the last rules that need no order, as one that an earlier release has founded.
+    pub base_rules: bool,
 }
 
 /// How the world comes to be.
@@ -344,6 +346,7 @@ impl Default for World {
             start: Start::Seeded,
             placement: Placement::Settled,
             thaws: false,
+            base_rules: false,
         }
     }
 }

@@ -6,7 +6,7 @@
 use wire::{Index, PeerId};
 
 use super::Replica;
-use crate::cell::{COUNTERSIGNED_SINCE, Command, Countersignature, Import, imports_among};
+use crate::cell::{Command, Countersignature, Import, imports_among};
 use crate::env::Env;
 use crate::sizes::SHED_FLOOR;
 
@@ -25,7 +25,7 @@ impl Replica {
     /// Whether an honest entry at `index` is countersigned, and by voters of whom we know.
     fn can_be_proven(&mut self, env: &mut Env, index: Index) -> bool {
         self.group.config_at(index).is_some()
-            && self.rouse(env, self.group.applied()).is_some_and(|it| it.state.ordered_rules() >= COUNTERSIGNED_SINCE)
+            && self.rouse(env, self.group.applied()).is_some_and(|it| it.state.wants_countersignatures())
     }
 
     /// An honest signer signs only for a cell that it hosts, and only beside that cell's true voters.
