@@ -1,3 +1,5 @@
+use std::ops::Range;
+
 use proptest::prelude::*;
 use tempfile::{TempDir, tempdir};
 
@@ -11,26 +13,48 @@ pub(super) fn slots(records: &Records) -> Vec<u64> {
     records.0.keys().map(|key| key.slot).collect()
 }
 
-/// A log as disk format 17 has it, in which frames share their sectors.
-fn unpadded(dir: &TempDir) -> Log {
-    reopen_with(dir, &image(Vec::new()).unwrap()).0
+#[derive(Clone, Copy)]
+enum Layout {
+    Padded,
+    /// As disk format 17 has it: frames share their sectors.
+    Unpadded,
 }
 
-fn commit_unpadded(log: &mut Log, edits: &[Edit]) {
-    log.segment.append(&wire::encode(edits)).unwrap();
+const LAYOUTS: [Layout; 2] = [Layout::Padded, Layout::Unpadded];
+
+impl Layout {
+    fn log(self, dir: &TempDir) -> Log {
+        match self {
+            Self::Padded => Log::open(dir.path()).unwrap().0,
+            Self::Unpadded => reopen_with(dir, &image(Vec::new()).unwrap()).0,
+        }
+    }
+
+    fn commit(self, log: &mut Log, edits: &[Edit]) {
+        match self {
+            Self::Padded => log.commit(edits).unwrap(),
+            Self::Unpadded => log.segment.append(&wire::encode(edits)).unwrap(),
+        }
+    }
 }
 
-/// An unpadded log of three commits, its bytes up to the end of the seal, and where the last commit begins and ends.
-fn three_commits() -> (TempDir, Vec<u8>, std::ops::Range<usize>) {
+/// A log of three commits, its bytes up to the end of the seal, and where the last commit begins and ends.
+fn three_commits(layout: Layout) -> (TempDir, Vec<u8>, Range<usize>) {
     let dir = tempdir().unwrap();
-    let mut log = unpadded(&dir);
-    commit_unpadded(&mut log, &[put(0, 10)]);
-    commit_unpadded(&mut log, &[put(1, 10)]);
+    let mut log = layout.log(&dir);
+    layout.commit(&mut log, &[put(0, 10)]);
+    layout.commit(&mut log, &[put(1, 10)]);
     let start = log.segment.end as usize;
-    commit_unpadded(&mut log, &[put(2, 10), put(3, 10)]);
+    layout.commit(&mut log, &[put(2, 10), put(3, 10)]);
     let end = log.segment.end as usize;
     let bytes = fs::read(dir.path().join(LOG_FILE)).unwrap()[..end + HEAD].to_vec();
     (dir, bytes, start..end)
+}
+
+/// Each of those in [`three_commits`], but of its padding only the ends and a sample.
+fn offsets(range: Range<usize>) -> impl Iterator<Item = usize> {
+    let is_padded = range.end > SECTOR;
+    range.filter(move |at| !is_padded || !(48..SECTOR - 2).contains(&(at % SECTOR)) || at % 509 == 0)
 }
 
 fn reopen_with(dir: &TempDir, bytes: &[u8]) -> (Log, Records) {
@@ -40,45 +64,48 @@ fn reopen_with(dir: &TempDir, bytes: &[u8]) -> (Log, Records) {
 
 #[test]
 fn a_torn_commit_is_dropped_whole_and_the_log_goes_on() {
-    let (dir, bytes, last) = three_commits();
-    for cut in last.clone() {
-        let mut only_the_end = bytes[..last.end].to_vec();
-        only_the_end[last.start..=cut].iter_mut().for_each(|byte| *byte = !*byte);
-        for torn in [&bytes[..cut], &only_the_end] {
-            let (mut log, records) = reopen_with(&dir, torn);
-            assert_eq!(slots(&records), [0, 1]);
-            log.commit(&[put(9, 1)]).unwrap();
-            assert_eq!(slots(&Log::open(dir.path()).unwrap().1), [0, 1, 9]);
+    for (dir, bytes, last) in LAYOUTS.map(three_commits) {
+        for cut in offsets(last.clone()) {
+            let mut only_the_end = bytes[..last.end].to_vec();
+            only_the_end[last.start..=cut].iter_mut().for_each(|byte| *byte = !*byte);
+            for torn in [&bytes[..cut], &only_the_end] {
+                let (mut log, records) = reopen_with(&dir, torn);
+                assert_eq!(slots(&records), [0, 1]);
+                log.commit(&[put(9, 1)]).unwrap();
+                assert_eq!(slots(&Log::open(dir.path()).unwrap().1), [0, 1, 9]);
+            }
         }
     }
 }
 
 #[test]
 fn a_flipped_bit_in_anything_acknowledged_leaves_no_records_and_keeps_the_evidence() {
-    let (dir, bytes, last) = three_commits();
-    for at in 0..bytes.len() {
-        let mut flipped = bytes.clone();
-        flipped[at] ^= 1 << (at % 8);
-        let (_, records) = reopen_with(&dir, &flipped);
-        if at < last.end {
-            assert_eq!(records, Records::default(), "a flip at {at} went unnoticed");
-            assert_eq!(fs::read(dir.path().join("log.damaged")).unwrap(), flipped);
-        } else {
-            assert_eq!(slots(&records), [0, 1, 2, 3], "the seal holds no data");
+    for (dir, bytes, last) in LAYOUTS.map(three_commits) {
+        for at in offsets(0..bytes.len()) {
+            let mut flipped = bytes.clone();
+            flipped[at] ^= 1 << (at % 8);
+            let (_, records) = reopen_with(&dir, &flipped);
+            if at < last.end {
+                assert_eq!(records, Records::default(), "a flip at {at} went unnoticed");
+                assert_eq!(fs::read(dir.path().join("log.damaged")).unwrap(), flipped);
+            } else {
+                assert_eq!(slots(&records), [0, 1, 2, 3], "the seal holds no data");
+            }
         }
     }
 }
 
 #[test]
 fn one_flipped_bit_costs_at_most_its_own_commit_and_no_damaged_log_replaces_another() {
-    let (dir, bytes, last) = three_commits();
-    for at in 0..last.end {
-        let mut flipped = bytes.clone();
-        flipped[at] ^= 1 << (at % 8);
-        reopen_with(&dir, &flipped);
-        let kept = slots(&salvage::Remains::of(&dir.path().join("log.damaged")).unwrap().records());
-        assert!([&[0, 1, 2, 3][..], &[1, 2, 3], &[0, 2, 3], &[0, 1]].contains(&&kept[..]), "{kept:?} at {at}");
-        assert_eq!(salvage::set_aside_in(dir.path()).count(), at + 1);
+    for (dir, bytes, last) in LAYOUTS.map(three_commits) {
+        for (earlier, at) in offsets(0..last.end).enumerate() {
+            let mut flipped = bytes.clone();
+            flipped[at] ^= 1 << (at % 8);
+            reopen_with(&dir, &flipped);
+            let kept = slots(&salvage::Remains::of(&dir.path().join("log.damaged")).unwrap().records());
+            assert!([&[0, 1, 2, 3][..], &[1, 2, 3], &[0, 2, 3], &[0, 1]].contains(&&kept[..]), "{kept:?} at {at}");
+            assert_eq!(salvage::set_aside_in(dir.path()).count(), earlier + 1);
+        }
     }
 }
 
@@ -105,27 +132,31 @@ fn a_lost_write_or_a_lost_header_costs_no_later_commit() {
 #[test]
 fn a_sector_that_cannot_be_read_is_damage_and_costs_only_its_own_commits() {
     use crate::medium::{Medium, Scratched};
-    let dir = tempdir().unwrap();
-    let mut log = unpadded(&dir);
-    (0..10).for_each(|slot| commit_unpadded(&mut log, &[put(slot, 10_000)]));
-    let scratched = |place| Scratched(File::open(dir.path().join(LOG_FILE)).unwrap(), place);
-    let error = scratched(0..1).read_at(&mut [0], 0).unwrap_err();
-    for (at, lost) in [(0, 0), (45_500, 4), (log.segment.end - 5_000, 9)] {
-        let remains = salvage::Remains::read(&scratched(at..at + 1)).unwrap();
-        assert_eq!(slots(&remains.records()), Vec::from_iter((0..10).filter(|&slot| slot != lost)));
-        assert!(remains.unreadable > 0 && medium::is_damage(&error, &scratched(at..at + 1)));
+    // A padded log has no commit in its first sector.
+    for (layout, first, middle) in [(Layout::Padded, None, 3), (Layout::Unpadded, Some(0), 4)] {
+        let dir = tempdir().unwrap();
+        let mut log = layout.log(&dir);
+        (0..10).for_each(|slot| layout.commit(&mut log, &[put(slot, 10_000)]));
+        let scratched = |place| Scratched(File::open(dir.path().join(LOG_FILE)).unwrap(), place);
+        let error = scratched(0..1).read_at(&mut [0], 0).unwrap_err();
+        for (at, lost) in [(0, first), (45_500, Some(middle)), (log.segment.end - 5_000, Some(9))] {
+            let remains = salvage::Remains::read(&scratched(at..at + 1)).unwrap();
+            assert_eq!(slots(&remains.records()), Vec::from_iter((0..10).filter(|&slot| Some(slot) != lost)));
+            assert!(remains.unreadable > 0 && medium::is_damage(&error, &scratched(at..at + 1)));
+        }
+        // A fault that has passed, and a disk that reads nothing at all, say nothing of the file.
+        assert!(!medium::is_damage(&error, &scratched(0..0)) && !medium::is_damage(&error, &scratched(0..u64::MAX)));
     }
-    // A fault that has passed, and a disk that reads nothing at all, say nothing of the file.
-    assert!(!medium::is_damage(&error, &scratched(0..0)) && !medium::is_damage(&error, &scratched(0..u64::MAX)));
 }
 
 #[test]
 fn a_lost_last_sector_does_not_pass_for_a_torn_write() {
-    for (commits, len) in [(2, 10), (40, 40), (33, 300), (5, 3000)] {
+    let sizes = [(2, 10), (40, 40), (33, 300), (5, 3000)];
+    for (layout, (commits, len)) in LAYOUTS.into_iter().flat_map(|layout| sizes.map(|it| (layout, it))) {
         let dir = tempdir().unwrap();
-        let mut log = unpadded(&dir);
-        (0..commits).for_each(|slot| commit_unpadded(&mut log, &[put(slot, len)]));
-        let (saved, _) = (log.segment.end as usize, commit_unpadded(&mut log, &[put(99, 1)]));
+        let mut log = layout.log(&dir);
+        (0..commits).for_each(|slot| layout.commit(&mut log, &[put(slot, len)]));
+        let (saved, _) = (log.segment.end as usize, layout.commit(&mut log, &[put(99, 1)]));
         let (end, mut bytes) = (log.segment.end as usize, fs::read(dir.path().join(LOG_FILE)).unwrap());
         // The seal was never synced.
         bytes[end..end + SEAL as usize].fill(0);
@@ -189,20 +220,21 @@ fn a_log_of_another_version_is_refused_and_left_alone() {
 
 #[test]
 fn a_log_of_an_earlier_format_gets_ours_before_its_first_commit_wherever_the_power_fails() {
-    let (dir, mut old, _) = three_commits();
-    let version = || u16::from_le_bytes(fs::read(dir.path().join(LOG_FILE)).unwrap()[8..10].try_into().unwrap());
-    let (earliest, salt) = (*wire::DISK_VERSIONS.start(), Salt::salvage(&old));
-    old[..START as usize].copy_from_slice(&salt.header_for(earliest));
-    let draft = image(Vec::from_iter(reopen_with(&dir, &old).1.0)).unwrap();
-    for cut in 0..=draft.len() {
-        fs::write(draft_path(dir.path()), &draft[..cut]).unwrap();
-        let (mut log, records) = reopen_with(&dir, &old);
-        assert_eq!((slots(&records), version()), (vec![0, 1, 2, 3], earliest));
-        log.commit(&[put(4, 10)]).unwrap();
-        assert_eq!((slots(&read_whole(dir.path()).unwrap()), version()), (vec![0, 1, 2, 3, 4], wire::DISK_VERSION));
+    for (dir, mut old, _) in LAYOUTS.map(three_commits) {
+        let version = || u16::from_le_bytes(fs::read(dir.path().join(LOG_FILE)).unwrap()[8..10].try_into().unwrap());
+        let (earliest, salt) = (*wire::DISK_VERSIONS.start(), Salt::salvage(&old));
+        old[..START as usize].copy_from_slice(&salt.header_for(earliest));
+        let draft = image(Vec::from_iter(reopen_with(&dir, &old).1.0)).unwrap();
+        for cut in 0..=draft.len() {
+            fs::write(draft_path(dir.path()), &draft[..cut]).unwrap();
+            let (mut log, records) = reopen_with(&dir, &old);
+            assert_eq!((slots(&records), version()), (vec![0, 1, 2, 3], earliest));
+            log.commit(&[put(4, 10)]).unwrap();
+            assert_eq!((slots(&read_whole(dir.path()).unwrap()), version()), (vec![0, 1, 2, 3, 4], wire::DISK_VERSION));
+        }
+        old[12] ^= 1;
+        assert_eq!(Salt::salvage(&old), salt, "a damaged one is salvaged too");
     }
-    old[12] ^= 1;
-    assert_eq!(Salt::salvage(&old), salt, "a damaged one is salvaged too");
 }
 
 #[cfg(target_os = "linux")]
@@ -314,24 +346,25 @@ fn compaction_shrinks_the_file_and_keeps_what_was_committed_meanwhile() {
 
 #[test]
 fn damage_to_an_open_log_costs_nothing_once_it_is_scrubbed_or_compacted() {
-    let (_, bytes, last) = three_commits();
-    for (at, is_compacted) in (0..last.end).step_by(7).flat_map(|at| [(at, false), (at, at % 5 == 0)]) {
-        let dir = tempdir().unwrap();
-        let (mut log, _) = reopen_with(&dir, &bytes);
-        log.segment.file.write_all_at(&[!bytes[at]], at as u64).unwrap();
-        if is_compacted {
-            log.compact_at = 0;
-        }
-        log.commit(&[put(4, 10)]).unwrap();
-        await_compaction(&log);
-        if !is_compacted {
+    for (_, bytes, last) in LAYOUTS.map(three_commits) {
+        for (at, is_compacted) in offsets(0..last.end).step_by(7).flat_map(|at| [(at, false), (at, at % 5 == 0)]) {
+            let dir = tempdir().unwrap();
+            let (mut log, _) = reopen_with(&dir, &bytes);
+            log.segment.file.write_all_at(&[!bytes[at]], at as u64).unwrap();
+            if is_compacted {
+                log.compact_at = 0;
+            }
+            log.commit(&[put(4, 10)]).unwrap();
+            await_compaction(&log);
+            if !is_compacted {
+                log.scrub().unwrap();
+            }
+            log.commit(&[put(5, 10)]).unwrap();
+            let salt = log.segment.salt;
+            assert_eq!(slots(&read_whole(dir.path()).unwrap()), [0, 1, 2, 3, 4, 5], "damage at {at}");
             log.scrub().unwrap();
+            assert_eq!(log.segment.salt, salt, "a sound log is left alone");
         }
-        log.commit(&[put(5, 10)]).unwrap();
-        let salt = log.segment.salt;
-        assert_eq!(slots(&read_whole(dir.path()).unwrap()), [0, 1, 2, 3, 4, 5], "damage at {at}");
-        log.scrub().unwrap();
-        assert_eq!(log.segment.salt, salt, "a sound log is left alone");
     }
 }
 
@@ -366,12 +399,13 @@ fn a_scrub_takes_many_frames_in_each_read_and_finds_damage_in_any() {
 
 #[test]
 fn a_tail_notices_an_old_copy_of_the_same_file() {
-    let (dir, bytes, last) = three_commits();
-    let mut tail = Tail::of(dir.path());
-    assert_eq!(tail.poll().unwrap().edits.len(), 4);
-    assert_eq!(tail.poll().unwrap(), News::default());
-    fs::write(dir.path().join(LOG_FILE), &bytes[..last.start]).unwrap();
-    assert_eq!(tail.poll().unwrap(), News { afresh: true, edits: vec![put(0, 10), put(1, 10)] });
+    for (dir, bytes, last) in LAYOUTS.map(three_commits) {
+        let mut tail = Tail::of(dir.path());
+        assert_eq!(tail.poll().unwrap().edits.len(), 4);
+        assert_eq!(tail.poll().unwrap(), News::default());
+        fs::write(dir.path().join(LOG_FILE), &bytes[..last.start]).unwrap();
+        assert_eq!(tail.poll().unwrap(), News { afresh: true, edits: vec![put(0, 10), put(1, 10)] });
+    }
 }
 
 fn any_edit() -> impl Strategy<Value = Edit> {
