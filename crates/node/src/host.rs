@@ -291,7 +291,8 @@ fn open_outside(folder: &Folder, peer: PeerId, world: &World, marks: Marks, stat
     let counter = state.and_then(|state| {
         let advice = "so a restored backup is less sure to be noticed. Name another folder with --state";
         let warn = |error: &_| tracing::warn!(%error, "cannot keep a counter in {}, {advice}", state.display());
-        CounterFile::open(&state, peer, world.id()).inspect_err(warn).ok()
+        let at_state = |cause| store::Error::Io { path: state.clone(), cause };
+        once_there_is_room(|| CounterFile::open(&state, peer, world.id()).map_err(at_state)).inspect_err(warn).ok()
     });
     Ok(Outside { mark: Some(mark), counter })
 }

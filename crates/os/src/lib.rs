@@ -144,6 +144,12 @@ pub fn origin(file: &Path) -> io::Result<Option<[u64; 3]>> {
     Ok(made.zip(written).map(|(made, written)| [number, made, written]))
 }
 
+/// Whether this can be the file that had that [`origin`], on a file system that numbers its files afresh at each mount, as FAT
+/// does under Linux. The other systems keep the numbers, and let a copy keep the time at which its original was made.
+pub fn may_be_renumbered(file: &Path, [_, times @ ..]: [u64; 3]) -> io::Result<bool> {
+    Ok(cfg!(target_os = "linux") && origin(file)?.is_some_and(|now| now[1..] == times))
+}
+
 /// Whether a file or directory has been renamed, linked, or given an owner or permissions, since it was last written.
 /// Writing sets both its change time and its modification time, and those set only the first.
 pub fn is_touched(path: &Path) -> io::Result<bool> {

@@ -85,7 +85,7 @@ impl Committer {
         let &Batch { seq, mark, counter, .. } = batches.last()?;
         let edits: Vec<_> = batches.into_iter().flat_map(|batch| batch.edits).chain(witnesses.edit()).collect();
         insist("the log", || log.commit(&edits));
-        insist("the mark", || witnesses.keep(mark, counter));
+        insist("the rollback guard (in the folder, --marks or --state)", || witnesses.keep(mark, counter));
         Some(Input::Written { seq })
     }
 }

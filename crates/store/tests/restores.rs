@@ -194,3 +194,18 @@ fn a_lost_last_frame_does_not_excuse_a_counter_that_has_gone_further() {
         assert!(is_doubted(&home, true));
     }
 }
+
+#[test]
+fn a_twin_of_hard_links_that_was_left_behind_is_a_copy_however_it_is_renamed_back() {
+    for restore in [
+        "mv folder aside; mv old/folder folder; touch folder/note",
+        "mv folder aside; mv old/folder folder; chmod -R go-rwx folder",
+        "mv folder aside; mv old parent; ln -s parent/folder folder",
+    ] {
+        let (home, _) = running(false);
+        sh(&home, "mkdir old; cp -al folder old/; rm old/folder/log; cp -p folder/log old/folder/");
+        Run::start(&home, false).commit();
+        sh(&home, restore);
+        assert!(Run::start(&home, false).guard.copied, "{restore}");
+    }
+}

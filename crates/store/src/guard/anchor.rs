@@ -8,6 +8,8 @@
 //! fails on a name that vanishes. The next anchor is durable before the log names it, and the last is replaced only
 //! afterwards, so a power cut at any moment leaves the log with the anchor that it names.
 //!
+//! Hard links give one file to two folders. So an anchor is emptied before it is replaced, which leaves the other without one.
+//!
 //! Some traces are left both by a restore and by a change of permissions. Those only make a folder [`Finding::Suspect`].
 
 use std::path::{Path, PathBuf};
@@ -62,7 +64,13 @@ impl Anchor {
     pub fn create(folder: &Path, kept: Option<Self>) -> io::Result<Unsynced> {
         let number = u64::from(kept.is_some_and(|kept| kept.number == 0));
         let (path, kept) = (path(folder, number), kept.map(|kept| path(folder, kept.number)));
-        all_in(folder)?.iter().filter(|&it| *it != path && Some(it) != kept.as_ref()).try_for_each(fs::remove_file)?;
+        for retired in all_in(folder)?.iter().filter(|&it| Some(it) != kept.as_ref()) {
+            // One that is not ours to write can still be replaced.
+            let _ = files::write(retired, b"");
+            if *retired != path {
+                fs::remove_file(retired)?;
+            }
+        }
         let draft = path.with_extension(files::DRAFT);
         drop(files::write(&draft, b"")?);
         os::rename(&draft, &path)?;
@@ -75,8 +83,10 @@ impl Anchor {
         let path = path(folder, self.number);
         let Some(fingerprint) = files::if_found(os::fingerprint(&path))? else { return Ok(Finding::Copy) };
         Ok(match self.origin {
+            _ if path.metadata()?.len() == 0 => Finding::Copy,
             _ if fingerprint == self.fingerprint => Finding::Original,
             Some(_) if os::origin(&path)? == self.origin => Finding::Original,
+            Some(origin) if os::may_be_renumbered(&path, origin)? => Finding::Suspect,
             None if os::may_have_had(&path, self.fingerprint)? => Finding::Suspect,
             _ => Finding::Copy,
         })

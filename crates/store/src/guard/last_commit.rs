@@ -54,8 +54,8 @@ pub fn check(folder: &Path, records: &[(Key, Bytes)], is_sealed: bool) -> Sign {
     let read = fs::read(&path).ok().and_then(|bytes| wire::decode::<(Contents, Hash)>(&bytes).ok());
     let noted = read.filter(|&(contents, sum)| checksum(contents) == sum).map(|(contents, _)| contents);
     // Either sign alone has another cause: blocks that a power cut left unwritten, or a file system that rounds one of the times.
-    let is_of_an_earlier_file =
-        |[number, made, written]: [u64; 3]| noted.and_then(|it| it.birth) != Some([number, made]) && written < made;
+    let born = noted.and_then(|it| it.birth).map(|[_, made]| made);
+    let is_of_an_earlier_file = |[_, made, written]: [u64; 3]| born != Some(made) && written < made;
     if os::origin(&path).ok().flatten().is_some_and(is_of_an_earlier_file) {
         return Sign::Restore;
     }

@@ -48,8 +48,6 @@ pub(crate) struct RollbackGuard {
     next: Option<Anchor>,
     /// That of the log's last commit.
     mark: Option<Mark>,
-    /// A witness could not be written at the last commit.
-    is_lagging: bool,
 }
 
 impl RollbackGuard {
@@ -88,10 +86,7 @@ impl RollbackGuard {
         }
         let next = Some(Anchor::create(folder, recorded)?.sync()?);
         let mark = stored::last_batch(records).map(|(mark, _)| mark);
-        Ok((
-            Self { folder: folder.to_owned(), outside, named: None, spare: None, next, mark, is_lagging: false },
-            guard,
-        ))
+        Ok((Self { folder: folder.to_owned(), outside, named: None, spare: None, next, mark }, guard))
     }
 
     /// What the peer's next commit must include. Its first records every doubt that the old anchor cast, so no earlier
@@ -115,15 +110,17 @@ impl RollbackGuard {
         self.named.is_some_and(|(_, since)| since.elapsed() >= RENEW_ANCHOR)
     }
 
-    /// Follows each commit. It fails only for the mark, which would vouch for an old backup if it were left behind.
+    /// Follows each commit. After an error, call it again: a witness that was left behind would vouch for an old backup.
     pub fn keep(&mut self, mark: Mark, counter: Option<Counter>) -> io::Result<()> {
         self.outside.mark.as_ref().map_or(Ok(()), |file| file.keep(mark))?;
-        let counted = self.outside.counter.as_mut().zip(counter).map_or(Ok(()), |(file, counter)| file.keep(counter));
+        self.outside.counter.as_mut().zip(counter).map_or(Ok(()), |(file, counter)| file.keep(counter))?;
         let forgotten = if self.named.is_none() { anchor::forget_a_move(&self.folder) } else { Ok(()) };
-        let kept = last_commit::note(&self.folder, mark, self.mark.replace(mark)).and(counted).and(forgotten);
-        if let (false, Err(error)) = (std::mem::replace(&mut self.is_lagging, kept.is_err()), kept) {
-            tracing::error!(%error, "cannot write the rollback guard, so an old backup may pass for this folder; check the disks");
+        let noted = last_commit::note(&self.folder, mark, self.mark).and(forgotten);
+        // The counter catches all that the note would, and a full disk needs commits to get rid of anything.
+        if self.outside.counter.is_none() {
+            noted?;
         }
+        self.mark = Some(mark);
         if self.next.is_some() || self.spare.is_none() && self.is_due() {
             self.renew_anchor();
         }

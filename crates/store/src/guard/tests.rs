@@ -167,3 +167,34 @@ fn an_anchor_without_an_origin_tells_new_permissions_from_a_copy() {
     copy(&backup, &folder);
     assert!(Run::start(&folder).copied);
 }
+
+/// FAT numbers its files afresh at each mount.
+#[cfg(target_os = "linux")]
+#[test]
+fn an_anchor_that_has_only_another_number_makes_no_copy() {
+    let (_root, [folder, _], mut run) = running();
+    let path = folder.join("anchor-00000000000000ff");
+    fs::write(&path, "This file shows that the folder is no copy.\n").unwrap();
+    let renumbered = |[number, rest @ ..]: [u64; 3]| [number + 1, rest[0], rest[1]];
+    let (fingerprint, origin) = (os::fingerprint(&path).unwrap(), os::origin(&path).unwrap());
+    let record = encode(&(255u64, renumbered(fingerprint), origin.map(renumbered), true));
+    run.log.commit(&[Edit::Put(stored::anchor_key(), record)]).unwrap();
+    drop(run);
+    assert!(matches!(Run::start(&folder), Run { copied: false, suspect: true, .. }));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_commit_is_not_finished_while_its_counter_cannot_be_written() {
+    let (root, _, mut run) = running();
+    let state = root.path().join("state");
+    let open = || CounterFile::open(&state, wire::PeerId([1; 32]), wire::Hash::of(b"world")).unwrap();
+    let (sound, counter) = (open(), Some(Counter { run: 1, batch: 1 }));
+    let path = files_in(&state).remove(0);
+    fs::remove_file(&path).and_then(|()| std::os::unix::fs::symlink("/dev/full", &path)).unwrap();
+    run.witnesses.outside.counter = Some(open());
+    assert!(run.witnesses.keep(Mark([1; 16]), counter).is_err());
+    run.witnesses.outside.counter = Some(sound.clone());
+    run.witnesses.keep(Mark([1; 16]), counter).unwrap();
+    assert_eq!(sound.read(), counter);
+}
