@@ -55,12 +55,19 @@ impl<'a> Walk<'a> {
             self.cross_the_network(message)?;
         }
         // A new coordinator's draft may wait for an earlier entry to be committed, which is no message about this one.
-        if self.trip == Trip::Acknowledgment {
+        if self.trip == Trip::Acknowledgment && self.has_just_heard_of_an_earlier_entry() {
             self.back_to(self.first_sent(Trip::Replication, None)?, Cause::Held);
             self.trip = Trip::Replication;
         }
         // An actor that coordinates its own cell begins with the entry.
         (self.peer == self.sighted.actor && self.trip <= Trip::Replication).then_some(())
+    }
+
+    fn has_just_heard_of_an_earlier_entry(&self) -> bool {
+        self.diary().received.within(self.now..=self.now).any(|(_, it)| {
+            it.cell == self.sighted.event.cell
+                && matches!(it.gist, Gist::Acknowledgment(index) if Some(index) < self.index)
+        })
     }
 
     /// The message that let the peer go on: one that came at that very moment, or else the latest of those that had got furthest.
