@@ -11,3 +11,9 @@
 **Limit.** A log that was copied in the middle of a write, and is put back alone when exactly one more commit has ended, looks the same. It lacks no saved action either.
 
 **Tests.** The store's `restores::a_lone_voter_that_loses_only_its_last_frame_…`, which failed before. The two after it show that a second lost frame, or a counter that has gone further, still convicts.
+
+## An expulsion in the lost write
+
+An expulsion, ban or order was confirmed after one write, which could be the excused one. A client's reply now waits for a further write, begun after that one was durable.
+Damage to the first is then known for damage. It costs such a command one more sync. A short invite is in its home cell's log, which a lone voter already wrote twice.
+`disk::a_reply_rests_on_no_write_that_could_pass_for_a_torn_one` failed before. It was not tried on real processes.

@@ -28,6 +28,27 @@ new machine says to delete the original. The fork raises an alarm as soon as the
 `old_folders::the_original_of_a_moved_folder_saves_nothing_while_nobody_who_knows_better_is_in_reach` shows the fork, and is expected to fail.
 `a_lone_voter_that_is_known_to_be_a_copy_waits_while_nobody_is_in_reach` shows the wait where there is a trace.
 
+## Two old disks that seem to have rebooted
+
+A, B and C vote. A and B start without their marks, and nothing on their machines speaks against their folders.
+
+- In one past, the power failed at both. Promise 4 wants the cell to resume, and every voter is there.
+- In the other, D took C's place, something was saved, and then both whole disks went back. Only D knows, and none of the three has heard of D.
+
+Even waiting for all voters does not tell the two apart. This covers only old disks that leave no trace, and pasts in which nobody in reach knows better. It does not show that a rule
+could not wait for more voters where some are away: that would catch a second old disk among five, and leave a world whose machines have all rebooted waiting for more than a majority and one.
+A virtual machine that is restored with its memory is the same case with a pause for the first past. `restarts::nor_do_two_old_disks_that_seem_only_to_have_rebooted` is expected to fail.
+
+## A clock that slows as the cell falls silent
+
+A player has heard nothing for one second by its clock. In one past that was a true second, the next tick is due, and the view must not be marked. In the other it was ten. No packet has come by which to tell.
+This covers only a change of rate since the last ticks. `slow_clocks::so_does_one_whose_clock_slows_just_as_the_cell_falls_silent` is expected to fail.
+
+## A retry without a nonce
+
+A peer has had one first try, and then two retries on new connections. In one past, one client lost its connection twice, and is promised its outcome. In the other, the last is a second client's, whose first try was lost on the way.
+The bytes are the same. This does not cover a second first try that the peer had and forgot in a restart. `requests::nor_is_that_of_a_second_client_whose_first_try_never_arrived` is expected to fail.
+
 ## Those whom `status` asks for may not suffice
 
 A is online, and B and C, who voted with it when it last heard, are not. `status` is to name friends whose coming starts play, and as few as will do.

@@ -1,8 +1,6 @@
 """Peers under `--max-disk` and `--max-upload`."""
 
-import asyncio
 import base64
-import time
 
 from trials.stage import Friend
 
@@ -12,12 +10,6 @@ from . import OFFLINE, issue, must, need
 def noise(stage):
     """About as much as can be written at once."""
     return base64.b64encode(stage.rng.randbytes(15_000)).decode()
-
-
-async def is_saved(friend, **action):
-    """At the first try."""
-    reply = await friend.line.ask("act", id=time.time_ns() // 1000, action=action)
-    return "saved" in reply.get("outcome", "")
 
 
 def taken(folder):
@@ -45,18 +37,6 @@ async def successor_exceeds_max_disk(stage):
     await ada.leave()
     size = taken(ada.folder)
     return size > limit and code == 0 and f"the folder takes {size} bytes of {limit}, and `doctor` finds nothing wrong"
-
-
-@issue
-async def max_disk_stops_chat(stage):
-    ada = await founder_who_refuses_writings(stage, 16_000_000)
-    for cell in stage.rng.sample(range(200_000), 3000):
-        sailed = await is_saved(ada, sail={"cell": cell})
-        said = await asyncio.gather(*(is_saved(ada, say={"text": "x" * 200}) for _ in range(20)))
-        if not (sailed and all(said)) and not await ada.plays(20):
-            need((await ada.status())["disk_stalled"], "it is her disk that stops her")
-            return "nothing is saved, not even chat"
-    return None
 
 
 @issue

@@ -193,6 +193,12 @@ impl Group {
         lacks && !self.planted.has(Bug::MergeHistories) || self.contradicts(position)
     }
 
+    /// As [`lacks`](Self::lacks), for a history in which the epoch of `position` went on to commit `index`.
+    pub fn lacks_sequel(&self, position: &Position, index: Index) -> bool {
+        let chain = self.link(index).map(|(_, chain)| chain).unwrap_or_default();
+        index > position.index && self.lacks(&Position { index, chain, ..*position })
+    }
+
     /// Whether the sender has stayed in an end that this log has given up. One that is in our era is for Raft to judge.
     fn has_given_up(&self, message: &Message, position: &Position) -> bool {
         Era::of(message.epoch) < self.era()

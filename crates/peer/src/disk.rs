@@ -49,6 +49,8 @@ pub(crate) enum Record {
     Verdict,
     /// Those that have come since [`Self::Clocks`] was written.
     NewClocks,
+    /// Where in its cell's history the player has been.
+    SeenPosition,
 }
 
 impl Record {
@@ -126,6 +128,7 @@ pub(crate) enum Waiter {
     Player,
     /// A message that vouches for what was written.
     Send(Contact, Box<Message>),
+    /// It waits for one more write, since damage to the last looks like a torn write, which is dropped without a word.
     Reply(crate::ClientId, Box<Reply>),
 }
 
@@ -135,13 +138,18 @@ pub(crate) struct Disk {
     next_run: Option<u64>,
     /// The number of the batch being gathered.
     next: u64,
+    /// The last batch that has more than a stamp.
+    last_filled: u64,
+    /// The last that was durable before another was begun, and so has no frame in common with that.
+    last_followed: u64,
     edits: Vec<Edit>,
     /// Edits that are not worth an fsync of their own.
     casual: Vec<Edit>,
     unfinished: VecDeque<Write>,
     /// All edits that were made before this time are durable.
     durable_before: Time,
-    waiters: VecDeque<(u64, Waiter)>,
+    /// Each with its batch, and whether it then waits for another.
+    waiters: VecDeque<(u64, bool, Waiter)>,
     /// How long the last few syncs took, the latest last.
     took: Option<[Duration; TIMED_SYNCS]>,
     /// When the last sync with a [`HITCH`] ended.
@@ -162,6 +170,8 @@ impl Disk {
             stamp,
             next_run: Some(stamp.counter.max(kept.unwrap_or_default()).run.saturating_add(1)),
             next: 1,
+            last_filled: 0,
+            last_followed: 0,
             edits,
             casual,
             unfinished: VecDeque::new(),
@@ -198,15 +208,22 @@ impl Disk {
 
     /// Waits for all edits so far.
     pub fn wait(&mut self, waiter: Waiter) {
-        self.waiters.push_back((if self.edits.is_empty() { self.next - 1 } else { self.next }, waiter));
+        let batch = if self.edits.is_empty() { self.next - 1 } else { self.next };
+        let is_followed = self.edits.is_empty() && self.last_followed >= self.last_filled;
+        let needs_another = matches!(waiter, Waiter::Reply(..)) && !is_followed;
+        self.waiters.push_back((batch, needs_another, waiter));
     }
 
     /// The same, and for a write even if there is nothing to keep. An idle disk may have filled up or stopped unnoticed.
     pub fn test_and_wait(&mut self, waiter: Waiter) {
+        self.force_a_write();
+        self.wait(waiter);
+    }
+
+    fn force_a_write(&mut self) {
         if self.edits.is_empty() {
             self.edit(Edit::Put(Record::Stamp.key(), encode(&self.stamp)));
         }
-        self.wait(waiter);
     }
 
     pub fn take_batch(&mut self, now: Time) -> Option<Batch> {
@@ -214,6 +231,10 @@ impl Disk {
             return None;
         }
         self.hurry();
+        if !matches!(self.edits[..], [Edit::Put(key, _)] if key == Record::Stamp.key()) {
+            self.last_filled = self.next;
+        }
+        self.last_followed = self.durable();
         self.stamp.counter.batch = self.stamp.counter.batch.saturating_add(1);
         self.edits.push(Edit::Put(Record::Stamp.key(), encode(&self.stamp)));
         self.unfinished.push_back(Write { seq: self.next, began: now, timed_from: now });
@@ -260,7 +281,15 @@ impl Disk {
 
     pub fn next_released(&mut self) -> Option<Waiter> {
         let durable = self.durable();
-        self.waiters.pop_front_if(|(seq, _)| *seq <= durable).map(|(_, waiter)| waiter)
+        loop {
+            match self.waiters.pop_front_if(|(seq, ..)| *seq <= durable)? {
+                (_, true, waiter) => {
+                    self.force_a_write();
+                    self.waiters.push_back((self.next, false, waiter));
+                }
+                (_, false, waiter) => return Some(waiter),
+            }
+        }
     }
 
     /// The disk has stalled. A client that waits for it is told so, before it gives up without knowing why.
@@ -268,7 +297,7 @@ impl Disk {
         if net.now < self.stalls_at() || net.now - self.stalls_at() < CLIENTS_PATIENCE {
             return;
         }
-        self.waiters.retain(|(_, waiter)| {
+        self.waiters.retain(|(.., waiter)| {
             let Waiter::Reply(client, reply) = waiter else { return true };
             let tag = match **reply {
                 Reply::Invitations { tag, .. } | Reply::Bans { tag, .. } | Reply::Ordered { tag, .. } => Some(tag),
@@ -300,4 +329,25 @@ impl Disk {
     pub fn forgive(&mut self, now: Time) {
         self.unfinished.iter_mut().for_each(|write| write.timed_from = now);
     }
+}
+
+#[test]
+fn a_reply_rests_on_no_write_that_could_pass_for_a_torn_one() {
+    let mut disk = Disk::new(Stamp::first(&mut Rng::with_seed(0)), None);
+    let writes_before_a_reply = |disk: &mut Disk| {
+        let reply = Reply::Invitations { tag: 0, invites: Vec::new(), is_complete: true };
+        disk.wait(Waiter::Reply(crate::ClientId(0), Box::new(reply)));
+        let mut writes = 0;
+        while disk.next_released().is_none() {
+            let batch = disk.take_batch(Time(0)).unwrap();
+            // Or the two could share a frame.
+            assert!(disk.next_released().is_none() && disk.take_batch(Time(0)).is_none());
+            disk.written(Time(0), batch.seq);
+            writes += 1;
+        }
+        writes
+    };
+    disk.edit(Edit::Put(Record::Expulsions.key(), Bytes::new()));
+    assert_eq!(writes_before_a_reply(&mut disk), 2);
+    assert_eq!(writes_before_a_reply(&mut disk), 0);
 }

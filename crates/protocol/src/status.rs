@@ -170,7 +170,7 @@ pub enum Trouble {
     Diverged,
     #[error(
         "the hosts' copies differ, and no majority shows which is right. Test both machines' memory, and report a \
-         bug if that is sound"
+         bug if that is sound. Two hosts save nothing more until both have been restarted"
     )]
     Disputed,
     #[error(
@@ -183,6 +183,11 @@ pub enum Trouble {
          Ask friends who have played there to come online, or restore the file from a backup of the `chunks` folder"
     )]
     ChunkLost,
+    #[error(
+        "this peer's copy is too old to compare with the others', so nothing shows whether it has play that they lack. It \
+         is kept. Unless a disk was rolled back while you were away, nothing is lost"
+    )]
+    Uncompared,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]

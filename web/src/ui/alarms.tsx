@@ -5,6 +5,7 @@ import { type Alarm, troubles } from "@driftmoor/client";
 const TITLES: Partial<Record<Alarm["trouble"], string>> = {
   forked: "Two histories",
   chunk_lost: "A lost chunk",
+  uncompared: "A very old copy",
 };
 
 export const alarmTitle = ({ trouble }: Alarm) => TITLES[trouble] ?? "A faulty copy";

@@ -86,7 +86,8 @@ impl Group {
         self.answer_call();
     }
 
-    /// Ends the round, if its outcome is known. There is no verdict for a member that has been outvoted.
+    /// Ends the round, if its outcome is known. There is no verdict for a member that has been outvoted, nor for a
+    /// [pair](Self::is_one_of_a_pair) that differs.
     pub fn take_verdict(&mut self) -> Option<Verdict> {
         let round = self.round.take_if(|round| round.own.is_some() && round.verdict.is_some())?;
         match &round.verdict.as_ref()?.0 {
@@ -98,9 +99,18 @@ impl Group {
             None => {
                 let other = round.answers.iter().find(|it| Some(it.1) != round.own).map_or(round.caller, |it| it.0);
                 self.outputs.extend(self.contact(other).map(|other| Output::Disputed(other.id)));
+                if self.is_one_of_a_pair() {
+                    return None;
+                }
             }
         }
         round.verdict
+    }
+
+    /// Such a voter halts on a dispute, and keeps its last agreed checkpoint for a restart to replay. Either of two can stop
+    /// the cell anyway. Among more, a coordinator's word that there is a dispute would stop an honest majority.
+    pub fn is_one_of_a_pair(&self) -> bool {
+        self.config().voters().count() == 2 && self.config().voters().any(|voter| voter.id == self.me)
     }
 
     pub(crate) fn is_certified(&self, certificate: &CheckpointCertificate) -> bool {
@@ -110,7 +120,10 @@ impl Group {
     /// From the coordinator, with the `verdict` once there is one.
     pub(crate) fn on_checkpoint_call(&mut self, caller: MemberId, at: Tip, verdict: Option<Verdict>) {
         let is_amiss = |Verdict(certificate): &Verdict| certificate.as_ref().is_some_and(|it| it.index != at.index);
-        if at.epoch != self.epoch() || self.node.leader() != Some(caller) || verdict.as_ref().is_some_and(is_amiss) {
+        // It may have halted on that verdict, and word of that may have come first.
+        let has_called = self.round.as_ref().is_some_and(|round| (round.at, round.caller) == (at, caller));
+        let is_entitled = self.node.leader() == Some(caller) || has_called && self.is_one_of_a_pair();
+        if at.epoch != self.epoch() || !is_entitled || verdict.as_ref().is_some_and(is_amiss) {
             return;
         }
         self.round.take_if(|round| round.at < at);

@@ -498,6 +498,7 @@ fn two_old_disks(doubt: Doubt) -> Crew {
     }
     crew.save("ABD", "saved");
     crew.crash("ABD");
+    crew.deceived = doubt == Doubt::Unproven;
     for (name, backup) in backups {
         crew.restore(name, backup);
         crew.with_group(name, |group| group.doubt_disk(doubt));
@@ -513,6 +514,16 @@ fn two_disks_that_are_known_to_be_copies_do_not_vouch_for_each_other() {
         let crew = two_old_disks(doubt);
         assert_eq!((crew.role('A'), crew.role('B')), (Role::Unconfirmed, Role::Unconfirmed));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue K6: they go on without what was saved")]
+fn nor_do_two_old_disks_that_seem_only_to_have_rebooted() {
+    let crew = two_old_disks(Doubt::Unproven);
+    assert!(
+        "ABC".chars().all(|name| crew.role(name) != Role::Coordinator),
+        "known issue K6: they go on without what was saved"
+    );
 }
 
 #[test]

@@ -270,6 +270,41 @@ fn a_coordinator_that_diverges_is_outvoted_too() {
 }
 
 #[test]
+#[should_panic(expected = "known issue K14: players are shown a coordinator's mistakes")]
+fn no_player_is_shown_its_mistakes_meanwhile() {
+    let mut sim = Sim::story(ONE_CELL);
+    let [coordinator, speaker, ..] = cast(&mut sim);
+    diverge(&mut sim, coordinator, speaker);
+    assert_eq!(kinds(sim), [Kind::Diverged], "known issue K14: players are shown a coordinator's mistakes");
+}
+
+#[test]
+fn two_voters_that_differ_save_nothing_more_until_a_restart_has_replayed_their_logs() {
+    for faulty in [0, 1].map(PeerNo) {
+        let mut sim = Sim::story("peers.online = 2\nworld.cells_per_peer = 0.5");
+        let speaker = PeerNo(1 - faulty.0);
+        sim.run_for(seconds(10));
+        sim.judge();
+        assert_eq!(sim.voters(CELL).len(), 2);
+        sim.tamper(faulty, |peer| peer.plant(Planted::with(Bug::MisapplyEntries)));
+        sim.send(speaker, say("quietly"));
+        assert!((0..150).any(|_| {
+            sim.run_for(seconds(1));
+            alarms(&mut sim, speaker) == [Trouble::Disputed]
+        }));
+        assert!(!matches!(sim.say(speaker, "and on"), Outcome::Saved { .. }));
+
+        sim.peers().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+        sim.peers().for_each(|peer| sim.restart(peer));
+        sim.run_for(seconds(150));
+        say_until_saved(&mut sim, speaker, "again");
+        for peer in sim.peers() {
+            assert_eq!((alarms(&mut sim, peer), chat(&sim, peer).remove(0)), (vec![], "quietly".into()));
+        }
+    }
+}
+
+#[test]
 fn a_divergence_is_found_when_the_cell_falls_asleep() {
     let mut sim = Sim::story(TWO_CELLS);
     sim.run_for(seconds(10));

@@ -1,5 +1,7 @@
 //! A player's action: answered from the record, refused for want of room, or submitted to the log.
 
+use std::time::Duration;
+
 use protocol::Refusal;
 use wire::{Bytes, Contact, Hash, PlayerId, Signature};
 
@@ -8,6 +10,10 @@ use crate::Rare;
 use crate::cell::{Command, Complaint, Consent, RECORDED_ACTIONS, Recall, RequestKey};
 use crate::message::{Answer, Load};
 use crate::sizes::CROWD;
+
+/// A player who still sends an action after this long cannot call it refused, since an earlier copy may be at large. If that
+/// were turned away each time, it would stay unknown for as long as the cell is busy.
+const INSISTENT: Duration = Duration::from_secs(5);
 
 impl Coordinator {
     /// A voter is watching what comes of this, so it is not refused for want of room.
@@ -31,8 +37,8 @@ impl Coordinator {
         player: Contact,
         login: u32,
         key: RequestKey,
-        action: Option<Bytes>,
-        signature: Signature,
+        (action, signature): (Option<Bytes>, Signature),
+        waited: Duration,
     ) {
         let (net, cell) = (&mut desk.env.net, self.cell);
         let Some((token, session)) = desk.state.session(player.id).filter(|(_, session)| session.login.number == login)
@@ -79,7 +85,8 @@ impl Coordinator {
         let copies = self.cascade.copies(desk.group);
         if self.audience.len() > 1 && self.forecast() < CROWD {
             let delay = self.budget.delay(net, || self.queue.iter().map(wire::encoded_len).sum::<usize>() * copies);
-            if !self.rationing.admits(net.now, action.len(), delay, undecided.len()) {
+            let is_owed = waited >= INSISTENT && undecided.len() <= 1;
+            if !is_owed && !self.rationing.admits(net.now, action.len(), delay, undecided.len()) {
                 return net.answer(&player, cell, Answer::Overloaded(key));
             }
         }

@@ -23,6 +23,7 @@ impl Coordinator {
             self.capacity.published += wire::encoded_len(&batch);
             let Env { net, chunks, feeds, .. } = &mut *desk.env;
             let view = self.audience.needs_signatures().then(|| desk.state.game.cell().view());
+            feeds.note_commit(self.cell, self.epoch, desk.group.applied());
             // If the root's replicated view is not at `before`, it starts afresh from the state after the batch.
             let bytes = feeds.publish(net, chunks, self.cell, batch, view.as_deref(), is_drafted);
             let bytes = self.audience.count_published(net.now, bytes);

@@ -248,9 +248,10 @@ impl Coordinator {
                 {
                     desk.env.routes.learn(&mut desk.env.net, to, from, way.into_hearsay());
                 }
-                self.on_act(desk, from, login, key, (!is_astray).then_some(action), signature);
+                let waited = Duration::from_millis(waited_ms.into());
+                self.on_act(desk, from, login, key, ((!is_astray).then_some(action), signature), waited);
                 if let Some(crossing) = self.crossings.get_mut(&from.id).filter(|_| fresh) {
-                    crossing.count_in(&desk.env.net, Duration::from_millis(waited_ms.into()));
+                    crossing.count_in(&desk.env.net, waited);
                 }
             }
             CellRequest::Goodbye(login) => self.on_goodbye(desk, from, login.0),

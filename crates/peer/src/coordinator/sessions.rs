@@ -25,8 +25,9 @@ impl Coordinator {
 
     pub(super) fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
         let (now, stays_put) = (desk.env.net.now, self.costs_nothing(desk, player, &entrance));
-        let Entrance { login, signature, asked, vitals, perch, config, start, seen, fresh_at } = entrance;
-        if seen.is_some_and(|seen| desk.group.lacks(&seen)) {
+        let Entrance { login, signature, asked, vitals, perch, config, start, seen, fresh_at, reached } = entrance;
+        let lacks_sequel = |seen| reached.0.is_some_and(|index| desk.group.lacks_sequel(&seen, index));
+        if seen.is_some_and(|seen| desk.group.lacks(&seen) || lacks_sequel(seen)) {
             desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
             return desk.env.net.answer(&player, self.cell, Answer::Forked);
         }

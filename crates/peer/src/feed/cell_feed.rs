@@ -6,12 +6,12 @@ use std::time::Duration;
 use game::Game;
 use group::Era;
 use link::{Care, Class};
-use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, PeerId, Signature, Tick, Time, Version, decode, encode};
+use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, Index, PeerId, Signature, Tick, Time, Version, decode, encode};
 
 use super::drafts::Drafts;
 use super::replicated_view::Reach;
 use super::{EventBatch, ReplicatedView};
-use crate::message::{FeedTalk, Message, SealedBatch};
+use crate::message::{Appended, FeedTalk, Message, SealedBatch};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -62,6 +62,10 @@ pub(super) struct Feed {
     /// Relays first, since their children wait on them.
     pub children: Vec<Child>,
     early: Vec<(EventBatch, SealedBatch)>,
+    /// Batches of any later one count as early.
+    pub last_epoch: Option<Epoch>,
+    /// The last entry that a coordinator is known to have committed. A relay's word for that would not count.
+    pub committed: Option<(Epoch, Index)>,
     pub drafts: Drafts,
     /// Batches of a coordinator that has yet to call us, and who passed each on.
     unvouched: Vec<(Contact, SealedBatch)>,
@@ -115,6 +119,8 @@ impl Feed {
             signers: VecDeque::new(),
             children: Vec::new(),
             early: Vec::new(),
+            last_epoch: None,
+            committed: None,
             drafts: Drafts::default(),
             unvouched: Vec::new(),
             subscribed: now,
@@ -335,7 +341,8 @@ impl Feed {
             }
             for level in self.children.chunk_by_mut(|one, other| one.sent == other.sent) {
                 let Some(recent) = next(&level[0]) else { continue };
-                let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone()));
+                let committed = self.committed.filter(|_| self.parent.is_none() && !recent.events.is_empty());
+                let batch = Message::Feed(self.cell, FeedTalk::Batch(recent.sealed.clone(), Appended(committed)));
                 let care = if care == Care::Once && !recent.events.is_empty() { Care::Reliable } else { care };
                 net.spread(level.iter().map(|child| &child.contact), &batch, care);
                 level.iter_mut().for_each(|child| child.sent = Some(recent.reach()));
@@ -377,13 +384,15 @@ impl Feed {
             }
             return;
         };
-        if self.replicated.as_ref().is_none_or(|replicated| batch.after > replicated.version) {
+        let is_held = self.holds(&batch);
+        if is_held || self.replicated.as_ref().is_none_or(|replicated| batch.after > replicated.version) {
             if self.early.len() == MAX_EARLY {
                 self.early.remove(0);
             }
             self.early.push((batch, sealed));
             // A parent sends what we lack first, unless that is a snapshot on its way or cannot be checked.
             match &self.replicated {
+                Some(_) if is_held => self.hear(net, from.id),
                 Some(replicated) if overdue => {
                     self.subscribe(net, Some(replicated.version).filter(|_| self.early.len() == 1), attachment)
                 }
@@ -409,6 +418,7 @@ impl Feed {
         };
         if let Some(batch) = self.open(net, parent.id, &sealed)
             && self.replicated.as_ref().is_some_and(|replicated| replicated.is_next(&batch))
+            && !self.holds(&batch)
             && can_pass_on()
         {
             self.hear(net, parent.id);
@@ -444,10 +454,16 @@ impl Feed {
         self.pour(net, care);
     }
 
-    fn take_early(&mut self, net: &mut Net) {
+    fn holds(&self, batch: &EventBatch) -> bool {
+        self.last_epoch.is_some_and(|last| batch.epoch > last)
+    }
+
+    pub fn take_early(&mut self, net: &mut Net) {
         self.early.sort_by_key(|(batch, _)| batch.after);
         for (batch, sealed) in std::mem::take(&mut self.early) {
-            if self.replicated.as_ref().is_some_and(|replicated| batch.after <= replicated.version) {
+            if !self.holds(&batch)
+                && self.replicated.as_ref().is_some_and(|replicated| batch.after <= replicated.version)
+            {
                 self.take(net, batch, sealed);
             } else {
                 self.early.push((batch, sealed));

@@ -108,6 +108,7 @@ impl Feeds {
             WithReceipt::Shares(shares) => feed.drafts.keep_shares(receipt, shares),
         }
         for Waiting { coordinator, own, content, .. } in feed.drafts.count(from.id, receipt) {
+            feed.committed = feed.committed.max(Some((own.epoch, own.index)));
             match content {
                 Drafted::Batch(batch) => feed.take_committed_draft(net, SealedBatch { batch, signature: None }),
                 Drafted::Locked(batch, locked) => {

@@ -84,6 +84,7 @@ impl Feeds {
     /// The player has moved on to `cell`.
     pub fn follow(&mut self, net: &mut Net, cell: CellId) {
         let left = self.followed.replace(cell).filter(|&left| left != cell);
+        left.into_iter().for_each(|left| self.hold_beyond(net, left, None));
         if let Some(feed) =
             left.and_then(|left| self.feeds.get_mut(&left)).filter(|feed| !feed.relay && feed.parent.is_some())
         {
@@ -168,6 +169,24 @@ impl Feeds {
         }
     }
 
+    pub fn committed(&self, cell: CellId) -> Option<(Epoch, wire::Index)> {
+        self.feeds.get(&cell)?.committed
+    }
+
+    /// At the root, before it publishes.
+    pub fn note_commit(&mut self, cell: CellId, epoch: Epoch, index: wire::Index) {
+        self.feeds.entry(cell).and_modify(|feed| feed.committed = Some((epoch, index)));
+    }
+
+    /// Events of an epoch after this one wait, since they may be of another history.
+    pub fn hold_beyond(&mut self, net: &mut Net, cell: CellId, epoch: Option<Epoch>) {
+        if let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| feed.last_epoch != epoch) {
+            feed.last_epoch = epoch;
+            feed.take_early(net);
+            self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.pour_at));
+        }
+    }
+
     pub fn believes_coordinator_of(&self, cell: CellId, hint: &Hint) -> bool {
         self.feeds.get(&cell).zip(hint.coordinator).is_some_and(|(feed, it)| feed.has_latest_signer(hint.epoch, it.id))
     }
@@ -221,7 +240,7 @@ impl Feeds {
         }
         let kept = self.kept_attachment(cell);
         let Some(feed) = self.feeds.get_mut(&cell) else {
-            if matches!(talk, FeedTalk::Batch(_)) {
+            if matches!(talk, FeedTalk::Batch(..)) {
                 net.send(&from, Message::Feed(cell, FeedTalk::Unsubscribe));
             }
             return;
@@ -235,7 +254,11 @@ impl Feeds {
             }
             FeedTalk::Renew => feed.on_renew(net.now, from.id),
             FeedTalk::Unsubscribe => feed.on_unsubscribe(from.id),
-            FeedTalk::Batch(sealed) => feed.on_batch(net, from, sealed, kept),
+            FeedTalk::Batch(sealed, committed) => {
+                let committed = committed.0.filter(|&(epoch, _)| feed.has_latest_signer(epoch, from.id));
+                feed.committed = feed.committed.max(committed);
+                feed.on_batch(net, from, sealed, kept)
+            }
             FeedTalk::Snapshot { version, tick, view, proof } => {
                 feed.on_snapshot(self.game, net, from, (version, tick), &view, proof)
             }

@@ -63,6 +63,11 @@ struct Inquiry {
 }
 
 impl Inquiry {
+    /// Who asked, and when.
+    fn asker(&self) -> (ClientId, Time) {
+        (self.client, Time(self.deadline.0.saturating_sub(DEADLINE.as_micros() as u64)))
+    }
+
     /// A follower hears of a commit only with the next entry, and so may lack a letter that was confirmed.
     fn wants_first_hand(&self, net: &Net) -> bool {
         self.cell == tree::home_of(&net.world, net.me.id) && net.now + DEADLINE < self.deadline + FIRST_HAND
@@ -125,8 +130,8 @@ impl Inquiries {
     }
 
     pub fn on_audit(&mut self, net: &mut Net, player: &mut Player, serial: Tag, epoch: Epoch, audit: Box<Audit>) {
-        if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Audit, serial, audit.cell) {
-            player.show_audit(net, client, tag, epoch, audit);
+        if let Some(inquiry) = self.close(|it| *it == Subject::Audit, serial, audit.cell) {
+            player.show_audit(net, inquiry.asker(), inquiry.tag, epoch, audit);
         }
     }
 
@@ -167,7 +172,7 @@ impl Inquiries {
         let mut letters = game.letters(&scene.private);
         letters.iter_mut().zip(hashes.unwrap_or_default()).for_each(|(letter, hash)| letter.hash = hash);
         let read = reading.among(letters);
-        if player.show_from_afar(net, inquiry.client, inquiry.tag, proposals, scene, read) {
+        if player.show_from_afar(net, inquiry.asker(), inquiry.tag, proposals, scene, read) {
             self.open.remove(at);
             return;
         }

@@ -4,7 +4,7 @@ use group::Receipt;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, Contact, Epoch, Hash, Index, Signature, Tick, Version};
 
-use super::SessionReply;
+use super::{Appended, SessionReply};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FeedTalk {
@@ -25,7 +25,8 @@ pub(crate) enum FeedTalk {
     },
     Renew,
     Unsubscribe,
-    Batch(SealedBatch),
+    /// With events, the coordinator says how far it has committed.
+    Batch(SealedBatch, #[serde(skip_serializing_if = "Appended::is_absent")] Appended<(Epoch, Index)>),
     /// `proof` is the signed batch that ends at `version`. A coordinator needs none.
     Snapshot {
         version: Version,

@@ -143,7 +143,7 @@ impl Message {
                 | FeedTalk::Notify(..)
                 | FeedTalk::Receipt(..) => Needs::Seat,
                 FeedTalk::Subscribe { .. } | FeedTalk::Renew => Needs::Admission,
-                FeedTalk::Unsubscribe | FeedTalk::Batch(_) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
+                FeedTalk::Unsubscribe | FeedTalk::Batch(..) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
                     Needs::Nothing
                 }
             },

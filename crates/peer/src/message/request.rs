@@ -135,6 +135,9 @@ pub(crate) struct Entrance {
     pub seen: Option<Position>,
     /// In a crowd, how far the player's view has got, if that is fresh. Then only a cell that has not got so far need reply.
     pub fresh_at: Option<Version>,
+    /// The epoch of `seen` has committed at least so far.
+    #[serde(skip_serializing_if = "Appended::is_absent")]
+    pub reached: Appended<Index>,
 }
 
 /// Between cells. Each may be repeated at any time.

@@ -153,7 +153,7 @@ impl Overviews {
             .fold(Time::NEVER, Time::min)
     }
 
-    /// The world's sum stays a little longer, for a client that cannot wait for the next.
+    /// The world's sum stays a little longer, for the frozen cells that the next has yet to reach.
     pub fn forget_old_sums(&mut self, now: Time) {
         self.kept.retain(|kept| now < kept.until || kept.depth == 0 && now < kept.until + SUM_LASTS);
     }
@@ -175,12 +175,13 @@ impl Overviews {
         self.answer_clients(net);
     }
 
-    /// One that can wait no longer gets the last sum, or what there is of the next if that is as complete.
+    /// One that can wait no longer gets what there is of the next sum.
     fn answer_clients(&mut self, net: &mut Net) {
         let (now, under_way) = (net.now, self.counts.iter().find(|count| count.depth == 0));
         for (client, tag, _) in self.clients.extract_if(.., |(.., due)| under_way.is_none() || now >= *due) {
-            let (so_far, last) = (under_way.map(|count| count.sum(net)), self.kept.iter().find(|kept| kept.depth == 0));
-            if let Some(sum) = so_far.iter().chain(last.map(|kept| &kept.sum)).min_by_key(|sum| sum.figures.missed) {
+            let last = self.kept.iter().find(|kept| kept.depth == 0).map(|kept| &kept.sum);
+            let so_far = under_way.map(|count| count.sum(net).with_frozen_cells_of(last));
+            if let Some(sum) = so_far.as_ref().or(last) {
                 net.reply(client, Reply::Overview { tag, overview: Box::new(sum.figures.overview(sum.age(now))) });
             }
         }
@@ -248,6 +249,15 @@ impl Count {
 }
 
 impl Sum {
+    /// A part of the world cannot show that they have resumed.
+    fn with_frozen_cells_of(mut self, last: Option<&Self>) -> Self {
+        if let Some(last) = last.filter(|it| self.figures.missed > 0 && !it.figures.frozen.named.is_empty()) {
+            self.figures.frozen.named.extend(&last.figures.frozen.named);
+            self.expires = self.expires.min(last.expires);
+        }
+        self
+    }
+
     fn age(&self, now: Time) -> Duration {
         now + SUM_LASTS - self.expires
     }

@@ -151,6 +151,7 @@ impl Peer {
         // What a folder saw before it was restored may be older than what its player has seen since.
         let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
         player.recall(game, last_seen, record(Record::Shown));
+        player.recall_position(record(Record::SeenPosition));
         let inquiries = Inquiries::new(&mut env.net);
         let chores_at = now + CHORES * rng.u32(..100) / 100;
         let announcer = Announcer::load(&env.net, game.base(), record(Record::Announcements));

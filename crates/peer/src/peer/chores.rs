@@ -87,6 +87,9 @@ impl Peer {
     }
 
     pub(super) fn remember(&mut self, thorough: bool) {
+        if thorough {
+            self.player.remember_position(&mut self.env);
+        }
         if self.env.net.overlay.len() < SMALL_WORLD {
             self.player.remember(&mut self.env, thorough);
         }

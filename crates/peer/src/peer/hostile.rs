@@ -40,6 +40,8 @@ pub enum Lie {
     Fenced,
     /// To a player: you have seen another history.
     Forked,
+    /// To the member with this id: your log is older than all that I remember.
+    TooOld(MemberId),
     /// To a player: I have no trace of your avatar.
     Gone,
     /// To a player: your avatar is in that cell.
@@ -200,6 +202,14 @@ pub fn is_of_an_overview(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Overview(_)))
 }
 
+/// Whether it is the overview of a range in which no cell is frozen.
+pub fn sums_up_a_sound_range(head: &[u8]) -> bool {
+    let Some(Message::Overview(crate::message::OverviewTalk::Sum { depth, figures, .. })) = message_in(head) else {
+        return false;
+    };
+    depth < crate::overview::ONE_PEER && figures.frozen.named.is_empty()
+}
+
 pub fn is_a_shared_append(head: &[u8]) -> bool {
     matches!(message_in(head), Some(Message::Append(_, crate::message::AppendTalk::Shared { .. })))
 }
@@ -317,13 +327,20 @@ impl Peer {
             Lie::Overloaded(key) => Message::Answer(cell, Answer::Overloaded(key)),
             Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login { number: u32::MAX, nonce: [0; 8] })),
             Lie::Forked => Message::Answer(cell, Answer::Forked),
+            Lie::TooOld(member) => {
+                let (ancestry, (proof, lacked)) = (crate::message::Ancestry::TooOldToTell, Default::default());
+                Message::Compare(cell, crate::message::Comparison::Later { member, ancestry, proof, lacked })
+            }
             Lie::Gone => Message::Answer(cell, Answer::Elsewhere(None)),
             Lie::Elsewhere(to) => Message::Answer(cell, Answer::Elsewhere(Some((far(to), hint(vec![me]))))),
             Lie::Feed(after, epoch) => {
                 let assign = FeedTalk::Assign { epoch, parent: me, relay: false, pass: None };
                 self.env.net.shout(&victim, &Message::Feed(cell, assign));
                 let batch = wire::encode(&EventBatch::new(epoch, after, Tick(1 << 40), Vec::new()));
-                Message::Feed(cell, FeedTalk::Batch(SealedBatch { batch, signature: None }))
+                Message::Feed(
+                    cell,
+                    FeedTalk::Batch(SealedBatch { batch, signature: None }, crate::message::Appended(None)),
+                )
             }
             Lie::Usurp(member) => Message::Group(cell, group::Message::forged(member, false)),
             Lie::Dismiss(member) => Message::Group(cell, group::Message::forged(member, true)),
@@ -492,6 +509,7 @@ impl Peer {
                         start: None,
                         seen: None,
                         fresh_at: None,
+                        reached: crate::message::Appended(None),
                     })),
                 )
             }

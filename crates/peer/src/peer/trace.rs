@@ -56,7 +56,7 @@ impl Gist {
                 Some((cell, Self::within_a_group(&onward.first()?.1)?))
             }
             Message::Group(cell, message) => Some((cell, Self::within_a_group(&message)?)),
-            Message::Feed(cell, FeedTalk::Batch(sealed)) => {
+            Message::Feed(cell, FeedTalk::Batch(sealed, _)) => {
                 let batch: EventBatch = decode(&sealed.batch).ok()?;
                 let (after, last) = (batch.after, batch.version());
                 (after < last).then_some((cell, Self::Events { after, last }))

@@ -212,6 +212,7 @@ impl Actions {
         let is_pressed = |open: &Open| open.way.is_some() && self.taken - open.number >= MAX_OPEN;
         let is_full = self.open.len() >= MAX_OPEN || self.open.values().any(is_pressed);
         let outcome = match self.open.get_mut(&key) {
+            _ if self.ids.is_ambiguous(key) => Outcome::Unknown,
             Some(open) if open.askers.len() < MAX_ASKERS => return open.askers.push(client),
             Some(_) => Outcome::Unknown,
             None if !self.ids.is_in_reach(id) && self.early.len() >= MAX_OPEN => refusal(Refusal::Overloaded),
@@ -278,6 +279,20 @@ impl Actions {
             self.islands.on_crossed(cell, version, to);
         }
         open.askers.into_iter().for_each(|asker| net.reply(asker, Reply::Outcome { id: key.id, outcome }));
+        if let Some((from, to)) = open.way.and(open.put_to[0].zip(self.unreached)) {
+            self.refuse_next_crossing(net, from, to);
+        }
+    }
+
+    /// If it leads the same way, it would only wait for the same silence, and most likely beyond its deadline.
+    fn refuse_next_crossing(&mut self, net: &mut Net, from: CellId, to: CellId) {
+        if let Some((&key, open)) = self.open.iter_mut().find(|(_, open)| open.way.is_some())
+            && open.can_be_refused()
+            && open.way.and_then(|way| way.end(Grid::of(&net.world), from)) == Some(to)
+        {
+            open.put_to[0] = Some(from);
+            self.conclude(net, key, Outcome::Refused { why: Refusal::DestinationUnavailable });
+        }
     }
 
     pub fn on_outcome(&mut self, net: &mut Net, key: RequestKey, outcome: Outcome) {

@@ -79,6 +79,7 @@ impl Player {
                         _ => reply.tick,
                     };
                     self.proof.on_session_reply(self.asked_at, reply.tick, seen);
+                    self.proof.compare_clocks(now, self.asked_at, (cell, reply.hint.epoch), reply.tick);
                 }
                 self.actions.ids.last = self.actions.ids.last.max(reply.last_action);
                 self.actions.ids.knows_the_avatars = true;
@@ -152,6 +153,7 @@ impl Player {
     /// Playing on would show the clients one history as if it followed from the other.
     pub(super) fn stop_at_fork(&mut self, env: &mut Env, cell: CellId, other: Contact) {
         env.raise(cell, Trouble::Forked, Some(other.id));
+        self.seen.forget(&mut env.disk);
         (self.place, self.session_request, self.session_reply) =
             (Place::Out(Refusal::NotInPlay, Wait::TwoHistories), None, None);
         self.interrupt(env.net.now, true);

@@ -61,6 +61,15 @@ impl Ids {
         RequestKey { is_any_sender: asked.retry, ..key }
     }
 
+    /// Whether this may be the retry of either of two connections' requests, of which only one can have the id.
+    pub fn is_ambiguous(&self, key: RequestKey) -> bool {
+        let first_tries = || {
+            self.under(key.id).filter(|(it, _)| !it.is_any_sender && it.fingerprint.digest == key.fingerprint.digest)
+        };
+        let has_a_rival = |one: &Taken| one.may_be_saved && first_tries().any(|(_, other)| other.client != one.client);
+        key.is_any_sender && first_tries().any(|(_, taken)| has_a_rival(taken))
+    }
+
     pub fn note(&mut self, key: RequestKey, client: ClientId, may_be_saved: bool) {
         self.last = self.last.max(key.id);
         self.taken.entry(key).or_insert(Taken { client, may_be_saved }).may_be_saved |= may_be_saved;

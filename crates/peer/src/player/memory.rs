@@ -29,6 +29,14 @@ impl Player {
         self.viewers.shown.recall(shown.and_then(|record| decode(record).ok()).unwrap_or_default());
     }
 
+    pub fn recall_position(&mut self, record: Option<&Bytes>) {
+        self.seen = super::Seen::recall(record);
+    }
+
+    pub fn remember_position(&mut self, env: &mut Env) {
+        self.seen.write(&mut env.disk);
+    }
+
     /// A change to what the player owns is noted at once. Any other only if `thorough`, since a view is kilobytes long.
     pub fn remember(&mut self, env: &mut Env, thorough: bool) {
         // The replicated view moves as packets come in, and the visit only once the turn is over.
@@ -72,6 +80,7 @@ impl Player {
                 self.remember(env, true);
             }
             self.viewers.shown.write(&mut env.disk);
+            self.remember_position(env);
         }
         self.viewers.shown.release(&mut env.net, &mut env.disk)
     }
@@ -80,14 +89,14 @@ impl Player {
     pub fn show_from_afar(
         &mut self,
         net: &mut Net,
-        client: ClientId,
+        asker: (ClientId, Time),
         tag: Tag,
         proposals: u64,
         scene: Box<Scene>,
         read: Vec<Hash>,
     ) -> bool {
         self.wake = net.now;
-        self.viewers.peek(net, client, tag, proposals, scene, read)
+        self.viewers.peek(net, asker, tag, proposals, scene, read)
     }
 
     /// Those that were `read` in the answers which have been sent since the last call.
@@ -96,10 +105,10 @@ impl Player {
     }
 
     /// An audit has a view too.
-    pub fn show_audit(&mut self, net: &mut Net, client: ClientId, tag: Tag, epoch: Epoch, audit: Box<Audit>) {
+    pub fn show_audit(&mut self, net: &mut Net, asker: (ClientId, Time), tag: Tag, epoch: Epoch, audit: Box<Audit>) {
         self.wake = net.now;
         self.viewers.shown.note(audit.cell, Extent::new(epoch, audit.version, 0));
-        self.viewers.shown.hold(net, client, Reply::Audit { tag, audit }, Vec::new());
+        self.viewers.shown.hold(net, asker, Reply::Audit { tag, audit }, Vec::new());
     }
 
     /// What others see the avatar as, while it is in sight.

@@ -3,27 +3,68 @@
 //! That something has arrived shows nothing, for it may have been long on the way. A session reply shows a commit after
 //! its session request was made. Session requests cost an entry each, so between them the cell's ticks carry that time
 //! forward, for as long as they are believable.
+//!
+//! Where the ticks outrun the player's clock, either clock may be the wrong one. So ticks then count for nothing, and a proof lapses sooner.
 
 use std::time::Duration;
 
-use wire::{Tick, Time};
+use wire::{CellId, Epoch, Tick, Time};
 
 /// Ticks that run this far into the future at one step come from a clock that does not keep our time.
 const LEAP: Duration = Duration::from_millis(300);
+/// The two clocks are compared over at least the first of these, and begin afresh after the second.
+const COMPARED: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(5));
+/// In percent of our clock's. The deadlines have room for the first, and beyond the second no round trip would fit in them.
+const RATE: (u32, u32) = (110, 200);
 
 pub(super) struct Proof {
     requested: Time,
     /// No later than the commit of the last tick that the player has seen. `None` from a lapse until the next session
     /// reply.
     ticked: Option<Time>,
+    comparison: Option<Comparison>,
+    /// Of the cell's clock, in percent of ours.
+    rate: u32,
+}
+
+/// One coordinator's clock reached `tick` no earlier than ours reached `since`.
+struct Comparison {
+    term: (CellId, Epoch),
+    tick: Tick,
+    since: Time,
 }
 
 impl Proof {
     pub fn new(now: Time) -> Self {
-        Self { requested: now, ticked: Some(now) }
+        Self { requested: now, ticked: Some(now), comparison: None, rate: 100 }
     }
 
-    pub fn committed(&self) -> Time {
+    /// When the last commit may be so old, by the faster of the two clocks.
+    pub fn aged(&self, age: Duration) -> Time {
+        self.committed() + age * 100 / self.rate
+    }
+
+    /// A session request made at `requested` has been answered as of `tick`.
+    pub fn compare_clocks(&mut self, now: Time, requested: Time, term: (CellId, Epoch), tick: Tick) {
+        self.on_term(term);
+        self.measure_rate(now, tick);
+        self.comparison.take_if(|it| now - it.since >= COMPARED.1);
+        self.comparison.get_or_insert(Comparison { term, tick, since: requested });
+    }
+
+    fn measure_rate(&mut self, now: Time, tick: Tick) {
+        if let Some(start) = self.comparison.as_ref().filter(|it| now - it.since >= COMPARED.0) {
+            let rate = between(start.tick, tick).as_micros() * 100 / (now - start.since).as_micros();
+            self.rate = if rate > RATE.0.into() { rate.min(RATE.1.into()) as u32 } else { 100 };
+        }
+    }
+
+    /// The ticks from now on are this coordinator's.
+    pub fn on_term(&mut self, term: (CellId, Epoch)) {
+        self.comparison.take_if(|it| it.term != term);
+    }
+
+    fn committed(&self) -> Time {
         self.ticked.map_or(self.requested, |ticked| ticked.max(self.requested))
     }
 
@@ -41,8 +82,21 @@ impl Proof {
     }
 
     pub fn on_ticks(&mut self, now: Time, from: Tick, to: Tick) {
+        if to <= from {
+            return;
+        }
+        self.measure_rate(now, to);
+        if self.rate > 100 {
+            return;
+        }
         let carried = self.ticked.map(|ticked| ticked + between(from, to));
         self.ticked = carried.map(|carried| if carried - now > LEAP { self.requested } else { carried.min(now) });
+        // Ticks that still count bound their own time, so no session reply is needed to begin afresh.
+        if let Some(since) = self.ticked.filter(|&ticked| ticked > self.requested)
+            && let Some(old) = self.comparison.as_mut().filter(|it| now - it.since >= COMPARED.1)
+        {
+            (old.tick, old.since) = (to, since);
+        }
     }
 }
 

@@ -22,6 +22,8 @@ pub(super) const MAX_SEEN: usize = 1024;
 const MAX_WRITTEN: usize = 64;
 /// By then the disk counts as stalled, and the client is told so. A subscriber goes on seeing its cell.
 const LONGEST_HOLD: Duration = Duration::from_secs(4);
+/// The libraries give up on a question after 15 s.
+const LONGEST_QUESTION: Duration = Duration::from_secs(14);
 /// No answer holds up for longer the news that a subscriber's view is stale.
 const LONGEST_HOLD_UP: Duration = Duration::from_secs(1);
 const MAX_HELD: usize = 256;
@@ -117,9 +119,9 @@ impl Shown {
         }
     }
 
-    /// Sends an answer once the disk knows all that has been noted.
-    pub fn hold(&mut self, net: &mut Net, client: ClientId, reply: Reply, read: Vec<Hash>) {
-        let deadline = net.now + LONGEST_HOLD + net.slowness_of(net.me.id);
+    /// Sends the answer to what a client `asked` at that time, once the disk knows all that has been noted.
+    pub fn hold(&mut self, net: &mut Net, (client, asked): (ClientId, Time), reply: Reply, read: Vec<Hash>) {
+        let deadline = (net.now + LONGEST_HOLD + net.slowness_of(net.me.id)).min(asked + LONGEST_QUESTION);
         self.enqueue(net, Held { client, reply, read, batch: None, deadline, is_in_the_way: false });
     }
 

@@ -117,7 +117,7 @@ impl Viewers {
     pub fn peek(
         &mut self,
         net: &mut Net,
-        client: ClientId,
+        (client, asked): (ClientId, Time),
         tag: Tag,
         proposals: u64,
         scene: Box<Scene>,
@@ -131,7 +131,7 @@ impl Viewers {
             return false;
         }
         self.shown.note(scene.cell, extent);
-        self.shown.hold(net, client, Reply::Peek { tag, scene }, read);
+        self.shown.hold(net, (client, asked), Reply::Peek { tag, scene }, read);
         true
     }
 
@@ -245,7 +245,7 @@ impl Viewers {
             if subscriber.is_some() && !matches!(&answer, Reply::Look { scene, .. } if scene.stale.is_some()) {
                 self.shown.tell(net, client, answer);
             } else {
-                self.shown.hold(net, client, answer, Vec::new());
+                self.shown.hold(net, (client, request.since), answer, Vec::new());
             }
             false
         });

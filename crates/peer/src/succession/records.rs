@@ -32,6 +32,7 @@ impl Sharing {
                 | Record::Whereabouts
                 | Record::LastSeen
                 | Record::Shown
+                | Record::SeenPosition
                 | Record::Spared
                 | Record::Habit
                 | Record::Hidden,

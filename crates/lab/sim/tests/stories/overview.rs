@@ -182,3 +182,27 @@ fn a_liar_counts_as_one_among_a_few_and_among_many_as_little_more_than_its_range
         assert!(seen.peers <= most && seen.playing <= most && seen.actions.count <= 1200, "{seen:?}");
     }
 }
+
+#[test]
+fn a_walk_that_outlasts_its_client_shows_the_frozen_cells_that_it_has_found() {
+    let mut sim = world_of(120);
+    assert_eq!(overview(&mut sim, WATCHER).frozen.count, 0);
+    sim.majority_of(CellId(3), &[WATCHER]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.run_for(secs(46));
+    sim.intercept(|_, _, to, packet| {
+        if to == WATCHER && peer::hostile::sums_up_a_sound_range(&packet.head) { Verdict::Drop } else { Verdict::Pass }
+    });
+    let (asked, seen) = (sim.now(), overview(&mut sim, WATCHER));
+    assert!(sim.now() - asked >= secs(10), "the walk has ended in time");
+    assert!(seen.frozen.count > 0 && seen.coverage < 1.0 && seen.age_ms < 45_000, "{seen:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue K16: a frozen cell does not show")]
+fn a_cell_with_no_voter_online_shows_as_frozen() {
+    let mut sim = world_of(60);
+    let cell = (1..).map(CellId).find(|cell| !sim.voters(*cell).contains(&WATCHER)).unwrap();
+    sim.voters(cell).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.run_for(secs(70));
+    assert!(overview(&mut sim, WATCHER).frozen.cells.contains(&cell), "known issue K16: a frozen cell does not show");
+}

@@ -10,6 +10,7 @@ use wire::{ActionId, CellId};
 use crate::telling::{Telling, is_saved, secs};
 
 pub const PLAYER: PeerNo = PeerNo(3);
+const SILENT_DESTINATION: Outcome = Outcome::Refused { why: Refusal::DestinationUnavailable };
 const TAKEN: Outcome = Outcome::Refused { why: Refusal::IdTaken };
 
 /// A world without the lab's own players, since those never share an id.
@@ -170,4 +171,80 @@ fn a_high_id_is_not_called_taken_before_the_avatar_has_been_found() {
     sim.restart(PLAYER);
     assert_eq!(outcomes(&mut sim, 9, [say(FREE_IDS, None, false)]), []);
     assert_eq!(outcomes(&mut sim, 3, []), [Outcome::Refused { why: Refusal::NotInPlay }]);
+}
+
+#[test]
+fn each_of_many_crossings_into_a_frozen_cell_is_refused_with_the_reason() {
+    let mut sim = Sim::story("peers.online = 30\nworld.cells_per_peer = 0.5");
+    let journey = sim.journey();
+    sim.destinations_majority(&journey).into_iter().for_each(|host| sim.crash(host, DiskFate::Kept));
+    sim.run_for(secs(10));
+    assert_eq!(sim.act(journey.traveller, journey.crossing.clone()), SILENT_DESTINATION);
+    let crossings = [(); 20].map(|()| sim.send(journey.traveller, journey.crossing.clone()));
+    sim.run_for(secs(11));
+    let outcomes = crossings.map(|id| sim.outcome(journey.traveller, id));
+    assert_eq!(outcomes, [Some(SILENT_DESTINATION); 20], "not all are refused for that reason");
+}
+
+#[test]
+#[should_panic(expected = "known issue K78: not all are refused for that reason")]
+fn so_is_each_of_many_into_two_frozen_cells() {
+    let mut sim = Sim::story("peers.online = 60\nworld.cells_per_peer = 0.5\nworld.cell_kb = 1");
+    sim.judge();
+    let spared = [sim.voters(sim.cell_of(PLAYER).unwrap()), vec![PLAYER]].concat();
+    let is_afar = |cell: &CellId| sim.voters(*cell).iter().all(|voter| !spared.contains(voter));
+    let frozen = Vec::from_iter((0..30).map(CellId).filter(is_afar).take(2));
+    for host in Vec::from_iter(frozen.iter().flat_map(|cell| sim.majority_of(*cell, &spared))) {
+        sim.crash(host, DiskFate::Kept);
+    }
+    sim.run_for(secs(10));
+    frozen.iter().for_each(|&cell| assert_eq!(sim.act(PLAYER, Action::Sail { cell }), SILENT_DESTINATION));
+    let sails = Vec::from_iter((0..20).map(|nth| sim.send(PLAYER, Action::Sail { cell: frozen[nth % 2] })));
+    sim.run_for(secs(11));
+    let are_refused = sails.into_iter().all(|id| sim.outcome(PLAYER, id) == Some(SILENT_DESTINATION));
+    assert!(are_refused, "known issue K78: not all are refused for that reason");
+}
+
+/// Each request has the same id and action, no nonce, and a connection of its own. Returns the last one's outcome.
+fn on_new_connections(are_retries: &[bool]) -> Outcome {
+    let mut sim = world();
+    restart(&mut sim);
+    let started = sim.now();
+    sim.run_for(secs(10));
+    let mut last = Vec::new();
+    for (client, &retry) in (100..).map(peer::ClientId).zip(are_retries) {
+        let (now, request) = (wire::Time(0) + (sim.now() - started), say(7, None, retry).encode());
+        sim.tamper(PLAYER, |peer| peer.handle(now, peer::Input::Request(client, request)));
+        last = outcomes(&mut sim, 3, []);
+    }
+    last[0]
+}
+
+#[test]
+fn a_retry_without_a_nonce_is_not_told_saved_if_it_may_be_that_of_a_request_that_was_refused() {
+    assert!(is_saved(on_new_connections(&[false, true])));
+    assert_eq!(on_new_connections(&[false, false, true]), Outcome::Unknown);
+}
+
+#[test]
+#[should_panic(expected = "known issue K15: both are told `saved`")]
+fn nor_is_that_of_a_second_client_whose_first_try_never_arrived() {
+    assert!(!is_saved(on_new_connections(&[false, true, true])), "known issue K15: both are told `saved`");
+}
+
+#[test]
+#[should_panic(expected = "known issue K81: it is overtaken")]
+fn an_action_is_not_overtaken_by_the_next_though_its_first_copy_is_lost() {
+    let mut sim = world();
+    let say = |id, text: &str| Request::act(ActionId(id), Action::Say { text: text.into() }, false);
+    sim.intercept(|_, from, _, packet| match from == PLAYER && packet.head.windows(5).any(|it| it == b"first") {
+        true => Verdict::Drop,
+        false => Verdict::Pass,
+    });
+    tell(&mut sim, 1, [say(1, "first"), say(2, "second")]);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.run_for(secs(5));
+    let lines = Vec::from_iter(look(&mut sim).view.chat.into_iter().map(|line| line.text));
+    assert_eq!(lines.len(), 2);
+    assert_eq!(lines, ["first", "second"], "known issue K81: it is overtaken");
 }

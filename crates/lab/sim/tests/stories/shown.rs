@@ -1,13 +1,17 @@
 //! Nothing is shown that a crash can take back.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use api::{Reply, Request};
 use driftmoor_sim::Sim;
 use rules::Action;
-use stage::PeerNo;
 use stage::scenario::{Direction, DiskFate};
+use stage::{FOUNDER, PeerNo};
 use wire::ActionId;
 
 use crate::requests::{PLAYER, look, outcomes, tell, world};
+use crate::small_worlds::world_of;
 use crate::telling::{Telling, is_saved, secs};
 
 fn say(id: u64) -> Request {
@@ -109,4 +113,36 @@ fn its_events_do_not_wait_for_the_disk_meanwhile() {
     let replies = ask_during_chat(&mut at_home(), 1900, 10, Request::Peek { tag: 1, cell: None });
     let has_heard = replies.iter().any(|reply| matches!(reply, Reply::Events { events, .. } if !events.is_empty()));
     assert!(has_heard, "known issue: events wait for a slow disk");
+}
+
+/// A rebooted peer's client keeps asking for its mailbox until the network comes up.
+fn slowest_peek(disk_full: bool) -> Duration {
+    let (mut sim, player) = (world_of(3), PeerNo(1));
+    sim.crash(player, DiskFate::UnsyncedLost);
+    sim.gets_through(20, FOUNDER);
+    let cut = sim.partition(&[player], Direction::Both);
+    sim.restart(player);
+    sim.run_for(secs(1) / 4);
+    let mut asked = BTreeMap::new();
+    for tag in 1000..1060 {
+        asked.insert(tag, sim.now());
+        sim.request(player, Request::Peek { tag, cell: None });
+        sim.run_for(secs(1) / 5);
+    }
+    sim.condition(player, |conditions| conditions.disk_full = disk_full);
+    sim.mend(cut);
+    sim.run_for(secs(30));
+    let waits = Vec::from_iter(sim.transcript(player).replies.iter().filter_map(|(at, reply)| match reply {
+        Reply::Peek { tag, .. } | Reply::Error { tag: Some(tag), .. } => Some(*at - asked.remove(tag)?),
+        _ => None,
+    }));
+    assert!(asked.is_empty(), "each is answered");
+    waits.into_iter().max().unwrap()
+}
+
+#[test]
+fn a_peek_on_a_full_disk_is_answered_while_its_client_still_waits() {
+    let [with_room, full] = [false, true].map(slowest_peek);
+    assert!(with_room <= secs(15));
+    assert!(full <= secs(15), "the answer is late: {full:?}");
 }

@@ -102,6 +102,9 @@ impl Host {
     ) {
         let Some(Replica { group, .. }) = self.touch(cell) else { return };
         group.take_proof(proof);
+        if ancestry == Ancestry::TooOldToTell {
+            env.raise(cell, Trouble::Uncompared, Some(teller.id));
+        }
         if group.adrift_since().is_some()
             && !group.is_defunct()
             && has_credentials(&env.net, cell, group, teller.id, proof)

@@ -119,7 +119,12 @@ impl Replica {
                     env.disk.edit(Edit::Put(diverged_key(cell), wire::Bytes::new()));
                     self.halt(env, Trouble::Diverged);
                 }
-                Output::Disputed(with) => env.raise(cell, Trouble::Disputed, Some(with)),
+                Output::Disputed(with) => {
+                    env.raise(cell, Trouble::Disputed, Some(with));
+                    if self.group.is_one_of_a_pair() {
+                        self.halt(env, Trouble::Disputed);
+                    }
+                }
                 Output::Removed => removed = true,
                 Output::Noted(notable) => env.net.rare(cell, rare(notable)),
             }

@@ -6,6 +6,8 @@
 //! actions. They are the long ones, and those of any length that add to a chunk or make one. It tells its fellow voters
 //! beforehand how much room is left, and whichever coordinates refuses what a majority would not take.
 //! An entry may slip past that, and cannot be withdrawn. So one that outlasts its coordinator is taken even at the brim.
+//! New cells and chat take room too, and without end for a player who keeps travelling. So where a group cannot do without this
+//! peer, it last of all refuses crossings: first into new cells, and then any.
 //! Nothing that it has acknowledged is given up until the group has removed it.
 //!
 //! `journal/limits.md` says why. An uplink that stays nearly full counts as a limit, whether the owner set one or not.
@@ -45,6 +47,11 @@ const USUAL_CELL: u64 = 2 << 20;
 const MAX_TOO_BIG: usize = 32;
 /// Longer than a line of chat or a crossing, and shorter than what fills a disk.
 const BULK: usize = 2 << 10;
+/// How far beyond its room a peer goes for crossings into new cells, and for any. The store has over 4 MB more, for a log
+/// that is not yet due for compaction, and compacts sooner when that runs short.
+const OVERDRAFT: (u64, u64) = (1 << 20, 3 << 20);
+/// About what a cell's records have beside its state: its group, and the certificates.
+const BESIDE_THE_STATE: u64 = 1 << 10;
 /// More entries than a learner can lack when it is given a vote.
 const PROMOTED_LAG: u64 = 64;
 /// Each costs the world a copy.
@@ -171,8 +178,10 @@ impl Host {
     ) -> bool {
         let CellRequest::Act { action, key, .. } = request else { return false };
         let bytes = cost(env.game, action).div_ceil(LOG_COPIES) as u32;
+        let is_barred = self.has_no_room_for_crossing(env, cell, action);
         // It takes actions from the moment of its election, before it has a membership controller.
-        let Some(replica) = self.replicas.get(&cell).filter(|it| bytes > 0 && it.group.role() == Role::Coordinator)
+        let Some(replica) =
+            self.replicas.get(&cell).filter(|it| (bytes > 0 || is_barred) && it.group.role() == Role::Coordinator)
         else {
             return false;
         };
@@ -182,7 +191,10 @@ impl Host {
             return false;
         }
         let credits = self.allowance.credits.get_mut(&cell);
-        if replica.is_outrun() || credits.is_some_and(|it| !it.take_room(&env.net, replica.group.config(), bytes)) {
+        if is_barred
+            || replica.is_outrun()
+            || credits.is_some_and(|it| !it.take_room(&env.net, replica.group.config(), bytes))
+        {
             return true;
         }
         let is_brimful = self.is_brimful(&env.chunks, 0);
@@ -190,6 +202,16 @@ impl Host {
             self.hand_over(&mut env.net, cell);
         }
         is_brimful
+    }
+
+    fn has_no_room_for_crossing(&self, env: &Env, cell: CellId, action: &[u8]) -> bool {
+        let is_needed = || self.replicas.get(&cell).is_some_and(|it| it.group.config().voters().count() <= 2);
+        let Some(room) = self.allowance.limits.disk.filter(|_| is_needed()) else { return false };
+        let way = env.game.inspect(action).unwrap_or_default().way;
+        way.and_then(|way| way.end(game::Grid::of(&env.net.world), cell)).is_some_and(|to| {
+            let taken = self.needed(&env.chunks) + LOG_COPIES * BESIDE_THE_STATE * self.replicas.len() as u64;
+            taken.saturating_sub(room) > if self.replicas.contains_key(&to) { OVERDRAFT.1 } else { OVERDRAFT.0 }
+        })
     }
 
     /// The member has not counted what is still on its way to it.

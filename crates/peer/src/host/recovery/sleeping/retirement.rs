@@ -137,6 +137,9 @@ impl Host {
             return;
         };
         remake(env, || log.group.snapshot(), lacked);
+        if ancestry == Ancestry::TooOldToTell {
+            return env.raise(cell, protocol::Trouble::Uncompared, Some(teller));
+        }
         if lacked.iter().any(|chunk| env.chunks.is_present(chunk.hash)) || log.search.answered.contains(&teller) {
             return;
         }
@@ -162,10 +165,14 @@ impl Host {
             if position.index >= later.applied() || later.contradicts(&position) {
                 return false;
             }
+            if later.is_too_old(&position) {
+                env.raise(cell, protocol::Trouble::Uncompared, None);
+                return false;
+            }
             if std::mem::replace(&mut log.search.tried, config.index) != config.index {
                 later.proof_for(&log.group.standpoint()).inspect(|proof| log.group.take_proof(proof));
             }
-            log.group.is_dismissed() && !later.is_too_old(&position) || log.count_day(env, &hint, is_online)
+            log.group.is_dismissed() || log.count_day(env, &hint, is_online)
         };
         let past = Vec::from_iter(logs.iter_mut().map(is_past));
         for place in (0..past.len()).rev().filter(|&place| past[place]) {
