@@ -131,9 +131,10 @@ export const stalenesses: Record<Staleness, string> = {
 
 export const troubles: Record<Trouble, string> = {
   "chunk_lost": "a page, mural or patch of ground is damaged, and no peer that is online has it. The rest of the cell is safe. Ask friends who have played there to come online, or restore the file from a backup of the `chunks` folder",
-  "disputed": "the hosts' copies differ, and no majority shows which is right. Test both machines' memory, and report a bug if that is sound",
+  "disputed": "the hosts' copies differ, and no majority shows which is right. Test both machines' memory, and report a bug if that is sound. Two hosts save nothing more until both have been restarted",
   "diverged": "this peer's copy differed from that of most hosts, so it stopped using it, and they replace it. Test this machine's memory, and report a bug if that is sound",
   "forked": "there are two histories, most likely because a whole disk was rolled back. They are never merged. Agree which to keep, and have those who hold the other join afresh, with the same key in a new folder",
+  "uncompared": "this peer's copy is too old to compare with the others', so nothing shows whether it has play that they lack. It is kept. Unless a disk was rolled back while you were away, nothing is lost",
   "unreadable": "this peer could not read its copy, and stopped using it. The other hosts, if they can read theirs, replace it. Check that all run the same release"
 };
 

@@ -1068,7 +1068,7 @@ export type Tile = number;
  */
 export type Timings = { count: number, p50_ms: number, p90_ms: number, p99_ms: number, };
 
-export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost";
+export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost" | "uncompared";
 
 export type Uplink = {
 /**

@@ -85,17 +85,21 @@ fn a_stranger_cannot_make_itself_the_source_of_a_players_events_though_a_voter_c
     let (mut sim, Journey { traveller, from, .. }, liar) = border();
     // Events of a later era are never taken to follow on from the view of an earlier one.
     let (of_a_later_era, of_this_era) = (wire::Epoch(1 << 40), wire::Epoch(999_999));
+    // Events wait for a session reply in their epoch, so a player who took the liar for its source would be shown none.
+    let began = sim.now();
+    let has_lapsed =
+        |sim: &Sim| sim.was_told(traveller, began, |it| matches!(it, api::Reply::Stale { why: Some(_), .. }));
     for epoch in [of_a_later_era, of_this_era] {
         let lie = Lie::Feed(sim.look(traveller).version, epoch);
         insist(&mut sim, 15, liar, &[traveller], from, &lie);
         sim.gets_through(2, traveller);
-        assert!(sim.look(traveller).tick.0 < 1 << 40);
+        assert!(sim.look(traveller).tick.0 < 1 << 40 && !has_lapsed(&sim));
     }
 
     let voter = sim.voters(from).into_iter().find(|&voter| voter != traveller).unwrap();
     let lie = Lie::Feed(sim.look(traveller).version, of_this_era);
     insist(&mut sim, 8, voter, &[traveller], from, &lie);
-    assert!(sim.look(traveller).tick.0 >= 1 << 40);
+    assert!(has_lapsed(&sim));
 }
 
 #[test]
