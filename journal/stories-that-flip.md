@@ -17,3 +17,14 @@ About 1,140 of 1,506 tests had run. To replay one, check that commit out.
 
 Under Wine, at a load near 300, a peer once handed over all its cells at Ctrl-C and had not ended 90 s later. Wine's server then listed a process without handles, and a socket with a pending read.
 That looks like [Wine's leak](installing.md), but it has not been traced.
+
+## With the fixes of K14
+
+Those add a few bytes to events and session requests, and a write at each player. These then failed, and are not mended. That only the timing is to blame has not been shown.
+
+| story | what was seen |
+| --- | --- |
+| `costs::nor_for_those_that_a_new_coordinator_…` | A line waited 2.48 s. A follower with an uncommitted entry backed the new coordinator, but did not answer its appends. Nothing was committed until the next election, 1.6 s later. That follower had room. |
+| `repairs::a_busy_cell_on_the_thinnest_uplinks_replaces_four_voters` | The player had no outcome for 5 s, with no election. |
+| `rushes::six_friends_who_sail_together_…` | Two of the friends got seats. |
+| `rushes::a_rush_on_hosts_whose_lines_have_sagged_unseen_…` | On seed 3 the relief took 3.15 s. |
