@@ -461,26 +461,42 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 341: [The last friend to quit did not get the votes](bug-341-last-to-quit-lacks-the-votes.md)
 - 342: [For 20 s after a small world was reopened, one crash froze it](bug-342-reopened-world-spares-nobody.md)
 - 343: [One contested cell closed its sound neighbours at each restart (K40)](bug-343-contested-cell-closes-neighbours.md)
+- 344: [344, K28. A change of voters lost its undo](bug-344-a-change-loses-its-undo.md)
+- 345: [345. Guests whose approval was undone kept their seats](bug-345-unapproved-hosts.md)
 - 346: [A frozen home locked out a player whose peer had died just after a sail](bug-346-frozen-home-locks-a-player-out.md)
 - 347: [After a power cut, an always-on peer never asked its router for its port again](bug-347-port-is-not-reopened.md)
 - 348: [A peer that started before its network left its port closed](bug-348-late-network-leaves-the-port-closed.md)
 - 349: [A peer could not be called while a nearer member had its old address](bug-349-old-address-hides-the-host.md)
 - 350: [A host name was never found if each lookup took over three seconds](bug-350-slow-dns-is-never-heard.md)
 - 351: [351. A flipped bit shut a guest out of the successor that he had founded](bug-351-founders-invite.md)
+- 353: [353. First sails were refused while friends arrived](bug-353-first-sails-wait-for-the-absent.md)
+- 354: [354 and K17. An expelled key came back by an older invite](bug-354-older-invites.md)
+- 355: [355. A long invite that was called withdrawn went on admitting](bug-355-unrecorded-withdrawal.md)
 - 356: [A replaced first key expelled the new founder, beyond remedy](bug-356-replaced-key-expels.md)
 - 357: [A patch that only just fitted disabled the recovery key](bug-357-full-patch-blocks-recovery.md)
 - 358: [A short outage let a release past its guard](bug-358-outage-lets-a-release-through.md)
+- 359: [359. A second `expel` closed the public link](bug-359-second-expel.md)
 - 360: [Undone bans came back from a peer that was away](bug-360-undone-bans-come-back.md)
 - 361: [Undoing a thief's expulsions undid those of others](bug-361-recovery-undoes-others-expulsions.md)
 - 362: [One moderator's short ban ended another's ban for good](bug-362-short-ban-ends-a-longer.md)
 - 363: [A ban that had ended counted at each start](bug-363-ended-ban-counts-at-a-start.md)
 - 364: [364. An undone expulsion still barred `refound`](bug-364-undone-expulsion.md)
+- 365: [365. A key that went with its whole invite came back by an older one](bug-365-expelled-with-its-invite.md)
 - 366: [366. A stopped peer's backup had the moderators' inbox](bug-366-backup-has-the-inbox.md)
 - 367: [367. A backup handed on its maker's mutes](bug-367-backup-has-mutes.md)
+- 368: [368. `erase name` missed a traveller](bug-368-erased-name.md)
 - 369: [369. A friend who returned to a sound world was told that its cells were lost](bug-369-returner-told-lost.md)
 - 371: [371. `key export` was allowed, and the world then waited for the old folder](bug-371-export-among-three-voters.md)
 - 372: [372. `key export` was allowed in a peer's first seconds](bug-372-export-just-after-a-start.md)
+- 374: [374. Of many crossings into a frozen cell, the later ones ended `unknown`](bug-374-hopeless-crossings.md)
+- 375: [375. A `peek` on a full disk took up to 22 s](bug-375-late-peek.md)
+- 376: [376. In another game, an overlong action ended as unknown](bug-376-overlong-action.md)
+- 377: [377. After any patch, an island sent avatars home from 4,400 on](bug-377-lodging-after-a-patch.md)
 - 379: [379. A successor did not say that it took entries which may never have been saved](bug-379-unsaved-entries.md)
+- 380: [380. The digits that `bans` shows were refused](bug-380-key-from-bans.md)
+- 390: [390. Stock passed for takings](bug-390-stock-passed-for-takings.md)
+- 391: [391. A letter on probation ended as unknown](bug-391-letter-on-probation.md)
+- 398: [398. A banned reader was told of silent hosts](bug-398-banned-reader.md)
 - 400: [A ban for no time said "Banned", and lifted a ban for good](bug-400-ban-for-no-time.md)
 - 403: [A damaged log took a frozen cell's sound pages with it](bug-403-damaged-log-erases-pages.md)
 - 404: [After a rename that failed but took effect, commits went where no start could read them](bug-404-failed-rename.md)
@@ -497,21 +513,27 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 415: [415. An old invite no longer started a peer once `ancestors/` was deleted](bug-415-old-invite.md)
 - 416: [416. No backup could be made of a peer that waited for room](bug-416-no-backup-of-a-silent-peer.md)
 - 417: [A second takeover let the first thief back in](bug-417-second-recovery-frees-the-thief.md)
+- 418: [418. A banned key founded a successor](bug-418-banned-founder.md)
+- 419: [419. Reopening a closed stall sold its takings](bug-419-reopened-stall.md)
 - 420: [420. `new --from` dropped `--sandbox`](bug-420-sandbox-from-copies.md)
 - 421: [421. `follow` did not say that letters were lost](bug-421-follow-hides-lost-letters.md)
 - 422: [422. A backup from a damaged folder replaced the one that had a ban](bug-422-backup-drops-a-ban.md)
+- 423: [423. A full `--state` disk turned the counter off](bug-423-full-state-disk.md)
 - 424: [424. `refound` dropped the moderators' inbox](bug-424-refound-drops-the-inbox.md)
 - 425: [425. A player without a replica was not told that his writings were lost](bug-425-follower-without-copies.md)
 - 426: [426. `follow` did not say that a mural was lost](bug-426-follow-hides-missing-chunks.md)
 - 427: [427. A backup hid that the end of a log was lost](bug-427-backup-hides-damage.md)
 - 428: [428. Waiting letters were lost at a clean restart](bug-428-waiting-letters-lost.md)
+- 429: [429. A patch that slowed a building took back what it had finished](bug-429-slower-building.md)
 - 430: [430. After a crash, the mailbox that was shown last went backward](bug-430-mailbox-after-many-peeks.md)
 - 431: [431. A letter written between islands renamed its writer](bug-431-letter-in-transit.md)
 - 432: [432. `act gather 1` followed a sail to the next island](bug-432-act-follows-to-the-next-island.md)
 - 433: [A key that ran on two machines froze cells for good](bug-433-second-machine-freezes-cells.md)
+- 434: [434 and K46. At `--max-disk` a lone voter ended up saving nothing](bug-434-max-disk-stops-chat.md)
 - 435: [435. A parent directory of mode 0711 stopped every start](bug-435-parent-that-cannot-be-listed.md)
 - 436: [`run` could not start after `--listen` on a link-local address](bug-436-listen-loses-its-scope.md)
 - 437: [437. At `--max-disk`, the retry of a saved writing stayed unknown](bug-437-retry-at-the-disk-limit.md)
+- 438: [438. A slip in a stage's numbers could not be undone](bug-438-undoing-a-patch.md)
 - 439: [439. One long action cut the client off for 13 s](bug-439-one-long-action.md)
 - 440: [440. A saved erasure was answered with an error](bug-440-saved-erasure-answered-as-failed.md)
 - 441: [441. `act unshare -hal-` exited 0 and did nothing](bug-441-name-like-the-help-flag.md)
@@ -534,11 +556,34 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 460: [Only the nearest followers were asked to endorse](bug-460-only-the-nearest-are-asked-to-endorse.md)
 - 461: [The judge missed a lost line of chat](bug-461-the-judge-missed-a-lost-line.md)
 - 462: [The learners of an overrun cell never catch up](bug-462-learners-never-catch-up.md)
+- 465: [465. A lone voter's goodbye ended while a friend was still taking its cells](bug-465-goodbye-ends-between-recruits.md)
+- 474: [474. Five heavy writers at 500 kbit/s stop their cell](bug-474-five-on-thin-lines.md)
+- 483: [483. Friends who quit together froze every cell for the one on a thin line](bug-483-friends-quit-together.md)
+- 484: [484. Friends who came back stopped a host on a thin line](bug-484-friends-swamp-a-thin-host.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
+- K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)
 - K18: [K18. A letter's own copy was written only while a page was open](bug-k18-letters-need-an-open-page.md)
 - K26: [K26. A voter that had missed a thousand epochs was slow to catch up](bug-k26-a-thousand-epochs-behind.md)
 - K35: [K35. Entries piled up while a sagged crowd waited for its relief](bug-k35-entries-pile-up-beside-a-relief.md)
 - K39: [K39. A recruit's late lineage had an honest coordinator deposed](bug-k39-late-lineage-deposes-the-coordinator.md)
 - K5: [`vouch` opened a disk that a friend in reach showed to be old](bug-k5-vouch-opens-an-old-disk.md)
+- K10: [K10. A thaw leaves out a chunk that an absent voter has](bug-k10-a-thaw-leaves-out-a-chunk.md)
+- K12: [K12. A dismissed moderator's rulings lapsed until their copies had spread](bug-k12-rulings-lapsed.md)
+- K13: [K13. A slow clock showed an old view as current](bug-k13-slow-clocks.md)
+- K14: [K14 and K107. Second histories that nobody noticed](bug-k14-unnoticed-forks.md)
+- K15: [K15. Two clients without a nonce were both told `saved`](bug-k15-retries-without-a-nonce.md)
+- K16: [K16. The overview hid frozen cells](bug-k16-old-overview.md)
+- K20: [K20, K21. A crowd buried a coordinator that was short of processor time](bug-k20-a-crowd-buries-its-coordinator.md)
+- K25: [A player never found her avatar, whose source had frozen](bug-k25-a-source-freezes-before-it-tells-the-home.md)
+- K25: [K25. A cell was left with two voters](bug-k25-an-old-disk-of-a-pair.md)
+- K27: [K27. A promiser beside a change of voters waits for its custodian](bug-k27-a-promiser-beside-a-change.md)
+- K30: [K30. Near 200 online, some cells thaw and others do not](bug-k30-thaws-near-the-threshold.md)
+- K31: [K31, K32. Starved worlds, and the return of calmer storms](bug-k31-starved-worlds.md)
+- K41: [K41. On FAT each reboot made a copy](bug-k41-fat.md)
+- K81: [K81. Under load an action stayed `unknown`](bug-k81-unknown-under-load.md)
+- K84: [K84. The platform's part of a cell had no version of its own](bug-k84-platform-version.md)
+- K92: [K92. The swarm drew no moderation](bug-k92-swarm-moderation.md)
+- K101: [K101. A majority waited for an arrival's source, or took the arrival unchecked](bug-k101-an-arrival-carries-its-proof.md)
 - [The launcher said of a whole backup that it was not](bug-whole-backup-called-not-whole.md)
+- [Raising the rules to 19](rules-19.md)

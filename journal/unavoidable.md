@@ -169,3 +169,50 @@ These need no second past.
 - **Not each of those who quit at the same moment can open the world** ([17](bug-17-goodbyes-together.md)). If each could, two of them could do so apart, and there would be two histories. One of them could be given all votes, but the
   others would then wait for that one, where now any majority will do. `votes::so_does_any_of_those_who_quit_at_the_same_moment` is expected to fail.
 - **Half a minute does not do for a thaw on every line** ([175](bug-175-many-wards-outlasted-a-visit.md)). A log that only one voter has must cross that voter's uplink, and hundreds of them take longer on a thin one. `wards::so_it_will_on_thin_lines` is expected to fail.
+
+## The arguments, read again
+
+A second reader (a model) checked these against their rows and tests at `1eaf2d64`. It ran nothing. What a row excuses beyond its argument is an open bug.
+
+**K5, a false `vouch`: not argued, and only partly true.** The section on two old disks never mentions it, and the row's test vouches for nothing.
+Where nothing speaks against the folder, the first section's two pasts carry over: a false word looks like a true one.
+But `vouch` also opens a *contested* folder, once the friend who objected is away. There the peer has evidence, an earlier release refused, and [two designs](outdated-folders.md) that would prove more were not built.
+That part is a choice.
+
+**K6, two old disks: holds** where neither leaves a trace, and every voter that they know of has answered. It holds for a virtual machine with its memory too, which the row now omits.
+It extends to one known copy beside one traceless disk, since the second may merely have rebooted. The section should say so.
+It does not cover a group that goes on while a *known* voter is away, as it admits, nor a thaw from six of nine whose two disks went back at different times.
+Waiting would prevent those forks. There promise 4 was put before a saved action, the reverse of K99.
+
+**K13, a slowing clock: holds only for a steep slowing.** Any deadline fails for some clock, and the argument shows it for a tenth of the speed.
+A quiet cell ticks every two seconds, so it reaches to about 0.4, and covers the 0.3 of the test. That interval is a choice.
+It does not cover a milder slowing, or a busy cell, where a tick is overdue in time. Nor does it cover a clock that slowed up to twenty seconds before, which GUARANTEES.md excuses too.
+The row's two admitted bugs are listed only under "Beyond any design", and have no test.
+
+**K15, a retry without a nonce: holds only while the nonce is optional,** and such a retry is promised its outcome. To demand a nonce, or to answer `unknown` on a new connection, would end the false `saved`.
+So this is a choice of convenience over a right answer. The row's "or remembers" also excuses a restart, which the argument expressly does not cover.
+
+**K29, cells that freeze for good: the core holds,** though unavoidable.md has no section for it. A majority that is gone looks like one that is cut off and saving, and promise 4 demands the refusal.
+That covers a lone voter, one of two, and a thaw's founders. It covers the five holders only where no copy of the best log is left.
+A lost custodian is K100's price, and without thaws that cell would resume. Not proved: that nothing thaws below 200 online, that unborn children and new keys must wait too,
+that the only way out is a whole new world, that copies are kept only below 40, or the yearly estimate. KNOWN-ISSUES.md rightly keeps the row among the open ones.
+
+**K102, half a minute on a thin line: holds only where the bytes that one voter alone has exceed what its line carries in that time.** No case shown is known to be so.
+The test has 300 cells of nominally 1 KB, and its line carries 3.75 MB in 30 s. The 79 cells of 16 KB are 1.3 MB, or 10 s at 1 Mbit/s. Half of the half minute is also a chosen wait.
+Both are open, unless the bytes are measured and reach the bound.
+
+**K103, whom `status` asks for: holds for strangers, and fails for a reboot.** That half needs "as few as will do", which is no promise of the brief.
+`status` could say "Bo, and Cy too if Bo's machine has rebooted". In the test's world of three, that would suffice.
+
+**K104, a long goodbye: holds** for a copy that the line cannot carry in two seconds, and for round trips that alone take that long.
+It does not show that a friend who has caught up needs [seven round trips](bug-103-a-far-goodbye.md), so that 260 ms is already far. Twenty seconds is a chosen limit, and GUARANTEES.md allows more.
+
+**K105, quitting together: holds as a trade.** Not each can open the world alone, and if one can, a majority without that one cannot. That none can is the side that was chosen.
+The row should say so. Its test asks only one of the three, which a design could satisfy.
+
+**K106, without the DHT: holds for the newcomer,** given an invite that goes one way and no meeting place outside. It excuses short groups only for lack of such newcomers.
+**For the symmetric peer it fails** wherever a peer that it knows is still at its address behind a port-restricted router. That rests on not guessing ports, which is a choice.
+Both arguments are in [235](bug-235-no-open-peer-left-to-call.md) and [279](bug-279-four-voters-among-thirty.md), and not in unavoidable.md, where the table's heading sends the reader.
+
+**unavoidable.md is also out of date.** Five sections (K109) argue from `--accept-loss` and cite deleted tests. The lone voter's section cites a test by a name that is gone.
+"A replica from before the annals" says that there is no alarm, and there now is `uncompared`.
