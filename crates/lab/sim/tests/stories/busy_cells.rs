@@ -59,3 +59,10 @@ fn so_it_does_with_long_writings_on_a_good_line() {
 fn so_it_does_with_many_short_ones() {
     write_at_once(28, 450, 1.0);
 }
+
+/// Known issue 474.
+#[test]
+#[should_panic(expected = "actions ended otherwise")]
+fn so_it_does_with_long_writings_on_the_thinnest_line() {
+    write_at_once(5, 16_000, 0.5);
+}
