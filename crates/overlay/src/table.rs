@@ -143,18 +143,25 @@ impl Table {
 
     /// Moves a contact from the table to the absent, and notes it in the address book.
     pub fn evict(&mut self, peer: PeerId, rng: &mut Rng) {
-        self.crowded_out.retain(|it| it.id != peer);
+        let crowded_out = self.crowded_out.extract_if(.., |it| it.id == peer).last();
         if let Some(rank) = self.entries.iter().position(|entry| entry.contact.id == peer) {
             let entry = self.entries.remove(rank);
             self.add_absent(entry.contact, rng);
             self.address_book.note(entry.contact, rng);
+        } else if let Some(contact) = crowded_out.filter(|_| self.absent.len() < self.room_for_absent()) {
+            // It displaces nobody, since one address can have any number of keys.
+            self.add_absent(contact, rng);
         }
+    }
+
+    fn room_for_absent(&self) -> usize {
+        REMEMBERED.saturating_sub(self.entries.len()).max(ABSENT)
     }
 
     /// Room is made at random, so a few of the long absent outlast any amount of churn: they may be across a split.
     pub fn add_absent(&mut self, contact: Contact, rng: &mut Rng) {
         self.take_absent(contact.id);
-        while self.absent.len() >= REMEMBERED.saturating_sub(self.entries.len()).max(ABSENT) {
+        while self.absent.len() >= self.room_for_absent() {
             self.absent.remove(rng.usize(..self.absent.len()));
         }
         self.absent.shrink_to(self.absent.len() + ABSENT);

@@ -95,7 +95,7 @@ impl Friends {
             return;
         }
         let is_renamed = name.is_some_and(|name| self.rename(net.me.id, &name));
-        let mut online = net.overlay.contacts();
+        let mut online = net.acquaintances();
         online.retain(|contact| is_online(net, contact.id));
         let before = std::mem::replace(&mut self.online, online.iter().map(|contact| contact.id).collect());
         let wall_time = self.wall_time(net.now);

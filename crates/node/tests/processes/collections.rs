@@ -149,3 +149,18 @@ async fn a_folder_that_is_restored_from_before_the_news_is_told_again() {
     copy_folder(&copy, &world.folder(1));
     assert_fails(world.cli(1, &["refound"]).await, 1, "--anyway");
 }
+
+#[tokio::test]
+async fn a_friend_whose_disk_is_full_gives_all_that_he_has_saved() {
+    let (mut world, logbooks) = played_on_alone(1, "100Mbit").await;
+    world.set_disk_full(1, true);
+    let is_stalled = async || world.client(1).status().await.ok().filter(|it| it.disk_stalled);
+    let write = ["mute", &"ab".repeat(32)];
+    tokio::join!(world.cli(1, &write), eventually("the stall", is_stalled));
+    world.start(0, &["refound"]);
+    world.reconnect_in_successor(0).await;
+    assert!(one_line(&world.output(0)).contains("every friend in reach: 1"), "{}", world.output(0));
+    for (cell, written) in logbooks {
+        assert!(logbook(world.client(0), cell).await == written, "the logbook of cell {cell} differs");
+    }
+}

@@ -5,8 +5,9 @@ use std::time::Duration;
 use wire::{Contact, PeerId, Time};
 
 use crate::net::Net;
+use crate::sizes::SMALL_WORLD;
 
-/// Beside the staff. Among friends that is everybody.
+/// Beside the staff, in a world that is not small.
 const ASKED: usize = 16;
 /// Whoever is silent for this long is taken to be offline. It is time for a handshake and three questions.
 const SILENCE: Duration = Duration::from_secs(4);
@@ -29,15 +30,16 @@ pub(super) struct BanPoll {
 
 impl BanPoll {
     pub fn new(net: &mut Net) -> Self {
-        let contacts = net.overlay.contacts().into_iter().take(net.overlay.len());
+        let contacts = net.present();
         let asked = net.rng.choose_multiple(contacts, ASKED).into_iter().map(|it| (it, None)).collect();
         Self { began: net.now, asked }
     }
 
-    /// Who is to be asked now. The staff, and `also`, are added as soon as the way to them is known.
+    /// Who is to be asked now. The staff, `also`, and in a small world everybody, are added as soon as the way to them is known.
     pub fn undecided(&mut self, net: &Net, also: Option<Contact>) -> Vec<Contact> {
         let staff = net.lineages.bans.staff().into_iter().flat_map(|it| it.moderators.iter().chain([&it.founder]));
-        for peer in staff.filter_map(|key| net.links.contact(*key)).chain(also) {
+        let friends = if net.overlay.len() < SMALL_WORLD { net.present() } else { Vec::new() };
+        for peer in staff.filter_map(|key| net.links.contact(*key)).chain(also).chain(friends) {
             if peer.id != net.me.id && self.asked.iter().all(|(it, _)| it.id != peer.id) {
                 self.asked.push((peer, None));
             }

@@ -1,5 +1,6 @@
 //! The peer's voice: sending to others and to itself, lookups, and effects for the shell.
 
+mod acquaintances;
 mod backlog;
 mod census;
 mod costs;

@@ -67,7 +67,7 @@ impl Peer {
             net.weigh_branches();
         }
         self.habit.count_round();
-        let contacts = net.overlay.len();
+        let contacts = net.overlay.len() + net.overlay.crowded_out().len();
         if self.rounds.is_multiple_of(ROUNDS_A_SAVE)
             || contacts > self.saved_contacts && self.saved_contacts < FEW_CONTACTS
             || net.overlay.address_book().len() > 2 * self.saved_addresses
@@ -112,11 +112,12 @@ impl Peer {
         self.friends.save(&mut self.env);
         self.successors.save(&mut self.env);
         self.save_clocks();
-        let Env { net: Net { overlay, .. }, disk, .. } = &mut self.env;
-        (self.saved_contacts, self.saved_addresses) = (overlay.len(), overlay.address_book().len());
-        disk.put_casually(Record::Contacts, encode(&overlay.contacts()));
+        let Env { net, disk, .. } = &mut self.env;
+        self.saved_contacts = net.overlay.len() + net.overlay.crowded_out().len();
+        self.saved_addresses = net.overlay.address_book().len();
+        disk.put_casually(Record::Contacts, encode(&net.acquaintances()));
         disk.put_casually(Record::Habit, encode(&self.habit));
-        disk.put_casually(Record::AddressBook, encode(overlay.address_book()));
+        disk.put_casually(Record::AddressBook, encode(net.overlay.address_book()));
         disk.hurry();
     }
 }

@@ -1,11 +1,10 @@
 //! What a shell asks of its peer on the way to a successor.
 
 use protocol::{Reply, Tag};
-use wire::{Data, encode};
+use wire::{Data, Set, encode};
 
 use crate::cell::tree;
 use crate::disk::Record;
-use crate::friends::is_online;
 use crate::inquiries::{Collect, Subject};
 use crate::message::Message;
 use crate::{ClientId, Peer};
@@ -52,8 +51,15 @@ impl Peer {
         let data = match what {
             Collect::Friends => {
                 self.successors.ask_again();
-                let mut friends = net.overlay.contacts();
-                friends.retain(|it| is_online(net, it.id) && net.lineages.is_admitted(it.id));
+                let mut friends = net.acquaintances();
+                friends.extend(net.links.partners());
+                let mut seen = Set::default();
+                friends.retain(|it| net.is_responsive(it.id) && seen.insert(it.id));
+                // One for whom the routing table has no place has not been asked who it is.
+                for stranger in Vec::from_iter(friends.iter().filter(|it| net.lineage(it.id).is_none())) {
+                    net.ask_lineage(stranger);
+                }
+                friends.retain(|it| net.lineages.is_admitted(it.id));
                 encode(&friends)
             }
             Collect::Lineage => {

@@ -2,9 +2,11 @@
 
 use std::net::SocketAddr;
 
+use api::{Reply, Request};
 use driftmoor_sim::{Folder, Loopback};
+use peer::succession::Collect;
 use rules::Action;
-use wire::{Admission, Identity, World};
+use wire::{Admission, Contact, Data, Identity, World};
 
 use crate::telling::secs;
 
@@ -72,5 +74,40 @@ fn housemates_who_quit_leave_the_world_to_the_one_who_had_no_seat() {
         assert!(peers.status(third).hosted.is_empty());
         others.rchunks(at_once).for_each(|leavers| peers.leave(leavers));
         plays(&mut peers, third);
+    }
+}
+
+/// Whether `refound` would collect from `friend`, in the ten seconds for which it looks round.
+fn would_ask(peers: &mut Loopback, founder: usize, friend: usize) -> bool {
+    (0..10).any(|_| {
+        peers.run_for(secs(1));
+        let request = |tag| Request::Collect { tag, what: Data(wire::encode(&Collect::Friends)) };
+        let list = |reply| if let Reply::Read { data, .. } = reply { wire::decode(&data.0).ok() } else { None };
+        let asked: Vec<Contact> = peers.ask(founder, request, list).unwrap();
+        asked.iter().any(|it| it.id == peers.id(friend))
+    })
+}
+
+#[test]
+fn a_successors_founder_asks_every_computer_of_a_home() {
+    for housemates in [2, 11] {
+        let mut peers = world(housemates);
+        for friend in peers.everybody().into_iter().filter(|&it| it != CY) {
+            assert!(would_ask(&mut peers, CY, friend), "p{friend} is left out, of {housemates} housemates");
+        }
+    }
+}
+
+#[test]
+fn a_founder_who_has_just_started_finds_a_third_computer_that_was_away_when_he_left() {
+    let mut peers = world(1);
+    let third = join(&mut peers, HOME, false);
+    peers.leave(&[third]);
+    peers.leave(&[CY]);
+    peers.start(&[third]);
+    peers.run_for(secs(600));
+    peers.start(&[CY]);
+    for friend in peers.everybody().into_iter().filter(|&it| it != CY) {
+        assert!(would_ask(&mut peers, CY, friend), "p{friend} is left out");
     }
 }

@@ -113,7 +113,7 @@ impl Host {
     /// Whoever has called since the poll began is among the contacts too.
     fn ask_the_silent(&mut self, env: &mut Env) {
         let Polling::Open(poll) = &self.polling else { return };
-        let mut silent = env.net.overlay.contacts();
+        let mut silent = env.net.acquaintances();
         silent.retain(|contact| !poll.answered.contains(&contact.id));
         for contact in &silent {
             env.net.send(contact, Message::Poll(poll.nonce, PollTalk::Ask(poll.cells.clone())));
@@ -174,7 +174,7 @@ impl Host {
         }
         let now = env.net.now;
         poll.answered.extend((!has_more).then_some(from));
-        let is_complete = env.net.overlay.contacts().iter().all(|contact| poll.answered.contains(&contact.id));
+        let is_complete = env.net.acquaintances().iter().all(|contact| poll.answered.contains(&contact.id));
         self.on_poll_answered_by(from);
         for &(cell, known) in known.iter().take(MAX_CELLS) {
             let Some(shortfall) = self.shortfall(env, cell, known) else { continue };
