@@ -1,7 +1,9 @@
 //! What a source has is kept in a backup and in a successor, and what is lost is said.
 
 use std::fs;
+use std::path::Path;
 
+use peer::succession::Inheritance;
 use rules::Action;
 use rustix::process::{Signal, kill_process};
 use wire::Data;
@@ -9,11 +11,11 @@ use wire::Data;
 use crate::disks::fill_logbook;
 use crate::inheritance::file;
 use crate::moderation::ok;
-use crate::successors::{news, one_line, say, succeed};
+use crate::successors::{chat, news, one_line, say, succeed};
 use crate::world::{World, eventually, save};
 
 /// The stopped founder is left with only a key, a backup and the same address. Returns the report.
-async fn refound_from(world: &mut World, backup: &str) -> String {
+pub async fn refound_from(world: &mut World, backup: &str) -> String {
     let key = file(world, "key");
     fs::write(&key, ok(world, 0, &["key", "export", "--anyway"]).await).unwrap();
     let profile = store::read_profile(&world.folder(0), &rules::Driftmoor).unwrap().unwrap();
@@ -23,6 +25,13 @@ async fn refound_from(world: &mut World, backup: &str) -> String {
     world.start(0, &["refound", "--from", backup, "--listen", &listen, "--http", &http]);
     world.reconnect_in_successor(0).await;
     eventually("the report", async || Some(one_line(&world.output(0))).filter(|it| it.contains("is hosting"))).await
+}
+
+/// Whether a backup or a folder has a ban or an expulsion of this stopped peer.
+pub fn shuts_out(source: &Path, world: &World, peer: usize) -> bool {
+    let [source, own] = [source, &world.folder(peer)].map(|it| store::Source::open(it, &rules::Driftmoor).unwrap());
+    let key = store::read_identity(&world.folder(peer)).unwrap().unwrap().id();
+    Inheritance::of(own.world, key, own.own_records).with(&source.own_records).is_expelled()
 }
 
 fn is_the_peers_own(key: peer::Key) -> bool {
@@ -84,6 +93,78 @@ async fn a_backup_of_a_log_whose_end_is_gone_says_so_and_so_does_its_successor()
     assert!(said.contains("Damaged"), "{said}");
     let report = refound_from(&mut world, &backup).await;
     assert!(report.contains("Damaged") && !report.contains("nothing that the copies show"), "{report}");
+}
+
+/// The peer saves ten lines and stops. Then a bit flips in the sixth.
+async fn damage_the_log(world: &mut World, peer: usize) {
+    let (log, mut at) = (world.folder(peer).join(store::LOG_FILE), 0);
+    for line in 0..10 {
+        if line == 5 {
+            // The next commit is written over the mark that ends the log.
+            at = fs::read(&log).unwrap().windows(8).rposition(|it| it == b"driftlog").unwrap() + 10;
+        }
+        say(world, peer, &format!("line {line}")).await;
+    }
+    world.stop(peer, Signal::TERM).await;
+    let mut bytes = fs::read(&log).unwrap();
+    bytes[at] ^= 1;
+    fs::write(&log, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_damaged_log_that_no_start_has_set_aside_is_backed_up_as_far_as_it_can_be_read() {
+    let mut world = World::of(1).await;
+    let backup = file(&world, "backup");
+    damage_the_log(&mut world, 0).await;
+    let said = ok(&world, 0, &["backup", &backup]).await;
+    assert!(said.contains("Damaged"), "{said}");
+    assert!(refound_from(&mut world, &backup).await.contains("Damaged"));
+    assert!(chat(&world, 0).await.contains(&"line 4".into()));
+}
+
+#[tokio::test]
+async fn a_friends_damaged_log_is_told_to_the_founder_and_to_that_friend() {
+    let mut world = World::of(2).await;
+    world.settled(0).await;
+    let friend = world.client(1).player();
+    world.stop(0, Signal::TERM).await;
+    damage_the_log(&mut world, 1).await;
+    (0..2).for_each(|peer| world.start(peer, &["run"]));
+    for peer in 0..2 {
+        eventually("a meeting", async || world.client(peer).status().await.ok().filter(|it| it.contacts > 0)).await;
+    }
+    let report = succeed(&mut world, 0, &["refound"]).await;
+    assert!(report.contains(&format!("of peer {friend:.8}'s log")), "{report}");
+    assert!(!report.contains("nothing that the copies show"), "{report}");
+    let told = succeed(&mut world, 1, &["follow"]).await;
+    assert!(told.contains("cannot tell"), "{told}");
+}
+
+#[tokio::test]
+async fn a_backup_just_after_a_start_has_the_bans_and_expulsions_that_the_peer_had_missed() {
+    let mut world = World::of(3).await;
+    let (backup, troll) = (file(&world, "backup"), world.client(2).player());
+    world.settled(0).await;
+    world.stop(2, Signal::TERM).await;
+    let key = troll.to_string();
+    for (command, is_out) in [(&["ban", &key][..], true), (&["unban", &key], false), (&["expel", &key, "--yes"], true)]
+    {
+        world.stop(1, Signal::TERM).await;
+        ok(&world, 0, command).await;
+        // So the command has read the folder before the peer can hear anything.
+        kill_process(world.pid(0), Signal::STOP).unwrap();
+        world.start(1, &["run"]);
+        eventually("a start", async || world.client(1).status().await.ok()).await;
+        let wake = async {
+            let is_draft = |it: fs::DirEntry| it.path().extension().is_some_and(|it| it == "draft");
+            let files = || fs::read_dir(Path::new(&backup).parent().unwrap()).unwrap().flatten();
+            eventually("a draft", async || files().any(is_draft).then_some(())).await;
+            kill_process(world.pid(0), Signal::CONT).unwrap();
+        };
+        let save = ["backup", &backup];
+        tokio::join!(ok(&world, 1, &save), wake);
+        assert_eq!(shuts_out(backup.as_ref(), &world, 2), is_out, "after {command:?}");
+    }
 }
 
 #[tokio::test]
