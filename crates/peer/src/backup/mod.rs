@@ -15,7 +15,8 @@
 //! 1. A copy that has taken a transfer which the source's copy never sent is **ahead**. If none is, the copies are a
 //!    consistent cut, and nothing is outdated.
 //! 2. Every chain of transfers from beyond the copies back into them ends in a copy that is ahead. So its vector clock
-//!    names each outdated cell. If it has none (`cell/past.rs`), then every cell with a lower Lamport clock may be one.
+//!    names each outdated cell. If it has none (`cell/past.rs`), `cargo` traces what the arrivals carried.
+//!    Failing that, every cell with a lower Lamport clock may be one.
 //!
 //! An outdated cell keeps what cannot travel, and forfeits what can. Of an avatar's bodies the one with most crossings
 //! stays. That is the last resort: `set_back` first looks for slightly older copies that fit. `journal/backups.md` has the
@@ -24,6 +25,7 @@
 //! A log's last entries may have been committed without its knowing, so they are applied too, unless the cell is
 //! outdated. If they never were committed, they are a future that nothing else contradicts.
 
+mod cargo;
 mod inbox;
 mod patch;
 mod refound;

@@ -103,6 +103,12 @@ impl Body {
 }
 
 impl Survey {
+    /// A cell in which there is nothing but this avatar.
+    pub(super) fn alone(&self, traveller: &Traveller, cell: CellId) -> Option<Instance> {
+        let mut game = untouched(self.rules, &self.world, self.order(), cell);
+        Body::of(traveller, cell).enter(&mut game, &mut Effects::default()).ok().map(|()| game)
+    }
+
     /// `world` is a [successor](World::succeeded_by) of the old one. `has` says which chunks can be had.
     pub fn refound(self, world: World, has: impl Fn(Hash) -> bool) -> NewWorld {
         let (outdated, missing_cells, known) = (self.outdated(), self.missing(), self.leads());
@@ -110,7 +116,7 @@ impl Survey {
         let (order, mut unsure_cells) = (self.order().cloned(), BTreeSet::new());
         let Self { rules, cells: newest, mut older, mut stored, set_back, set_back_by, .. } = self;
         let (copied, mut chosen) = (BTreeSet::from_iter(newest.keys().copied()), BTreeMap::new());
-        for (cell, Newest { committed, tail }) in newest {
+        for (cell, Newest { committed, tail, .. }) in newest {
             let tail = tail.map(|(state, _)| state);
             let (state, other) = match tail {
                 Some(tail) if !outdated.contains(&cell) => {

@@ -8,7 +8,7 @@ use game::Game;
 use group::Payload;
 use wire::{CellId, Tick, World};
 
-use super::survey::latest;
+use super::survey::{Newest, latest};
 use super::{Snapshot, Survey, UnreadableCell};
 use crate::cell::{Proposal, State, tree};
 
@@ -26,19 +26,61 @@ impl Survey {
     ) -> Result<Self, UnreadableCell> {
         let (used, left_out) = choose(rules, world, snapshots.into_iter().collect())?;
         let mut survey = Self::of(rules, world, used.iter().copied())?;
+        // One cell's step may let another take its next.
+        while left_out.iter().filter(|newer| survey.advance_along(newer)).count() > 0 {}
         for snapshot in left_out {
             let (state, _) = survey.replay(snapshot, snapshot.committed).ok_or(UnreadableCell(snapshot.cell))?;
-            survey.set_back_by = survey.set_back_by.max(survey.play_until(snapshot, &state, &used));
+            if survey.cells.get(&snapshot.cell).is_some_and(|kept| kept.log.tip() >= snapshot.tip()) {
+                continue;
+            }
+            survey.set_back_by = survey.set_back_by.max(survey.play_until(snapshot, &state));
             survey.older.push(state);
             survey.set_back.insert(snapshot.cell);
         }
         Ok(survey)
     }
 
-    /// How much play this survey of the copies that are `used` lacks, of a `newer` copy that ends in `state`.
-    fn play_until(&self, newer: &Snapshot, state: &State, used: &[&Snapshot]) -> Duration {
+    /// Takes committed entries of a `newer` copy for as long as they fit the other cells. Returns whether any did.
+    fn advance_along(&mut self, newer: &Snapshot) -> bool {
+        let up_to = |count| Snapshot { entries: newer.entries[..count].to_vec(), committed: count, ..newer.clone() };
+        let Some(kept) = self.cells.get(&newer.cell) else { return false };
+        let shared = kept.log.end().0.checked_sub(newer.checkpoint.index.0).map(|it| it as usize);
+        // Other cells may rely on the entries that `kept` is unsure of.
+        let has_its_tail = shared.is_some_and(|it| it <= newer.committed && up_to(it).tip() == kept.log.tip());
+        if kept.tail.is_some() && !has_its_tail || kept.log.era() != newer.era() {
+            return false;
+        }
+        let (first, behind) = (shared.map_or(0, |it| it + 1), self.behind());
+        let mut untried = first..newer.committed + 1;
+        while !untried.is_empty() {
+            let count = untried.start.midpoint(untried.end);
+            untried =
+                if self.take_if_it_fits(up_to(count), &behind) { count + 1..untried.end } else { untried.start..count };
+        }
+        untried.start > first
+    }
+
+    /// It fits if no more cells are behind it than were `behind` already.
+    fn take_if_it_fits(&mut self, log: Snapshot, behind: &BTreeSet<CellId>) -> bool {
+        let Some((committed, _)) = self.replay(&log, log.committed) else { return false };
+        let cell = log.cell;
+        let before = self.cells.insert(cell, Newest { committed, tail: None, log }).expect("it has an older copy");
+        let bodies = self.bodies();
+        let fits = self.too_new().is_empty()
+            && self.behind().is_subset(behind)
+            && before.state().bodies().all(|(player, _)| bodies.contains_key(&player));
+        match fits {
+            true => self.older.push(before.committed),
+            false => _ = self.cells.insert(cell, before),
+        }
+        fits
+    }
+
+    /// How much play this survey lacks, of a `newer` copy that ends in `state`.
+    fn play_until(&self, newer: &Snapshot, state: &State) -> Duration {
         let kept = self.cells.get(&newer.cell).map_or(Tick(0), |it| it.state().game.tick());
-        let (shared, checkpoint) = (newest(used, newer.cell).map_or(0, |it| it.end().0), newer.checkpoint.index.0);
+        let (shared, checkpoint) =
+            (self.cells.get(&newer.cell).map_or(0, |it| it.log.end().0), newer.checkpoint.index.0);
         let logged = newer.entries.iter().skip(shared.saturating_sub(checkpoint) as usize).filter_map(|entry| {
             let Payload::Data(data) = &entry.payload else { return None };
             Some(wire::decode::<Proposal>(data).ok()?.tick)
@@ -103,7 +145,7 @@ pub(super) fn choose<'a>(
             // Without a copy it goes back to before its birth.
             drops_a_cell |= !survey.cells.contains_key(&cell);
             let can_go_back = survey.cells.contains_key(&cell) || whole.shows_unborn(cell);
-            let step = survey.play_until(from, now.state(), &used);
+            let step = survey.play_until(from, now.state());
             if !can_go_back || step > MAX_SET_BACK {
                 return Ok((all, Vec::new()));
             }

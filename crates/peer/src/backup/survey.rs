@@ -1,5 +1,6 @@
 //! What some snapshots show of a world, and where they do not fit together.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -36,6 +37,8 @@ pub(super) struct Newest {
     pub committed: State,
     /// The state at the end of the newest log, if that is further on, and the departures in its uncommitted part.
     pub tail: Option<(State, Vec<Departure>)>,
+    /// What both were read from.
+    pub log: Snapshot,
 }
 
 impl Newest {
@@ -104,7 +107,9 @@ impl Survey {
         let longest = copies.iter().max_by_key(|it| it.age())?;
         let is_further = longest.index(longest.entries.len()) > surest.index(surest.committed);
         let tail = if is_further { Some(self.replay(longest, longest.entries.len())?) } else { None };
-        self.cells.insert(surest.cell, Newest { committed, tail });
+        let mut log = Snapshot::clone(if is_further { longest } else { surest });
+        log.committed += (surest.index(surest.committed).0 - log.index(log.committed).0) as usize;
+        self.cells.insert(surest.cell, Newest { committed, tail, log });
         Some(())
     }
 
@@ -127,7 +132,7 @@ impl Survey {
         self.cells.values().map(Newest::state)
     }
 
-    fn has(&self, cell: CellId, departure: Departure) -> bool {
+    pub(super) fn has(&self, cell: CellId, departure: Departure) -> bool {
         // What a later era lacks was given up, and no copy will ever have it.
         let era = Era::of(departure.epoch);
         let newest = self.cells.get(&cell).zip(self.eras.get(&cell));
@@ -148,6 +153,7 @@ impl Survey {
     pub(super) fn outdated(&self) -> BTreeSet<CellId> {
         let (mut outdated, mut uncopied) = (BTreeSet::new(), self.missing());
         uncopied.extend(self.awaited().into_iter().filter(|cell| !self.cells.contains_key(cell)));
+        let places = LazyCell::new(|| self.places());
         for ahead in self.states().filter(|state| self.overtaken_by(state).next().is_some()) {
             outdated.extend(self.overtaken_by(ahead));
             let past = &ahead.border.past;
@@ -155,7 +161,9 @@ impl Survey {
                 outdated.extend(departures.iter().filter(|&(&cell, &it)| !self.has(cell, it)).map(|(&cell, _)| cell));
             } else {
                 let earlier = self.cells.iter().filter(|(_, it)| it.committed.border.past.clock < past.clock);
-                outdated.extend(earlier.map(|(&cell, _)| cell).filter(|&cell| cell != ahead.id()));
+                let all = || earlier.map(|(&cell, _)| cell).filter(|&cell| cell != ahead.id()).collect();
+                outdated
+                    .extend(places.as_ref().and_then(|it| self.sources_of_cargo(ahead.id(), it)).unwrap_or_else(all));
                 outdated.extend(&uncopied);
             }
         }

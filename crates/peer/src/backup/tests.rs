@@ -476,3 +476,59 @@ fn events_that_no_copy_knows_to_be_saved_are_kept_and_named() {
     assert_eq!((sure.unsure_cells, unsure.unsure_cells), ([].into(), [CellId(0)].into()));
     assert_eq!(sure.versions, unsure.versions);
 }
+
+/// The copies of a history, but that one is later, and ends in an arrival which no other copy has sent. With that cell's copy
+/// from just before the arrival, and the one of the same age as the rest.
+fn one_arrival_ahead(history: &mut History) -> Option<(Vec<Snapshot>, Snapshot, Snapshot)> {
+    let latest = |history: &History| Vec::from_iter(history.cells.iter().map(|log| log.latest.clone()));
+    let mut copies = latest(history);
+    let survey = Survey::of(&Driftmoor, history.world, &copies).unwrap();
+    let (at, before) = (0..200).find_map(|_| {
+        let mut before = latest(history);
+        history.take_a_step();
+        let at = history.cells.iter().position(|log| survey.overtaken_by(&log.state).next().is_some())?;
+        Some((at, before.swap_remove(at)))
+    })?;
+    let oldest = std::mem::replace(&mut copies[at], history.cells[at].latest.clone());
+    Some((copies, before, oldest))
+}
+
+#[test]
+fn without_a_vector_clock_an_arrival_whose_cargo_is_known_empties_only_the_cells_that_it_came_through() {
+    let (mut cases, mut wider) = (0, 0);
+    for seed in 0..100 {
+        let [Some(exact), Some(traced)] = [true, false].map(|vector_clocks| {
+            let mut history = History::new(seed, vector_clocks).play(STEPS);
+            let (copies, ..) = one_arrival_ahead(&mut history)?;
+            let new = history.refound(&copies);
+            judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+            Some(new.losses.emptied_cells)
+        }) else {
+            continue;
+        };
+        (cases, wider) = (cases + 1, wider + usize::from(!traced.is_subset(&exact)));
+    }
+    println!("FIG {wider} {cases}");
+    // The others carry something that was gathered or made after the copies.
+    assert!(cases > 50 && wider < cases / 4, "{wider} of {cases} emptied more than a vector clock would");
+}
+
+#[test]
+fn a_cell_that_is_set_back_keeps_what_was_saved_before_the_entry_that_does_not_fit() {
+    let mut cases = 0;
+    for seed in 0..100 {
+        let mut history = History::new(seed, seed % 2 == 0).play(STEPS);
+        let Some((mut copies, before, oldest)) = one_arrival_ahead(&mut history) else { continue };
+        let (cell, is_later) = (before.cell, before.end() > oldest.end());
+        let newest = std::mem::replace(&mut copies[cell.0 as usize], oldest);
+        let best = Survey::of(&Driftmoor, history.world, copies.iter().chain([&before])).unwrap();
+        if is_later && best.behind().is_empty() && !newest.entries.is_empty() {
+            copies.push(newest);
+            let new = history.refound(&copies);
+            judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+            assert_eq!(new.versions[&cell], best.versions()[&cell], "seed {seed}");
+            cases += 1;
+        }
+    }
+    assert!(cases >= 10, "only {cases} had anything to keep");
+}
