@@ -57,23 +57,3 @@ async def max_disk_stops_chat(stage):
             need((await ada.status())["disk_stalled"], "it is her disk that stops her")
             return "nothing is saved, not even chat"
     return None
-
-
-@issue
-async def backup_fails_on_a_thin_line(stage):
-    ada = await stage.found("Ada", "--sandbox", always_on=True)
-    bo = await stage.join("Bo", ada)
-    for cell in range(1000, 1040):
-        await bo.sail(cell)
-        for _ in range(4):
-            await bo.do("write", data=noise(stage))
-    await stage.whole([ada, bo])
-    await ada.end()
-    ada.options.append("--max-upload=1Mbit")
-    ada.start()
-    need(await bo.plays(), "Bo plays")
-    await stage.whole([ada, bo])
-    for cell in range(1000, 1040):
-        await bo.ask("peek", cell=cell)
-    code, said = await bo.run("backup", stage.root / "backup")
-    return code != 0 and "did not answer" in said and "cells that run are said not to answer"

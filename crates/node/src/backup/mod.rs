@@ -6,6 +6,7 @@ mod collect;
 pub mod copies;
 pub mod founding;
 mod friend;
+mod line;
 pub mod offer;
 pub mod refound;
 pub mod save;
@@ -21,6 +22,7 @@ use peer::backup::{Outline, Patch, Snapshot, Survey};
 use tokio::time::Instant;
 use wire::{CellId, World};
 
+use self::line::Line;
 use crate::cli::Client;
 use crate::cli::text::list;
 
@@ -63,7 +65,8 @@ impl Gathering {
         wanted: BTreeSet<CellId>,
         fits: fn(&Survey) -> bool,
     ) -> Result<BTreeSet<CellId>> {
-        self.refresh_by(async |this, cell| this.fetch(client, cell).await, wanted, fits).await
+        let line = Line::new();
+        self.refresh_by(async |this, cell| this.fetch(client, &line, cell).await, wanted, fits).await
     }
 
     async fn refresh_by(
@@ -97,11 +100,11 @@ impl Gathering {
         Ok(wanted)
     }
 
-    async fn fetch(&self, client: &Client, cell: CellId) -> Option<Snapshot> {
+    async fn fetch(&self, client: &Client, line: &Line, cell: CellId) -> Option<Snapshot> {
+        let old = self.newest.get(&cell).map(wire::encode).unwrap_or_default();
         let snapshot: Snapshot = match self.purpose {
-            Purpose::Backup => wire::decode(&client.snapshot(cell).await.ok()?).ok()?,
+            Purpose::Backup => wire::decode(&line.fetch(old.len(), || client.snapshot(cell)).await?).ok()?,
             Purpose::Copies => {
-                let old = self.newest.get(&cell).map(wire::encode).unwrap_or_default();
                 let patch = client.copy(cell, wire::encode(&Outline::of(&old))).await.ok()?;
                 wire::decode(&wire::decode::<Patch>(&patch).ok()?.apply(&old)?).ok()?
             }

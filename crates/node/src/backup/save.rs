@@ -14,6 +14,7 @@ use peer::succession::{Sharing, merge_backed_up};
 use store::{Draft, Folder, Source};
 use wire::CellId;
 
+use super::line::Line;
 use super::{ASKED_AT_ONCE, Gathering, Purpose, newest, some_of};
 use crate::cli::reader::Reader;
 use crate::cli::text::{Sheet, bytes, wrap};
@@ -107,11 +108,13 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
             None => elsewhere.extend(client.iter().filter(|_| !silent.contains(&cell)).map(|it| (it, chunk, cell))),
         }
     }
-    let reads = stream::iter(elsewhere)
-        .map(|(client, chunk, cell)| async move { (chunk, client.read(cell, chunk.hash).await) });
+    let line = &Line::new();
+    let reads = stream::iter(elsewhere).map(|(client, chunk, cell)| async move {
+        (chunk, line.fetch(chunk.len as usize, || client.read(cell, chunk.hash)).await)
+    });
     let mut reads = reads.buffer_unordered(ASKED_AT_ONCE);
     while let Some((chunk, contents)) = reads.next().await {
-        if let Ok(contents) = contents {
+        if let Some(contents) = contents {
             draft.add(chunk, &contents)?;
             saved.insert(chunk.hash);
         }

@@ -149,3 +149,19 @@ async fn a_folder_that_is_restored_from_before_the_news_is_told_again() {
     copy_folder(&copy, &world.folder(1));
     assert_fails(world.cli(1, &["refound"]).await, 1, "--anyway");
 }
+
+#[tokio::test]
+async fn a_backup_is_whole_though_every_cell_comes_over_a_thin_line() {
+    let (mut world, mut rng) = (World::founded_with(&["--sandbox", "--always-on"], 2).await, wire::Rng::with_seed(1));
+    for cell in (1000..1040).map(CellId) {
+        sail(&world, 1, cell).await;
+        for _ in 0..4 {
+            save(world.client(1), Action::Write { data: Data((0..15_000).map(|_| rng.u8(..)).collect()) }).await;
+        }
+    }
+    world.settled(1).await;
+    world.kill(&[0]).await;
+    world.start(0, &["run", "--always-on", "--max-upload", "1Mbit"]);
+    say(&world, 1, "back").await;
+    ok(&world, 1, &["backup", &crate::inheritance::file(&world, "backup")]).await;
+}

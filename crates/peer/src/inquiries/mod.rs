@@ -131,6 +131,11 @@ impl Inquiries {
     }
 
     pub fn on_snapshot(&mut self, net: &mut Net, serial: Tag, snapshot: &Snapshot) {
+        // The answers to later questions may be behind this one on a thin line, and each repeat would bring the whole cell.
+        let later = self.open.iter_mut().skip_while(|it| it.serial != serial);
+        for inquiry in later.filter(|it| it.subject == Subject::Snapshot && it.tries > 0) {
+            inquiry.next = inquiry.next.max(net.now + ASK_AGAIN);
+        }
         if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Snapshot, serial, snapshot.cell) {
             net.reply(client, Reply::Read { tag, data: Data(wire::encode(snapshot)) });
         }
@@ -294,6 +299,7 @@ impl Inquiries {
                 Subject::Changes => CHANGES_WITHIN,
                 Subject::Copy(_) if !unknown => ASK_AGAIN_FOR_A_COPY,
                 Subject::Collect(_) => ASK_AGAIN_FOR_A_COPY,
+                Subject::Snapshot if !unknown && inquiry.tries > 0 => ASK_AGAIN_FOR_A_COPY,
                 // The question or its answer may be long.
                 Subject::Moderation(_) if inquiry.tries > 1 => ASK_AGAIN_FOR_A_COPY,
                 _ => ASK_AGAIN,
