@@ -24,20 +24,6 @@ async def overlong_action_of_another_game_ends_unknown(stage):
 
 
 @issue
-async def catalog_in_windows_1252_loses_its_accents(stage):
-    ada, file = await stage.found("Ada"), stage.root / "catalog.toml"
-    tables = await must(ada, "tables")
-    need("Mortar holds" in tables, "the catalog has the words to change")
-    file.write_text(tables.replace("Mortar holds", "Crème holds"), encoding="cp1252")
-    code, _ = await ada.run("patch", file)
-
-    async def patched():
-        return (now := await must(ada, "tables")) != tables and now
-
-    return code == 0 and "Cr\ufffdme" in await until(RECOVERY_S, patched) and "it is taken, with an accent replaced"
-
-
-@issue
 async def backup_has_what_was_erased(stage):
     ada, file = await stage.found("Ada"), stage.root / "backup"
     await ada.do("say", text="a rude word")

@@ -18,6 +18,9 @@ async fn a_new_item_is_crafted_without_a_restart_cannot_be_taken_back_and_outliv
     std::fs::write(&before, &tables).unwrap();
     std::fs::write(&after, tables.replace("items = [", &added)).unwrap();
 
+    let in_1252 = before.replace("before", "1252");
+    std::fs::write(&in_1252, [b"# Cr\xe8me\n", tables.as_bytes()].concat()).unwrap();
+    assert_fails(world.cli(0, &["patch", &in_1252]).await, 1, "UTF-8");
     assert!(world.cli(0, &["patch", &before]).await.out.contains("nothing was ordered"));
     assert_fails(world.cli(1, &["patch", &after]).await, 1, "the founder's key");
     assert!(world.cli(0, &["patch", &after, "--dry-run"]).await.out.contains("glider: new among the items"));
