@@ -128,7 +128,9 @@ export class Machine {
     const token = await this.page.evaluate(() => localStorage.getItem("launcher token"));
     const headers = { authorization: `Bearer ${token}`, "content-type": "application/json" };
     const url = `http://127.0.0.1:${new URL(this.page.url()).port}/api/${path}`;
-    return JSON.parse(await (await fetch(url, { method: "POST", headers, body: JSON.stringify(body) })).text());
+    const response = await fetch(url, { method: "POST", headers, body: JSON.stringify(body) });
+    if (!response.ok) throw new Error(await response.text());
+    return JSON.parse(await response.text());
   }
 
   async screenshot(name: string): Promise<void> {

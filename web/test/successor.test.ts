@@ -12,7 +12,7 @@ async function closeReport(machine: Machine, words: string) {
   await button(machine.page, "Close").click();
 }
 
-test("a moved folder goes on with one click, and a friend is told in the game and follows with another", async () => {
+test("a moved folder goes on after a warning, and a friend is told in the game and follows with one click", async () => {
   const [ada, bo] = await twoFriends();
   const players = [(await ada.say("mine")).player, (await bo.say("ours")).player];
   await bo.post("worlds/1/leave", null);
@@ -24,6 +24,8 @@ test("a moved folder goes on with one click, and a friend is told in the game an
   await ada.card("Skyhaven").getByText("has been moved, copied or restored").waitFor();
   await ada.screenshot("successor-offer");
   await ada.press("Skyhaven", "Found a successor");
+  await ada.page.getByRole("dialog").getByText("separate worlds").waitFor();
+  await button(ada.page, "Found it").click();
   await closeReport(ada, "nothing that the copies show");
   await ada.play("Skyhaven", ["Ada"]);
 

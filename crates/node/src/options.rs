@@ -135,7 +135,11 @@ impl FromStr for Advertised {
     type Err = BadHostName;
 
     fn from_str(text: &str) -> Result<Self, BadHostName> {
-        text.parse().map(Self::Addr).or_else(|_| text.parse().map(Self::Name))
+        match text.parse::<SocketAddr>() {
+            Ok(addr) if addr.port() == 0 => Err(BadHostName),
+            Ok(addr) => Ok(Self::Addr(addr)),
+            Err(_) => text.parse().map(Self::Name),
+        }
     }
 }
 

@@ -16,8 +16,11 @@ pub struct Successor {
     /// When the copies that it was made from were last played in, if they showed that.
     #[ts(type = "number | null")]
     pub last_played: Option<u64>,
-    /// What this player would lose by following. A very large world does not say.
+    /// What this player would lose by following. A very large world does not say, nor does a rival.
     pub loss: Option<SuccessorLoss>,
+    /// It was made from a world that this one succeeds too, so it has nothing that was played here.
+    #[serde(default)]
+    pub is_rival: bool,
 }
 
 /// It counts only what this peer has, or has seen.

@@ -18,6 +18,7 @@ export interface World {
   life: "stopped" | "running" | "failed";
   trouble: string | null;
   is_unused: boolean;
+  has_moved: boolean;
   about: { world: string; is_founder: boolean; port: number } | null;
   hosting: {
     cells: number;
@@ -31,7 +32,7 @@ export interface World {
     problems: string[];
     unconfirmed: boolean;
     restored: "copied" | "outdated" | "contested" | null;
-    successors: [id: string, words: string][];
+    successors: [id: string, words: string, isRival: boolean][];
   } | null;
 }
 
@@ -94,6 +95,8 @@ export const upload = (backup: File) => send("PUT", "upload", backup);
 export const play = (number: number) => post<string>(`worlds/${number}/play`);
 export const leave = (number: number) => post<null>(`worlds/${number}/leave`);
 export const moveAway = (number: number) => post<Move | null>(`worlds/${number}/move`);
+export const pack = (number: number) => post<null>(`worlds/${number}/pack`);
+export const stay = (number: number) => post<null>(`worlds/${number}/stay`);
 export const remove = (number: number) => post<null>(`worlds/${number}/remove`);
 export const change = (number: number, settings: Settings) => post<null>(`worlds/${number}/settings`, settings);
 export const download = async (number: number) => (await send("POST", `worlds/${number}/download`)).blob();

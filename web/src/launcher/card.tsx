@@ -85,6 +85,18 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
     show({ title: "Go on without waiting?", body });
   }
 
+  function stay() {
+    const body = (
+      <>
+        <p tabIndex={0}>{NOT_MOVED}</p>
+        <button class="plain danger" onClick={act(() => api.stay(number).then(close))}>
+          Take the move back
+        </button>
+      </>
+    );
+    show({ title: "Play here after all?", body });
+  }
+
   const [tone, state] = stateOf(world);
   const button = (words: string, work: () => Promise<unknown>, kind = "plain") => (
     <button class={kind} disabled={busy} onClick={act(work)}>
@@ -121,10 +133,18 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
             </button>
           </p>
         )}
+        {world.has_moved && (
+          <p class="note">
+            Play on your other machine. This copy lacks whatever has been played there.{" "}
+            <button class="link" onClick={stay}>
+              What if I did not move?
+            </button>
+          </p>
+        )}
         <Successors world={world} refresh={refresh} />
         <Failure words={error || world.trouble || hosting?.turned_away || null} />
         <footer>
-          {about && button("Play", play, "primary")}
+          {about && !world.has_moved && button("Play", play, "primary")}
           {hosting && !world.is_unused && button("Invite", invite)}
           {about && !world.is_unused && button("Back up", backUp)}
           {hosting && button("Check-up", checkUp)}
@@ -154,9 +174,13 @@ const NOT_A_COPY = `You can give your word that this world's data folder is just
   a backup or a snapshot, and with no copy that has run elsewhere. If that is false, other players may lose what they have
   saved, and things may be duplicated, for good. Waiting is always safe.`;
 
+const NOT_MOVED = `Take the move back only if you have not played on the other machine. Otherwise Play here stops that one,
+  or goes on in an outdated world. To come back from there, move your avatar in that machine's settings.`;
+
 /** Only a world that can be played in is green. */
-function stateOf({ life, hosting, about }: api.World): [tone: string, words: string] {
+function stateOf({ life, hosting, about, has_moved }: api.World): [tone: string, words: string] {
   const count = (count: number, thing: string) => `${count} ${thing}${count === 1 ? "" : "s"}`;
+  if (has_moved) return ["stopped", "Moved to another machine"];
   if (!hosting)
     return [
       life,
@@ -164,7 +188,9 @@ function stateOf({ life, hosting, about }: api.World): [tone: string, words: str
     ];
   if (hosting.turned_away) return ["failed", "Not let in"];
   if (hosting.problems.length > 0) return ["failed", "Something needs mending"];
+  if (hosting.successors.some(([, , isRival]) => !isRival)) return ["waiting", "It has a successor"];
   if (hosting.waiting.length > 0 || hosting.restored) return ["waiting", "Waiting"];
+  if (hosting.successors.length > 0) return ["waiting", "A friend is in another successor"];
   if (hosting.is_joining) return ["running", "Joining…"];
   if (!hosting.cells) return ["hosting", "Online, and hosting nothing yet"];
   const company = hosting.peers ? `with ${count(hosting.peers, "other")}` : "alone";

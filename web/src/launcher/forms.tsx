@@ -2,7 +2,7 @@
 
 import { limits } from "@driftmoor/client";
 import type { ComponentChildren } from "preact";
-import { useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import * as api from "./api";
 import { Dialog, Failure, Field, titleOf, useWork } from "./parts";
 
@@ -34,6 +34,7 @@ const UPLOADS = {
 };
 const DISKS = { "": "What the world needs", "100MB": "100 MB", "500MB": "500 MB", "2GB": "2 GB", "10GB": "10 GB" };
 const PORTS = { "": "if that is needed", always: "always", never: "never" };
+const VISIBLE = /[^\s\p{Cc}\p{Default_Ignorable_Code_Point}]/u;
 const UNSET: api.Settings = {
   title: "",
   "max-upload": "",
@@ -52,7 +53,7 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
   const next = useRef(close);
   async function add(form: FormData) {
     const name = String(form.get("name")).trim();
-    if (!name || new TextEncoder().encode(name).length > limits.MAX_NAME) {
+    if (!VISIBLE.test(name) || new TextEncoder().encode(name).length > limits.MAX_NAME) {
       throw new Error(`a name has 1 to ${limits.MAX_NAME} letters, and fewer if they are not plain ones`);
     }
     localStorage.setItem("name", name);
@@ -186,10 +187,13 @@ interface FormProps {
 
 function Form({ title, verb, about, close, submit, children }: FormProps) {
   const { busy, error, attempt } = useWork();
+  // It may be closed while it is busy, and `close` would then close another.
+  const isOpen = useRef(true);
+  useLayoutEffect(() => () => void (isOpen.current = false), []);
   function onSubmit(event: SubmitEvent) {
     event.preventDefault();
     const form = new FormData(event.currentTarget as HTMLFormElement);
-    void attempt(() => submit(form).then(close));
+    void attempt(() => submit(form).then(() => isOpen.current && close()));
   }
   return (
     <Dialog title={title} close={close}>

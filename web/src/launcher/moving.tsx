@@ -25,7 +25,7 @@ export function Moving({
 
   async function pack() {
     // In this order, so that nothing is played after the backup.
-    await api.leave(world.number);
+    await api.pack(world.number);
     const { succeeded, out } = await save();
     setStep({ name: "packed", key: (await api.ask(world.number, "key-for-successor")).out });
     if (!succeeded) throw new Error(out);
@@ -81,9 +81,7 @@ function Key({ text }: { text: string }) {
     <>
       <p>For “Avatar”, choose “One from another machine”, and paste this key.</p>
       <Copyable label="Secret key" text={text} />
-      <small>
-        Whoever has the key can play as you. Do not press Play here again while the other machine is in the world.
-      </small>
+      <small>Whoever has the key can play as you.</small>
     </>
   );
 }

@@ -7,6 +7,9 @@ import { Copyable, Dialog, Failure, useWork } from "./parts";
 const ABOUT = `A successor is a new world with this one’s islands, avatars and members, made from your copy and those of
   friends who are online. Friends are told, and can follow. Nothing is erased.`;
 
+const AGREE = `Agree with your friends on who founds it, and ask them to be online. It will lack whatever only an absent
+  friend has. If one of them founds another, you play in separate worlds until one of you gives theirs up.`;
+
 const WHY = {
   copied: `This folder has been moved, copied or restored, so it waits for friends to confirm it. If you were the last
     to leave, nobody can.`,
@@ -18,7 +21,11 @@ export function Successors({ world, refresh }: { world: api.World; refresh: () =
   const { number, hosting } = world;
   const { busy, error, attempt } = useWork();
   const [report, setReport] = useState("");
-  const take = (step: api.Step) => () => void attempt(() => api.succeed(number, step).then(setReport).finally(refresh));
+  const [isAsking, setAsking] = useState(false);
+  const take = (step: api.Step) => () => {
+    setAsking(false);
+    void attempt(() => api.succeed(number, step).then(setReport).finally(refresh));
+  };
   const button = (words: string, step: api.Step) => (
     <button class="plain" onClick={take(step)}>
       {words}
@@ -27,12 +34,15 @@ export function Successors({ world, refresh }: { world: api.World; refresh: () =
   const offer = (
     <>
       <p>{ABOUT}</p>
-      {button("Found a successor", "refound")}
+      <button class="plain" onClick={() => setAsking(true)}>
+        Found a successor
+      </button>
     </>
   );
   const successors = hosting?.successors ?? [];
-  const mayFound = hosting && !hosting.turned_away && successors.length === 0;
+  const mayFound = hosting && !hosting.turned_away && !world.is_unused && successors.every(([, , isRival]) => isRival);
   const why = hosting?.restored && hosting.restored !== "contested" && WHY[hosting.restored];
+  const offersAny = successors.length > 0 || (mayFound && (why || hosting.waiting.length > 0));
   if (busy) return <p class="note">Moving to the successor…</p>;
   return (
     <>
@@ -55,7 +65,13 @@ export function Successors({ world, refresh }: { world: api.World; refresh: () =
           {offer}
         </details>
       )}
-      <Failure words={error} />
+      {(offersAny || !hosting) && <Failure words={error} />}
+      {isAsking && (
+        <Dialog title="Found a successor?" close={() => setAsking(false)}>
+          <p tabIndex={0}>{AGREE}</p>
+          {button("Found it", "refound")}
+        </Dialog>
+      )}
       {report && (
         <Dialog title="You are in the successor" close={() => setReport("")}>
           <p class="about">Press Play to go on.</p>

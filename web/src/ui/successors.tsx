@@ -12,9 +12,11 @@ const FATES: Record<AvatarFate, string> = {
 };
 const islands = (count: number) => (count === 1 ? "1 island" : `${count} islands`);
 
-function describe({ founder, founder_name, last_played, loss }: Successor): string {
+function describe({ founder, founder_name, last_played, loss, is_rival }: Successor): string {
+  const who = `${founder_name} (${shortKey(founder)})`;
+  if (is_rival) return `${who} has made another successor of the same world. Neither has what is played in the other.`;
   const played = last_played === null ? "" : `, last played ${ago(last_played)}`;
-  const sentences = [`${founder_name} (${shortKey(founder)}) has made a new world from copies of this one${played}.`];
+  const sentences = [`${who} has made a new world from copies of this one${played}.`];
   if (loss) sentences.push(FATES[loss.avatar]);
   if (loss?.events)
     sentences.push(`It lacks ${loss.events} of the latest events, on ${islands(loss.cells_ahead.length)}.`);

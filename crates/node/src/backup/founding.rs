@@ -180,10 +180,11 @@ impl Founding<'_> {
             Inheritance::of(world, self.identity.id(), own.iter().flat_map(|it| it.own_records.clone()).collect());
         let inheritance = inheritance.with(others.iter().flat_map(|it| &it.own_records));
         ensure!(!inheritance.is_expelled(), EXPELLED);
-        if !self.consent.anyway && !inheritance.successors(&Default::default()).is_empty() {
+        let first = inheritance.successors(&Default::default()).iter().position(|it| !it.is_rival);
+        if let Some(first) = first.filter(|_| !self.consent.anyway) {
             let survey = Survey::of(self.game, world, sources.iter().flat_map(|it| &it.snapshots))?;
             let holdings = Holdings::of(&survey, &sources[0].witnessed, self.identity.id());
-            let (rival, reader) = (&inheritance.successors(&holdings)[0], Reader::of(self.dir));
+            let (rival, reader) = (&inheritance.successors(&holdings)[first], Reader::of(self.dir));
             let rival = match self.holds_the_world {
                 true => successors::with_advice(rival, &reader),
                 false => format!("{} To go on there with this key, {}.", successors::describe(rival), reader.rejoin()),

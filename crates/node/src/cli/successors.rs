@@ -9,11 +9,18 @@ use crate::backup::some_of;
 
 /// Who founded it, from what, and what following would lose.
 pub fn describe(successor: &Successor) -> String {
-    let Successor { world, founder, founder_name, founded, last_played, loss } = successor;
+    let Successor { world, founder, founder_name, founded, last_played, loss, is_rival } = successor;
     let founder = player(*founder, Some(founder_name.as_str()).filter(|name| !name.is_empty()));
     let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let when = |then: u64| ago(now.saturating_sub(then));
     let copies = last_played.map(|then| format!(", last played {}", when(then))).unwrap_or_default();
+    if *is_rival {
+        return format!(
+            "{founder} founded another successor of the same world {}: world {world:.8}, from its copies{copies}. Friends \
+             who play there do not meet you here, and neither world has what is played in the other. Agree on one.",
+            when(*founded)
+        );
+    }
     let loss = loss.as_ref().map_or("The world is too large to say what they lack.".into(), describe_loss);
     format!(
         "{founder} founded a successor {}, world {world:.8}, from copies of this one{copies}. {loss}",

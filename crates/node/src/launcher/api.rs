@@ -17,7 +17,7 @@ use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 
 use super::folders::{Number, Settings};
-use super::parting::Move;
+use super::parting::{Move, take_the_move_back};
 use super::peers::Output;
 use super::successors::{Step, WouldFollow};
 use super::worlds::{Listing, NewWorld};
@@ -53,6 +53,8 @@ pub fn router(launcher: Arc<Launcher>) -> Router {
         .route("/api/worlds/{number}/ask", post(ask))
         .route("/api/worlds/{number}/download", post(download))
         .route("/api/worlds/{number}/move", post(move_away))
+        .route("/api/worlds/{number}/pack", post(pack))
+        .route("/api/worlds/{number}/stay", post(stay))
         .route("/api/worlds/{number}/remove", post(remove))
         .route("/api/worlds/{number}/succeed", post(succeed))
         .route("/api/upload", put(upload))
@@ -122,6 +124,14 @@ async fn change(State(launcher): Shared, Path(number): Path<Number>, Json(settin
 
 async fn move_away(State(launcher): Shared, Path(number): Path<Number>) -> Answer<Option<Move>> {
     to_the_end(async move { launcher.move_away(number).await }).await
+}
+
+async fn pack(State(launcher): Shared, Path(number): Path<Number>) -> Answer<()> {
+    to_the_end(async move { launcher.pack(number).await }).await
+}
+
+async fn stay(State(launcher): Shared, Path(number): Path<Number>) -> Answer<()> {
+    Ok(Json(take_the_move_back(&launcher.folder(number)?)?))
 }
 
 async fn remove(State(launcher): Shared, Path(number): Path<Number>) -> Answer<()> {

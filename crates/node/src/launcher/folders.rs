@@ -98,11 +98,16 @@ impl Settings {
         })
     }
 
-    /// These settings, and `others` where these say nothing.
+    /// These settings, and `others` where these say nothing. An empty limit says that there is none, as its form shows.
     pub fn or(self, mut others: Self) -> Self {
-        others.texts.extend(self.texts.into_iter().filter(|(_, text)| !text.trim().is_empty()));
+        let is_limit = |name: &str| [Setting::MAX_UPLOAD.name, Setting::MAX_DISK.name].contains(&name);
+        others.texts.extend(self.texts.into_iter().filter(|(name, text)| is_limit(name) || !text.trim().is_empty()));
         let title = if self.title.trim().is_empty() { others.title } else { self.title };
         Self { title, always_on: self.always_on || others.always_on, texts: others.texts }
+    }
+
+    pub fn has(&self, setting: Setting) -> bool {
+        self.texts.get(setting.name).is_some_and(|text| !text.is_empty())
     }
 
     /// The folder's `config.toml` with these settings in it, unless a peer would refuse that.

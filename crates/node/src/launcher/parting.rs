@@ -4,6 +4,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
+use store::Folder;
 
 use super::Launcher;
 use super::folders::Number;
@@ -12,6 +13,15 @@ use crate::cli::{Client, key};
 
 /// The list is asked for every second or two, and a log that is longer has cells in it.
 const LONGEST_UNUSED_LOG: u64 = 3 << 20;
+
+/// In a folder whose avatar has gone to another machine. It holds the invite for that, if there was one.
+const MOVED_FILE: &str = "avatar-moved";
+/// Comes before such an invite. Whatever reads an invite passes over the words around it.
+const FOR_MY_KEY: &str = "with-my-key:";
+
+pub const HAS_MOVED: &str = "your avatar has moved to another machine, so this copy of the world is outdated";
+pub const NEEDS_ITS_KEY: &str = "this invite is for moving an avatar, and goes only with that avatar's secret key. Under \
+    “Avatar”, choose “One from another machine”, and paste the key that was shown with the invite";
 
 /// What the other machine needs.
 #[derive(Serialize)]
@@ -28,18 +38,30 @@ impl Launcher {
         let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
         let client = Client::in_folder(&dir).await.ok();
         let status = async { client.as_ref()?.status().await.ok() }.await;
-        let is_needed =
-            |records: Vec<_>| peer::stored::is_only_copy(&records) || peer::stored::cells_that_depend_on(&records) > 0;
-        if !status.is_some_and(|it| key::has_company(&it))
-            && store::read_whole(&dir).is_ok_and(|it| is_needed(Vec::from_iter(it.0)))
-        {
+        if !status.is_some_and(|it| key::has_company(&it)) && is_needed(&dir) {
             return Ok(None);
         }
         let invite = self.peers.ask(&dir, &["invite", "--uses", "1", "--for", "my other machine"]).await?;
         self.stop_for_good(number).await?;
+        // A friend who had only just gone still counted as company.
+        if is_needed(&dir) {
+            return self.run(number).await.map(|()| None);
+        }
         let key = self.peers.ask(&dir, &["key", "export"]).await?;
         ensure!(key.succeeded, "{}", key.err.trim_start_matches("error: "));
-        Ok(Some(Move { key: key.out, invite: invite.succeeded.then_some(invite.out) }))
+        let invite = match invite.succeeded {
+            true => format!("{FOR_MY_KEY}{}", invite.out),
+            false => std::fs::read_to_string(dir.join(MOVED_FILE)).unwrap_or_default(),
+        };
+        Folder::lock(&dir)?.save(MOVED_FILE, invite.as_bytes())?;
+        Ok(Some(Move { key: key.out, invite: Some(invite).filter(|it| !it.is_empty()) }))
+    }
+
+    /// For a move that takes the world along in a backup. Nothing is to be played after that.
+    pub async fn pack(&self, number: Number) -> Result<()> {
+        let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
+        self.stop_for_good(number).await?;
+        Ok(Folder::lock(&dir)?.save(MOVED_FILE, &[])?)
     }
 
     /// For a join that has led to nothing.
@@ -66,6 +88,23 @@ impl Launcher {
         );
         Ok(())
     }
+}
+
+fn is_needed(dir: &Path) -> bool {
+    let records = store::read_whole(dir).map(|it| Vec::from_iter(it.0));
+    records.is_ok_and(|it| peer::stored::is_only_copy(&it) || peer::stored::cells_that_depend_on(&it) > 0)
+}
+
+pub fn has_moved(dir: &Path) -> bool {
+    dir.join(MOVED_FILE).exists()
+}
+
+pub fn take_the_move_back(dir: &Path) -> std::io::Result<()> {
+    if has_moved(dir) { std::fs::remove_file(dir.join(MOVED_FILE)) } else { Ok(()) }
+}
+
+pub fn is_for_a_move(pasted_invite: &str) -> bool {
+    pasted_invite.to_lowercase().contains(FOR_MY_KEY)
 }
 
 pub fn is_unused(dir: &Path) -> bool {

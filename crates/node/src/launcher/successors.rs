@@ -46,7 +46,7 @@ impl Launcher {
         let is_stopped = self.peers.life(number) != Life::Running && becomes_free(&dir).await;
         let listen = async {
             if is_stopped {
-                self.peers.start(number, &dir, self.peers.command().arg("run")).await?;
+                self.run(number).await?;
             }
             news(&Client::in_folder(&dir).await?, |it| it.world == id).await
         };

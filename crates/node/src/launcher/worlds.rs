@@ -1,5 +1,6 @@
 //! What a player can do with their worlds.
 
+use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -14,13 +15,15 @@ use wire::{Identity, Invite};
 
 use super::Launcher;
 use super::folders::{Number, Settings};
+use super::parting;
 use super::peers::{Life, becomes_free};
 use crate::backup::refound::losses_in;
-use crate::cli::reader::Reader;
+use crate::cli::reader::{Reader, Setting};
 use crate::cli::silence::Silence;
 use crate::cli::status::{alarms, stalled};
-use crate::cli::{Client, key, waiting};
+use crate::cli::{Client, key, successors, waiting};
 use crate::founder::VERDICT;
+use crate::sockets;
 
 /// The page asks again soon.
 const STATUS_WITHIN: Duration = Duration::from_secs(2);
@@ -36,6 +39,8 @@ pub struct Listing {
     trouble: Option<String>,
     /// The player has never got in, so it may be removed.
     is_unused: bool,
+    /// The player has taken their avatar to another machine.
+    has_moved: bool,
     about: Option<About>,
     hosting: Option<Hosting>,
 }
@@ -64,8 +69,8 @@ struct Hosting {
     problems: Vec<String>,
     unconfirmed: bool,
     restored: Option<Restored>,
-    /// The id of each, and what following would mean.
-    successors: Vec<(wire::Hash, String)>,
+    /// The id of each, what following would mean, and whether it is a rival.
+    successors: Vec<(wire::Hash, String, bool)>,
 }
 
 #[derive(Deserialize)]
@@ -122,7 +127,8 @@ impl Launcher {
             settings,
             life,
             trouble,
-            is_unused: super::parting::is_unused(&dir),
+            is_unused: parting::is_unused(&dir),
+            has_moved: parting::has_moved(&dir),
             about,
             hosting: hosting.and_then(Result::ok),
         }
@@ -137,6 +143,10 @@ impl Launcher {
         // Nothing waits until a player asks for their avatar, unless the peer has yet to be let in.
         if waiting.is_empty() && status.hosted.is_empty() && status.admission == Admission::Admitted {
             waiting.extend(silence.map(|it| it.sentence(&Reader::Launcher)));
+        }
+        // Those for whom it waits may well be online, in the successor.
+        if status.successors.iter().any(|it| !it.is_rival) {
+            waiting.clear();
         }
         Ok(Hosting {
             cells: status.hosted.len(),
@@ -153,7 +163,7 @@ impl Launcher {
                 .collect(),
             unconfirmed: status.hosted.iter().any(|cell| cell.role == Role::Unconfirmed),
             restored: status.restored,
-            successors: status.successors.iter().map(|it| (it.world, crate::cli::successors::describe(it))).collect(),
+            successors: status.successors.iter().map(|it| (it.world, successors::describe(it), it.is_rival)).collect(),
         })
     }
 
@@ -171,6 +181,8 @@ impl Launcher {
                 command.arg("join").env("DRIFTMOOR_INVITE", invite.to_string());
                 let player = identity.as_ref().map(Identity::id);
                 let known = self.folders.find(invite.world, game, player);
+                let is_its_maker = player.or_else(|| self.folders.player(known?)) == invite.maker();
+                ensure!(is_its_maker || !parting::is_for_a_move(pasted), parting::NEEDS_ITS_KEY);
                 if let Some(number) = known.or_else(|| self.folders.ancestor_of(&invite.world, game, player)) {
                     if known.is_none() && !matches!(new.origin, Origin::Follow(_)) {
                         bail!(self.cost_of_following(number, &invite.world).await);
@@ -205,9 +217,54 @@ impl Launcher {
     async fn join_again(&self, number: Number, chosen: Settings, command: &mut Command) -> Result<()> {
         let dir = self.folders.path(number);
         let settings = chosen.or(Settings::read(&dir)?);
-        settings.config(&dir)?;
+        self.restart_with(number, &settings, self.peers.start(number, &dir, command)).await?;
+        Ok(parting::take_the_move_back(&dir)?)
+    }
+
+    /// A peer reads its settings when it starts. If `start` fails with these, the world goes on as it was.
+    async fn restart_with(
+        &self,
+        number: Number,
+        new: &Settings,
+        start: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let dir = self.folders.path(number);
+        new.config(&dir)?;
+        let (old, was_running) = (Settings::read(&dir)?, self.peers.life(number) == Life::Running);
         self.peers.stop(number).await;
-        self.start_new(number, &settings, None, command).await
+        let write = |settings: &Settings| settings.write(&Folder::lock(&dir)?, self.app.game);
+        let started = match write(new) {
+            Ok(()) => start.await,
+            unwritten => unwritten,
+        };
+        if started.is_err() && self.peers.life(number) != Life::Running {
+            let restored = write(&old);
+            if was_running {
+                self.run(number).await?;
+            }
+            restored?;
+        }
+        started
+    }
+
+    /// Starts the world's peer. A port that the player never chose gives way to another program that has taken it.
+    pub(super) async fn run(&self, number: Number) -> Result<()> {
+        let (dir, mut command) = (self.folders.path(number), self.peers.command());
+        command.arg("run");
+        if let (Ok(Some(last)), Ok(settings)) = (store::read_profile(&dir, self.app.game), Settings::read(&dir)) {
+            let is_forwarded = last.advertise.is_some() || last.discovery.host_name.is_some();
+            let any_port = |setting: Setting, addr: SocketAddr| {
+                let is_ours = sockets::CHOSEN_PORTS.contains(&addr.port()) && !settings.has(setting);
+                is_ours.then(|| format!("--{}={}", setting.name, SocketAddr::new(addr.ip(), 0)))
+            };
+            if !is_forwarded && !settings.has(Setting::ADVERTISE) && sockets::bind_for_peers(last.listen).is_err() {
+                command.args(any_port(Setting::LISTEN, last.listen));
+            }
+            if TcpListener::bind(last.http).is_err() {
+                command.args(any_port(Setting::HTTP, last.http));
+            }
+        }
+        self.peers.start(number, &dir, &mut command).await
     }
 
     async fn start_new(
@@ -228,23 +285,18 @@ impl Launcher {
     /// Hosts the world, unless a peer does so already, and returns the address of the game's page.
     pub async fn play(&self, number: Number) -> Result<String> {
         let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
+        ensure!(!parting::has_moved(&dir), parting::HAS_MOVED);
         if self.peers.life(number) != Life::Running && becomes_free(&dir).await {
-            self.peers.start(number, &dir, self.peers.command().arg("run")).await?;
+            self.run(number).await?;
         }
         Ok(Address::in_folder(&dir)?.page().await?)
     }
 
-    /// A peer reads its settings when it starts, so one that is running says goodbye and comes back.
+    /// A peer that is running says goodbye and comes back.
     pub async fn change(&self, number: Number, settings: Settings) -> Result<()> {
-        let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
-        settings.config(&dir)?;
+        let (_turn, _) = (self.turn.lock().await, self.folder(number)?);
         let was_running = self.peers.life(number) == Life::Running;
-        self.peers.stop(number).await;
-        let written = Folder::lock(&dir).map_err(Into::into).and_then(|folder| settings.write(&folder, self.app.game));
-        if was_running {
-            self.peers.start(number, &dir, self.peers.command().arg("run")).await?;
-        }
-        written
+        self.restart_with(number, &settings, async { if was_running { self.run(number).await } else { Ok(()) } }).await
     }
 
     pub fn folder(&self, number: Number) -> Result<PathBuf> {

@@ -164,7 +164,7 @@ impl Peer {
             friends,
             host_names,
             announcer,
-            successors: Heard::load(&world, record(Record::Successors)),
+            successors: Heard::load(&world, record(Record::Successors), record(Record::Announcements)),
             allowances: Allowances::default(),
             applicant,
             gate: Gate::default(),

@@ -228,7 +228,7 @@ impl Peer {
             self.unsynced.push((now + UNSYNCED, batch));
         }
         effects.extend(self.unsynced.extract_if(.., |(due, _)| now >= *due).map(|(_, batch)| Effect::Write(batch)));
-        self.announcer.iter_mut().for_each(|it| it.flush(&mut self.env.net));
+        self.announcer.iter_mut().for_each(|it| it.flush(&mut self.env.net, &mut self.successors));
         effects.append(&mut self.env.net.effects);
         effects.extend(self.env.net.links.flush(now).map(|(to, datagram)| Effect::Transmit { to, datagram }));
         if now >= self.exit_at() {

@@ -13,6 +13,7 @@ use link::{Class, Links, WorldFilter};
 use serde::{Deserialize, Serialize};
 use wire::{Blob, Bytes, Contact, Hash, Map, PeerId, RulesId, Set, Time, World, decode, encode};
 
+use super::Heard;
 use crate::Effect;
 use crate::message::{Message, Notice, SuccessorTalk};
 use crate::net::Net;
@@ -69,6 +70,8 @@ struct Audience {
     /// Those whose turn has come, and when the next of them may be dialled.
     due: VecDeque<Contact>,
     dial_at: Time,
+    /// What peers of other successors have announced, and who.
+    answers: Vec<(Contact, Notice)>,
 }
 
 struct Round {
@@ -92,6 +95,7 @@ impl Announcer {
             gap: GAPS.0,
             due: VecDeque::new(),
             dial_at: net.now,
+            answers: Vec::new(),
         };
         let ancestors = decode::<Vec<Announcement>>(record?).ok()?.into_iter().map(audience).collect();
         Some(Box::new(Self { own_world: WorldFilter::new(&net.identity, &net.world), ancestors }))
@@ -122,8 +126,11 @@ impl Announcer {
         audience.filter(|_| !self.own_world.passes(datagram)).map(|it| it.receive(net, from, datagram)).is_some()
     }
 
-    pub fn flush(&mut self, net: &mut Net) {
-        self.ancestors.iter_mut().for_each(|it| it.flush(net));
+    pub fn flush(&mut self, net: &mut Net, heard: &mut Heard) {
+        for audience in &mut self.ancestors {
+            audience.flush(net);
+            audience.answers.drain(..).for_each(|(from, notice)| heard.on_announced(net, from, notice));
+        }
     }
 
     pub fn wake(&self) -> Time {
@@ -229,14 +236,20 @@ impl Audience {
         self.round.take_if(|round| now >= round.ends.min(round.began + LONGEST_ROUND));
     }
 
-    /// Whatever else an old peer says, the news is the answer. It is not even read.
+    /// Whatever else an old peer says, the news is the answer.
     fn on_message(&mut self, net: &mut Net, from: Contact, head: &Bytes) {
-        if *head != encode(&Message::Successor(SuccessorTalk::Heard)) {
-            return self.tell(net, &from);
+        match Some(head).filter(|it| it.len() <= Notice::MAX_LEN).and_then(|it| decode(it).ok()) {
+            Some(Message::Successor(SuccessorTalk::Heard)) => {
+                if self.have_heard.len() >= MAX_PEERS {
+                    self.have_heard.clear();
+                }
+                self.have_heard.insert(from.id, (from.addr, net.now));
+            }
+            Some(Message::Successor(SuccessorTalk::Notice(notice))) => {
+                self.answers.push((from, *notice));
+                self.tell(net, &from);
+            }
+            _ => self.tell(net, &from),
         }
-        if self.have_heard.len() >= MAX_PEERS {
-            self.have_heard.clear();
-        }
-        self.have_heard.insert(from.id, (from.addr, net.now));
     }
 }

@@ -1,4 +1,6 @@
 //! The successors that a peer has heard of. It shows them to its player and tells its friends, and does nothing else.
+//!
+//! A [rival](super::rivals) is not passed on. It is kept with those who have told of it, until they have all come here.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,6 +11,7 @@ use wire::{Blob, Bytes, CellId, Contact, Lineage, PeerId, Set, Time, Version, Wo
 
 use super::Holdings;
 use super::announcer::reminder;
+use super::rivals::Ancestors;
 use crate::Effect;
 use crate::backup::Tip;
 use crate::disk::Record;
@@ -16,7 +19,7 @@ use crate::env::Env;
 use crate::friends::is_online;
 use crate::host::Host;
 use crate::lineages::Expulsions;
-use crate::message::{Message, News, Notice, SuccessorTalk};
+use crate::message::{Message, Notice, SuccessorTalk};
 use crate::net::Net;
 use crate::sizes::SMALL_WORLD;
 
@@ -31,10 +34,18 @@ const READS_A_ROUND: usize = 32;
 /// A reminder is one datagram, which nobody acknowledges.
 const REMINDERS: u8 = 3;
 
+#[derive(Clone)]
+pub(crate) struct Verified {
+    founder: Lineage,
+    pub notice: Notice,
+    /// For a rival, the world that both succeed.
+    pub shared: Option<World>,
+}
+
 #[derive(Default)]
 pub(crate) struct Heard {
-    /// With their founders.
-    notices: Vec<(Lineage, Notice)>,
+    ancestors: Ancestors,
+    notices: Vec<Verified>,
     /// The friends who have them all.
     told: Set<PeerId>,
     /// How far each replica had got when it was last read.
@@ -50,17 +61,21 @@ pub(crate) struct Heard {
 }
 
 impl Heard {
-    pub fn load(world: &World, record: Option<&Bytes>) -> Self {
+    pub fn load(world: &World, record: Option<&Bytes>, announcements: Option<&Bytes>) -> Self {
         let notices: Vec<Notice> = record.and_then(|it| decode(it).ok()).unwrap_or_default();
-        Self {
-            notices: notices.into_iter().filter_map(|it| Some((it.verify(world)?, it))).collect(),
-            ..Self::default()
-        }
+        let heard = Self { ancestors: Ancestors::load(announcements), ..Self::default() };
+        Self { notices: notices.into_iter().filter_map(|it| heard.verify(world, it)).collect(), ..heard }
+    }
+
+    fn verify(&self, world: &World, notice: Notice) -> Option<Verified> {
+        let as_rival = || self.ancestors.verify_rival(world, &notice).map(|(founder, shared)| (founder, Some(shared)));
+        let (founder, shared) = notice.verify(world).map(|founder| (founder, None)).or_else(as_rival)?;
+        Some(Verified { founder, notice, shared })
     }
 
     /// An expulsion may come after the news.
-    pub fn notices<'a>(&'a self, expulsions: &'a Expulsions) -> impl Iterator<Item = &'a Notice> {
-        self.notices.iter().filter(|(founder, _)| expulsions.expeller(founder).is_none()).map(|(_, notice)| notice)
+    pub fn notices<'a>(&'a self, expulsions: &'a Expulsions) -> impl Iterator<Item = &'a Verified> {
+        self.notices.iter().filter(|it| expulsions.expeller(&it.founder).is_none())
     }
 
     pub fn on_talk(&mut self, env: &mut Env, host: &Host, from: Contact, talk: SuccessorTalk) {
@@ -79,24 +94,39 @@ impl Heard {
         }
     }
 
+    /// It has come by the links of an earlier world.
+    pub(super) fn on_announced(&mut self, net: &Net, from: Contact, notice: Notice) {
+        self.is_unwritten |= self.learn(net, from, notice);
+    }
+
     /// Returns whether anything was new.
-    fn learn(&mut self, net: &Net, from: Contact, mut notice: Notice) -> bool {
+    fn learn(&mut self, net: &Net, from: Contact, notice: Notice) -> bool {
         let is_member = |founder: &Lineage| !net.lineages.is_out(founder);
-        let Some(founder) = notice.verify(&net.world).filter(is_member) else { return false };
+        let verified = self.verify(&net.world, notice).filter(|it| is_member(&it.founder));
+        let Some(Verified { founder, mut notice, shared }) = verified else { return false };
         // A teller who is alone in its world does not know where others see it.
         if notice.contacts.first().is_some_and(|it| it.id == from.id && it.via.is_none()) {
             notice.contacts[0] = from;
         }
-        let earlier = self.notices.iter().map(|(_, it)| it).find(|it| it.news.founder.peer() == founder.peer());
+        notice.contacts.retain(|it| shared.is_none() || it.id == from.id);
+        let earlier = self.notices.iter().find(|it| it.founder.peer() == founder.peer());
+        if shared.is_some() && earlier.is_some_and(|it| it.shared.is_none()) {
+            return false;
+        }
+        let earlier = earlier.filter(|it| it.shared.is_some() == shared.is_some()).map(|it| &it.notice);
         let recency = |it: &Notice| (it.news.successor.generation, it.news.date, it.news.successor.id());
         if earlier.is_some_and(|it| recency(it) > recency(&notice)) {
             return false;
         }
         let known = earlier.filter(|it| it.news == notice.news);
         let kept = known.map_or(&[][..], |it| &it.contacts);
-        // Nobody signs the addresses, so only the founder can displace any.
-        let mut contacts =
-            if from.id == founder.peer() { [&notice.contacts, kept] } else { [kept, &notice.contacts] }.concat();
+        // Nobody signs the addresses, so only the founder can displace those of others.
+        let mut contacts = if from.id == founder.peer() || shared.is_some() {
+            [&notice.contacts, kept]
+        } else {
+            [kept, &notice.contacts]
+        }
+        .concat();
         let mut seen = Set::default();
         contacts.retain(|it| seen.insert(it.id) && seen.len() <= MAX_CONTACTS);
         notice.contacts = contacts;
@@ -105,11 +135,19 @@ impl Heard {
             Some(_) => {}
             None => self.told.clear(),
         }
-        self.notices.retain(|(other, _)| other.peer() != founder.peer() && is_member(other));
-        self.notices.push((founder, notice));
-        self.notices.sort_by_key(|(founder, _)| founder.depth());
+        self.notices.retain(|other| other.founder.peer() != founder.peer() && is_member(&other.founder));
+        self.notices.push(Verified { founder, notice, shared });
+        self.notices.sort_by_key(|it| (it.shared.is_some(), it.founder.depth()));
         self.notices.truncate(MAX_SUCCESSORS);
         true
+    }
+
+    fn forget_deserted_rivals(&mut self, net: &Net) {
+        let is_here = |it: &mut Contact| is_online(net, it.id) && net.lineages.of(it.id).is_some();
+        for rival in self.notices.iter_mut().filter(|it| it.shared.is_some()) {
+            self.is_unwritten |= rival.notice.contacts.extract_if(.., is_here).count() > 0;
+        }
+        self.notices.retain(|it| it.shared.is_none() || !it.notice.contacts.is_empty());
     }
 
     /// It may have lost what it was told.
@@ -143,11 +181,12 @@ impl Heard {
 
     /// A round of chores.
     pub fn tend(&mut self, env: &mut Env, host: &Host) {
-        if self.notices.is_empty() {
-            return self.remind(&mut env.net);
-        }
+        self.forget_deserted_rivals(&env.net);
         if env.net.now >= self.write_at {
             self.save(env);
+        }
+        if self.notices.iter().all(|it| it.shared.is_some()) {
+            return self.remind(&mut env.net);
         }
         let mut unread = host.tips();
         unread.retain(|(cell, tip)| self.versions.get(cell).is_none_or(|(read, _)| read != tip));
@@ -161,7 +200,8 @@ impl Heard {
 
     pub fn save(&mut self, env: &mut Env) {
         if std::mem::take(&mut self.is_unwritten) {
-            env.disk.put_casually(Record::Successors, encode(&Vec::from_iter(self.notices.iter().map(|(_, it)| it))));
+            env.disk
+                .put_casually(Record::Successors, encode(&Vec::from_iter(self.notices.iter().map(|it| &it.notice))));
             env.disk.hurry();
             self.write_at = env.net.now + BETWEEN_WRITES;
         }
@@ -175,7 +215,8 @@ impl Heard {
         let mut untold = net.overlay.contacts();
         untold.retain(|it| !self.told.contains(&it.id) && is_online(net, it.id) && net.lineages.is_admitted(it.id));
         let Some(friend) = net.rng.choice(untold) else { return };
-        for notice in Vec::from_iter(self.notices(&net.lineages.expulsions).cloned()) {
+        let successors = self.notices(&net.lineages.expulsions).filter(|it| it.shared.is_none());
+        for notice in Vec::from_iter(successors.map(|it| it.notice.clone())) {
             let message = Message::Successor(SuccessorTalk::Notice(Box::new(notice)));
             net.send_as(Class::Repair, &friend, message, Blob::default());
         }
@@ -188,19 +229,22 @@ impl Heard {
             self.versions.iter().for_each(|(&cell, &(_, version))| holdings.raise(cell, version));
             holdings
         };
-        let is_shown = self.has_read_all && !self.awaits_copies && net.lineages.is_admitted(net.me.id);
-        let shown = self.notices(&net.lineages.expulsions).filter(|_| is_shown);
-        shown.map(|it| describe(&it.news, net.me.id, &holdings())).collect()
+        let knows_the_loss = self.has_read_all && !self.awaits_copies;
+        let is_shown = |it: &&Verified| (knows_the_loss || it.shared.is_some()) && net.lineages.is_admitted(net.me.id);
+        let shown = self.notices(&net.lineages.expulsions).filter(is_shown);
+        shown.map(|it| describe(it, net.me.id, &holdings())).collect()
     }
 }
 
-pub(super) fn describe(news: &News, player: PeerId, holdings: &Holdings) -> Successor {
+pub(super) fn describe(heard: &Verified, player: PeerId, holdings: &Holdings) -> Successor {
+    let (news, is_rival) = (&heard.notice.news, heard.shared.is_some());
     Successor {
         world: news.successor.id(),
         founder: news.founder.peer(),
         founder_name: news.name.chars().filter(|&it| wire::printable(it)).take(MAX_NAME).collect(),
         founded: news.date,
         last_played: news.last_played,
-        loss: news.inventory.as_ref().map(|it| holdings.loss(player, it)),
+        loss: news.inventory.as_ref().filter(|_| !is_rival).map(|it| holdings.loss(player, it)),
+        is_rival,
     }
 }

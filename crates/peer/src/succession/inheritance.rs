@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, Order, PeerId, Set, World, decode, encode};
 
 use super::announcer::{Announcement, MAX_PEERS};
-use super::heard::{Heard, describe};
+use super::heard::{Heard, Verified, describe};
 use super::{Holdings, Sharing};
 use crate::Key;
 use crate::authority::Authority;
@@ -107,19 +107,26 @@ impl Inheritance {
 
     /// Those that this key's peer has heard of.
     pub fn successors(&self, holdings: &Holdings) -> Vec<Successor> {
-        self.notices().iter().map(|it| describe(&it.news, self.me, holdings)).collect()
+        self.notices().iter().map(|it| describe(it, self.me, holdings)).collect()
     }
 
     /// One of those, by its id.
     pub fn successor(&self, id: Hash) -> Option<World> {
-        self.notices().iter().map(|it| it.news.successor).find(|it| it.id() == id)
+        self.notices().iter().map(|it| it.notice.news.successor).find(|it| it.id() == id)
     }
 
     /// This key's own records in a world that it [leads to](Self::leads_to).
     pub fn follow(&self, world: &World) -> Records {
-        let (founded, mut records) = match self.notices().into_iter().find(|it| it.news.successor == *world) {
+        let (founded, mut records) = match self.notices().into_iter().find(|it| it.notice.news.successor == *world) {
             // Of earlier worlds' news, only a founder can sign what is true now.
-            Some(notice) => (notice.news.date, self.records_with(notice, [])),
+            Some(Verified { notice, shared, .. }) => {
+                let earlier = shared.map(|ancestor| Announcement {
+                    ancestor,
+                    notice: notice.clone(),
+                    to_call: self.contacts(&[]),
+                });
+                (notice.news.date, self.records_with(notice, earlier))
+            }
             None if self.is_member_of(world) => (0, self.own_records(&[])),
             None => return Vec::new(),
         };
@@ -173,11 +180,13 @@ impl Inheritance {
         self.decoded::<Vec<Friend>>(Record::Friends).concat().into_iter().find(|it| it.peer == self.me)?.name
     }
 
-    fn notices(&self) -> Vec<Notice> {
-        let heard = Vec::from_iter(self.each(Record::Successors).map(|it| Heard::load(&self.world, Some(it))));
+    fn notices(&self) -> Vec<Verified> {
+        let announcements = self.each(Record::Announcements).next();
+        let heard =
+            Vec::from_iter(self.each(Record::Successors).map(|it| Heard::load(&self.world, Some(it), announcements)));
         let (all, mut seen) =
             (heard.iter().flat_map(|it| it.notices(&self.authority.lineages.expulsions)), Set::default());
-        all.filter(|it| seen.insert(it.news.successor.id())).cloned().collect()
+        all.filter(|it| seen.insert(it.notice.news.successor.id())).cloned().collect()
     }
 
     fn announcements(&self) -> Vec<Announcement> {

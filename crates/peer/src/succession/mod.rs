@@ -14,6 +14,7 @@
 //! | `inheritance` | Makes a founder's or a follower's own records in the successor from those in the old world. |
 //! | `announcer` | In the successor: speaks the old world's handshake, for the news alone. |
 //! | `heard` | In the old world: keeps the news, and passes it on. |
+//! | `rivals` | Tells the news of another successor of the same world. |
 //! | `holdings` | Works out what following would lose. |
 //!
 //! The cells are [`backup`](crate::backup)'s work. `journal/successor-worlds.md` has the alternatives.
@@ -23,6 +24,7 @@ mod heard;
 mod holdings;
 mod inheritance;
 mod records;
+mod rivals;
 #[cfg(test)]
 mod tests;
 

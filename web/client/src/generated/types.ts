@@ -1004,9 +1004,13 @@ founded: number,
  */
 last_played: number | null,
 /**
- * What this player would lose by following. A very large world does not say.
+ * What this player would lose by following. A very large world does not say, nor does a rival.
  */
-loss: SuccessorLoss | null, };
+loss: SuccessorLoss | null,
+/**
+ * It was made from a world that this one succeeds too, so it has nothing that was played here.
+ */
+is_rival: boolean, };
 
 /**
  * It counts only what this peer has, or has seen.
