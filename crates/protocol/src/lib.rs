@@ -96,7 +96,7 @@ pub enum Request<A = Bytes> {
         cell: Option<CellId>,
     },
     /// Answered as a `peek` with no `cell` is. But a friend's letters count as shown only up to the one that `shown` names, by
-    /// its writer and its date.
+    /// its writer and its id, which is its date unless an earlier letter had that.
     Mailbox {
         tag: Tag,
         #[serde(default)]
@@ -164,6 +164,11 @@ pub enum Request<A = Bytes> {
         tag: Tag,
         maker: PlayerId,
         invite: Branch,
+    },
+    /// The same by the text of a long invite, which its cell may not list yet.
+    WithdrawLong {
+        tag: Tag,
+        invite: String,
     },
     /// Expels one guest of an invite, or all of them, with all whom they invited, and closes the invite. It cannot be
     /// undone. Answered by the maker's [`Reply::Invitations`].

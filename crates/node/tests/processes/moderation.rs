@@ -1,9 +1,13 @@
 //! Moderating a world from the command line.
 
 use rules::Action;
+use rustix::process::Signal;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::command_line::assert_fails;
-use crate::world::{World, eventually, save};
+use crate::world::{World, eventually, fresh, save};
 
 pub async fn ok(world: &World, peer: usize, words: &[&str]) -> String {
     let ran = world.cli(peer, words).await;
@@ -18,6 +22,8 @@ async fn a_newcomer_is_approved_muted_and_reported_and_what_it_left_is_erased() 
     let rogue = world.add(&["join", link.trim()]).await;
     let key = &format!("[{:.8}]", world.client(rogue).player()).to_uppercase();
     assert!(world.cli(rogue, &["act", "say", "hello"]).await.out.contains("on probation"));
+    let founder = world.client(0).player().to_string();
+    assert!(world.cli(rogue, &["act", "letter", &founder, "hello"]).await.out.contains("on probation"));
     eventually("its request", async || ok(&world, 0, &["inbox"]).await.contains("Newcomers: 1").then_some(())).await;
     assert!(ok(&world, 0, &["approve", "--waited", "1h"]).await.starts_with("Approved: 0"));
     ok(&world, 0, &["approve", key]).await;
@@ -70,4 +76,74 @@ async fn more_keys_than_one_request_holds_are_banned_at_once() {
     let players = (0..7000u32).map(|number| wire::PeerId(wire::Hash::of(&number.to_le_bytes()).0)).collect();
     let list = world.client(0).moderate(Some(api::Moderation::Ban { players, seconds: None })).await;
     assert_eq!(list.unwrap().count, 7000);
+}
+
+#[tokio::test]
+async fn the_digits_that_bans_shows_are_taken_for_the_key() {
+    let mut world = World::of(3).await;
+    let (stranger, member) = ("ab".repeat(32), world.client(2).player().to_string());
+    save(world.client(2), Action::Cross { direction: rules::Direction::East }).await;
+    world.stop(2, Signal::TERM).await;
+    ok(&world, 0, &["ban", &stranger, &member, "--for", "7d"]).await;
+    ok(&world, 0, &["ban", &stranger[..16], &member[..8]]).await;
+    assert_eq!(ok(&world, 0, &["bans"]).await.matches("for good").count(), 2);
+    ok(&world, 0, &["erase", "name", &member[..16]]).await;
+}
+
+/// Relays between a command and its peer, but holds back the word of where an avatar is until that has moved.
+async fn pass_on(
+    command: TcpStream,
+    peer: String,
+    found: watch::Sender<bool>,
+    mut has_moved: watch::Receiver<bool>,
+) -> std::io::Result<()> {
+    let (mut from_command, mut to_command) = command.into_split();
+    let (mut from_peer, mut to_peer) = TcpStream::connect(peer).await?.into_split();
+    tokio::spawn(async move { tokio::io::copy(&mut from_command, &mut to_peer).await });
+    let mut seen = Vec::new();
+    while let len @ 1.. = from_peer.read_buf(&mut seen).await? {
+        if String::from_utf8_lossy(&seen).contains("\"located\"") {
+            found.send_replace(true);
+            _ = has_moved.wait_for(|it| *it).await;
+        }
+        to_command.write_all(&seen[seen.len() - len..]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_name_is_erased_though_its_avatar_moves_on_just_after_it_was_found() {
+    let world = World::of(2).await;
+    let (rogue, file) = (world.client(1), world.folder(0).join("api.url"));
+    save(rogue, Action::Say { text: "buy gold".into() }).await;
+    let (url, relay) = (std::fs::read_to_string(&file).unwrap(), TcpListener::bind((world.ip(0), 0)).await.unwrap());
+    let peer = url.split('/').nth(2).unwrap();
+    std::fs::write(&file, url.replace(peer, &relay.local_addr().unwrap().to_string())).unwrap();
+    let (peer, (found, mut is_found), (moved, has_moved)) =
+        (peer.to_owned(), watch::channel(false), watch::channel(false));
+    tokio::spawn(async move {
+        while let Ok((command, _)) = relay.accept().await {
+            tokio::spawn(pass_on(command, peer.clone(), found.clone(), has_moved.clone()));
+        }
+    });
+    let move_on = async {
+        is_found.wait_for(|it| *it).await.unwrap();
+        save(rogue, Action::Cross { direction: rules::Direction::East }).await;
+        moved.send_replace(true);
+    };
+    let words = ["erase", "name", &rogue.player().to_string()];
+    tokio::join!(ok(&world, 0, &words), move_on);
+    let view = rogue.audit(fresh(rogue).await.cell).await.unwrap().view;
+    let (_, figure) = view.figures().find(|(_, it)| it.player == rogue.player()).unwrap();
+    assert_eq!(figure.name, rules::plain_name(rogue.player()));
+}
+
+#[tokio::test]
+#[should_panic(expected = "no key that you are shown begins with")]
+async fn the_digits_of_a_banned_key_that_no_invite_lists_are_taken_too() {
+    let (world, stranger) = (World::of(1).await, "ab".repeat(32));
+    ok(&world, 0, &["ban", &stranger]).await;
+    let muted = world.cli(0, &["mute", &stranger[..16]]).await;
+    drop(world);
+    assert_eq!(muted.code, 0, "{}", muted.err);
 }

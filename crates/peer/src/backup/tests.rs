@@ -493,8 +493,8 @@ fn one_arrival_ahead(history: &mut History) -> Option<(Vec<Snapshot>, Snapshot, 
     Some((copies, before, oldest))
 }
 
-#[test]
-fn without_a_vector_clock_an_arrival_whose_cargo_is_known_empties_only_the_cells_that_it_came_through() {
+/// How many histories were tried, and in how many of them more is emptied without a vector clock than with one.
+fn emptied_for_want_of_a_vector_clock() -> (usize, usize) {
     let (mut cases, mut wider) = (0, 0);
     for seed in 0..100 {
         let [Some(exact), Some(traced)] = [true, false].map(|vector_clocks| {
@@ -508,7 +508,19 @@ fn without_a_vector_clock_an_arrival_whose_cargo_is_known_empties_only_the_cells
         };
         (cases, wider) = (cases + 1, wider + usize::from(!traced.is_subset(&exact)));
     }
-    println!("FIG {wider} {cases}");
+    (cases, wider)
+}
+
+#[test]
+#[should_panic(expected = "known issue K7")]
+fn no_cell_is_emptied_for_want_of_a_vector_clock() {
+    let (cases, wider) = emptied_for_want_of_a_vector_clock();
+    assert!(wider == 0, "known issue K7: cargo that no copy knows empties other cells, in {wider} of {cases}");
+}
+
+#[test]
+fn without_a_vector_clock_an_arrival_whose_cargo_is_known_empties_only_the_cells_that_it_came_through() {
+    let (cases, wider) = emptied_for_want_of_a_vector_clock();
     // The others carry something that was gathered or made after the copies.
     assert!(cases > 50 && wider < cases / 4, "{wider} of {cases} emptied more than a vector clock would");
 }

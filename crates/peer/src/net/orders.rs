@@ -9,7 +9,7 @@ use std::time::Duration;
 use wire::{CellId, Contact, Order, PeerId, Rank, Time, World};
 
 use super::Net;
-use crate::message::{Message, OrderTalk};
+use crate::message::{BanTalk, Message, OrderTalk};
 
 /// News misses about one peer in four hundred, which then has it at the next comparison.
 const FANOUT: usize = 6;
@@ -49,11 +49,11 @@ impl Net {
 
     /// Whether it is to be given no seat, and is to lose those that it has as soon as its groups can do without it.
     pub fn is_unfit(&self, peer: PeerId) -> bool {
-        self.lineages.is_expelled(peer) || self.is_too_old(peer)
+        self.lineages.is_expelled(peer) || self.lineages.is_unapproved(peer) || self.is_too_old(peer)
     }
 
     pub fn date_bans(&mut self) {
-        self.lineages.bans.date = self.date().as_secs().min(u64::from(u32::MAX - 1)) as u32;
+        self.lineages.bans.set_date(self.date());
     }
 
     pub fn tell_rank(&mut self, to: &Contact) {
@@ -77,6 +77,9 @@ impl Net {
             self.send(from, Message::Order(OrderTalk::Rank(self.orders.rank)));
         } else if let Some(order) = self.orders.latest.as_ref().filter(|_| theirs < self.orders.rank) {
             self.send(from, Message::Order(OrderTalk::Latest(order.clone())));
+            if let Some(page) = self.lineages.bans.page_of_tally().cloned() {
+                self.send(from, Message::Bans(BanTalk::Pages { pages: vec![page], is_news: false }));
+            }
         }
     }
 

@@ -43,6 +43,10 @@ impl Peer {
         } else {
             tracing::info!(order, rules, "the world has a new order");
         }
+        // The founder has signed the copies herself.
+        if self.founder() == Some(self.env.net.me.id) {
+            self.env.net.lineages.bans.drop_outgoing();
+        }
         self.on_rulings_changed();
         self.host.stir_all(false);
         self.player.wake = self.env.net.now;
@@ -118,6 +122,7 @@ impl Peer {
         }
         if let Some(text) = tables {
             let tables = game.read_tables(&terms.tables, &text)?;
+            game.check_tables(terms.charter.rules.version, &terms.tables, &tables.encoded)?;
             // A change that it would not make to the tables that its writer saw overwrites somebody else's.
             let meant = game.read_tables(&patch.seen_tables, &text).map(|it| it.changes).unwrap_or_default();
             if let Some(change) = tables.changes.iter().find(|it| !meant.contains(it)) {

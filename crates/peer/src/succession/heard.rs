@@ -18,7 +18,7 @@ use crate::disk::Record;
 use crate::env::Env;
 use crate::friends::is_online;
 use crate::host::Host;
-use crate::lineages::Expulsions;
+use crate::lineages::Lineages;
 use crate::message::{Message, Notice, SuccessorTalk};
 use crate::net::Net;
 use crate::sizes::SMALL_WORLD;
@@ -73,9 +73,9 @@ impl Heard {
         Some(Verified { founder, notice, shared })
     }
 
-    /// An expulsion may come after the news.
-    pub fn notices<'a>(&'a self, expulsions: &'a Expulsions) -> impl Iterator<Item = &'a Verified> {
-        self.notices.iter().filter(|it| expulsions.expeller(&it.founder).is_none())
+    /// An expulsion or a ban may come after the news, and a ban may end.
+    pub fn notices<'a>(&'a self, lineages: &'a Lineages) -> impl Iterator<Item = &'a Verified> {
+        self.notices.iter().filter(|it| !lineages.is_out(&it.founder))
     }
 
     pub fn on_talk(&mut self, env: &mut Env, host: &Host, from: Contact, talk: SuccessorTalk) {
@@ -101,7 +101,7 @@ impl Heard {
 
     /// Returns whether anything was new.
     fn learn(&mut self, net: &Net, from: Contact, notice: Notice) -> bool {
-        let is_member = |founder: &Lineage| !net.lineages.is_out(founder);
+        let is_member = |founder: &Lineage| net.lineages.expulsions.expeller(founder).is_none();
         let verified = self.verify(&net.world, notice).filter(|it| is_member(&it.founder));
         let Some(Verified { founder, mut notice, shared }) = verified else { return false };
         // A teller who is alone in its world does not know where others see it.
@@ -135,9 +135,9 @@ impl Heard {
             Some(_) => {}
             None => self.told.clear(),
         }
-        self.notices.retain(|other| other.founder.peer() != founder.peer() && is_member(&other.founder));
+        self.notices.retain(|other| other.founder.peer() != founder.peer());
         self.notices.push(Verified { founder, notice, shared });
-        self.notices.sort_by_key(|it| (it.shared.is_some(), it.founder.depth()));
+        self.notices.sort_by_key(|it| (net.lineages.is_out(&it.founder), it.shared.is_some(), it.founder.depth()));
         self.notices.truncate(MAX_SUCCESSORS);
         true
     }
@@ -215,7 +215,7 @@ impl Heard {
         let mut untold = net.overlay.contacts();
         untold.retain(|it| !self.told.contains(&it.id) && is_online(net, it.id) && net.lineages.is_admitted(it.id));
         let Some(friend) = net.rng.choice(untold) else { return };
-        let successors = self.notices(&net.lineages.expulsions).filter(|it| it.shared.is_none());
+        let successors = self.notices(&net.lineages).filter(|it| it.shared.is_none());
         for notice in Vec::from_iter(successors.map(|it| it.notice.clone())) {
             let message = Message::Successor(SuccessorTalk::Notice(Box::new(notice)));
             net.send_as(Class::Repair, &friend, message, Blob::default());
@@ -231,7 +231,7 @@ impl Heard {
         };
         let knows_the_loss = self.has_read_all && !self.awaits_copies;
         let is_shown = |it: &&Verified| (knows_the_loss || it.shared.is_some()) && net.lineages.is_admitted(net.me.id);
-        let shown = self.notices(&net.lineages.expulsions).filter(is_shown);
+        let shown = self.notices(&net.lineages).filter(is_shown);
         shown.map(|it| describe(it, net.me.id, &holdings())).collect()
     }
 }

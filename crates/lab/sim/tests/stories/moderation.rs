@@ -220,3 +220,32 @@ fn an_erasure_that_is_sent_again_with_its_nonce_gets_the_first_answer() {
     });
     assert_eq!(is_saved, [true, true, false]);
 }
+
+#[test]
+fn an_avatar_is_found_at_any_moment_of_a_crossing() {
+    is_found_as_it_goes_round(Sim::story("peers.online = 20\nworld.cells_per_peer = 0.5"), PeerNo(7), 10);
+}
+
+#[test]
+fn so_is_one_that_goes_to_and_fro_between_the_seekers_own_cells() {
+    is_found_as_it_goes_round(crate::small_worlds::world_of(3), PeerNo(1), 2);
+}
+
+fn is_found_as_it_goes_round(mut sim: Sim, traveller: PeerNo, cells: u32) {
+    for delay_ms in (0..300).step_by(10) {
+        let cell = wire::CellId((sim.cell_of(traveller).unwrap().0 + 1) % cells);
+        let held_until = sim.now() + secs(delay_ms % 20) / 10;
+        sim.intercept(move |now, _, _, packet| {
+            match now < held_until && peer::hostile::delivers_an_avatar(&packet.head) {
+                true => driftmoor_sim::Verdict::Drop,
+                false => driftmoor_sim::Verdict::Pass,
+            }
+        });
+        sim.send(traveller, Action::Sail { cell });
+        sim.run_for(secs(delay_ms) / 1000);
+        let player = sim.id(traveller);
+        let reply = sim.ask(FOUNDER, |tag| Request::Locate { tag, player });
+        assert!(matches!(reply, Reply::Located { .. }), "{reply:?}");
+        sim.within(10, "it arrives", |sim| sim.cell_of(traveller) == Some(cell));
+    }
+}
