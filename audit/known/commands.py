@@ -1,40 +1,13 @@
 """What other commands take and say."""
 
-import json
 import signal
 import time
 from asyncio import sleep
 
-from trials.stage import Friend, until
+from trials.stage import until
 from world import RECOVERY_S
 
 from . import issue, must, need
-
-
-@issue
-async def overlong_action_of_another_game_ends_unknown(stage):
-    ada = Friend(stage, "Ada", stage.binary.with_name("marbles")).start("new", "--local", "--cells=9")
-
-    async def plays():
-        return (await ada.run("act", json.dumps({"write": "hello"})))[0] == 0
-
-    need(await until(RECOVERY_S, plays), "Ada plays")
-    _, said = await ada.run("act", json.dumps({"write": "x" * 30_000}))
-    return "unknown" in said and said
-
-
-@issue
-async def catalog_in_windows_1252_loses_its_accents(stage):
-    ada, file = await stage.found("Ada"), stage.root / "catalog.toml"
-    tables = await must(ada, "tables")
-    need("Mortar holds" in tables, "the catalog has the words to change")
-    file.write_text(tables.replace("Mortar holds", "Crème holds"), encoding="cp1252")
-    code, _ = await ada.run("patch", file)
-
-    async def patched():
-        return (now := await must(ada, "tables")) != tables and now
-
-    return code == 0 and "Cr\ufffdme" in await until(RECOVERY_S, patched) and "it is taken, with an accent replaced"
 
 
 @issue

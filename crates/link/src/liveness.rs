@@ -55,7 +55,7 @@ pub struct Liveness {
 
 impl Liveness {
     pub fn may_alarm(&mut self, now: Time) -> bool {
-        self.alarms.admit(now, ALARM_COST, ALARM_DEPTH)
+        !self.lateness.is_starved(now) && self.alarms.admit(now, ALARM_COST, ALARM_DEPTH)
     }
 }
 
@@ -89,6 +89,10 @@ impl Links {
         let Some(slot) = self.link_to(now, &contact) else { return };
         self.note_hearsay(slot, &contact);
         self.table[slot].used_at = Some(now);
+        // Where either end is starved every answer is overdue, and probes would leave it time for nothing else.
+        if now - self.table[slot].pinged_at < self.starvation_with(now, contact.id) {
+            return;
+        }
         self.transport.hurry(now, contact.id);
         self.inquire(now, slot, Cause::Doubt);
     }
@@ -195,13 +199,13 @@ impl Links {
         }
     }
 
-    /// Pings also measure loss and queues, so they are spared only where there are none.
+    /// Pings also measure loss and queues, so they are spared only where there are none, or a starved peer would measure itself.
     fn ping_interval(&self, now: Time, slot: Slot) -> Duration {
         let link = &self.table[slot];
         let is_sound =
             link.is_direct() && link.timing.is_trusted() && !self.is_lossy(now, slot) && self.uplink.is_clear(now);
         let spread = BETWEEN_PINGS * self.liveness.partners.len() as u32;
-        if is_sound && link.is_partner() { spread.clamp(QUIET, LONGEST_QUIET) } else { QUIET }
+        if (is_sound || self.is_starved(now)) && link.is_partner() { spread.clamp(QUIET, LONGEST_QUIET) } else { QUIET }
     }
 
     pub(crate) fn ping(&mut self, now: Time, slot: Slot) {

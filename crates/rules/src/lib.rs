@@ -27,6 +27,7 @@ mod catalog;
 mod cell;
 mod chat;
 mod decide;
+mod encoding;
 mod erasure;
 mod event;
 mod grid;
@@ -52,7 +53,7 @@ mod view;
 mod works;
 
 pub use action::{Action, Breach};
-pub use avatar::{Avatar, Craft, Feat, Satchel, Slot};
+pub use avatar::{Avatar, Craft, Feat, Satchel, Slot, plain_name};
 pub use catalog::{
     Biome, BiomeInfo, Catalog, Cost, Creature, Design, DesignInfo, Hours, Kind, KindInfo, Overrides, Recipe, Stage,
     Surface, SurfaceInfo, catalog, recipes,
@@ -63,7 +64,7 @@ pub use event::Event;
 pub use game::Direction;
 pub use grid::{biome_of, hearth, leagues, neighbour};
 pub use homestead::{Crop, Homestead, Keeper, Price, Remains, Tile};
-pub use id::id;
+pub use id::{BASE, id};
 pub use island::{Node, NodeId, Spot, Walk, is_night};
 pub use item::{Item, ItemId};
 pub use labour::Approach;

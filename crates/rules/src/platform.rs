@@ -43,13 +43,16 @@ impl Game for Driftmoor {
         &crate::id::RELEASED
     }
 
-    /// The release of rules 17 talks to no other, so nobody need be waited for.
     fn base(&self) -> RulesId {
-        crate::id::after(crate::id::FIRST).expect("there have been rules since the first")
+        crate::BASE
     }
 
     fn read_tables(&self, in_force: &[u8], text: &str) -> Result<game::Tables, String> {
         revision::read(in_force, text)
+    }
+
+    fn check_tables(&self, rules: u16, in_force: &[u8], tables: &[u8]) -> Result<(), String> {
+        revision::check_under(rules, in_force, tables)
     }
 
     fn write_tables(&self, tables: &[u8]) -> String {
@@ -57,7 +60,7 @@ impl Game for Driftmoor {
     }
 
     fn create(&self, world: &World, cell: CellId) -> Box<dyn game::Cell> {
-        Box::<Cell>::new(Cell::new(world, cell).map_view(|view| View { rules: crate::id::FIRST, ..view }))
+        Box::new(Cell::new(world, cell).under(crate::id::FIRST))
     }
 
     fn load(&self, saved: &Saved) -> Result<Box<dyn game::Cell>, Malformed> {
@@ -159,6 +162,10 @@ impl game::Cell for Cell {
         crate::id::after(self.as_view().rules)
     }
 
+    fn platform(&self) -> game::Platform {
+        if self.as_view().rules >= crate::id::SECOND_PLATFORM { game::Platform::Second } else { game::Platform::First }
+    }
+
     fn upgrade(&mut self, _: Tick, out: &mut game::Effects) {
         step(out, |out| self.upgrade(out));
     }
@@ -227,6 +234,14 @@ impl game::Cell for Cell {
 
     fn letters_to(&self, reader: PlayerId) -> Vec<game::Letter> {
         self.letters_of(reader)
+    }
+
+    fn mark_shown(&mut self, reader: PlayerId, letter: wire::Hash) {
+        self.mail.mark_shown(reader, letter);
+    }
+
+    fn has_outsize_avatars(&self) -> bool {
+        self.has_outsize_avatars()
     }
 
     fn lacks_room(&self, from: PlayerId, to: PlayerId, action: &[u8]) -> Option<game::Breach> {

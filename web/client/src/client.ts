@@ -4,7 +4,7 @@ import type { Action, ActionId, CellId, Committed, Outcome, Reply, Request, Scen
 import { spotOf } from "./island";
 import { powerOf, workedAt } from "./labour";
 import { Sight } from "./sight";
-import { slotOf } from "./view";
+import { plainName, slotOf } from "./view";
 
 /** A little longer than the peer takes to answer anything. */
 const PATIENCE_MS = 13_000;
@@ -50,7 +50,7 @@ interface News {
   view: (scene: Scene) => void;
 }
 
-export type Posted = "posted" | "unknown" | Extract<Outcome, { against_rules: unknown }>;
+export type Posted = "posted" | Exclude<Outcome, { saved: unknown }>;
 type Answer<Type> = Extract<Reply, { type: Type }>;
 type Question = Extract<Request, { tag: number }>;
 
@@ -162,19 +162,21 @@ export class Client {
     return (await this.question({ type: "peek", tag: ++this.lastTag, cell })).scene;
   }
 
-  /** Unlike `peek()`, it counts a friend's letters as shown only up to the one whose writer and date are in `shown`. */
+  /** Unlike `peek()`, it counts a friend's letters as shown only up to the one whose writer and id are in `shown`. */
   async mailbox(shown: [Api.PeerId, number][] = []): Promise<Scene> {
     return (await this.question({ type: "mailbox", tag: ++this.lastTag, shown }, "peek")).scene;
   }
 
   /** Sends a letter or the like to a player who may be anywhere, again and again until it is answered or `patienceMs` ends. */
   async post(to: Api.PeerId, action: Action, { patienceMs = PATIENCE_MS } = {}): Promise<Posted> {
-    const nonce = drawNonce();
+    const [nonce, firstTag] = [drawNonce(), this.lastTag + 1];
     for (const deadline = performance.now() + patienceMs; !this.closed && performance.now() < deadline;) {
       const tag = ++this.lastTag;
       const request = { type: "post" as const, tag, to, action, nonce };
       const reply = await this.ask(`question ${tag}`, request, Math.min(PATIENCE_MS, deadline - performance.now()));
       if (reply?.type === "posted") return reply.breach ? { against_rules: { why: reply.breach } } : "posted";
+      if (reply?.type === "error" && reply.message === refusals.on_probation)
+        return tag === firstTag ? { refused: { why: "on_probation" } } : "unknown";
       await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
     }
     return "unknown";
@@ -248,12 +250,29 @@ export class Client {
     return (await this.question({ type: "locate", tag: ++this.lastTag, player }, "located")).cell;
   }
 
+  /** Wherever the avatar is. An erasure also succeeds in a cell that it has just left, so it is followed. */
+  async eraseName(player: Api.PeerId): Promise<void> {
+    for (let pursuit = 0; pursuit < 8; pursuit++) {
+      const cell = await this.locate(player);
+      const breach = await this.intervene(cell, { name: { player } });
+      if (breach && breach !== "gone") throw new Error(breaches[breach]);
+      const { view, ledger } = await this.audit(cell);
+      const isNamed = view.avatars.some((it) => it?.player === player && it.name !== plainName(player));
+      if (!breach && ledger.avatars.includes(player) && !isNamed) return;
+    }
+    throw new Error("that player may still have the name, since the avatar keeps moving on. Try again");
+  }
+
   async erase(cell: CellId, what: Api.Erasure): Promise<void> {
+    const breach = await this.intervene(cell, what);
+    if (breach) throw new Error(breaches[breach]);
+  }
+
+  private async intervene(cell: CellId, what: Api.Erasure): Promise<Api.Breach | null> {
     const old = "entries" in what && what.entries.page ? await this.read(cell, what.entries.page) : "";
     const action = { erase: { what, old } };
     const request = { type: "intervene" as const, tag: ++this.lastTag, cell, action, nonce: drawNonce() };
-    const { breach } = await this.question(request, "posted");
-    if (breach) throw new Error(breaches[breach]);
+    return (await this.question(request, "posted")).breach;
   }
 
   /** A new secret key, which the peer does not keep. */

@@ -37,6 +37,10 @@ impl game::Cell for Cell {
         self.inner.next_rules().or(self.shouts.is_none().then_some(RULES))
     }
 
+    fn platform(&self) -> game::Platform {
+        self.inner.platform()
+    }
+
     fn upgrade(&mut self, now: Tick, out: &mut Effects) {
         if self.inner.next_rules().is_some() {
             return self.inner.upgrade(now, out);
@@ -110,6 +114,18 @@ impl game::Cell for Cell {
 
     fn receive(&mut self, from: PlayerId, to: PlayerId, action: &[u8]) -> Result<(), Breach> {
         self.inner.receive(from, to, action)
+    }
+
+    fn letters_to(&self, reader: PlayerId) -> Vec<game::Letter> {
+        self.inner.letters_to(reader)
+    }
+
+    fn mark_shown(&mut self, reader: PlayerId, letter: wire::Hash) {
+        self.inner.mark_shown(reader, letter);
+    }
+
+    fn has_outsize_avatars(&self) -> bool {
+        self.inner.has_outsize_avatars()
     }
 
     fn intervene(&mut self, action: &[u8], out: &mut Effects) -> Result<(), Breach> {

@@ -10,13 +10,13 @@ use api::{Outcome, Role};
 use judge::{Mode, Report, Violation};
 use peer::genesis::GROUP_SIZE;
 use peer::{Rare, stored};
-use rules::Action;
 use sim::{Options, Sim};
 use stage::scenario::Nat;
 use stage::{PeerNo, Scenario, judging};
 use wire::{CellId, Planted};
 
 use crate::blows::Blows;
+use crate::moderation::{Moderators, has_closed_invite, is_put_out, last_action};
 use crate::truth::{self, Watch};
 use crate::waiver::{Excuse, Waiver, cells, serving};
 use crate::{laggards, leap, majority, open_peer, successor};
@@ -110,15 +110,17 @@ fn live_through(scenario: &Scenario, planted: Planted) -> (Sim, Waiver, Result<(
     let setup = judging::setup(scenario, "swarm", Mode::Sim, String::new());
     let mut sim = Sim::new(scenario, setup, Options { planted, ..Options::default() }).expect("nothing is recorded");
     let mut blows = Blows::default();
-    let mut watch = Watch::default();
+    let (mut watch, mut moderators) = (Watch::default(), Moderators::of(scenario));
     let (moment, mut resumed) = (majority::moment(scenario), None);
     blows.play(&mut sim, |sim| {
         watch.glance(sim);
+        moderators.act(sim);
         (sim.now() >= moment).then(|| resumed.get_or_insert_with(|| majority::resumes(sim)));
     });
     let (waiver, recovered) = recover(&mut sim, &blows);
     sim.run_for(REST);
-    (sim, waiver, recovered.and(resumed.unwrap_or(Ok(()))), watch.lie)
+    let lie = watch.lie.or_else(|| moderators.check(&mut sim, |peer| blows.took_disk_of(peer)).err());
+    (sim, waiver, recovered.and(resumed.unwrap_or(Ok(()))), lie)
 }
 
 fn play(scenario: &Scenario, planted: Planted) -> Trial {
@@ -155,8 +157,7 @@ fn was_reached(report: &Report, path: Rare) -> bool {
 pub(crate) fn recover(sim: &mut Sim, blows: &Blows) -> (Waiver, Result<(), String>) {
     laggards::update_unless_spared(sim, blows);
     let running: Vec<_> = welcome(sim).collect();
-    let mut players: Vec<_> =
-        sim.players().filter(|peer| sim.is_running(*peer) && !laggards::is_too_old(sim, *peer)).collect();
+    let mut players: Vec<_> = sim.players().filter(|peer| running.contains(peer)).collect();
     // It lost its disk while nobody was there to invite it again.
     let is_uninvited =
         |peer: &PeerNo| blows.took_disk_of(*peer) && sim.lineage(*peer).is_none() && sim.invite_of(*peer).is_none();
@@ -208,17 +209,21 @@ fn has_recovered(sim: &mut Sim, lost: &[CellId], players: &[PeerNo]) -> Result<(
 fn are_led(sim: &mut Sim, lost: &[CellId]) -> Result<(), String> {
     let mut unled = Vec::from_iter(cells(sim).filter(|cell| !lost.contains(cell)));
     _ = sim.run_until(ANSWER, |sim| {
-        let hosted = welcome(sim).filter_map(|peer| sim.peer(peer)).flat_map(|peer| peer.status().hosted);
+        let hosts = welcome(sim).chain(sim.peers().filter(|peer| has_closed_invite(sim, *peer)));
+        let hosted = hosts.filter_map(|peer| sim.peer(peer)).flat_map(|peer| peer.status().hosted);
         hosted.filter(|it| it.role == Role::Coordinator).for_each(|led| unled.retain(|cell| *cell != led.cell));
         unled.is_empty()
     });
     unled.first().map_or(Ok(()), |&cell| Err(format!("cell {cell} has no coordinator among {:?}", sim.voters(cell))))
 }
 
-/// The running peers, but for those that were turned away or are too old.
+/// The running peers, but for those that were turned away or put out, or are too old.
 pub(crate) fn welcome(sim: &Sim) -> impl Iterator<Item = PeerNo> {
     sim.peers().filter(|peer| {
-        sim.is_running(*peer) && !sim.population().is_turned_away(*peer) && !laggards::is_too_old(sim, *peer)
+        sim.is_running(*peer)
+            && !sim.population().is_turned_away(*peer)
+            && !laggards::is_too_old(sim, *peer)
+            && !is_put_out(sim, *peer)
     })
 }
 
@@ -239,7 +244,7 @@ fn routers(sim: &Sim) -> String {
 
 fn can_act(sim: &mut Sim, running: &[PeerNo]) -> Result<(), String> {
     running.iter().for_each(|peer| sim.listen_to(*peer));
-    let say = |peer: &PeerNo| (*peer, sim.send(*peer, Action::Say { text: "all is well".into() }));
+    let say = |peer: &PeerNo| (*peer, sim.send(*peer, last_action(sim, *peer)));
     let said: Vec<_> = running.iter().map(say).collect();
     let unsaved =
         |sim: &Sim| said.iter().find(|(peer, id)| !matches!(sim.outcome(*peer, *id), Some(Outcome::Saved { .. })));

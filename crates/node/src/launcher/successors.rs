@@ -46,7 +46,7 @@ impl Launcher {
         let is_stopped = self.peers.life(number) != Life::Running && becomes_free(&dir).await;
         let listen = async {
             if is_stopped {
-                self.peers.start(number, &dir, self.peers.command().arg("run")).await?;
+                self.run(number).await?;
             }
             news(&Client::in_folder(&dir).await?, |it| it.world == id).await
         };
@@ -75,7 +75,12 @@ impl Folders {
         let generation = |number| {
             let (dir, own) = (self.path(number), self.player(number).filter(|own| player.is_none_or(|it| it == *own))?);
             let old = store::read_profile(&dir, game).ok()?.filter(|old| old.world.seed == world.seed)?.world;
-            let inheritance = Inheritance::of(old, own, Source::salvage(&dir, game).ok()?.own_records);
+            let inheritance = Inheritance::of(
+                old,
+                own,
+                Source::salvage(&dir, game).ok()?.own_records,
+                std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            );
             inheritance.leads_to(world).then_some((old.generation, number))
         };
         self.list().into_iter().filter_map(generation).max().map(|(_, number)| number)

@@ -131,6 +131,11 @@ impl Inquiries {
     }
 
     pub fn on_snapshot(&mut self, net: &mut Net, serial: Tag, snapshot: &Snapshot) {
+        // The answers to later questions may be behind this one on a thin line, and each repeat would bring the whole cell.
+        let later = self.open.iter_mut().skip_while(|it| it.serial != serial);
+        for inquiry in later.filter(|it| it.subject == Subject::Snapshot && it.tries > 0) {
+            inquiry.next = inquiry.next.max(net.now + ASK_AGAIN);
+        }
         if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Snapshot, serial, snapshot.cell) {
             net.reply(client, Reply::Read { tag, data: Data(wire::encode(snapshot)) });
         }
@@ -164,9 +169,7 @@ impl Inquiries {
         }
         scene.stale.get_or_insert(Staleness::OutOfTouch);
         let Subject::StaleRead(reading) = &inquiry.subject else { return };
-        let mut letters = game.letters(&scene.private);
-        letters.iter_mut().zip(hashes.unwrap_or_default()).for_each(|(letter, hash)| letter.hash = hash);
-        let read = reading.among(letters);
+        let read = reading.among(game.letters(&scene.private), hashes.unwrap_or_default());
         if player.show_from_afar(net, inquiry.client, inquiry.tag, proposals, scene, read) {
             self.open.remove(at);
             return;
@@ -190,11 +193,20 @@ impl Inquiries {
     }
 
     /// The avatar that is sought has gone on to `next`.
-    pub fn follow_trail(&mut self, now: Time, serial: Tag, cell: CellId, next: CellId) {
+    pub fn follow_trail(&mut self, at: Time, serial: Tag, cell: CellId, next: CellId) {
         let seeks = |it: &&mut Inquiry| matches!(it.subject, Subject::Moderation(ModerationRequest::Locate(_)));
         if let Some(inquiry) = self.open.iter_mut().filter(seeks).find(|it| (it.serial, it.cell) == (serial, cell)) {
-            (inquiry.cell, inquiry.tries, inquiry.next, self.wake) = (next, 0, now, Some(now));
+            (inquiry.cell, inquiry.tries, inquiry.next) = (next, 0, at);
+            self.wake = Some(self.wake.map_or(at, |wake| wake.min(at)));
         }
+    }
+
+    /// Whose avatar that inquiry looks for.
+    pub fn sought(&self, serial: Tag) -> Option<wire::PlayerId> {
+        self.open.iter().find_map(|it| match it.subject {
+            Subject::Moderation(ModerationRequest::Locate(player)) if it.serial == serial => Some(player),
+            _ => None,
+        })
     }
 
     fn close(&mut self, is_about: fn(&Subject) -> bool, serial: Tag, cell: CellId) -> Option<Inquiry> {
@@ -294,6 +306,7 @@ impl Inquiries {
                 Subject::Changes => CHANGES_WITHIN,
                 Subject::Copy(_) if !unknown => ASK_AGAIN_FOR_A_COPY,
                 Subject::Collect(_) => ASK_AGAIN_FOR_A_COPY,
+                Subject::Snapshot if !unknown && inquiry.tries > 0 => ASK_AGAIN_FOR_A_COPY,
                 // The question or its answer may be long.
                 Subject::Moderation(_) if inquiry.tries > 1 => ASK_AGAIN_FOR_A_COPY,
                 _ => ASK_AGAIN,

@@ -58,6 +58,10 @@ impl Peer {
                 }
                 link::Output::Message { from, head, body } => {
                     match admission::read(&mut self.env, &self.host, from, &head) {
+                        // Its answer is no longer than itself, so it takes no allowance. Every new acquaintance sends one.
+                        Some(Message::Order(OrderTalk::Rank(rank))) if rank >= self.env.net.orders.rank() => {
+                            self.dispatch(from, Message::Order(OrderTalk::Rank(rank)), body)
+                        }
                         Some(message) if self.allowances.admit(self.env.net.now, from.id, &message, head.len()) => {
                             // A friend who returns is needed at once, and its own lookups may be held up by all who have left.
                             if self.env.net.is_small_world() && self.env.net.standing(from.id) == group::Standing::Up {
@@ -79,7 +83,10 @@ impl Peer {
                             let led = |&cell: &CellId| routes.coordinator(cell).is_some_and(|it| it.id == peer);
                             self.player.cell().filter(led).into_iter().for_each(|cell| routes.doubt(net, cell));
                         }
-                        Health::Down => net.overlay.lost(peer),
+                        Health::Down => {
+                            net.links.partners().any(|it| it.id == peer).then(|| net.backlog.note_death(net.now));
+                            net.overlay.lost(peer)
+                        }
                         Health::Up => net.links.contact(peer).into_iter().for_each(|it| admission::heard(net, it)),
                     }
                     if self.rendezvous_peers.includes(peer) {

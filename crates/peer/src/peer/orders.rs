@@ -21,7 +21,7 @@ pub(super) struct Patch {
 /// Nobody has an earlier program in a world that is only being founded.
 pub(super) fn begin_with_latest_rules(env: &mut Env) {
     if env.game.id() != env.game.base() {
-        let order = Order::sign(&env.net.identity, &env.net.world, None, OrderTerms::first(env.game.id()));
+        let order = Order::founding(&env.net.identity, &env.net.world, env.game.id());
         order.map(|order| env.take_order(order));
     }
 }
@@ -42,6 +42,10 @@ impl Peer {
             tracing::warn!(download, "{}", protocol::Refusal::TooOld);
         } else {
             tracing::info!(order, rules, "the world has a new order");
+        }
+        // The founder has signed the copies herself.
+        if self.founder() == Some(self.env.net.me.id) {
+            self.env.net.lineages.bans.drop_outgoing();
         }
         self.on_rulings_changed();
         self.host.stir_all(false);
@@ -118,6 +122,7 @@ impl Peer {
         }
         if let Some(text) = tables {
             let tables = game.read_tables(&terms.tables, &text)?;
+            game.check_tables(terms.charter.rules.version, &terms.tables, &tables.encoded)?;
             // A change that it would not make to the tables that its writer saw overwrites somebody else's.
             let meant = game.read_tables(&patch.seen_tables, &text).map(|it| it.changes).unwrap_or_default();
             if let Some(change) = tables.changes.iter().find(|it| !meant.contains(it)) {

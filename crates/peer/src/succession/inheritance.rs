@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, Order, PeerId, Set, World, decode, encode};
 
 use super::announcer::{Announcement, MAX_PEERS};
-use super::heard::{Heard, describe};
+use super::heard::{Heard, Verified, describe};
 use super::{Holdings, Sharing};
 use crate::Key;
 use crate::authority::Authority;
@@ -35,23 +35,25 @@ pub struct Inheritance {
 }
 
 impl Inheritance {
-    /// `records` are those of this key's own folder.
-    pub fn of(world: World, me: PeerId, records: Records) -> Self {
+    /// `records` are those of this key's own folder. Bans are judged by the `date`.
+    pub fn of(world: World, me: PeerId, records: Records, date: Duration) -> Self {
         let mut authority = Authority::load(&world, me, &records);
+        authority.lineages.bans.set_date(date);
         Self { world, me, records, bans: authority.lineages.bans.take_records(), authority }
     }
 
     /// Adds the records of backups and of other folders.
     pub fn with<'a>(self, others: impl IntoIterator<Item = &'a (Key, Bytes)>) -> Self {
-        Self::of(self.world, self.me, [self.records, Sharing::BackedUp.select(others)].concat())
+        let date = Duration::from_secs(self.authority.lineages.bans.date.into());
+        Self::of(self.world, self.me, [self.records, Sharing::BackedUp.select(others)].concat(), date)
     }
 
     fn lineage(&self) -> Option<&Lineage> {
         self.authority.lineages.own.as_ref()
     }
 
-    pub fn is_expelled(&self) -> bool {
-        self.lineage().is_some_and(|own| self.authority.lineages.expulsions.expeller(own).is_some())
+    pub fn is_out(&self) -> bool {
+        self.lineage().is_some_and(|own| self.authority.lineages.is_out(own))
     }
 
     /// The cell that keeps the moderators' inbox.
@@ -80,7 +82,7 @@ impl Inheritance {
     }
 
     fn announce(&self, new: &mut NewWorld, founder: &Identity, name: &str, date: Duration) -> Option<Records> {
-        let lineage = self.lineage().filter(|_| !self.is_expelled())?;
+        let lineage = self.lineage().filter(|_| !self.is_out())?;
         let providers = self.world.providers.filter(|_| self.each(Record::Providers).next().is_some());
         new.world = World { providers, ..new.world }.with_members_of(lineage);
         new.keep_guests();
@@ -107,19 +109,26 @@ impl Inheritance {
 
     /// Those that this key's peer has heard of.
     pub fn successors(&self, holdings: &Holdings) -> Vec<Successor> {
-        self.notices().iter().map(|it| describe(&it.news, self.me, holdings)).collect()
+        self.notices().iter().map(|it| describe(it, self.me, holdings)).collect()
     }
 
     /// One of those, by its id.
     pub fn successor(&self, id: Hash) -> Option<World> {
-        self.notices().iter().map(|it| it.news.successor).find(|it| it.id() == id)
+        self.notices().iter().map(|it| it.notice.news.successor).find(|it| it.id() == id)
     }
 
     /// This key's own records in a world that it [leads to](Self::leads_to).
     pub fn follow(&self, world: &World) -> Records {
-        let (founded, mut records) = match self.notices().into_iter().find(|it| it.news.successor == *world) {
+        let (founded, mut records) = match self.notices().into_iter().find(|it| it.notice.news.successor == *world) {
             // Of earlier worlds' news, only a founder can sign what is true now.
-            Some(notice) => (notice.news.date, self.records_with(notice, [])),
+            Some(Verified { notice, shared, .. }) => {
+                let earlier = shared.map(|ancestor| Announcement {
+                    ancestor,
+                    notice: notice.clone(),
+                    to_call: self.contacts(&[]),
+                });
+                (notice.news.date, self.records_with(notice, earlier))
+            }
             None if self.is_member_of(world) => (0, self.own_records(&[])),
             None => return Vec::new(),
         };
@@ -173,11 +182,12 @@ impl Inheritance {
         self.decoded::<Vec<Friend>>(Record::Friends).concat().into_iter().find(|it| it.peer == self.me)?.name
     }
 
-    fn notices(&self) -> Vec<Notice> {
-        let heard = Vec::from_iter(self.each(Record::Successors).map(|it| Heard::load(&self.world, Some(it))));
-        let (all, mut seen) =
-            (heard.iter().flat_map(|it| it.notices(&self.authority.lineages.expulsions)), Set::default());
-        all.filter(|it| seen.insert(it.news.successor.id())).cloned().collect()
+    fn notices(&self) -> Vec<Verified> {
+        let announcements = self.each(Record::Announcements).next();
+        let heard =
+            Vec::from_iter(self.each(Record::Successors).map(|it| Heard::load(&self.world, Some(it), announcements)));
+        let (all, mut seen) = (heard.iter().flat_map(|it| it.notices(&self.authority.lineages)), Set::default());
+        all.filter(|it| seen.insert(it.notice.news.successor.id())).cloned().collect()
     }
 
     fn announcements(&self) -> Vec<Announcement> {
