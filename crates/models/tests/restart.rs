@@ -3,6 +3,8 @@
 use driftmoor_models::restart::lost::{self, LostDisks};
 use driftmoor_models::restart::marked::{self, CatchingUp};
 use driftmoor_models::restart::receipts::{self, Receipts, SHOWN_IS_KEPT};
+use driftmoor_models::restart::superseded::{self, Superseded};
+use driftmoor_models::restart::undo::{self, LateUndo};
 use driftmoor_models::restart::{
     Appends, Guard, Members, NOTHING_LOST, ONE_COORDINATOR, ONE_HISTORY, ProcessId, Restarts, Step,
 };
@@ -177,6 +179,30 @@ fn a_group_that_undoes_an_inherited_change_keeps_one_history() {
     }
 }
 
+/// A fourth has been promoted, which may be undone. Meanwhile the coordinator goes on to demote member 2.
+#[rustfmt::skip]
+const UNDONE_OR_MOVED: Restarts = Restarts {
+    opening: &[
+        vote(1, 2, 1), append(2, 1), commit(1), propose(1), append(2, 2), commit(2),
+        ENTRY, append(0, 3), append(3, 3), commit(3), propose(3),
+    ],
+    ..small_world(&[THREE, FOUR, THREE, Members::of(&[0, 1, 3])])
+};
+
+#[test]
+fn the_voters_before_a_change_may_undo_it_in_a_later_epoch_unless_a_roll_call_has_followed() {
+    #[rustfmt::skip]
+    const ELECTED_AGAIN: &[Step] = &[
+        vote(1, 2, 1), append(2, 1), commit(1), propose(1), append(2, 2), commit(2),
+        vote(1, 0, 2), vote(1, 3, 2), append(0, 3), append(3, 3), commit(3),
+    ];
+    verify(LateUndo { group: UNDONE_OR_MOVED, without: None });
+    let elected_again = Restarts { opening: ELECTED_AGAIN, last_epoch: 3, ..UNDONE_OR_MOVED };
+    for (guard, group) in [(undo::Guard::NoRollCall, UNDONE_OR_MOVED), (undo::Guard::RollCallFirst, elected_again)] {
+        refute(guard, LateUndo { group, without: Some(guard) }, ONE_COORDINATOR);
+    }
+}
+
 #[test]
 fn a_lone_voter_that_undoes_a_promotion_keeps_one_history() {
     const SCENES: [&[Members]; 2] = [&[ONE, TWO, TWO, ONE, OTHER], &[OTHER, TWO, TWO, OTHER, ONE]];
@@ -342,4 +368,18 @@ fn counting_receipts_needs_each_of_its_guards() {
     ] {
         refute(guard, Receipts { group, without: Some(guard) }, SHOWN_IS_KEPT);
     }
+}
+
+#[test]
+fn one_of_two_voters_may_take_its_seat_back_from_a_copy_that_has_logged_nothing() {
+    const SCENES: [&[Members]; 4] = [&[TWO, ONE], &[TWO, OTHER], &[ONE, TWO, TWO, ONE], &[OTHER, TWO, TWO, ONE]];
+    for configurations in SCENES {
+        verify(Superseded { group: Restarts { last_epoch: 3, ..small_world(configurations) }, without: None });
+    }
+    let guard = superseded::Guard::NothingNew;
+    refute(
+        guard,
+        Superseded { group: Restarts { last_epoch: 3, ..small_world(SCENES[0]) }, without: Some(guard) },
+        NOTHING_LOST,
+    );
 }

@@ -19,8 +19,10 @@ pub mod lost;
 pub mod marked;
 pub mod receipts;
 mod steps;
+pub mod superseded;
 mod symmetry;
 pub mod thaw;
+pub mod undo;
 pub mod variant;
 pub mod verdict;
 
