@@ -1,6 +1,6 @@
 //! Who rules a world and who is out of it, as some records show. A start and a successor both read that here.
 
-use wire::{Bytes, PeerId, World, decode};
+use wire::{Bytes, PeerId, World, decode, encode};
 
 use crate::Key;
 use crate::disk::Record;
@@ -29,6 +29,14 @@ impl Authority {
         }
         Self { orders, lineages }
     }
+}
+
+/// The records that would [show](Authority::load) these to anybody.
+pub(crate) fn records_of(orders: &Orders, lineages: &Lineages) -> Vec<(Key, Bytes)> {
+    let mut records = lineages.bans.all_records();
+    records.extend(orders.latest().map(|order| (Record::Order.key(), encode(order))));
+    records.push((Record::Expulsions.key(), encode(&lineages.expulsions.stored())));
+    records
 }
 
 impl Orders {

@@ -60,6 +60,8 @@ pub(crate) struct Manifest {
 pub struct Source {
     pub world: World,
     pub snapshots: Vec<Snapshot>,
+    /// How many of those, from the first on, are not from a damaged log.
+    pub sound_snapshots: usize,
     /// Those of its peer's own records that a successor would [inherit](Sharing).
     pub own_records: Vec<(Key, Bytes)>,
     /// Only a source that was [salvaged](Self::salvage) has any, or a backup of one.
@@ -71,12 +73,19 @@ pub struct Source {
 }
 
 /// A log of which not all could be read.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Damage {
     pub log: PathBuf,
     pub unreadable_bytes: u64,
     /// The last entry of each cell of which it has any trace, if it cannot be read that far.
     pub reached: BTreeMap<CellId, Index>,
+}
+
+impl Damage {
+    /// A friend need not know where that is.
+    pub fn without_folder(self) -> Self {
+        Self { log: self.log.file_name().unwrap_or_default().to_string_lossy().into_owned().into(), ..self }
+    }
 }
 
 enum Shelf {
@@ -108,13 +117,7 @@ impl Source {
             }
             opened => (opened?, None),
         };
-        source.with_logs_set_aside()?.with_remains_of(own)
-    }
-
-    /// Adds whatever can be read of the logs that a folder has set aside.
-    pub fn with_logs_set_aside(self) -> Result<Self, Error> {
-        let logs = Vec::from_iter(salvage::set_aside_in(&self.path));
-        self.with_remains_of(logs)
+        source.with_remains_of(salvage::set_aside_in(path).chain(own))
     }
 
     fn with_remains_of(mut self, logs: impl IntoIterator<Item = PathBuf>) -> Result<Self, Error> {
@@ -123,6 +126,7 @@ impl Source {
             let Salvage { snapshots, reached } = remains.salvage();
             self.snapshots.extend(snapshots);
             self.own_records.extend(remains.own_records());
+            self.witnessed.add_damaged_log(&Vec::from_iter(remains.records().0));
             self.damage.push(Damage { log, unreadable_bytes: remains.unreadable, reached });
         }
         Ok(self)
@@ -130,10 +134,11 @@ impl Source {
 
     fn open_folder(path: &Path, world: World, records: Records) -> Result<Self, Error> {
         let (records, copies) = (Vec::from_iter(records.0), Copies::of(path));
-        let snapshots = peer::stored::copies(&records).chain(copies.snapshots().at(path)?).collect();
+        let snapshots = Vec::from_iter(peer::stored::copies(&records).chain(copies.snapshots().at(path)?));
         let own_records = Sharing::Private.select(&records);
         Ok(Self {
             world,
+            sound_snapshots: snapshots.len(),
             snapshots,
             own_records,
             damage: Vec::new(),
@@ -181,6 +186,7 @@ impl Source {
         }
         Ok(Self {
             world,
+            sound_snapshots: snapshots.len(),
             snapshots,
             own_records,
             damage,
@@ -296,10 +302,10 @@ impl Draft {
         }
     }
 
-    /// For whoever makes a world of it. That may be a friend, who need not know where the folder is.
-    pub fn note(&mut self, damage: Damage) {
-        let name = damage.log.file_name().unwrap_or_default().to_string_lossy();
-        self.damage.push(Damage { log: format!("the backed-up folder's {name}").into(), ..damage });
+    /// For whoever makes a world of it.
+    pub fn note(&mut self, owner: &str, damage: Damage) {
+        let damage = damage.without_folder();
+        self.damage.push(Damage { log: format!("{owner}'s {}", damage.log.display()).into(), ..damage });
     }
 
     pub fn add(&mut self, chunk: ChunkRef, contents: &[u8]) -> Result<(), Error> {

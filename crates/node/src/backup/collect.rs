@@ -40,7 +40,7 @@ impl Collected {
     }
 }
 
-async fn ask_own<T: DeserializeOwned>(client: &Client, question: Collect) -> Result<T> {
+pub async fn ask_own<T: DeserializeOwned>(client: &Client, question: Collect) -> Result<T> {
     Ok(wire::decode(&client.collect(wire::encode(&question)).await?)?)
 }
 
@@ -95,7 +95,11 @@ pub async fn collect(
         }
     }
 
-    let Collection { mut draft, snapshots, .. } = all;
+    let Collection { mut draft, snapshots, listings, .. } = all;
+    for (friend, listing) in listings {
+        let Listing::Folder(index) = listing else { continue };
+        index.damage.into_iter().for_each(|it| draft.note(&format!("peer {:.8}", friend.id), it));
+    }
     draft.own_records.extend(ask_own::<Option<_>>(client, Collect::Lineage).await?);
     draft.finish(game.id(), sources[0].world, snapshots)?;
     Ok(Collected { asked, shortfalls })

@@ -14,7 +14,7 @@ use peer::backup::Age;
 use peer::succession::{Collector, Part, Sharing, as_offered};
 use peer::{Input, Key};
 use serde::{Deserialize, Serialize};
-use store::Source;
+use store::{Damage, Source};
 use tokio::sync::mpsc;
 use wire::{Blob, Bytes, CellId, ChunkRef, Hash};
 
@@ -33,6 +33,7 @@ const KEEP_FOR: Duration = Duration::from_secs(60);
 pub struct Index {
     pub snapshots: Vec<(CellId, Age, ChunkRef)>,
     pub records: Vec<(Key, ChunkRef)>,
+    pub damage: Vec<Damage>,
 }
 
 /// The folder as it was when one friend asked for its index.
@@ -103,6 +104,7 @@ impl Offer {
         let index = Index {
             snapshots: snapshots.into_iter().map(|it| (it.cell, it.age(), add(wire::encode(&it)))).collect(),
             records: records.map(|(key, it)| (key, add(it))).collect(),
+            damage: folder.damage.drain(..).map(Damage::without_folder).collect(),
         };
         Ok(Self { made_for, index: add(wire::encode(&index)), contents, folder })
     }

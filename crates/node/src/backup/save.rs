@@ -9,11 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use game::Game;
+use peer::Key;
 use peer::backup::{Losses, NewWorld, Snapshot, Survey, UnreadableCell, going_back};
-use peer::succession::{Sharing, merge_backed_up};
+use peer::succession::{Collect, Standings, merge_backed_up};
 use store::{Draft, Folder, Source};
-use wire::CellId;
+use wire::{Bytes, CellId};
 
+use super::collect::ask_own;
 use super::line::Line;
 use super::{ASKED_AT_ONCE, Gathering, Purpose, newest, some_of};
 use crate::cli::reader::Reader;
@@ -25,6 +27,9 @@ const SECOND_LOOK: Duration = Duration::from_secs(3);
 /// Backups that have removed each other's drafts wait for a random share of this, so as not to end together again.
 const MAX_BACK_OFF: Duration = Duration::from_millis(500);
 const MAX_COLLISIONS: u32 = 10;
+/// Time for the peer to fetch 100,000 bans.
+const CATCH_UP: Duration = Duration::from_secs(90);
+const GLANCE: Duration = Duration::from_millis(50);
 
 /// Fails if a running world could not give all that it has saved, though the file is written with all that there is.
 pub async fn save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<ExitCode> {
@@ -56,10 +61,13 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     let earlier = draft.predecessor(game)?;
     let is_alike = earlier.as_ref().is_none_or(|earlier| earlier.world == world);
     ensure!(is_alike, "{} is a backup of another world, so it was not replaced. Choose another name", file.display());
-    draft.own_records = match &earlier {
-        Some(earlier) => merge_backed_up(&world, &folder.own_records, &earlier.own_records),
-        None => Sharing::BackedUp.select(&folder.own_records),
-    };
+    let log = dir.join(store::LOG_FILE);
+    ensure!(
+        folder.damage.iter().all(|it| it.log != log) || earlier.as_ref().is_none_or(|it| !it.damage.is_empty()),
+        "{} is damaged, so {} was not replaced. Choose another name, to save all that can be read",
+        log.display(),
+        file.display()
+    );
     let client = match Client::in_folder(dir).await {
         Err(
             client::Error::NoPeer(_) | client::Error::NotRunning(_) | client::Error::BadToken | client::Error::TimedOut,
@@ -79,6 +87,13 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         snapshots.retain(|older| !silent.is_empty() && gathering.newest[&older.cell] != *older);
         snapshots.extend(gathering.newest.into_values());
     }
+    // By now it has met the cells' hosts.
+    let standings = match &client {
+        Some(client) => latest_standings(client).await,
+        None => None,
+    };
+    let records = [&folder.own_records, standings.as_deref().unwrap_or_default()].concat();
+    draft.own_records = merge_backed_up(&world, &records, earlier.as_ref().map_or(&[], |it| &it.own_records));
     ensure!(
         !snapshots.is_empty(),
         "{} holds no copy of any cell. Run the peer while a friend is online",
@@ -139,7 +154,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     let has_all_entries = super::refound::describe_damage(&folder.damage, snapshots.iter(), &mut damage);
     // Only the cells themselves can say that nothing was lost without a trace.
     let damage_matters = !has_all_entries || client.is_none() || !silent.is_empty();
-    folder.damage.into_iter().filter(|_| damage_matters).for_each(|it| draft.note(it));
+    folder.damage.into_iter().filter(|_| damage_matters).for_each(|it| draft.note("the backed-up folder", it));
     let len = draft.finish(game.id(), world, redacted(snapshots)?)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
@@ -160,13 +175,18 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
                      friends are online.";
         sheet.section("PARTIAL", wrap(&format!("Cells {} {words}", some_of(silent.iter()))));
     }
+    if client.is_some() && standings.is_none() {
+        let words = "The peer could not make sure that it has the latest order, bans and expulsions. Try again when more \
+                     friends are online. If it is of an earlier release, restart it with this one.";
+        sheet.section("PARTIAL", wrap(words));
+    }
     super::refound::describe(&trial.losses, trial.set_back_by, &mut sheet);
     if damage_matters {
         sheet.0 += &damage.0;
     }
     print(&sheet.0);
     // No later backup would do better for those.
-    let is_whole = client.is_some()
+    let is_whole = standings.is_some()
         && silent.is_empty()
         && Losses { doubled_avatars: BTreeSet::new(), doubled_items: 0, ..trial.losses } == Losses::default();
     Ok(if is_whole || is_stopped { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -181,10 +201,10 @@ pub(super) fn redacted(snapshots: Vec<Snapshot>) -> Result<Vec<Snapshot>, Unread
         .collect()
 }
 
-/// With the remains of the logs that it has set aside, but for what has since been given up.
+/// With the remains of its damaged logs, but for what has since been given up.
 pub(super) fn open_folder(game: &'static dyn Game, dir: &Path) -> Result<Source> {
-    let folder = Source::open(dir, game)?;
-    let (sound, mut folder) = (folder.snapshots.len(), folder.with_logs_set_aside()?);
+    let mut folder = Source::salvage(dir, game)?;
+    let sound = folder.sound_snapshots;
     if folder.snapshots.len() > sound {
         let survey = Survey::of(game, folder.world, &folder.snapshots)?;
         for given_up in folder.snapshots.extract_if(sound.., |it| survey.has_left_behind(it)) {
@@ -198,6 +218,21 @@ pub(super) fn open_folder(game: &'static dyn Game, dir: &Path) -> Result<Source>
 fn world_of(game: &'static dyn Game, backup: &Source) -> Result<NewWorld> {
     let survey = Survey::of_fitting(game, backup.world, &backup.snapshots)?;
     Ok(survey.refound(backup.world.succeeded_by([0; 32]), |hash| matches!(backup.chunk(hash), Ok(Some(_)))))
+}
+
+/// The records of the order, the bans and the expulsions, once the peer has all that those in reach have.
+async fn latest_standings(client: &Client) -> Option<Vec<(Key, Bytes)>> {
+    let question = Collect::Standings(u64::from_le_bytes(crate::random()));
+    let answer = async {
+        loop {
+            match ask_own(client, question).await.ok()? {
+                Standings::Whole(records) => return Some(records),
+                Standings::Unknown => return None,
+                Standings::Pending => tokio::time::sleep(GLANCE).await,
+            }
+        }
+    };
+    tokio::time::timeout(CATCH_UP, answer).await.ok()?
 }
 
 /// To ask these would only be to wait for each question to time out.

@@ -31,7 +31,7 @@ pub async fn refound_from(world: &mut World, backup: &str) -> String {
 pub fn shuts_out(source: &Path, world: &World, peer: usize) -> bool {
     let [source, own] = [source, &world.folder(peer)].map(|it| store::Source::open(it, &rules::Driftmoor).unwrap());
     let key = store::read_identity(&world.folder(peer)).unwrap().unwrap().id();
-    Inheritance::of(own.world, key, own.own_records).with(&source.own_records).is_expelled()
+    Inheritance::of(own.world, key, own.own_records, Default::default()).with(&source.own_records).is_out()
 }
 
 fn is_the_peers_own(key: peer::Key) -> bool {

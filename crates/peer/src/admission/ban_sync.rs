@@ -1,13 +1,14 @@
 //! Spreads bans. News is pushed to a few peers, who push it on. Whoever lacks more finds that out from a digest, and then
 //! fetches the buckets that differ from one peer, a few a second. In a world without moderation, nothing is sent.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wire::{Contact, PeerId, Rank, Time};
 
-use super::ban_poll::{BanPoll, Completeness};
+use super::ban_poll::{Asker, BanPoll, Completeness};
 use crate::lineages::bans::BUCKETS;
-use crate::message::{BanPage, BanTalk, Message};
+use crate::message::{AdmissionTalk, BanPage, BanTalk, Message};
 use crate::net::Net;
 
 /// Peers to which a connection is open. One more is drawn from the routing table, so that news leaves the neighbourhood.
@@ -23,13 +24,15 @@ const MAX_PAGES: usize = 24;
 const PATIENCE: Duration = Duration::from_secs(4);
 /// An outgoing signer's rulings count for at least so long. It is time for a few comparisons, which bring the founder's tally.
 const HANDOVER: Duration = Duration::from_secs(15);
+/// Any more backups wait for their turn.
+const MAX_POLLS: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct BanSync {
     compare_at: Time,
     unpushed: Vec<BanPage>,
     fetch: Option<Fetch>,
-    poll: Option<BanPoll>,
+    polls: BTreeMap<Asker, BanPoll>,
     /// The outgoing signers, and since when they have been those.
     outgoing: (Vec<PeerId>, Time),
 }
@@ -43,23 +46,35 @@ struct Fetch {
 
 impl BanSync {
     /// Begins a poll, or asks again those who have yet to agree. `also` is asked too.
-    pub fn poll(&mut self, net: &mut Net, also: Option<Contact>) {
+    pub fn poll(&mut self, net: &mut Net, asker: Asker, also: Option<Contact>) {
+        if asker != Asker::Signer && self.polls.len() >= MAX_POLLS && !self.polls.contains_key(&asker) {
+            return;
+        }
         let source = self.fetch.as_ref().map(|it| it.from.id);
-        let due = self.poll.get_or_insert_with(|| BanPoll::new(net)).undecided(net, also);
-        due.iter().filter(|it| Some(it.id) != source).for_each(|peer| compare(net, peer, true));
-        self.poll.iter_mut().zip(source).for_each(|(poll, source)| poll.on_answer(source, true));
+        let poll = self.polls.entry(asker).or_insert_with(|| BanPoll::new(net, asker));
+        for peer in poll.due(net, also) {
+            // A lineage comes with the digest of the expulsions, even if there are none.
+            (asker != Asker::Signer).then(|| net.send(&peer, Message::Admission(AdmissionTalk::Who)));
+            (Some(peer.id) != source).then(|| compare(net, &peer, true));
+        }
+        source.inspect(|&source| poll.on_rulings(source, true));
     }
 
-    pub fn completeness(&self, net: &Net) -> Completeness {
-        match &self.poll {
+    /// `from` has shown which expulsions it has.
+    pub fn on_expulsions(&mut self, from: PeerId, has_more: bool) {
+        self.polls.values_mut().for_each(|poll| poll.on_expulsions(from, has_more));
+    }
+
+    pub fn completeness(&self, net: &Net, asker: Asker) -> Completeness {
+        match self.polls.get(&asker) {
             Some(_) if self.fetch.as_ref().is_some_and(|it| it.has_brought_news) => Completeness::Lacking,
             Some(poll) => poll.completeness(net),
             None => Completeness::Unknown,
         }
     }
 
-    pub fn end_poll(&mut self) {
-        self.poll = None;
+    pub fn end_poll(&mut self, asker: Asker) {
+        self.polls.remove(&asker);
     }
 
     /// They are pushed in the next round.
@@ -72,6 +87,7 @@ impl BanSync {
     pub fn tend(&mut self, net: &mut Net) {
         self.push(net);
         self.fetch(net);
+        self.polls.retain(|_, poll| !poll.is_abandoned(net.now));
         let outgoing = net.lineages.bans.outgoing();
         if outgoing != self.outgoing.0 {
             self.outgoing = (outgoing, net.now);
@@ -96,7 +112,7 @@ impl BanSync {
                 let mut buckets = Vec::from_iter(
                     differing.filter(|&(_, (theirs, ours))| theirs != 0 && theirs != ours).map(|(it, _)| it),
                 );
-                self.poll.iter_mut().for_each(|poll| poll.on_answer(from.id, !buckets.is_empty()));
+                self.polls.values_mut().for_each(|poll| poll.on_rulings(from.id, !buckets.is_empty()));
                 let has_ended = buckets.is_empty() && self.end_handover(net);
                 net.rng.shuffle(&mut buckets);
                 answer.then(|| compare(net, &from, false));
@@ -134,7 +150,8 @@ impl BanSync {
     fn end_handover(&self, net: &mut Net) -> bool {
         let ((signers, since), bans) = (&self.outgoing, &mut net.lineages.bans);
         let has_waited = !signers.is_empty() && *signers == bans.outgoing() && net.now - *since >= HANDOVER;
-        let is_fetching = self.poll.is_some() || self.fetch.as_ref().is_some_and(|it| it.has_brought_news);
+        let is_fetching =
+            self.polls.contains_key(&Asker::Signer) || self.fetch.as_ref().is_some_and(|it| it.has_brought_news);
         let is_over = has_waited && !is_fetching && !bans.lacks_copies();
         is_over.then(|| bans.drop_outgoing());
         is_over

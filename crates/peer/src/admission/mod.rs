@@ -29,7 +29,7 @@ mod gate;
 mod gossip;
 
 pub(crate) use self::applicant::Applicant;
-pub(crate) use self::ban_poll::Completeness;
+pub(crate) use self::ban_poll::{Asker, Completeness};
 pub(crate) use self::ban_sync::{BanSync, offer as offer_bans};
 pub(crate) use self::forecast::Walk;
 pub(crate) use self::gate::{Gate, has_standing, heard, is_trusted, read, shut_out};

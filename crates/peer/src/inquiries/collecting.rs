@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Contact, Data, Hash, PeerId};
 
 use super::{Inquiries, Inquiry, Subject, URGENCY};
+use crate::Key;
 use crate::io::Part;
 use crate::message::{ChunkTalk, CopyTalk, Message};
 use crate::net::Net;
@@ -28,12 +29,24 @@ pub enum Collect {
     Uptime,
     /// Whether that peer is known to be banned or expelled.
     IsOut(PeerId),
+    /// The [`Standings`]. Each new number begins a poll of the peers in reach, which goes on while it is asked about.
+    Standings(u64),
+}
+
+/// Who rules the world and who is out of it.
+#[derive(Serialize, Deserialize)]
+pub enum Standings {
+    Pending,
+    /// Nobody has answered who would know.
+    Unknown,
+    /// As records. The disk may not have them yet.
+    Whole(Vec<(Key, Bytes)>),
 }
 
 impl Collect {
     pub(super) fn ask(self, net: &mut Net, serial: Tag) {
         match self {
-            Self::Friends | Self::Lineage | Self::Uptime | Self::IsOut(_) => {}
+            Self::Friends | Self::Lineage | Self::Uptime | Self::IsOut(_) | Self::Standings(_) => {}
             Self::Part(friend, part) => net.send(&friend, Message::Copies(CopyTalk::CollectPart { serial, part })),
             Self::Tips(friend) => net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell: None })),
             Self::Log(friend, cell) => {

@@ -12,7 +12,7 @@ use protocol::{Audit, Reply, Scene, Staleness, Tag};
 use wire::{Blob, CellId, Data, Epoch, Hash, PeerId, Time};
 
 use self::changes::Changes;
-pub use self::collecting::Collect;
+pub use self::collecting::{Collect, Standings};
 use self::reading::ReadMarks;
 pub(crate) use self::reading::Reading;
 use crate::ClientId;

@@ -118,14 +118,27 @@ impl Bans {
     pub fn take_records(&mut self) -> Vec<(Key, Bytes)> {
         let (unstored, is_staff_due) =
             (std::mem::take(&mut self.unstored), std::mem::take(&mut self.is_staff_unstored));
-        let staff = self.staff.as_ref().filter(|_| is_staff_due).map(|it| (record_key(STAFF), encode(it)));
+        let staff = self.record_of_staff().filter(|_| is_staff_due);
         let prepared =
             std::mem::take(&mut self.is_prepared_unstored).then(|| (record_key(PREPARED), encode(&self.prepared)));
         let outgoing = std::mem::take(&mut self.is_outgoing_unstored)
             .then(|| (record_key(OUTGOING), encode(&self.outgoing_pages())));
-        let record = |bucket| (record_key(bucket), encode(&Vec::from_iter(self.bucket(bucket).map(|(_, page)| page))));
-        let buckets = (0..BUCKETS).filter(|bucket| unstored >> bucket & 1 == 1).map(record);
+        let buckets = (0..BUCKETS).filter(|bucket| unstored >> bucket & 1 == 1).map(|it| self.record_of_bucket(it));
         buckets.chain(staff).chain(prepared).chain(outgoing).collect()
+    }
+
+    /// Those of the pages and the staff, whether or not they have changed.
+    pub fn all_records(&self) -> Vec<(Key, Bytes)> {
+        let used = (0..BUCKETS).filter(|&it| self.bucket(it).next().is_some());
+        used.map(|it| self.record_of_bucket(it)).chain(self.record_of_staff()).collect()
+    }
+
+    fn record_of_bucket(&self, bucket: u8) -> (Key, Bytes) {
+        (record_key(bucket), encode(&Vec::from_iter(self.bucket(bucket).map(|(_, page)| page))))
+    }
+
+    fn record_of_staff(&self) -> Option<(Key, Bytes)> {
+        self.staff.as_ref().map(|it| (record_key(STAFF), encode(it)))
     }
 
     pub fn record_of_muted(&self) -> (Key, Bytes) {

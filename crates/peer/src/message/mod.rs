@@ -117,6 +117,7 @@ impl Message {
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn needs(&self) -> Needs {
         match self {
+            Self::Successor(SuccessorTalk::WhenFounded | SuccessorTalk::Founded(_)) => Needs::Admission,
             Self::Overlay(_) | Self::Providers(Some(_)) | Self::Successor(_) | Self::Order(_) => Needs::Nothing,
             // Silence would tell an old folder that it is current, and the answer is only a number.
             Self::Poll(_, PollTalk::Ask(_)) => Needs::Nothing,

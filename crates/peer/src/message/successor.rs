@@ -12,6 +12,10 @@ pub(crate) enum SuccessorTalk {
     Notice(Box<Notice>),
     /// It has arrived, whether or not it was believed.
     Heard,
+    /// From a follower that has come without the news, to a peer of its new world.
+    WhenFounded,
+    /// The date in the news. It needs no signature: any member could pass on what a false one would let in.
+    Founded(u64),
 }
 
 /// Anybody may pass it on, since all but the addresses is signed.

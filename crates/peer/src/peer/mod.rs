@@ -11,6 +11,7 @@ mod greeter;
 pub(crate) mod habit;
 pub mod hostile;
 mod inbox;
+mod inherited;
 mod invites;
 mod lookups;
 mod moderation;

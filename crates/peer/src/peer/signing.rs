@@ -19,7 +19,7 @@ use wire::{Bytes, Contact, Order, PeerId, Rank, Time};
 
 use super::orders::Patch;
 use super::staff::StaffChange;
-use crate::admission::Completeness;
+use crate::admission::{Asker, Completeness};
 use crate::backup::Snapshot;
 use crate::cell::tree::ROOT;
 use crate::disk::Waiter;
@@ -218,7 +218,7 @@ impl Peer {
             }
             (Err(message), Some((client, tag))) => self.env.net.reply(client, Reply::Error { tag: Some(tag), message }),
         }
-        self.ban_sync.end_poll();
+        self.ban_sync.end_poll(Asker::Signer);
     }
 
     fn ask_root(&mut self, request: &mut Request) {
@@ -241,7 +241,7 @@ impl Peer {
         if let (Change::Staff(change), Step::Reading) = (&request.change, &request.step)
             && change.adopts_rulings()
         {
-            self.ban_sync.poll(&mut env.net, env.routes.coordinator(ROOT));
+            self.ban_sync.poll(&mut env.net, Asker::Signer, env.routes.coordinator(ROOT));
         }
         request.ask_at = now + ASK_AGAIN;
     }
@@ -318,7 +318,7 @@ impl Peer {
     /// Whether this peer holds all the rulings that it is to make its own.
     fn has_rulings_for(&self, request: &Request, root: Option<Root>) -> Result<bool, String> {
         let net = &self.env.net;
-        match (&request.change, self.ban_sync.completeness(net)) {
+        match (&request.change, self.ban_sync.completeness(net, Asker::Signer)) {
             (Change::Patch(_), _) | (_, Completeness::Whole) => Ok(true),
             (Change::Staff(change), _) if !change.adopts_rulings() => Ok(true),
             (_, Completeness::Alone) if root.is_some_and(|it| it.coordinator.id == net.me.id) => Ok(true),
@@ -337,7 +337,7 @@ impl Peer {
     }
 
     fn give_up(&mut self, request: &mut Request) -> Progress {
-        let is_fetching = self.ban_sync.completeness(&self.env.net) == Completeness::Lacking;
+        let is_fetching = self.ban_sync.completeness(&self.env.net, Asker::Signer) == Completeness::Lacking;
         match std::mem::replace(&mut request.step, Step::Reading) {
             Step::Reading => Err(if is_fetching { STILL_FETCHING } else { NO_ROOT }.into()),
             Step::Offered(signed) | Step::Published(signed) if request.is_takeover() => self.publish(*signed),

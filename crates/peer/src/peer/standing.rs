@@ -25,7 +25,11 @@ impl Peer {
                 self.on_standing_shown(from, is_news);
             }
             AdmissionTalk::Digest(digest) => self.on_digest(from, digest),
-            AdmissionTalk::Have { ids, answer } => self.gossip.on_have(net, from, &ids, answer),
+            AdmissionTalk::Have { ids, answer } => {
+                let known = net.lineages.expulsions.ids();
+                self.ban_sync.on_expulsions(from.id, ids.iter().any(|id| known.binary_search(id).is_err()));
+                self.gossip.on_have(net, from, &ids, answer);
+            }
             AdmissionTalk::Expulsions { expulsions, is_news } => self.on_expulsions(from, &expulsions, is_news),
         }
     }
@@ -58,6 +62,7 @@ impl Peer {
         // No earlier expulsion is left to hear of, and the invite is no pardon for a later one.
         // Two who are equally far behind agree too, so we must also know all that the invite's maker knew.
         let known = &net.lineages.expulsions;
+        self.ban_sync.on_expulsions(from.id, digest.is_some() && digest != known.digest());
         let is_current = net.lineages.is_admitted(from.id) && digest == known.digest();
         self.gate.reserve.take_if(|(_, pardoned)| is_current && known.covers(*pardoned));
         self.gossip.on_digest(net, from, digest);

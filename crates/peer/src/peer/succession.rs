@@ -3,9 +3,11 @@
 use protocol::{Reply, Tag};
 use wire::{Data, Set, encode};
 
+use crate::admission::{Asker, Completeness};
+use crate::authority;
 use crate::cell::tree;
 use crate::disk::Record;
-use crate::inquiries::{Collect, Subject};
+use crate::inquiries::{Collect, Standings, Subject};
 use crate::message::Message;
 use crate::{ClientId, Peer};
 
@@ -67,6 +69,17 @@ impl Peer {
             }
             Collect::Uptime => encode(&(net.now - net.booted)),
             Collect::IsOut(peer) => encode(&net.lineages.of(peer).is_some_and(|it| net.lineages.is_out(it))),
+            Collect::Standings(number) => {
+                let root = self.host.hint(net, tree::ROOT).and_then(|it| it.coordinator);
+                self.ban_sync.poll(net, Asker::Backup(number), root.or(self.env.routes.coordinator(tree::ROOT)));
+                encode(&match self.ban_sync.completeness(net, Asker::Backup(number)) {
+                    Completeness::Unknown | Completeness::Lacking => Standings::Pending,
+                    Completeness::Alone if root.is_none_or(|it| it.id != net.me.id) => Standings::Unknown,
+                    Completeness::Alone | Completeness::Whole => {
+                        Standings::Whole(authority::records_of(&net.orders, &net.lineages))
+                    }
+                })
+            }
             _ => return self.inquiries.begin(net, client, tag, tree::ROOT, Subject::Collect(Box::new(what))),
         };
         net.reply(client, Reply::Read { tag, data: Data(data) });

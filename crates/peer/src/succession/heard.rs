@@ -83,7 +83,7 @@ impl Heard {
             SuccessorTalk::Heard if env.net.lineages.is_admitted(from.id) && self.told.len() < 2 * SMALL_WORLD => {
                 self.told.insert(from.id);
             }
-            SuccessorTalk::Heard => {}
+            SuccessorTalk::Heard | SuccessorTalk::WhenFounded | SuccessorTalk::Founded(_) => {}
             SuccessorTalk::Notice(notice) => {
                 env.net.send(&from, Message::Successor(SuccessorTalk::Heard));
                 if self.learn(&env.net, from, *notice) {
@@ -212,8 +212,8 @@ impl Heard {
         if net.overlay.len() >= SMALL_WORLD || !net.links.wait(net.now, Class::Repair).is_zero() {
             return;
         }
-        let mut untold = net.overlay.contacts();
-        untold.retain(|it| !self.told.contains(&it.id) && is_online(net, it.id) && net.lineages.is_admitted(it.id));
+        let mut untold = net.acquaintances();
+        untold.retain(|it| !self.told.contains(&it.id) && net.is_responsive(it.id) && net.lineages.is_admitted(it.id));
         let Some(friend) = net.rng.choice(untold) else { return };
         let successors = self.notices(&net.lineages).filter(|it| it.shared.is_none());
         for notice in Vec::from_iter(successors.map(|it| it.notice.clone())) {

@@ -33,6 +33,12 @@ impl Witnessed {
         let replicas = records.iter().filter(|(key, value)| crate::stored::config(*key, value).is_some());
         Self { hosted: replicas.map(|(key, _)| CellId(key.shelf)).collect(), seen: shown.chain(last).collect() }
     }
+
+    /// Any cell may have gone further in what cannot be read, so no replica shows its end any more.
+    pub fn add_damaged_log(&mut self, remains: &[(Key, Bytes)]) {
+        self.hosted.clear();
+        self.seen.extend(Self::of(remains).seen);
+    }
 }
 
 impl Holdings {

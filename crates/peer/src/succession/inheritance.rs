@@ -14,6 +14,7 @@ use crate::authority::Authority;
 use crate::backup::{MAX_COPIED_CELLS, NewWorld};
 use crate::cell::{Clocks, tree};
 use crate::disk::Record;
+use crate::lineages::{Expulsions, Lineages};
 use crate::message::{Inventory, News, Notice};
 use crate::net::Orders;
 
@@ -101,10 +102,7 @@ impl Inheritance {
             let notice = Notice::sign(founder, &earlier.ancestor, News { last_played, inventory, ..news.clone() });
             Announcement { notice, ..earlier }
         });
-        Some(
-            [self.records_with(Notice::sign(founder, &self.world, news.clone()), earlier), self.order_and_bans()]
-                .concat(),
-        )
+        Some([self.records_with(Notice::sign(founder, &self.world, news.clone()), earlier), self.standings()].concat())
     }
 
     /// Those that this key's peer has heard of.
@@ -127,19 +125,33 @@ impl Inheritance {
                     notice: notice.clone(),
                     to_call: self.contacts(&[]),
                 });
-                (notice.news.date, self.records_with(notice, earlier))
+                (Some(notice.news.date), self.records_with(notice, earlier))
             }
-            None if self.is_member_of(world) => (0, self.own_records(&[])),
+            None if self.is_member_of(world) => (None, self.own_records(&[])),
             None => return Vec::new(),
         };
         let takeover = self.authority.orders.latest().filter(|it| it.takeovers() > 0 && it.staff().founder == self.me);
-        records.push(self.authority.lineages.bans.bequeath(takeover, founded));
+        let Lineages { bans, expulsions, .. } = &self.authority.lineages;
+        let (mut inherited, mut earlier) = (bans.bequeath(takeover, founded), Expulsions::default());
+        match founded {
+            Some(date) => _ = earlier.merge(&self.world, &expulsions.until(date)),
+            None => inherited.expulsions = expulsions.digest().map(|_| Box::new(expulsions.stored())),
+        }
+        records.extend([inherited.record(), (Record::Expulsions.key(), encode(&earlier.stored()))]);
         records
     }
 
-    fn order_and_bans(&self) -> Records {
+    /// The others who have rulings from before that successor's founding which this key cannot bring along.
+    pub fn signers_needed(&self, successor: &Successor) -> Vec<PeerId> {
+        let inherited = self.authority.lineages.bans.bequeath(None, Some(successor.founded));
+        inherited.signers_needed().into_iter().filter(|&it| it != self.me).collect()
+    }
+
+    /// The order, the bans and the expulsions.
+    fn standings(&self) -> Records {
         let order = self.authority.orders.latest().map(|it| (Record::Order.key(), encode(it)));
-        order.into_iter().chain(self.bans.clone()).collect()
+        let expulsions = (Record::Expulsions.key(), encode(&self.authority.lineages.expulsions.stored()));
+        order.into_iter().chain(self.bans.clone()).chain([expulsions]).collect()
     }
 
     fn records_with(&self, notice: Notice, earlier: impl IntoIterator<Item = Announcement>) -> Records {
@@ -157,7 +169,6 @@ impl Inheritance {
         let made = [
             (Record::Contacts, Some(encode(&self.contacts(contacts)))),
             (Record::Lineage, self.lineage().map(|own| encode(&own.chain()))),
-            (Record::Expulsions, Some(encode(&self.authority.lineages.expulsions.stored()))),
         ];
         let records = unchanged.into_iter().chain(made).filter_map(|(record, value)| Some((record.key(), value?)));
         let bans = &self.authority.lineages.bans;
@@ -166,7 +177,7 @@ impl Inheritance {
 
     /// The same, for a folder that only visits this world.
     pub fn visitors_records(&self) -> Records {
-        [self.own_records(&[]), self.order_and_bans(), vec![(Record::AddressBook.key(), encode(&self.contacts(&[])))]]
+        [self.own_records(&[]), self.standings(), vec![(Record::AddressBook.key(), encode(&self.contacts(&[])))]]
             .concat()
     }
 

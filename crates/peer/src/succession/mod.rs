@@ -36,5 +36,5 @@ pub use holdings::Witnessed;
 pub use inheritance::{Inheritance, age_of, as_offered, as_received, clocks_of, order_in};
 pub use records::{Sharing, merge_backed_up};
 
-pub use crate::inquiries::Collect;
+pub use crate::inquiries::{Collect, Standings};
 pub use crate::io::{Collector, Holdings, Part};

@@ -1,9 +1,9 @@
 //! Which of a peer's own records reach a successor, and whose.
 
-use wire::{Bytes, PeerId, World, encode};
+use wire::{Bytes, PeerId, World};
 
 use crate::Key;
-use crate::authority::Authority;
+use crate::authority::{Authority, records_of};
 use crate::disk::Record;
 use crate::lineages::Bans;
 
@@ -64,10 +64,8 @@ impl Sharing {
 /// The records of a backup that replaces an `earlier` one. The `folder` may have lost some since, or be another player's.
 pub fn merge_backed_up(world: &World, folder: &[(Key, Bytes)], earlier: &[(Key, Bytes)]) -> Vec<(Key, Bytes)> {
     // Who rules and who is out is the same for any key.
-    let Authority { orders, mut lineages } = Authority::load(world, PeerId([0; 32]), &[folder, earlier].concat());
-    let mut merged = lineages.bans.take_records();
-    merged.extend(orders.latest().map(|order| (Record::Order.key(), encode(order))));
-    merged.push((Record::Expulsions.key(), encode(&lineages.expulsions.stored())));
+    let Authority { orders, lineages } = Authority::load(world, PeerId([0; 32]), &[folder, earlier].concat());
+    let mut merged = records_of(&orders, &lineages);
     // Of the rest the folder's are the later, but each lineage may be the only proof of some key's place.
     for records in [folder, earlier] {
         let is_new = |record: &&(Key, Bytes)| match Record::of(record.0) {

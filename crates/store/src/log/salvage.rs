@@ -61,7 +61,7 @@ impl Remains {
         Salvage::of(&self.runs)
     }
 
-    pub(super) fn records(&self) -> Records {
+    pub fn records(&self) -> Records {
         let mut records = Records::default();
         records.extend(self.runs.iter().flatten().cloned());
         records

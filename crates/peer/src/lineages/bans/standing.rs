@@ -24,7 +24,7 @@ fn undo_name(signer: PeerId) -> KeyPrefix {
     signer.0.as_chunks().0[2]
 }
 
-fn reach_name(key: KeyPrefix) -> KeyPrefix {
+pub(super) fn reach_name(key: KeyPrefix) -> KeyPrefix {
     key.map(|byte| !byte)
 }
 
@@ -63,7 +63,7 @@ impl Bans {
         self.signed_by(signer, key).filter(|it| it.date >= self.void_before(signer))
     }
 
-    fn signed_by(&self, signer: PeerId, key: KeyPrefix) -> Option<Ruling> {
+    pub(super) fn signed_by(&self, signer: PeerId, key: KeyPrefix) -> Option<Ruling> {
         self.rulings.get(&(key, prefix(signer))).map(|&(ruling, ..)| ruling)
     }
 

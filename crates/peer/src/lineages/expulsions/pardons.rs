@@ -51,6 +51,11 @@ impl Verified {
         let rest = self.signed.invite.0.strip_prefix(&STAMP).filter(|_| self.signed.guest.is_none())?;
         rest.first_chunk().copied().map(u32::from_be_bytes)
     }
+
+    /// The same, if it is the stamp of that expulsion.
+    fn dates(&self, signer: PeerId, target: Target) -> Option<u32> {
+        self.stamped().filter(|&date| self.signed.by == signer && self.signed.invite == stamp_key(target, date))
+    }
 }
 
 impl Expulsions {
@@ -67,8 +72,15 @@ impl Expulsions {
     }
 
     fn date_of(&self, signer: PeerId, target: Target) -> Option<u32> {
-        let own = self.all.values().filter(|it| it.signed.by == signer);
-        own.filter_map(|it| it.stamped().filter(|&date| it.signed.invite == stamp_key(target, date))).max()
+        self.all.values().filter_map(|it| it.dates(signer, target)).max()
+    }
+
+    /// All but those that are stamped with a later date.
+    pub fn until(&self, date: u64) -> Vec<Expulsion> {
+        let kept = self.all.values().chain(self.covered.values());
+        let (later, mut rest): (Vec<_>, Vec<_>) = kept.partition(|it| it.stamped().map(u64::from) > Some(date));
+        rest.retain(|it| later.iter().all(|stamp| stamp.dates(it.signed.by, it.named).is_none()));
+        rest.iter().map(|it| it.signed.with(it.signed.maker.chain())).collect()
     }
 
     /// An expulsion that keeps a key from coming in by an invite: one of that key or of an invite that it came by, which is
