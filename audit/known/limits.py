@@ -37,23 +37,3 @@ async def successor_exceeds_max_disk(stage):
     await ada.leave()
     size = taken(ada.folder)
     return size > limit and code == 0 and f"the folder takes {size} bytes of {limit}, and `doctor` finds nothing wrong"
-
-
-@issue
-async def backup_fails_on_a_thin_line(stage):
-    ada = await stage.found("Ada", "--sandbox", always_on=True)
-    bo = await stage.join("Bo", ada)
-    for cell in range(1000, 1040):
-        await bo.sail(cell)
-        for _ in range(4):
-            await bo.do("write", data=noise(stage))
-    await stage.whole([ada, bo])
-    await ada.end()
-    ada.options.append("--max-upload=1Mbit")
-    ada.start()
-    need(await bo.plays(), "Bo plays")
-    await stage.whole([ada, bo])
-    for cell in range(1000, 1040):
-        await bo.ask("peek", cell=cell)
-    code, said = await bo.run("backup", stage.root / "backup")
-    return code != 0 and "did not answer" in said and "cells that run are said not to answer"

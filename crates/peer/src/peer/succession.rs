@@ -1,12 +1,13 @@
 //! What a shell asks of its peer on the way to a successor.
 
 use protocol::{Reply, Tag};
-use wire::{Data, encode};
+use wire::{Data, Set, encode};
 
+use crate::admission::{Asker, Completeness};
+use crate::authority;
 use crate::cell::tree;
 use crate::disk::Record;
-use crate::friends::is_online;
-use crate::inquiries::{Collect, Subject};
+use crate::inquiries::{Collect, Standings, Subject};
 use crate::message::Message;
 use crate::{ClientId, Peer};
 
@@ -52,8 +53,15 @@ impl Peer {
         let data = match what {
             Collect::Friends => {
                 self.successors.ask_again();
-                let mut friends = net.overlay.contacts();
-                friends.retain(|it| is_online(net, it.id) && net.lineages.is_admitted(it.id));
+                let mut friends = net.acquaintances();
+                friends.extend(net.links.partners());
+                let mut seen = Set::default();
+                friends.retain(|it| net.is_responsive(it.id) && seen.insert(it.id));
+                // One for whom the routing table has no place has not been asked who it is.
+                for stranger in Vec::from_iter(friends.iter().filter(|it| net.lineage(it.id).is_none())) {
+                    net.ask_lineage(stranger);
+                }
+                friends.retain(|it| net.lineages.is_admitted(it.id));
                 encode(&friends)
             }
             Collect::Lineage => {
@@ -61,6 +69,17 @@ impl Peer {
             }
             Collect::Uptime => encode(&(net.now - net.booted)),
             Collect::IsOut(peer) => encode(&net.lineages.of(peer).is_some_and(|it| net.lineages.is_out(it))),
+            Collect::Standings(number) => {
+                let root = self.host.hint(net, tree::ROOT).and_then(|it| it.coordinator);
+                self.ban_sync.poll(net, Asker::Backup(number), root.or(self.env.routes.coordinator(tree::ROOT)));
+                encode(&match self.ban_sync.completeness(net, Asker::Backup(number)) {
+                    Completeness::Unknown | Completeness::Lacking => Standings::Pending,
+                    Completeness::Alone if root.is_none_or(|it| it.id != net.me.id) => Standings::Unknown,
+                    Completeness::Alone | Completeness::Whole => {
+                        Standings::Whole(authority::records_of(&net.orders, &net.lineages))
+                    }
+                })
+            }
             _ => return self.inquiries.begin(net, client, tag, tree::ROOT, Subject::Collect(Box::new(what))),
         };
         net.reply(client, Reply::Read { tag, data: Data(data) });
