@@ -29,6 +29,8 @@ let news: News | undefined;
 let line: Socket | undefined;
 /** Changes that the peer has yet to echo, which it does once they are on its disk. Null removes a preference. */
 const unsaved = new Map<string, string | null>();
+/** Those that this tab sees to, so that the peer need not. */
+const claimed = new Set<string>();
 
 const listeners: (() => void)[] = [];
 
@@ -47,8 +49,10 @@ export function attend(): void {
   socket.onmessage = ({ data }) => {
     news = JSON.parse(data);
     unsaved.forEach((value, name) => (news!.preferences[name] ?? null) === value && unsaved.delete(name));
+    claimed.forEach((name) => preferences.get(name) === undefined && claimed.delete(name));
     // Together they may be longer than any message that the peer takes.
     if (line !== socket) unsaved.forEach((value, name) => socket.send(JSON.stringify({ [name]: value })));
+    if (line !== socket) claimed.forEach((name) => socket.send(JSON.stringify([name])));
     line = socket;
     listeners.forEach((listener) => listener());
   };
@@ -69,9 +73,15 @@ export const preferences = {
   saved: (): Record<string, string> => news?.preferences ?? {},
   get: (name: string): string | undefined =>
     (unsaved.has(name) ? unsaved.get(name) : news?.preferences[name]) ?? undefined,
+  /** Setting one claims it too. */
+  claim(name: string): void {
+    claimed.add(name);
+    line?.send(JSON.stringify([name]));
+  },
   set(name: string, value: string | null): void {
     if ((preferences.get(name) ?? null) === value) return;
     unsaved.set(name, value);
+    claimed.add(name);
     line?.send(JSON.stringify({ [name]: value }));
   },
 };

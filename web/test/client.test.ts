@@ -83,3 +83,13 @@ test("a request over which the peer would hang up is answered at once, and never
   expect(ended).toHaveBeenCalledWith([tooLong, tooLong, expect.stringContaining("not sent")]);
   expect(sent.map(({ type }) => type)).toEqual(["subscribe"]);
 });
+
+test("a change of the staff that is sent again has the nonce that it had at first", () => {
+  const { client, greet, sent } = scripted();
+  greet();
+  client.moderate({ dismiss: { player: ME, undo: false } }).catch(() => {});
+  greet();
+  const [first, second] = sent.filter((request) => request.type === "moderate");
+  expect(first).toHaveProperty("nonce", expect.any(Number));
+  expect(second).toEqual(first);
+});

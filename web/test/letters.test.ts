@@ -214,3 +214,42 @@ test("a writer who is on probation is told so at once", async () => {
   await write("Hello");
   await outcome("undone", "on probation").waitFor();
 });
+
+test.each(["hidden", "left alone"])("a letter does not count as shown by a page that is %s", async (how) => {
+  const hide = (value: boolean) =>
+    page.evaluate((value) => void Object.defineProperty(document, "hidden", { value, configurable: true }), value);
+  const received = [7, 8].map((sent) => ({ ...card(), sent, text: `Letter ${sent}` }));
+  await page.clock.install();
+  await page.reload();
+  await click("Friends");
+  receive({ received: received.slice(0, 1) });
+  await expect.poll(() => peer.shown).toEqual([[BO, 7]]);
+  await (how === "hidden" ? hide(true) : page.clock.fastForward("02:00"));
+  receive({ received });
+  await page.getByText("Letter 8").waitFor();
+  for (let reads = 0; reads < 2; reads++) {
+    delete peer.shown;
+    await expect.poll(() => peer.shown).toBeDefined();
+  }
+  expect(peer.shown).toEqual([[BO, 7]]);
+  await hide(false);
+  await page.mouse.move(5, 5);
+  await expect.poll(() => peer.shown).toHaveLength(2);
+});
+
+test("the words of a refused letter outlast the tab, until they are sent again", async () => {
+  const reopen = async () => (await page.reload(), click("Friends"));
+  receive();
+  mailboxes({ [BO]: "mailbox_full" });
+  await click("Friends");
+  await write("Hello");
+  await outcome("undone").waitFor();
+  await expect.poll(() => peer.kept("post ")).toEqual([]);
+  await reopen();
+  await expect.poll(() => page.getByLabel("Your letter").inputValue()).toBe("Hello");
+  await picture("returned-letter");
+  mailboxes({ [BO]: null, [ME]: null });
+  await click("Send");
+  await outcome("saved").waitFor();
+  await expect.poll(() => peer.kept("refused ")).toEqual([]);
+});

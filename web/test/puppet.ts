@@ -126,8 +126,11 @@ export class Puppet {
   private attend(tab: WebSocket): void {
     const tell = () => tab.send(JSON.stringify({ page: this.page, token: "any", preferences: this.preferences }));
     tab.on("message", async (json) => {
+      const changes = JSON.parse(String(json));
+      // A list names the letters that the tab sees to, and a puppet posts none anyway.
+      if (Array.isArray(changes)) return;
       await this.disk;
-      for (const [name, value] of Object.entries<string | null>(JSON.parse(String(json))))
+      for (const [name, value] of Object.entries<string | null>(changes))
         if (value === null) delete this.preferences[name];
         else this.preferences[name] = value;
       tell();
@@ -158,6 +161,11 @@ export class Puppet {
 
   get posts() {
     return this.requests.filter((request) => request.type === "post");
+  }
+
+  /** The names of the preferences that begin so. */
+  kept(prefix: string): string[] {
+    return Object.keys(this.preferences).filter((name) => name.startsWith(prefix));
   }
 
   say(reply: Reply): void {

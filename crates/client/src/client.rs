@@ -256,9 +256,9 @@ impl<D: Dialect> Client<D> {
     /// Makes the change, if there is one, and lists the bans.
     pub async fn moderate(&self, mut change: Option<Moderation>) -> Result<BanList, Error> {
         while let Some(part) = change.as_mut().and_then(split_off) {
-            self.question(|tag| Request::Moderate { tag, change: Some(part) }).await?;
+            self.question(|tag| Request::Moderate { tag, change: Some(part), nonce: self.nonce_of(tag) }).await?;
         }
-        let reply = self.question(|tag| Request::Moderate { tag, change }).await?;
+        let reply = self.question(|tag| Request::Moderate { tag, change, nonce: self.nonce_of(tag) }).await?;
         let Reply::Bans { list, .. } = reply else { return Err(amiss()) };
         Ok(list)
     }

@@ -125,7 +125,7 @@ impl<A: Serialize> Request<A> {
             Self::Tables { tag } => Request::Tables { tag },
             Self::Overview { tag, within_ms } => Request::Overview { tag, within_ms },
             Self::Forecast { tag, targets } => Request::Forecast { tag, targets },
-            Self::Moderate { tag, change } => Request::Moderate { tag, change },
+            Self::Moderate { tag, change, nonce } => Request::Moderate { tag, change, nonce },
             Self::Report { tag, player, text } => Request::Report { tag, player, text },
             Self::Inbox { tag } => Request::Inbox { tag },
             Self::Resolve { tag, reports } => Request::Resolve { tag, reports },

@@ -190,6 +190,10 @@ pub enum Request<A = Bytes> {
     Moderate {
         tag: Tag,
         change: Option<Moderation>,
+        /// A repeat with the same nonce and tag gets the first answer.
+        #[serde(default)]
+        #[ts(optional, type = "number")]
+        nonce: Option<u64>,
     },
     /// Tells the moderators of a player. Answered by [`Reply::Posted`] once it is saved in their inbox.
     Report {

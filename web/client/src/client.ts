@@ -137,14 +137,16 @@ export class Client {
     return (await this.question({ type: "look", tag: ++this.lastTag })).scene;
   }
 
-  /** Walks to a node, works for as long as one item takes, and gathers it. */
+  /** Walks to a node, works for as long as one item takes, and gathers it. All that is on one island. */
   async gather(node: Api.NodeId): Promise<Outcome> {
-    for (;;) {
-      const { cell, view, satchel, tick } = await this.look();
+    let scene = await this.look();
+    for (const { cell } = scene; ; scene = await this.look()) {
+      if (scene.cell !== cell) return { refused: { why: "left_the_cell" } };
+      const { view, satchel, tick } = scene;
       const [source, me] = [view.nodes[node], slotOf(view, this.hello!.player)];
       const ready = source && me !== null ? workedAt(view, me, source, powerOf(satchel), tick) : 0;
       if (ready === "too_far") {
-        const outcome = await this.act({ walk: { to: spotOf(source!, view.shape, tick)! } });
+        const outcome = await this.act({ walk: { to: spotOf(source!, view.shape, tick)! } }, { cell });
         if (!isSaved(outcome)) return outcome;
         continue;
       }
@@ -229,7 +231,7 @@ export class Client {
       await this.moderate(part(all.slice(0, KEYS_AT_ONCE)));
       return this.moderate(part(all.slice(KEYS_AT_ONCE)));
     }
-    return (await this.question({ type: "moderate", tag: ++this.lastTag, change }, "bans")).list;
+    return (await this.question({ type: "moderate", tag: ++this.lastTag, change, nonce: drawNonce() }, "bans")).list;
   }
 
   /** Ends once it is saved in the moderators' inbox. */

@@ -80,8 +80,9 @@ export class Attempts {
     Object.assign(attempt, { action, awaited: true, spends: this.cost(action) });
 
     const began = performance.now();
-    // A click on this island must not be done to the next.
-    const cell = ["say", "craft", "rename", "cross", "sail"].includes(action.type) ? undefined : sight.scene.cell;
+    // A click on this island must not be done to the next. In a sandbox one crossing may be asked for upon another.
+    const anywhere = ["say", "craft", "rename", "sail", ...(sight.scene.view.sandbox ? ["cross"] : [])];
+    const cell = anywhere.includes(action.type) ? undefined : sight.scene.cell;
     const options = { patienceMs: PATIENCE_MS, cell, onId: (id: ActionId) => void (attempt.id = id) };
     const outcome = crowded ? { refused: { why: "overloaded" as const } } : await this.client.act(asked, options);
     attempt.awaited &&=

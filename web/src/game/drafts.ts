@@ -1,32 +1,42 @@
 /** What the player is typing, by field. It outlives its window, and words that were not saved come back to it. */
 
+interface Draft {
+  text: string;
+  /** For words that have come back: the player has sent them again, or has emptied the field. */
+  onDone?: () => void;
+}
+
 export class Drafts {
   /** The first of each is in the field. The others came back while it was being typed, and wait their turn. */
-  private readonly texts = new Map<string, string[]>();
+  private readonly texts = new Map<string, Draft[]>();
 
   constructor(private readonly changed: () => void) {}
 
   get(field: string): string {
-    return this.all(field)[0] ?? "";
+    return this.all(field)[0]?.text ?? "";
   }
 
   set(field: string, text: string): void {
-    this.texts.set(field, this.all(field).toSpliced(0, 1, text));
+    const [draft, ...others] = this.all(field);
+    this.texts.set(field, [{ ...draft, text }, ...others]);
+    if (!text) draft?.onDone?.();
   }
 
   /** Empties the field. `save` says whether it has taken the words for good. */
   async send(field: string, save: (text: string) => Promise<boolean>): Promise<void> {
-    const text = this.get(field).trim();
-    this.texts.set(field, this.all(field).slice(1));
-    if (text && !(await save(text))) this.giveBack(field, text);
+    const [text, [draft, ...others]] = [this.get(field).trim(), this.all(field)];
+    this.texts.set(field, others);
+    if (text && !(await save(text))) this.giveBack(field, text, draft?.onDone);
+    else draft?.onDone?.();
   }
 
-  giveBack(field: string, text: string): void {
-    this.texts.set(field, [...this.all(field), text].filter(Boolean));
+  giveBack(field: string, text: string, onDone?: () => void): void {
+    const all = [...this.all(field), { text, onDone }].filter((draft) => draft.text);
+    this.texts.set(field, all);
     this.changed();
   }
 
-  private all(field: string): string[] {
+  private all(field: string): Draft[] {
     return this.texts.get(field) ?? [];
   }
 }

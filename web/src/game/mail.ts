@@ -5,8 +5,9 @@ import { preferences } from "../tab";
 import { type Attempt, PATIENCE_MS } from "./attempts";
 import type { Game } from "./game";
 import { sentence } from "./names";
-import { MAILBOX_LAG_MS, Outbox, type Outgoing } from "./outbox";
+import { MAILBOX_LAG_MS, Outbox, type Outgoing, typed } from "./outbox";
 import { meet, nameOf, type Person } from "./people";
+import { isPlayerPresent } from "./presence";
 import { evenWhileHidden } from "./timer";
 
 const [CHECK_EVERY_MS, WHILE_OPEN_MS] = [12_000, 2000];
@@ -29,7 +30,13 @@ export class Mail {
 
   constructor(private readonly game: Game) {
     this.outbox = new Outbox(game.client, game.player);
-    void this.outbox.restore().then((left) => left.forEach((outgoing) => this.send(outgoing)));
+    void this.outbox.restore().then((left) => {
+      for (const outgoing of this.outbox.refused()) {
+        this.giveBack(outgoing);
+        game.attempts.tell(`A letter to ${nameOf(outgoing.friend)} was refused`, "Open Friends to send it again.");
+      }
+      left.forEach((outgoing) => this.send(outgoing));
+    });
     preferences.onNews(() => game.changed());
     evenWhileHidden(() => this.check(), 500);
   }
@@ -37,7 +44,7 @@ export class Mail {
   /** The mailbox, with the letters that are still on their way to it. */
   get friends(): PenFriend[] {
     const friends = new Map(this.mailbox?.map((it) => [it.player, it]));
-    for (const { friend, letter } of this.outbox.letters) {
+    for (const { friend, letter } of this.outbox.all) {
       const known = friends.get(friend.player) ?? { ...friend, received: [], sent: [] };
       if (!known.sent.some(({ sent, text }) => sent === letter.sent && text === letter.text))
         friends.set(friend.player, { ...known, sent: [...known.sent, letter] });
@@ -47,7 +54,7 @@ export class Mail {
 
   /** How far a letter has got, and whether what is left to do would outlast this tab. */
   progressOf(letter: Letter): { stage: Outgoing["stage"]; isKept: boolean } {
-    const outgoing = this.outbox.letters.find((it) => it.letter === letter);
+    const outgoing = this.outbox.all.find((it) => it.letter === letter);
     return { stage: outgoing?.stage ?? "saved", isKept: !outgoing || this.outbox.isKept(outgoing) };
   }
 
@@ -69,7 +76,9 @@ export class Mail {
     return (this.mailbox ?? []).flatMap(({ player }) => dates(player).map((sent): [PeerId, number] => [player, sent]));
   }
 
+  /** A window may be left open for days, and a letter that counts as read can be pushed out. */
   markRead({ player, received, ids }: PenFriend): void {
+    if (!isPlayerPresent()) return;
     preferences.set(`read ${this.game.player} ${player}`, (ids ?? received.map(({ sent }) => sent)).join());
   }
 
@@ -93,11 +102,11 @@ export class Mail {
 
   /** A letter is saved only once the writer's copy is. */
   private async send(outgoing: Outgoing): Promise<void> {
-    const [{ attempts, drafts }, { friend, name, letter }] = [this.game, outgoing];
+    const [{ attempts }, { friend, name, letter }] = [this.game, outgoing];
     const attempt = this.begin(this.game.describe({ letter: { name, letter } }));
     const delivery = outgoing.stage === "sending" ? await this.outbox.advance(outgoing) : "posted";
     if (delivery !== "posted") {
-      drafts.giveBack(letterTo(friend.player), letter.festival === null ? letter.text : "");
+      this.giveBack(outgoing);
       return attempts.fail(attempt, delivery);
     }
     const copy = await this.outbox.advance(outgoing);
@@ -106,6 +115,10 @@ export class Mail {
     attempt.words = "Keep your copy";
     const why = `${nameOf(friend)} has it. As for your own mailbox: ${explain(copy)}.`;
     attempts.end(attempt, copy === "unknown" ? "unknown" : "undone", why);
+  }
+
+  private giveBack(outgoing: Outgoing): void {
+    this.game.drafts.giveBack(letterTo(outgoing.friend.player), typed(outgoing), () => this.outbox.discard(outgoing));
   }
 
   /** A mailbox may be frozen for days, and the list of actions is for the last few minutes. */

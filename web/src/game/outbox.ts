@@ -3,7 +3,8 @@
  *
  * A letter is posted twice: to the friend's mailbox, and then as a copy to the writer's. Those are in two cells, and either
  * may be frozen for days. So a letter is kept, across reloads and restarts, until both have answered. Its nonce makes repeats harmless.
- * Each is a preference of its own, which the peer carries on with while no tab is open (`crates/node/src/http/outbox.rs`).
+ * Each is a preference of its own, which the peer carries on with once no tab sees to it (`crates/node/src/http/outbox.rs`).
+ * One that is refused is kept under another name, until its writer has dealt with it.
  */
 
 import { type Action, type Client, drawNonce, type Letter, type PeerId, type Posted } from "@driftmoor/client";
@@ -23,29 +24,54 @@ export interface Outgoing {
 /** A mailbox is read from afar, so it shows what is saved a little late. */
 export const MAILBOX_LAG_MS = 10_000;
 
+/** The words that the player wrote, which a card or a festival's invitation lacks. */
+export const typed = ({ letter }: Outgoing): string => (letter.festival === null ? letter.text : "");
+
+type Shelf = "post" | "refused";
+
 export class Outbox {
-  letters: Outgoing[] = [];
+  /** Those that this tab sees to. */
+  private letters: Outgoing[] = [];
+  /** Those on the peer's disk, whoever sees to them. */
+  private waiting: Outgoing[] = [];
   /** The last post to each mailbox. The next waits for it, so that they arrive in order. */
   private readonly queues = new Map<PeerId, Promise<unknown>>();
 
   constructor(
     private readonly client: Client,
     private readonly player: PeerId,
-  ) {}
+  ) {
+    const note = () => (this.waiting = this.stored("post"));
+    preferences.onNews(note);
+    note();
+  }
+
+  get all(): Outgoing[] {
+    const own = new Set(this.letters.map(({ nonce }) => nonce));
+    const others = this.waiting.filter((it) => !own.has(it.nonce) && preferences.get(this.preference(it)));
+    return [...others, ...this.letters];
+  }
 
   /** Takes over the letters that an earlier page left unsaved. */
   async restore(): Promise<Outgoing[]> {
     await preferences.loaded;
-    const saved = preferences.saved();
-    const names = Object.keys(saved).filter((name) => name.startsWith(`post ${this.player} `));
     // An earlier release kept them all in one preference.
     const list = `outbox ${this.player}`;
-    const listed: Outgoing[] = JSON.parse(saved[list] ?? "[]");
-    const left: Outgoing[] = [...listed, ...names.sort().map((name) => JSON.parse(saved[name]!))];
+    const listed: Outgoing[] = JSON.parse(preferences.saved()[list] ?? "[]");
+    const left: Outgoing[] = [...listed, ...this.stored("post")];
     this.letters.unshift(...left);
     listed.forEach((outgoing) => this.store(outgoing));
+    left.forEach((outgoing) => preferences.claim(this.preference(outgoing)));
     preferences.set(list, null);
     return left;
+  }
+
+  refused(): Outgoing[] {
+    return this.stored("refused");
+  }
+
+  discard(refused: Outgoing): void {
+    preferences.set(this.preference(refused, "refused"), null);
   }
 
   add({ player, name: theirs }: Person, name: string, letter: Letter): Outgoing {
@@ -70,6 +96,8 @@ export class Outbox {
       this.store(outgoing);
       if (outgoing.stage === "saved") setTimeout(() => this.drop(outgoing), MAILBOX_LAG_MS);
     } else if (posted !== "unknown") {
+      if (stage === "sending" && typed(outgoing))
+        preferences.set(this.preference(outgoing, "refused"), JSON.stringify(outgoing));
       this.drop(outgoing);
     }
     return posted;
@@ -77,7 +105,8 @@ export class Outbox {
 
   /** Gives up what is on its way to that friend too, since a late copy would bring them back. */
   forget(friend: PeerId, patienceMs: number): Promise<Posted> {
-    for (const outgoing of this.letters) if (outgoing.friend.player === friend) this.drop(outgoing);
+    for (const outgoing of this.all) if (outgoing.friend.player === friend) this.drop(outgoing);
+    for (const outgoing of this.refused()) if (outgoing.friend.player === friend) this.discard(outgoing);
     return this.enqueue(this.player, () => this.client.post(this.player, { forget: { friend } }, { patienceMs }));
   }
 
@@ -106,8 +135,14 @@ export class Outbox {
   }
 
   /** These names sort as the letters were written. */
-  private preference({ letter, nonce }: Outgoing): string {
-    return `post ${this.player} ${letter.sent} ${nonce}`;
+  private preference({ letter, nonce }: Outgoing, shelf: Shelf = "post"): string {
+    return `${shelf} ${this.player} ${letter.sent} ${nonce}`;
+  }
+
+  private stored(shelf: Shelf): Outgoing[] {
+    const saved = preferences.saved();
+    const names = Object.keys(saved).filter((name) => name.startsWith(`${shelf} ${this.player} `));
+    return names.sort().map((name) => JSON.parse(saved[name]!));
   }
 
   private store(outgoing: Outgoing): void {

@@ -298,7 +298,7 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
         company.run_for(2000);
         let ban = api::Moderation::Ban { players: vec![contact(2).id], seconds: None };
         for (peer, change) in [(0, api::Moderation::Appoint { player: contact(1).id }), (1, ban)] {
-            ask(company, peer, &Request::Moderate { tag: 1, change: Some(change) });
+            ask(company, peer, &Request::Moderate { tag: 1, change: Some(change), nonce: None });
             company.run_for(2500);
         }
     });
@@ -315,7 +315,7 @@ static STORY: LazyLock<Story> = LazyLock::new(|| {
         ask(company, 0, &Request::Resolve { tag: 5, reports: vec![1] });
         let naming = api::Moderation::NameRecoveryKey { key: key.clone() };
         for (peer, change) in [(0, naming), (1, api::Moderation::TakeOver { key, stolen: true })] {
-            ask(company, peer, &Request::Moderate { tag: 6, change: Some(change) });
+            ask(company, peer, &Request::Moderate { tag: 6, change: Some(change), nonce: None });
         }
     });
     story.disks = before.clone();

@@ -10,6 +10,9 @@ use wire::{BadKey, Identity, KeyText, MAX_PASTED};
 
 use super::reader::{Reader, command};
 
+const QUIT_FIRST: &str = "quit this peer while your friends are online, and only then join on the other machine. Two \
+                          peers with one key stall each other";
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Print your secret key. Whoever has it can play as you
@@ -36,6 +39,12 @@ impl Command {
                 let identity = store::read_identity(dir)?.with_context(|| crate::host::no_world(dir))?;
                 if !anyway {
                     check_move(dir).await?;
+                }
+                if let Some(letters) = crate::http::outbox::left_behind(dir) {
+                    _ = writeln!(
+                        std::io::stderr(),
+                        "note: {letters}. Run this peer until they have arrived, before you join elsewhere"
+                    );
                 }
                 Ok(spell(&identity))
             }
@@ -72,32 +81,41 @@ async fn check_move(dir: &Path) -> Result<()> {
     let status = async { super::Client::in_folder(dir).await.ok()?.status().await.ok() }.await;
     // A key must be had from a folder whose log is beyond reading.
     let records = store::read_whole(dir).map(|records| Vec::from_iter(records.0)).unwrap_or_default();
-    let note = if status.is_some_and(|status| has_company(&status)) {
-        "quit this peer while your friends are online, and only then join on the other machine. Two peers with one key \
-         stall each other"
+    let note = if status.as_ref().is_some_and(has_company) {
+        QUIT_FIRST
     } else if peer::stored::is_only_copy(&records) {
         "this world is only on this machine, and no invite brings it to another with the same key. Take a `backup` along, \
          and after `key import` use `new --from` there"
     } else {
         let cells = peer::stored::cells_that_depend_on(&records);
         let advice = Reader::of(dir).either(
-            "Run this peer while a friend is online, and quit: that hands the vote on. Then export the key. If you only \
-             want a copy of it, or need it for a world that is founded from a backup, add --anyway",
-            "Press Play, and try again once a friend has been online with you for a minute",
+            "Run this peer until you can play with a friend, and quit: that hands the vote on. Then export the key. If \
+             you only want a copy of it, or need it for a world that is founded from a backup, add --anyway",
+            "Press Play, and try again once you have played with a friend for a minute",
         );
         ensure!(
             cells == 0,
             "{cells} of the world's cells cannot go on without this folder's vote, which does not move with your key. {advice}"
         );
-        return Ok(());
+        if status.is_none() {
+            return Ok(());
+        }
+        QUIT_FIRST
     };
     _ = writeln!(std::io::stderr(), "note: {note}");
     Ok(())
 }
 
-/// Whether a goodbye would find somebody to hand the world to.
+/// Whether a goodbye would find somebody to hand the world to. Only a cell that runs can take a vote over.
 pub(crate) fn has_company(status: &protocol::Status) -> bool {
+    let runs = |it: &protocol::Hosted| {
+        it.coordinator.is_some()
+            && !it.lacks_majority()
+            && status.waiting.iter().all(|wait| !wait.cells.contains(&it.cell))
+    };
     status.partners_up > 0
+        && !status.disk_stalled
+        && status.hosted.iter().filter(|it| it.voters.contains(&status.peer)).all(runs)
 }
 
 fn import(dir: &Path, identity: &Identity) -> Result<String> {

@@ -1,6 +1,7 @@
 //! A game's command. `new`, `join` and `run` are the peer; the others are clients of a running one.
 
 mod doctor;
+mod hyphens;
 mod invitations;
 pub mod key;
 mod moderation;
@@ -180,7 +181,8 @@ const MAX_CELLS: i64 = 1 << 30;
 pub fn main<P: Play>(app: App) -> ExitCode {
     os::share_one_heap();
     crate::panics::abort_unless_contained();
-    let status = match grammar::<P>(app).try_get_matches().and_then(|words| Cli::<P>::from_arg_matches(&words)) {
+    let words = hyphens::parse(grammar::<P>(app), std::env::args_os());
+    let status = match words.and_then(|words| Cli::<P>::from_arg_matches(&words)) {
         Ok(cli) => start(app, cli),
         Err(usage) if usage.use_stderr() => usage.exit(),
         Err(help) => {

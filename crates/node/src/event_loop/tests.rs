@@ -142,7 +142,7 @@ async fn a_peer_whose_commit_is_stuck_still_takes_mail_keeps_its_timers_and_leav
         let ban = protocol::Moderation::Ban { players: vec![Identity::from_secret([2; 32]).id()], seconds: None };
         // The second is refused, and that refusal waits for the disk behind the first.
         for change in [ban, protocol::Moderation::Unban { key: String::new() }] {
-            let request = Input::Request(CLIENT, Request::Moderate { tag: 7, change: Some(change) });
+            let request = Input::Request(CLIENT, Request::Moderate { tag: 7, change: Some(change), nonce: None });
             assert!(mail.send(Mail::Input(request)).await.is_ok());
         }
         // Only a timer tells a client that.

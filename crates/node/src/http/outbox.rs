@@ -1,8 +1,9 @@
-//! Carrying on with the posts that a tab has left unfinished, while no tab is open.
+//! Carrying on with the posts that a tab has left unfinished, and that no other tab has taken over.
 //!
 //! They are among the [preferences](super::tabs). `web/src/game/outbox.ts` is the other end.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -28,23 +29,28 @@ struct Post {
     action: Value,
 }
 
+/// Words for the letters that only this folder has, if there are any.
+pub fn left_behind(dir: &Path) -> Option<String> {
+    let count = super::preferences::read(dir)?.keys().filter(|name| name.starts_with(PREFIX)).count();
+    (count > 0).then(|| {
+        format!("this machine is still sending {count} of your letters or cards, which do not move with your key")
+    })
+}
+
 pub async fn keep_posting(tabs: Weak<Tabs>, clients: Arc<Clients>) {
     // These are left for a tab, which tells the writer.
     let mut refused = BTreeSet::new();
-    let unattended = || tabs.upgrade()?.unattended();
+    let unattended = || tabs.upgrade().map(|tabs| tabs.unattended()).unwrap_or_default();
     while tabs.strong_count() > 0 {
         tokio::time::sleep(ROUND).await;
         // Nothing may overtake what one of these mailboxes has not answered.
         let mut silent = BTreeSet::new();
-        let all = unattended().unwrap_or_default();
+        let all = unattended();
         refused.retain(|name| all.contains_key(name));
         'next: for (name, value) in all.into_iter().filter(|(name, _)| name.starts_with(PREFIX)) {
             let Ok(Unfinished { posts }) = serde_json::from_str(&value) else { continue };
             for post in posts {
-                if refused.contains(&name)
-                    || silent.contains(&post.to)
-                    || unattended().is_none_or(|it| !it.contains_key(&name))
-                {
+                if refused.contains(&name) || silent.contains(&post.to) || !unattended().contains_key(&name) {
                     continue 'next;
                 }
                 match is_saved(&clients, &post).await {

@@ -3,7 +3,7 @@
 //! `web/src/tab.ts` is the other end.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
 
 use axum::extract::ws::{Message, WebSocket};
@@ -11,12 +11,11 @@ use serde_json::json;
 use store::Folder;
 use tokio::sync::watch;
 
-const PREFERENCES_FILE: &str = "preferences.json";
+use super::preferences::{self, Preferences};
+
 /// Over two thousand waiting letters of full length. A tab is told all preferences in one message, so there must be a limit.
 const MAX_PREFERENCES: usize = 4 << 20;
 const SAVE_AGAIN: Duration = Duration::from_secs(1);
-
-type Preferences = BTreeMap<String, String>;
 
 pub struct Tabs {
     /// That of `api.url`. A tab holds it only in memory, where no later page can read it, and reconnects with it.
@@ -27,15 +26,32 @@ pub struct Tabs {
     preferences: watch::Sender<Preferences>,
     /// Those that are on the disk. Tabs are told of no others, since they take the news for a promise.
     saved: watch::Sender<Preferences>,
+    claims: Mutex<Claims>,
 }
+
+/// Lives as long as a tab's connection.
+struct Tab;
+
+/// The tabs that see to each preference.
+type Claims = BTreeMap<String, Vec<Weak<Tab>>>;
 
 impl Tabs {
     pub fn new(folder: Arc<Folder>, authority: String, lasting_token: String) -> Self {
-        let saved = std::fs::read(folder.path().join(PREFERENCES_FILE)).unwrap_or_default();
-        let saved = watch::Sender::<Preferences>::new(serde_json::from_slice(&saved).unwrap_or_default());
-        let (preferences, changes) = watch::channel(saved.borrow().clone());
+        let saved = watch::Sender::new(preferences::open(&folder));
+        let (preferences, mut changes) = watch::channel(saved.borrow().clone());
+        // One of the two copies may be damaged or missing.
+        if !saved.borrow().is_empty() {
+            changes.mark_changed();
+        }
         tokio::spawn(keep_saved(folder, changes, saved.clone()));
-        Self { lasting_token, run_token: format!("run-{}", client::proof::draw()), authority, preferences, saved }
+        Self {
+            lasting_token,
+            run_token: format!("run-{}", client::proof::draw()),
+            authority,
+            preferences,
+            saved,
+            claims: Mutex::default(),
+        }
     }
 
     /// The game's address. A browser sends no server what follows the `#`.
@@ -53,7 +69,7 @@ impl Tabs {
 
     /// For a caller that has proven either token.
     pub async fn talk(&self, mut socket: WebSocket) -> Option<()> {
-        let mut changes = self.saved.subscribe();
+        let (tab, mut changes) = (Arc::new(Tab), self.saved.subscribe());
         changes.mark_changed();
         loop {
             tokio::select! {
@@ -63,16 +79,46 @@ impl Tabs {
                 }
                 message = socket.recv() => {
                     if let Message::Text(text) = message?.ok()? {
-                        self.prefer(serde_json::from_str(&text).ok()?);
+                        self.hear(&tab, &text)?;
                     }
                 }
             }
         }
     }
 
-    /// The preferences, unless a tab is there to see to them.
-    pub(super) fn unattended(&self) -> Option<Preferences> {
-        self.saved.is_closed().then(|| self.preferences.borrow().clone())
+    /// A tab sees to the preferences that it sets, and to those that it lists.
+    fn hear(&self, tab: &Arc<Tab>, text: &str) -> Option<()> {
+        if let Ok(names) = serde_json::from_str::<Vec<String>>(text) {
+            self.claim(tab, names);
+        } else {
+            let changed: BTreeMap<String, Option<String>> = serde_json::from_str(text).ok()?;
+            self.claim(tab, changed.keys().cloned());
+            self.prefer(changed);
+        }
+        let preferences = self.preferences.borrow();
+        self.claims().retain(|name, _| preferences.contains_key(name));
+        Some(())
+    }
+
+    fn claim(&self, tab: &Arc<Tab>, names: impl IntoIterator<Item = String>) {
+        let (tab, mut claims) = (Arc::downgrade(tab), self.claims());
+        for name in names {
+            let tabs = claims.entry(name).or_default();
+            tabs.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&tab));
+            tabs.push(tab.clone());
+        }
+    }
+
+    fn claims(&self) -> MutexGuard<'_, Claims> {
+        self.claims.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The preferences that no connected tab sees to.
+    pub(super) fn unattended(&self) -> Preferences {
+        let mut all = self.preferences.borrow().clone();
+        let claims = self.claims();
+        all.retain(|name, _| claims.get(name).into_iter().flatten().all(|tab| tab.strong_count() == 0));
+        all
     }
 
     /// `None` removes a preference.
@@ -91,7 +137,7 @@ async fn keep_saved(folder: Arc<Folder>, mut changes: watch::Receiver<Preference
     let mut is_failing = false;
     while changes.changed().await.is_ok() {
         let (folder, latest) = (folder.clone(), changes.borrow_and_update().clone());
-        let save = move || folder.save(PREFERENCES_FILE, json!(latest).to_string().as_bytes()).map(|()| latest);
+        let save = move || preferences::save(&folder, &latest).map(|()| latest);
         let Ok(result) = tokio::task::spawn_blocking(save).await else { return };
         let was_failing = std::mem::replace(&mut is_failing, result.is_err());
         match result {
@@ -113,7 +159,7 @@ async fn keep_saved(folder: Arc<Folder>, mut changes: watch::Receiver<Preference
 #[tokio::test]
 async fn a_preference_is_told_only_once_it_is_on_the_disk_which_is_tried_again() {
     let dir = tempfile::tempdir().unwrap();
-    let (folder, file) = (Folder::lock(dir.path()).unwrap(), dir.path().join(PREFERENCES_FILE));
+    let (folder, file) = (Folder::lock(dir.path()).unwrap(), dir.path().join(preferences::FILE));
     std::fs::create_dir(&file).unwrap();
     let tabs = Tabs::new(folder.into(), String::new(), String::new());
     let mut told = tabs.saved.subscribe();
@@ -129,6 +175,6 @@ async fn two_thousand_waiting_letters_are_all_kept() {
     let dir = tempfile::tempdir().unwrap();
     let tabs = Tabs::new(Folder::lock(dir.path()).unwrap().into(), String::new(), String::new());
     tabs.prefer((0..2000).map(|number| (format!("post {number}"), Some("x".repeat(1500)))).collect());
-    assert_eq!(tabs.unattended().unwrap().len(), 2000);
+    assert_eq!(tabs.unattended().len(), 2000);
     tabs.saved.subscribe().wait_for(|saved| saved.len() == 2000).await.unwrap();
 }

@@ -35,6 +35,9 @@ impl Launcher {
         {
             return Ok(None);
         }
+        if let Some(letters) = crate::http::outbox::left_behind(&dir) {
+            anyhow::bail!("{letters}. Play until they have arrived, or give them up with “Forget” under “Friends”");
+        }
         let invite = self.peers.ask(&dir, &["invite", "--uses", "1", "--for", "my other machine"]).await?;
         self.stop_for_good(number).await?;
         let key = self.peers.ask(&dir, &["key", "export"]).await?;

@@ -103,12 +103,13 @@ async fn keep_mapped_by(
         let found = router();
         let asked = found.as_ref().ok().copied();
         let lease = async { Router { outside_port, ..found? }.map().await }.await;
-        if let Ok(Lease { outside, permanent_at: Some(gateway), .. }) = &lease
-            && permanent
-                .as_ref()
-                .is_none_or(|it| (it.gateway.addr.ip(), it.port) != (gateway.addr.ip(), outside.port()))
-        {
-            permanent = Some(Permanent { gateway: gateway.clone(), port: outside.port() });
+        if let (Ok(Lease { outside, permanent_at: Some(gateway), .. }), Some(Router { inside, .. })) = (&lease, asked) {
+            let (gateway, port) = (gateway.clone(), outside.port());
+            match permanent.as_mut().filter(|it| (it.gateway.addr.ip(), it.port) == (gateway.addr.ip(), port)) {
+                // A router that has rebooted may take its orders at another address.
+                Some(same) => (same.gateway, same.inside) = (gateway, inside),
+                None => permanent = Some(Permanent { gateway, port, inside }),
+            }
         }
         let outside = lease.as_ref().ok().map(|lease| lease.outside);
         let due = Instant::now() + lease.as_ref().map_or(retry, |lease| (lease.time.max(GLANCE) / 2).min(RENEWAL));
@@ -279,6 +280,43 @@ mod tests {
         drop(mailbox);
         keeping.await.unwrap();
         assert!(std::iter::from_fn(|| asked.recv_timeout(Duration::from_secs(30)).ok()).any(is_removal));
+    }
+
+    fn only_permanent(body: &str) -> Option<u16> {
+        body.contains("<NewLeaseDuration>1200<").then_some(725)
+    }
+
+    #[tokio::test]
+    async fn a_permanent_mapping_is_removed_where_the_router_last_took_orders() {
+        let ((router, ssdp), (mail, mut mailbox)) = (router(), crate::mail::mailbox());
+        speak_upnp(ssdp, Duration::ZERO, only_permanent);
+        let (network, seen) = tokio::sync::watch::channel(Some(router));
+        let find = move || seen.borrow().context("no route");
+        let keeping = tokio::spawn(keep_mapped_by(find, MapPort::Always, ANYWHERE, mail, log));
+        assert!(next_mapping(&mut mailbox).await.is_some());
+        network.send_replace(None);
+        assert_eq!(next_mapping(&mut mailbox).await, None);
+        let ssdp = UdpSocket::bind((router.gateway, 0)).unwrap();
+        network.send_replace(Some(Router { search: ssdp.local_addr().unwrap(), ..router }));
+        let asked = speak_upnp(ssdp, Duration::ZERO, only_permanent);
+        assert!(next_mapping(&mut mailbox).await.is_some());
+        drop(mailbox);
+        keeping.await.unwrap();
+        let mut asked = std::iter::from_fn(|| asked.recv_timeout(Duration::from_secs(30)).ok());
+        assert!(asked.any(|body| body.contains("DeletePortMapping")));
+    }
+
+    #[tokio::test]
+    async fn a_port_that_has_since_gone_to_another_machine_is_left_to_it() {
+        let ((router, ssdp), (mail, mut mailbox)) = (router(), crate::mail::mailbox());
+        let (conflict, told) = tokio::sync::watch::channel(None);
+        let asked = speak_upnp(ssdp, Duration::ZERO, move |body| only_permanent(body).or(*told.borrow()));
+        let keeping = tokio::spawn(keep_mapped_by(move || Ok(router), MapPort::Always, ANYWHERE, mail, log));
+        assert!(next_mapping(&mut mailbox).await.is_some());
+        conflict.send_replace(Some(718));
+        drop(mailbox);
+        keeping.await.unwrap();
+        assert!(!asked.try_iter().any(|body| body.contains("DeletePortMapping")));
     }
 
     #[tokio::test]

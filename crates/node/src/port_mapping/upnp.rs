@@ -1,6 +1,6 @@
 //! A mapping by UPnP, from routers that do not simply grant what is asked. Everything here blocks.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -14,8 +14,11 @@ use super::{LEASE, Lease, Router};
 const SEARCH: Duration = Duration::from_secs(5);
 /// The outside ports that are tried, where other machines have taken some.
 const PORTS: usize = 16;
-/// How long a router may hold up the end of the process.
-const REMOVAL: Duration = Duration::from_millis(400);
+/// How long a router may hold up the end of the process, for two requests.
+const REMOVAL: Duration = Duration::from_millis(800);
+/// More mappings than a home router holds.
+const MAX_LISTED: u32 = 1024;
+const DESCRIPTION: &str = "Driftmoor";
 
 pub fn map(router: Router) -> Result<Lease> {
     let mut options = SearchOptions::default();
@@ -25,7 +28,7 @@ pub fn map(router: Router) -> Result<Lease> {
     let ip = super::public(gateway.get_external_ip()?)?;
     for port in (router.outside_port..=u16::MAX).take(PORTS) {
         let add =
-            |time: Duration| gateway.add_port(UDP, port, router.inside.into(), time.as_secs() as u32, "Driftmoor");
+            |time: Duration| gateway.add_port(UDP, port, router.inside.into(), time.as_secs() as u32, DESCRIPTION);
         let (added, is_permanent) = match add(LEASE) {
             Err(AddPortError::OnlyPermanentLeasesSupported) => (add(Duration::ZERO), true),
             added => (added, false),
@@ -43,16 +46,27 @@ pub fn map(router: Router) -> Result<Lease> {
 pub struct Permanent {
     pub gateway: Gateway,
     pub port: u16,
+    pub inside: SocketAddrV4,
 }
 
 impl Drop for Permanent {
     fn drop(&mut self) {
-        let (gateway, port, (tell, told)) = (self.gateway.clone(), self.port, mpsc::channel());
-        let _ = std::thread::Builder::new().spawn(move || tell.send(gateway.remove_port(UDP, port).is_ok()));
+        let (gateway, port, inside, (tell, told)) = (self.gateway.clone(), self.port, self.inside, mpsc::channel());
+        let remove = move || is_anothers(&gateway, port, inside) || gateway.remove_port(UDP, port).is_ok();
+        let _ = std::thread::Builder::new().spawn(move || tell.send(remove()));
         if told.recv_timeout(REMOVAL) != Ok(true) {
             tracing::info!("the router may go on forwarding UDP port {port} to this machine");
         }
     }
+}
+
+/// A router that has rebooted may have given our port to another machine. It then refuses to renew ours. Some refuse
+/// any renewal, so their list has the last word.
+fn is_anothers(gateway: &Gateway, port: u16, inside: SocketAddrV4) -> bool {
+    let mut listed = (0..MAX_LISTED).map_while(|index| gateway.get_generic_port_mapping_entry(index).ok());
+    let ours = (port, inside.ip().to_string(), inside.port());
+    matches!(gateway.add_port(UDP, port, inside.into(), 0, DESCRIPTION), Err(AddPortError::PortInUse))
+        && !listed.any(|it| (it.external_port, it.internal_client, it.internal_port) == ours)
 }
 
 #[cfg(test)]
@@ -63,7 +77,11 @@ pub(super) mod tests {
     use super::*;
 
     /// Answers a search after `delay`, and a request with the error that `refuses` gives for its body. Returns those bodies.
-    pub fn speak_upnp(ssdp: UdpSocket, delay: Duration, refuses: fn(&str) -> Option<u16>) -> mpsc::Receiver<String> {
+    pub fn speak_upnp(
+        ssdp: UdpSocket,
+        delay: Duration,
+        refuses: impl Fn(&str) -> Option<u16> + Send + 'static,
+    ) -> mpsc::Receiver<String> {
         let (http, (tell, told)) = (TcpListener::bind((ssdp.local_addr().unwrap().ip(), 0)).unwrap(), mpsc::channel());
         std::thread::spawn(move || {
             let (_, from) = ssdp.recv_from(&mut [0; 512]).unwrap();

@@ -1,9 +1,16 @@
 //! Letters from the command line, and those that a page has left to its peer.
 
-use rules::{Action, Letter};
-use serde_json::json;
+use std::fs;
+use std::time::Duration;
 
+use rules::{Action, Letter};
+use rustix::process::{Signal, kill_process};
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use crate::Client;
 use crate::command_line::assert_fails;
+use crate::proxy::cli_through;
 use crate::world::{World, eventually, save};
 
 #[tokio::test]
@@ -48,4 +55,84 @@ async fn a_letter_that_a_page_has_left_is_delivered_and_its_copy_kept_with_no_pa
         eventually("the letter", async || world.client(peer).peek(None).await.ok()?.friends.pop()).await;
     }
     eventually("an empty outbox", async || std::fs::read_to_string(&file).ok().filter(|it| it == "{}")).await;
+}
+
+#[tokio::test]
+async fn a_peek_whose_client_has_left_shows_no_letter() {
+    let mut world = World::founded_with(&["--always-on"], 2).await;
+    for _ in 0..rules::limits::MAX_LETTERS {
+        assert_eq!(world.cli(0, &["act", "letter", "P1", "hello"]).await.code, 0);
+    }
+    // Only the founder has the mailbox from here on.
+    world.stop(1, Signal::TERM).await;
+    kill_process(world.pid(0), Signal::STOP).unwrap();
+    world.start(1, &["run"]);
+    let reader = eventually("the peer to start", async || Client::in_folder(world.folder(1)).await.ok()).await;
+    assert!(timeout(Duration::from_millis(200), reader.peek(None)).await.is_err());
+    drop(reader);
+    sleep(Duration::from_secs(1)).await;
+    world.client(1).status().await.unwrap();
+    kill_process(world.pid(0), Signal::CONT).unwrap();
+    eventually("the mailbox", async || world.client(1).mailbox(Vec::new()).await.ok()).await;
+    save(world.client(1), Action::Say { text: "back".into() }).await;
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(world.cli(0, &["act", "letter", "P1", "the ninth"]).await.code, 1);
+}
+
+/// A peer with a post that it cannot finish. Returns the bytes of its preferences too.
+async fn with_a_waiting_post() -> (World, Vec<u8>) {
+    let mut world = World::of(1).await;
+    let json = json!({ "post 1": "meet at noon" }).to_string().into_bytes();
+    world.stop(0, Signal::TERM).await;
+    fs::write(world.folder(0).join("preferences.json"), &json).unwrap();
+    world.start(0, &["run"]);
+    save(world.client(0), Action::Say { text: "hello".into() }).await;
+    (world, json)
+}
+
+#[tokio::test]
+async fn an_export_tells_of_letters_that_would_stay_behind() {
+    let (world, _) = with_a_waiting_post().await;
+    assert!(world.cli(0, &["key", "export"]).await.err.contains("still sending 1 of your letters"));
+}
+
+#[tokio::test]
+async fn waiting_letters_outlast_a_flipped_bit() {
+    let (mut world, json) = with_a_waiting_post().await;
+    let [file, spare] = ["preferences.json", "preferences.spare"].map(|name| world.folder(0).join(name));
+    let sound = eventually("a second copy", async || fs::read(&spare).ok()).await;
+    // The second leaves good JSON.
+    for (file, sound, bit) in [(&file, &json, 128), (&file, &json, 1), (&spare, &sound, 1)] {
+        world.stop(0, Signal::TERM).await;
+        let mut damaged = sound.clone();
+        damaged[sound.len() - 5] ^= bit;
+        fs::write(file, damaged).unwrap();
+        world.start(0, &["run"]);
+        save(world.client(0), Action::Say { text: "back".into() }).await;
+        eventually("the repair", async || fs::read(file).ok().filter(|it| it == sound)).await;
+    }
+}
+
+#[tokio::test]
+async fn waiting_letters_that_are_beyond_repair_are_set_aside_and_told_of() {
+    let mut world = World::of(1).await;
+    world.stop(0, Signal::TERM).await;
+    fs::write(world.folder(0).join("preferences.json"), "meet at no").unwrap();
+    world.start(0, &["run"]);
+    save(world.client(0), Action::Say { text: "back".into() }).await;
+    assert!(world.cli(0, &["doctor"]).await.out.contains("preferences were damaged"));
+    assert_eq!(fs::read(world.folder(0).join("preferences.damaged")).unwrap(), b"meet at no");
+}
+
+#[tokio::test]
+async fn a_friend_is_written_to_though_there_is_no_island_to_see() {
+    let world = World::of(2).await;
+    assert_eq!(world.cli(0, &["act", "letter", "P1", "hello"]).await.code, 0);
+    let at_sea = async |request: serde_json::Value| {
+        let error = json!({ "type": "error", "tag": request["tag"], "message": "your avatar is on its way" });
+        (request["type"] == "look").then(|| error.to_string())
+    };
+    let ran = cli_through(&world, &["act", "letter", "P1", "at sea"], at_sea).await;
+    assert_eq!(ran.code, 0, "{ran:?}");
+    assert_fails(cli_through(&world, &["act", "letter", "P2", "at sea"], at_sea).await, 3, "on its way");
 }

@@ -32,6 +32,7 @@ mod pasting;
 mod patches;
 mod permissions;
 mod players;
+mod proxy;
 mod releases;
 mod restores;
 mod scribe;

@@ -73,3 +73,36 @@ async fn more_keys_than_one_request_holds_are_banned_at_once() {
     let list = world.client(0).moderate(Some(api::Moderation::Ban { players, seconds: None })).await;
     assert_eq!(list.unwrap().count, 7000);
 }
+
+#[tokio::test]
+async fn a_change_that_is_sent_again_on_a_new_connection_gets_the_first_answer() {
+    use api::{Moderation, Reply, Request};
+    let world = World::of(2).await;
+    world.settled(0).await;
+    let (founder, player, troll) = (world.client(0), world.client(1).player(), wire::PeerId([0xab; 32]));
+    let key = founder.draw_key().await.unwrap();
+    let ban = Moderation::Ban { players: vec![troll], seconds: None };
+    for change in [ban, Moderation::Appoint { player }, Moderation::NameRecoveryKey { key: key.clone() }] {
+        founder.moderate(Some(change)).await.unwrap();
+    }
+    let changes = [
+        (0, Moderation::Unban { key: troll.to_string() }),
+        (0, Moderation::Dismiss { player, undo: false }),
+        (1, Moderation::TakeOver { key, stolen: false }),
+    ];
+    for (nonce, (peer, change)) in (0..).zip(changes) {
+        let send = async |nonce| {
+            let address = client::Address::in_folder(&world.folder(peer)).unwrap();
+            let mut line = client::Connection::<api::Driftmoor>::open(&address).await.unwrap();
+            let request = Request::Moderate { tag: 1, change: Some(change.clone()), nonce: Some(nonce) };
+            line.requests.send(&request).await.unwrap();
+            line
+        };
+        // The first repeat may find it under way, and the second finds it done. Another nonce makes another request.
+        drop(send(nonce).await);
+        for (nonce, is_done) in [(nonce, true), (nonce, true), (nonce + 10, false)] {
+            let reply = crate::world::within("the answer", send(nonce).await.replies.recv()).await.unwrap();
+            assert_eq!(matches!(reply, Reply::Bans { .. }), is_done, "{reply:?}");
+        }
+    }
+}

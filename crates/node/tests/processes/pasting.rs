@@ -81,3 +81,12 @@ async fn settings_are_read_from_such_files_too_in_any_case() {
         assert_eq!((discovery.lan, discovery.dht), (false, store::Dht::Off));
     }
 }
+
+#[tokio::test]
+async fn an_invite_may_be_pasted_with_a_hyphen_before_it() {
+    let mut world = World::of(1).await;
+    for lead in ["- ", "-hey use "] {
+        let invite = world.client(0).invite().await.unwrap();
+        world.add(&["join", &format!("{lead}{invite}")]).await;
+    }
+}

@@ -118,6 +118,11 @@ impl Inquiries {
         self.wake = Some(net.now);
     }
 
+    /// A client that has left is shown no more letters. Those that it has named as shown are still marked.
+    pub fn forget(&mut self, client: ClientId) {
+        self.open.retain(|it| it.client != client || it.subject != Subject::StaleRead(Reading::All));
+    }
+
     pub fn on_routed(&mut self, now: Time, cell: CellId) {
         for inquiry in self.open.iter_mut().filter(|it| it.cell == cell && it.subject != Subject::Changes) {
             (inquiry.next, self.wake) = (now, Some(now));

@@ -9,6 +9,7 @@ mod goodbye;
 mod orders;
 mod providers;
 mod rendezvous;
+mod repeats;
 mod slowness;
 
 use std::collections::VecDeque;
@@ -118,6 +119,7 @@ pub(crate) struct Net {
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
+    pub repeats: repeats::Repeats,
 }
 
 impl Net {
@@ -229,6 +231,7 @@ impl Net {
     }
 
     pub fn reply(&mut self, client: ClientId, reply: Reply) {
+        let client = self.repeats.on_reply(client, &reply);
         self.effects.push(Effect::Reply(client, reply));
     }
 
@@ -487,6 +490,7 @@ impl Net {
             quests,
             signals,
             effects,
+            repeats: Default::default(),
         }
     }
 }

@@ -92,6 +92,7 @@ impl Peer {
             quests: Default::default(),
             signals: Default::default(),
             effects: Vec::new(),
+            repeats: Default::default(),
         };
         // They are on the disk already.
         net.lineages.bans.take_records();
@@ -179,6 +180,7 @@ impl Peer {
             rendezvous_peers: RendezvousPeers::default(),
             habit,
             chores_at,
+            caught_up_at: now,
             rounds: rng.u32(..ROUNDS_A_SAVE),
             saved_contacts: 0,
             saved_addresses: 0,

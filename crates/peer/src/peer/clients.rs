@@ -130,7 +130,11 @@ impl Peer {
             Request::Expel { tag, maker, invite, guest } => {
                 self.requests.begin(&mut env.net, (client, tag), maker, Task::Expel(invite, guest))
             }
-            Request::Moderate { tag, change } => self.moderate(client, tag, change),
+            Request::Moderate { tag, change, nonce } => {
+                if change.is_none() || nonce.is_none_or(|nonce| env.net.take_once(client, tag, nonce)) {
+                    self.moderate(client, tag, change)
+                }
+            }
             Request::Report { tag, player, text } => self.report((client, tag), player, &text),
             Request::Inbox { tag } => self.read_inbox((client, tag)),
             Request::Resolve { tag, reports } => self.resolve((client, tag), reports),
@@ -223,7 +227,7 @@ impl Peer {
         let bereft = self.env.chunks.losses.cells().filter(|cell| hosted.iter().any(|it| it.cell == *cell));
         let bereft = bereft.map(|cell| Alarm { cell, trouble: Trouble::ChunkLost, with: None });
         let alarms = self.env.alarms.iter().copied().chain(bereft).collect();
-        let is_up = |peer| net.links.heard(peer) && net.standing(peer) == Standing::Up;
+        let is_up = |peer| net.links.heard_at(peer) >= Some(self.caught_up_at) && net.standing(peer) == Standing::Up;
         Status {
             peer: net.me.id,
             world: net.world.id(),

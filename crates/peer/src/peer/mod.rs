@@ -56,6 +56,10 @@ use crate::{Batch, Effect, Input};
 const CHORES: Duration = Duration::from_secs(1);
 /// Woken this much too late, the peer knows that it was paused.
 const PAUSED: Duration = Duration::from_secs(1);
+/// After a pause this long, a partner may be gone whom a running peer would have missed by now.
+const SLEPT: Duration = Duration::from_secs(3);
+/// Enough to read the packets that have waited through a sleep.
+const CATCHING_UP: Duration = Duration::from_millis(500);
 /// How long the planted bug leaves writes in the page cache.
 const UNSYNCED: Duration = Duration::from_secs(5);
 
@@ -84,6 +88,8 @@ pub struct Peer {
     rendezvous_peers: RendezvousPeers,
     habit: Habit,
     chores_at: Time,
+    /// What was heard before this says nothing of who is there now: it is from before a sleep.
+    caught_up_at: Time,
     rounds: u32,
     saved_contacts: usize,
     saved_addresses: usize,
@@ -173,7 +179,10 @@ impl Peer {
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
             Input::ClientCame(client) => self.greet(client),
             Input::Request(client, request) => self.on_request(client, request),
-            Input::ClientLeft(client) => self.player.forget(client),
+            Input::ClientLeft(client) => {
+                self.player.forget(client);
+                self.inquiries.forget(client);
+            }
             Input::Listening(addr) => {
                 self.listening = addr;
                 net.links.listen_at(now, self.mapped.unwrap_or(addr));
@@ -268,6 +277,9 @@ impl Peer {
 
     fn set_time(&mut self, now: Time) {
         self.env.net.now = now;
+        if now - self.chores_at > SLEPT {
+            self.caught_up_at = now + CATCHING_UP;
+        }
         if now - self.chores_at > PAUSED {
             self.chores_at = now;
             self.env.disk.forgive(now);

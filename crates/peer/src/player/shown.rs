@@ -155,6 +155,11 @@ impl Shown {
         }
     }
 
+    /// The client has left, so the letters in its answers will never be shown.
+    pub fn forget(&mut self, client: ClientId) {
+        self.held.iter_mut().filter(|held| held.client == client).for_each(|held| held.read.clear());
+    }
+
     pub fn must_write(&self) -> bool {
         self.has_news && self.held.iter().any(|held| held.batch.is_none())
     }

@@ -143,6 +143,7 @@ impl Viewers {
 
     pub fn forget(&mut self, client: ClientId) {
         self.subscribers.remove(&client);
+        self.shown.forget(client);
         self.looks.retain(|&(asker, ..)| asker != client);
     }
 

@@ -810,7 +810,11 @@ nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type
 /**
  * A request with this is refused, and gives no word: a world is never rolled back.
  */
-accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "moderate", tag: number, change: Moderation | null, } | { "type": "report", tag: number, player: PeerId, text: string, } | { "type": "inbox", tag: number, } | { "type": "resolve", tag: number, reports: Array<number>, } | { "type": "locate", tag: number, player: PeerId, } | { "type": "intervene", tag: number, cell: CellId, action: Action,
+accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "moderate", tag: number, change: Moderation | null,
+/**
+ * A repeat with the same nonce and tag gets the first answer.
+ */
+nonce?: number, } | { "type": "report", tag: number, player: PeerId, text: string, } | { "type": "inbox", tag: number, } | { "type": "resolve", tag: number, reports: Array<number>, } | { "type": "locate", tag: number, player: PeerId, } | { "type": "intervene", tag: number, cell: CellId, action: Action,
 /**
  * As for a post.
  */

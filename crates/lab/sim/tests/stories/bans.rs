@@ -10,7 +10,7 @@ use crate::invitations::{admit, invite, is_served, seats};
 use crate::telling::{Telling, busy_world, is_saved, secs};
 
 pub fn moderate(sim: &mut Sim, by: PeerNo, change: impl Into<Option<Moderation>>) -> Result<BanList, String> {
-    match sim.ask(by, |tag| Request::Moderate { tag, change: change.into() }) {
+    match sim.ask(by, |tag| Request::Moderate { tag, change: change.into(), nonce: None }) {
         Reply::Bans { list, .. } => Ok(list),
         Reply::Error { message, .. } => Err(message),
         other => panic!("{other:?}"),

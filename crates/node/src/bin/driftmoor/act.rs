@@ -15,7 +15,7 @@ use rules::{
     Action, Approach, Breach, Brush, BuildingId, Design, Direction, Item, ItemId, Kind, Letter, NodeId, OfferId, Spot,
     Surface, Tile,
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::{CellId, Data, PlayerId, Tick};
 
 use crate::Client;
@@ -29,8 +29,10 @@ pub const EXIT_CODES: &str = "A THING is a kind, like `plank`, or an item's id f
     4  unknown: it may have been saved";
 /// The promised fifteen seconds, less some for starting and stopping on a busy machine.
 const ANSWER_WITHIN: Duration = Duration::from_secs(13);
+/// A letter waits this long for a view of the island, which leaves it time to be posted.
+const LOOK_AROUND: Duration = Duration::from_secs(5);
 
-// Verbs that take free text have no `-h`, or `say -hello` would print help and exit as if it had been saved.
+// Verbs that take free text have no `--help` either, or `say try --help` would print help and exit as if it had been saved.
 #[derive(clap::Subcommand)]
 pub enum Verb {
     /// Say something to everybody on the island
@@ -237,7 +239,9 @@ async fn attempt(dir: &Path, verb: Verb) -> Result<Option<Outcome>, Unsent> {
         // Such a peer shows its cell only to a subscriber.
         client.watch().await;
     }
-    let ended = carry_out(&client, deadline, verb).await;
+    // Until the avatar is in play, the peer only guesses where it is.
+    let asked_in = status.cell.filter(|_| !status.unsettled && !verb.means_the_same_anywhere());
+    let ended = carry_out(&client, deadline, asked_in, verb).await;
     // A peer that has just started may have heard only meanwhile.
     if matches!(
         ended,
@@ -253,11 +257,16 @@ fn ensure_let_in(admission: Admission) -> Result<(), Unsent> {
     if admission.is_turned_away() { Err(Unsent::TurnedAway(admission)) } else { Ok(()) }
 }
 
-async fn carry_out(client: &Client, mut deadline: Instant, verb: Verb) -> Result<Option<Outcome>, Unsent> {
+async fn carry_out(
+    client: &Client,
+    mut deadline: Instant,
+    asked_in: Option<CellId>,
+    verb: Verb,
+) -> Result<Option<Outcome>, Unsent> {
     if let Verb::Letter { player, text } = verb {
         return write(client, deadline, &player, text.join(" ")).await;
     }
-    let looked_at = OnceLock::new();
+    let looked_at = asked_in.map(OnceLock::from).unwrap_or_default();
     let action = by(deadline, async { Ok(verb.resolve(client, &looked_at).await) }).await??;
     loop {
         let outcome = client.act_in(looked_at.get().copied(), deadline - Instant::now(), action.clone()).await;
@@ -288,9 +297,8 @@ async fn by<T>(deadline: Instant, answer: impl Future<Output = Result<T, client:
 }
 
 async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Result<Option<Outcome>, Unsent> {
-    let (scene, mailbox) = (by(deadline, client.look()).await?, by(deadline, client.mailbox(Vec::new())).await?);
-    // A mailbox has the name under which a friend last wrote.
-    let names = || mailbox.friends.iter().map(|friend| (friend.player, friend.name.as_str())).chain(present(&scene));
+    let (scene, mailbox) = look_for_friend(client, deadline, to).await?;
+    let names = || pen_friends(&mailbox).chain(scene.iter().flat_map(present));
     let mut known: BTreeMap<_, _> = names().collect();
     let name = match known.remove(&client.player()) {
         Some(name) => name.to_owned(),
@@ -298,11 +306,12 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
         None => by(deadline, client.status()).await?.lineage.pop().and_then(|me| me.name).unwrap_or("A drifter".into()),
     };
     // A mailbox is always marked, since it comes from afar. Without a majority it may be far behind.
-    let stale = scene.stale.or(mailbox.stale.filter(|&why| why == api::Staleness::NoMajority));
+    let stale =
+        scene.as_ref().and_then(|it| it.stale).or(mailbox.stale.filter(|&why| why == api::Staleness::NoMajority));
     let others = names().filter(|(player, _)| *player != client.player());
     let friend = player_called(others, to).map_err(|unsent| stale.map_or(unsent, Unsent::Stale))?;
     let sent = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-    let letter = Letter { sent, text, home: home_to_tell(&scene, &mailbox), festival: None };
+    let letter = Letter { sent, text, home: home_to_tell(scene.as_ref(), &mailbox), festival: None };
     let nonce = Some(RandomState::new().hash_one(sent));
     match by(deadline, client.post(friend, Action::Letter { name, letter: letter.clone(), nonce })).await {
         Ok(None) => {}
@@ -319,13 +328,38 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
     Ok(None)
 }
 
+/// The island and the mailbox. There may be no island to see for long, and a friend in the mailbox is found without one.
+async fn look_for_friend(client: &Client, deadline: Instant, name: &str) -> Result<(Option<Scene>, Scene), Unsent> {
+    let mut look = std::pin::pin!(by(deadline, client.look()));
+    let (early, mailbox) = tokio::join!(timeout(LOOK_AROUND, &mut look), by(deadline, client.mailbox(Vec::new())));
+    let mailbox = mailbox?;
+    let scene = match early {
+        Ok(Ok(scene)) => Some(scene),
+        _ if player_called(pen_friends(&mailbox), name).is_ok() => None,
+        Ok(Err(why)) => return Err(why),
+        Err(_) => Some(look.await?),
+    };
+    Ok((scene, mailbox))
+}
+
+/// A mailbox has the name under which a friend last wrote.
+fn pen_friends(mailbox: &Scene) -> impl Iterator<Item = (PlayerId, &str)> {
+    mailbox.friends.iter().map(|friend| (friend.player, friend.name.as_str()))
+}
+
 /// A stale scene may be from before the key moved, and friends may have been told of another home since.
-fn home_to_tell(scene: &Scene, mailbox: &Scene) -> Option<CellId> {
+fn home_to_tell(scene: Option<&Scene>, mailbox: &Scene) -> Option<CellId> {
     let latest = mailbox.friends.iter().filter_map(|friend| friend.sent.last()).max_by_key(|letter| letter.sent);
-    latest.filter(|_| scene.stale.is_some()).map_or(scene.satchel.home, |letter| letter.home)
+    let is_stale = scene.is_none_or(|it| it.stale.is_some());
+    latest.filter(|_| is_stale).map_or(scene.and_then(|it| it.satchel.home), |letter| letter.home)
 }
 
 impl Verb {
+    /// Any other is refused if the avatar has left the island on which it was asked for.
+    fn means_the_same_anywhere(&self) -> bool {
+        matches!(self, Self::Say { .. } | Self::Craft { .. } | Self::Rename { .. } | Self::Sail { .. })
+    }
+
     /// Looks around only if the words need it, and then notes the cell in which they have that meaning.
     async fn resolve(self, client: &Client, looked_at: &OnceLock<CellId>) -> Result<Action, Unsent> {
         let look = async || {
@@ -509,6 +543,6 @@ mod tests {
             last_action: wire::ActionId(0),
         };
         let [current, stale] = [None, Some(Staleness::OutOfTouch)].map(scene);
-        assert_eq!([home_to_tell(&current, &stale), home_to_tell(&stale, &stale)], [None, Some(CellId(5))]);
+        assert_eq!([home_to_tell(Some(&current), &stale), home_to_tell(Some(&stale), &stale)], [None, Some(CellId(5))]);
     }
 }

@@ -62,6 +62,7 @@ async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
     findings.extend(diagnosis::disk(&storage, reader));
     let (answer, damaged_log) = (ask(dir).await, dir.join(store::DAMAGED_LOG_FILE));
     findings.extend(damaged_log.exists().then(|| diagnosis::damage(dir, answer.as_ref().ok(), reader)));
+    findings.extend(damaged_letters(dir));
     findings.push(diagnosis::clock(set_back.unwrap_or_default()));
     match answer {
         Ok(status) => {
@@ -105,6 +106,16 @@ async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
         Err(error) => findings.push(Finding::problem("Peer", format!("{}.", explain(&error, dir)))),
     }
     Ok(findings)
+}
+
+fn damaged_letters(dir: &Path) -> Option<Finding> {
+    let file = dir.join(crate::http::preferences::DAMAGED_FILE);
+    let words = format!(
+        "The page's preferences were damaged, so letters that waited among them were not sent. What is left of them is \
+         in {}. Write them again, and delete that file.",
+        file.display()
+    );
+    file.exists().then(|| Finding::problem("Letters", words))
 }
 
 /// Waits until the peer can tell a stall from an election.
