@@ -26,7 +26,7 @@ pub async fn stand_before(listener: TcpListener, peer: &Address, mut answer: imp
     let json = |request: &Message| request.to_string().parse().unwrap_or_default();
     loop {
         tokio::select! {
-            Some(Ok(reply)) = peer.next() => _ = client.send(reply).await,
+            Some(Ok(reply)) = peer.next() => drop(client.send(reply).await),
             Some(Ok(request)) = client.next() => if let Some(reply) = answer(json(&request)).await {
                 client.send(Message::text(reply)).await.unwrap()
             } else {
