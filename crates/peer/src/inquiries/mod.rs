@@ -63,6 +63,11 @@ struct Inquiry {
 }
 
 impl Inquiry {
+    /// Who asked, and when.
+    fn asker(&self) -> (ClientId, Time) {
+        (self.client, Time(self.deadline.0.saturating_sub(DEADLINE.as_micros() as u64)))
+    }
+
     /// A follower hears of a commit only with the next entry, and so may lack a letter that was confirmed.
     fn wants_first_hand(&self, net: &Net) -> bool {
         self.cell == tree::home_of(&net.world, net.me.id) && net.now + DEADLINE < self.deadline + FIRST_HAND
@@ -130,8 +135,8 @@ impl Inquiries {
     }
 
     pub fn on_audit(&mut self, net: &mut Net, player: &mut Player, serial: Tag, epoch: Epoch, audit: Box<Audit>) {
-        if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Audit, serial, audit.cell) {
-            player.show_audit(net, client, tag, epoch, audit);
+        if let Some(inquiry) = self.close(|it| *it == Subject::Audit, serial, audit.cell) {
+            player.show_audit(net, inquiry.asker(), inquiry.tag, epoch, audit);
         }
     }
 
@@ -170,7 +175,7 @@ impl Inquiries {
         scene.stale.get_or_insert(Staleness::OutOfTouch);
         let Subject::StaleRead(reading) = &inquiry.subject else { return };
         let read = reading.among(game.letters(&scene.private), hashes.unwrap_or_default());
-        if player.show_from_afar(net, inquiry.client, inquiry.tag, proposals, scene, read) {
+        if player.show_from_afar(net, inquiry.asker(), inquiry.tag, proposals, scene, read) {
             self.open.remove(at);
             return;
         }
@@ -193,11 +198,20 @@ impl Inquiries {
     }
 
     /// The avatar that is sought has gone on to `next`.
-    pub fn follow_trail(&mut self, now: Time, serial: Tag, cell: CellId, next: CellId) {
+    pub fn follow_trail(&mut self, at: Time, serial: Tag, cell: CellId, next: CellId) {
         let seeks = |it: &&mut Inquiry| matches!(it.subject, Subject::Moderation(ModerationRequest::Locate(_)));
         if let Some(inquiry) = self.open.iter_mut().filter(seeks).find(|it| (it.serial, it.cell) == (serial, cell)) {
-            (inquiry.cell, inquiry.tries, inquiry.next, self.wake) = (next, 0, now, Some(now));
+            (inquiry.cell, inquiry.tries, inquiry.next) = (next, 0, at);
+            self.wake = Some(self.wake.map_or(at, |wake| wake.min(at)));
         }
+    }
+
+    /// Whose avatar that inquiry looks for.
+    pub fn sought(&self, serial: Tag) -> Option<wire::PlayerId> {
+        self.open.iter().find_map(|it| match it.subject {
+            Subject::Moderation(ModerationRequest::Locate(player)) if it.serial == serial => Some(player),
+            _ => None,
+        })
     }
 
     fn close(&mut self, is_about: fn(&Subject) -> bool, serial: Tag, cell: CellId) -> Option<Inquiry> {

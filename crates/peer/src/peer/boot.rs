@@ -152,6 +152,7 @@ impl Peer {
         // What a folder saw before it was restored may be older than what its player has seen since.
         let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
         player.recall(game, last_seen, record(Record::Shown));
+        player.recall_position(record(Record::SeenPosition));
         let inquiries = Inquiries::new(&mut env.net);
         let chores_at = now + CHORES * rng.u32(..100) / 100;
         let announcer = Announcer::load(&env.net, game.base(), record(Record::Announcements));
@@ -172,7 +173,7 @@ impl Peer {
             greeter: Default::default(),
             gossip: Gossip::default(),
             ban_sync: Default::default(),
-            requests: Requests::load(record(Record::Spared)),
+            requests: Requests::load(record(Record::Spared), record(Record::Permits)),
             overviews: Default::default(),
             listening: addr,
             mapped: None,

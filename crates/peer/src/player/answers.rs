@@ -79,6 +79,7 @@ impl Player {
                         _ => reply.tick,
                     };
                     self.proof.on_session_reply(self.asked_at, reply.tick, seen);
+                    self.proof.compare_clocks(now, self.asked_at, (cell, reply.hint.epoch), reply.tick);
                 }
                 self.actions.ids.last = self.actions.ids.last.max(reply.last_action);
                 self.actions.ids.knows_the_avatars = true;
@@ -102,6 +103,10 @@ impl Player {
                     let is_new = lead == Whereabouts { cell: self.beginning.start.cell, crossings: 0 };
                     self.follow_lead(env, lead, if is_new { now + REQUEST_AGAIN } else { now });
                 }
+            }
+            Answer::MayHaveGone(to, hint) if self.cell() == Some(cell) && to != cell && env.net.world.contains(to) => {
+                env.routes.learn(&mut env.net, to, from, hint.into_hearsay());
+                self.other_lead = Some(to);
             }
             // The cell that was remembered has forgotten the avatar, which it does once the home knows better.
             Answer::Elsewhere(None) if self.cell() == Some(cell) && !self.logged_in => {
@@ -152,6 +157,7 @@ impl Player {
     /// Playing on would show the clients one history as if it followed from the other.
     pub(super) fn stop_at_fork(&mut self, env: &mut Env, cell: CellId, other: Contact) {
         env.raise(cell, Trouble::Forked, Some(other.id));
+        self.seen.forget(&mut env.disk);
         (self.place, self.session_request, self.session_reply) =
             (Place::Out(Refusal::NotInPlay, Wait::TwoHistories), None, None);
         self.interrupt(env.net.now, true);
@@ -162,6 +168,7 @@ impl Player {
             return;
         }
         self.actions.islands.on_moved(lead.cell);
+        self.other_lead = None;
         self.clearances.source = self.cell();
         self.interrupt(env.net.now, self.cell().is_some_and(|cell| cell != lead.cell));
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, stale_read: None });

@@ -32,7 +32,9 @@ impl Sharing {
                 | Record::Whereabouts
                 | Record::LastSeen
                 | Record::Shown
+                | Record::SeenPosition
                 | Record::Spared
+                | Record::Permits
                 | Record::Habit
                 | Record::Hidden,
             ) => Self::Dropped,

@@ -806,7 +806,7 @@ cell?: CellId, } | { "type": "look", tag: number, } | { "type": "audit", tag: nu
 /**
  * Drawn at random for each request, and the same when it is sent again.
  */
-nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, options?: InviteOptions, } | { "type": "invitations", tag: number, maker: PeerId, } | { "type": "withdraw", tag: number, maker: PeerId, invite: Branch, } | { "type": "expel", tag: number, maker: PeerId, invite: Branch, guest: PeerId | null, } | { "type": "vouch", tag: number,
+nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type": "read", tag: number, cell: CellId, hash: Hash, } | { "type": "status", tag: number, } | { "type": "invite", tag: number, options?: InviteOptions, } | { "type": "invitations", tag: number, maker: PeerId, } | { "type": "withdraw", tag: number, maker: PeerId, invite: Branch, } | { "type": "withdraw_long", tag: number, invite: string, } | { "type": "expel", tag: number, maker: PeerId, invite: Branch, guest: PeerId | null, } | { "type": "vouch", tag: number,
 /**
  * A request with this is refused, and gives no word: a world is never rolled back.
  */
@@ -1076,7 +1076,7 @@ export type Tile = number;
  */
 export type Timings = { count: number, p50_ms: number, p90_ms: number, p99_ms: number, };
 
-export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost";
+export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost" | "uncompared";
 
 export type Uplink = {
 /**
