@@ -176,7 +176,8 @@ test("two tabs that write while their peer is stalled lose neither letter", asyn
   await other.getByLabel("Your letter").fill("Two");
   await button(other, "Send").click();
   resume();
-  for (const tab of [page, other]) await tab.getByText("Not delivered yet").waitFor();
+  await page.locator(".paper li", { hasText: /One.*Not delivered yet/ }).waitFor();
+  await other.locator(".paper li", { hasText: /Two.*Not delivered yet/ }).waitFor();
   await other.close();
   await page.reload();
   await click("Friends");
