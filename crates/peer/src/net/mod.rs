@@ -10,6 +10,7 @@ mod goodbye;
 mod orders;
 mod providers;
 mod rendezvous;
+mod repeats;
 mod slowness;
 
 use std::collections::VecDeque;
@@ -119,6 +120,7 @@ pub(crate) struct Net {
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
+    pub repeats: repeats::Repeats,
 }
 
 impl Net {
@@ -234,6 +236,7 @@ impl Net {
     }
 
     pub fn reply(&mut self, client: ClientId, reply: Reply) {
+        let client = self.repeats.on_reply(client, &reply);
         self.effects.push(Effect::Reply(client, reply));
     }
 
@@ -492,6 +495,7 @@ impl Net {
             quests,
             signals,
             effects,
+            repeats: Default::default(),
         }
     }
 }
