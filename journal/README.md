@@ -556,10 +556,29 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 460: [Only the nearest followers were asked to endorse](bug-460-only-the-nearest-are-asked-to-endorse.md)
 - 461: [The judge missed a lost line of chat](bug-461-the-judge-missed-a-lost-line.md)
 - 462: [The learners of an overrun cell never catch up](bug-462-learners-never-catch-up.md)
+- 463: [`refound` skipped a friend whose disk was full](bug-463-friend-with-a-full-disk.md)
+- 464: [`refound` never asked a home's third computer](bug-464-third-computer-is-not-asked.md)
 - 465: [465. A lone voter's goodbye ended while a friend was still taking its cells](bug-465-goodbye-ends-between-recruits.md)
+- 466: [A backup just after waking lacked confirmed bans](bug-466-backup-lacks-bans.md)
+- 467: [`refound` said that nothing was lost beside a friend's damaged log](bug-467-friends-damage.md)
+- 468: [One later ruling made a follower drop its signer's earlier bans](bug-468-later-ruling-drops-earlier-bans.md)
+- 469: [The old world's later expulsion reached the successor](bug-469-old-worlds-expulsion.md)
+- 470: [`backup` of a stopped folder with a damaged log wrote nothing](bug-470-backup-of-a-damaged-log.md)
+- 471: [471. A hidden tab marked letters as read](bug-471-hidden-tab-marks-letters-read.md)
+- 472: [472. A peek whose client had gone marked letters as shown](bug-472-peek-of-a-client-that-left.md)
+- 473: [473. `key export` was allowed beside a friend, though the world waited](bug-473-export-in-a-waiting-world.md)
 - 474: [474. Five heavy writers at 500 kbit/s stop their cell](bug-474-five-on-thin-lines.md)
+- 475: [475. Waiting letters were dropped without a word](bug-475-waiting-letters-vanish.md)
+- 476: [476. `act gather N` still followed a sail](bug-476-act-follows-a-sail.md)
+- 477: [477. The library's `gather` followed a sail](bug-477-library-gather-follows-a-sail.md)
+- 478: [478. A saved `unban`, `dismiss` or `take_over` was answered with an error](bug-478-saved-takeover-answered-as-failed.md)
+- 479: [479. A second tab kept a waiting letter from being delivered](bug-479-other-tab-strands-a-letter.md)
+- 480: [480. `expel -hal- --yes` exited 0 and did nothing](bug-480-text-like-the-help-flag.md)
+- 481: [481. `act letter` failed while a crossing waited](bug-481-act-letter-in-transit.md)
+- 482: [482. After a router's reboot a mapping was left, or a housemate's was removed](bug-482-permanent-mapping-after-a-reboot.md)
 - 483: [483. Friends who quit together froze every cell for the one on a thin line](bug-483-friends-quit-together.md)
 - 484: [484. Friends who came back stopped a host on a thin line](bug-484-friends-swamp-a-thin-host.md)
+- 490: [490. At `--max-disk` an explorer could not leave her island](bug-490-max-disk-traps-the-player.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)

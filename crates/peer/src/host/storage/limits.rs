@@ -209,8 +209,12 @@ impl Host {
         let Some(room) = self.allowance.limits.disk.filter(|_| is_needed()) else { return false };
         let way = env.game.inspect(action).unwrap_or_default().way;
         way.and_then(|way| way.end(game::Grid::of(&env.net.world), cell)).is_some_and(|to| {
-            let taken = self.needed(&env.chunks) + LOG_COPIES * BESIDE_THE_STATE * self.replicas.len() as u64;
-            taken.saturating_sub(room) > if self.replicas.contains_key(&to) { OVERDRAFT.1 } else { OVERDRAFT.0 }
+            // Writings are let in by `needed` alone, and must not bar the way home.
+            let (beside, overdraft) = match self.replicas.contains_key(&to) {
+                true => (0, OVERDRAFT.1),
+                false => (LOG_COPIES * BESIDE_THE_STATE * self.replicas.len() as u64, OVERDRAFT.0),
+            };
+            (self.needed(&env.chunks) + beside).saturating_sub(room) > overdraft
         })
     }
 
