@@ -24,7 +24,8 @@ Those add a few bytes to events and session requests, and a write at each player
 
 | story | what was seen |
 | --- | --- |
-| `costs::nor_for_those_that_a_new_coordinator_…` | A line waited 2.48 s. A follower with an uncommitted entry backed the new coordinator, but did not answer its appends. Nothing was committed until the next election, 1.6 s later. That follower had room. |
 | `repairs::a_busy_cell_on_the_thinnest_uplinks_replaces_four_voters` | The player had no outcome for 5 s, with no election. |
 | `rushes::six_friends_who_sail_together_…` | Two of the friends got seats. |
 | `rushes::a_rush_on_hosts_whose_lines_have_sagged_unseen_…` | On seed 3 the relief took 3.15 s. |
+
+A fifth, `costs::nor_for_those_that_a_new_coordinator_…`, showed [a bug that is mended](bug-485-slow-election-after-a-refused-winner.md).

@@ -308,6 +308,13 @@ impl Group {
         self.stand_back(now, 2 * CAMPAIGN);
     }
 
+    /// Waits no longer for a winner, but only for the turns of so many voters.
+    pub(crate) fn stand_in_turn(&mut self, now: Time, place: u32) {
+        let Phase::Member(candidacy) = &mut self.phase else { return };
+        let adrift = candidacy.adrift.get_or_insert(Adrift::until(now, now, true));
+        (adrift.next, adrift.steps) = (now + TURN * place, 0);
+    }
+
     fn stand_back(&mut self, now: Time, at_least: Duration) {
         let Phase::Member(candidacy) = &mut self.phase else { return };
         candidacy.gave_way_at = Some(now);

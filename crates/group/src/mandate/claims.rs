@@ -309,6 +309,10 @@ impl Group {
                 self.follow(now, claim.epoch, claim.claimant, self.floor_of(&claim));
                 return self.resume_with(now, claim.claimant, claim.held, peers);
             }
+            // Once all have answered, there is nothing to wait for.
+            if is_elected && claim.stage == Stage::Asking && self.count(Stance::Unheard, &claim, peers) == 0 {
+                self.refuses(now, &mut claim, peers);
+            }
             if now >= claim.due && claim.stage == Stage::Waiting {
                 self.ask_about(&claim, usize::MAX, peers);
                 (claim.stage, claim.due) = (Stage::Asking, now + ANSWERS + peers.queue() + self.lateness(peers));
@@ -327,9 +331,19 @@ impl Group {
             (claim.stage, claim.due) = (Stage::Refused, until);
             self.credit.bar(claim.claimant, until);
             self.on_disclaimer(claim.claimant, claim.epoch);
+            self.stand_in_turn(now, self.place_by_log(claim, peers));
             tracing::debug!(epoch = claim.epoch.0, "the winner is refused");
         }
         now < until
+    }
+
+    /// After a refusal the latest log stands first, since any other may be objected to again.
+    fn place_by_log(&self, claim: &Claim, peers: &impl Liveness) -> u32 {
+        let voted = claim.mandate.votes.iter().map(|it| (it.end.tip, it.voter));
+        let ends = voted.chain(claim.answers.iter().map(|&(voter, end, _)| (end, voter)));
+        let later = ends.filter(|&it| it > (self.vouched_end().tip, self.me));
+        let may_stand = |it: &&Member| it.id != claim.claimant && peers.standing(it.contact.id) != Standing::Down;
+        self.certified().voters().filter(may_stand).filter(|it| later.clone().any(|(_, id)| id == it.id)).count() as u32
     }
 
     /// Whether this is the coordinator of that epoch, whose entries this member takes.
