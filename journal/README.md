@@ -580,6 +580,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 484: [484. Friends who came back stopped a host on a thin line](bug-484-friends-swamp-a-thin-host.md)
 - 485: [A refused winner leaves its cell without a coordinator for 1.6 s](bug-485-slow-election-after-a-refused-winner.md)
 - 490: [490. At `--max-disk` an explorer could not leave her island](bug-490-max-disk-traps-the-player.md)
+- 491: [491. After `patch --release`, a peer of the last release drops its copies](bug-491-old-peer-drops-young-copies.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)

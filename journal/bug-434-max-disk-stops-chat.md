@@ -4,7 +4,7 @@
 
 **Cause.** New cells and their chat counted as free, so the log grew into the store's wall.
 
-**Fix.** The coordinator of one or two voters refuses a crossing into a new cell once it is 1 MB beyond its room, and any crossing at 3 MB. The tester's script holds: 417 cells, and then sails are `overloaded`.
+**Fix.** The coordinator of one or two voters refuses a crossing into a new cell once it is 1 MB beyond its room, and at first any crossing at 3 MB, which [trapped players](bug-490-max-disk-traps-the-player.md). The tester's script holds: 417 cells, and then sails are `overloaded`.
 
 **Cost.** Those refusals. In that run the log also met the wall between compactions, and paused for 0.4 s.
 

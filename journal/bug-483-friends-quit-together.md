@@ -16,6 +16,8 @@ With that mended, one to three cells were still left: they had lost their coordi
 
 The last was not kept. It changes who leaves a group when, and the promise does not need it. On real processes, with only the first change, the tester's script held once, in 124 s.
 
+**Not closed.** With the whole fix, a second tester's run of that script froze all 413 cells, at a load near 300. That is not traced.
+
 **Cost.** One thin line slows the upkeep of idle cells for all friends, and such a goodbye takes minutes.
 
 **Tests.** `many_cells::friends_who_quit_together_…` and `so_do_other_numbers_of_friends_…`.

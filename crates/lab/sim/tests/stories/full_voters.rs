@@ -32,6 +32,8 @@ fn one_who_has_explored_widely_and_then_filled_the_disk_can_still_sail_home() {
         (0..1000u16).map(|n| sim.act(FOUNDER, Action::Write { data: Data(n.to_le_bytes().repeat(8000).into()) }));
     assert!(writings.position(|it| !is_saved(it)).is_some_and(|saved| saved > 0), "the disk does not fill");
     sim.saves(FOUNDER, Action::Sail { cell: home });
+    sim.limit(FOUNDER, LITTLE_ROOM);
+    sim.saves(FOUNDER, Action::Sail { cell: CellId((home.0 + 7) % 2000) });
 }
 
 #[test]

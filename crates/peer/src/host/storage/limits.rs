@@ -7,7 +7,7 @@
 //! beforehand how much room is left, and whichever coordinates refuses what a majority would not take.
 //! An entry may slip past that, and cannot be withdrawn. So one that outlasts its coordinator is taken even at the brim.
 //! New cells and chat take room too, and without end for a player who keeps travelling. So where a group cannot do without this
-//! peer, it last of all refuses crossings: first into new cells, and then any.
+//! peer, it last of all refuses crossings into new cells.
 //! Nothing that it has acknowledged is given up until the group has removed it.
 //!
 //! `journal/limits.md` says why. An uplink that stays nearly full counts as a limit, whether the owner set one or not.
@@ -47,9 +47,9 @@ const USUAL_CELL: u64 = 2 << 20;
 const MAX_TOO_BIG: usize = 32;
 /// Longer than a line of chat or a crossing, and shorter than what fills a disk.
 const BULK: usize = 2 << 10;
-/// How far beyond its room a peer goes for crossings into new cells, and for any. The store has over 4 MB more, for a log
+/// How far beyond its room a peer goes for crossings into new cells. The store has over 4 MB more, for a log
 /// that is not yet due for compaction, and compacts sooner when that runs short.
-const OVERDRAFT: (u64, u64) = (1 << 20, 3 << 20);
+const OVERDRAFT: u64 = 1 << 20;
 /// About what a cell's records have beside its state: its group, and the certificates.
 const BESIDE_THE_STATE: u64 = 1 << 10;
 /// More entries than a learner can lack when it is given a vote.
@@ -209,12 +209,8 @@ impl Host {
         let Some(room) = self.allowance.limits.disk.filter(|_| is_needed()) else { return false };
         let way = env.game.inspect(action).unwrap_or_default().way;
         way.and_then(|way| way.end(game::Grid::of(&env.net.world), cell)).is_some_and(|to| {
-            // Writings are let in by `needed` alone, and must not bar the way home.
-            let (beside, overdraft) = match self.replicas.contains_key(&to) {
-                true => (0, OVERDRAFT.1),
-                false => (LOG_COPIES * BESIDE_THE_STATE * self.replicas.len() as u64, OVERDRAFT.0),
-            };
-            (self.needed(&env.chunks) + beside).saturating_sub(room) > overdraft
+            let taken = self.needed(&env.chunks) + LOG_COPIES * BESIDE_THE_STATE * self.replicas.len() as u64;
+            !self.replicas.contains_key(&to) && taken.saturating_sub(room) > OVERDRAFT
         })
     }
 
