@@ -534,6 +534,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 460: [Only the nearest followers were asked to endorse](bug-460-only-the-nearest-are-asked-to-endorse.md)
 - 461: [The judge missed a lost line of chat](bug-461-the-judge-missed-a-lost-line.md)
 - 462: [The learners of an overrun cell never catch up](bug-462-learners-never-catch-up.md)
+- 486: [A starved learner stops the events](bug-486-starved-learner-stops-the-events.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)
 - K18: [K18. A letter's own copy was written only while a page was open](bug-k18-letters-need-an-open-page.md)

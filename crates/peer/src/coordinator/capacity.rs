@@ -145,6 +145,11 @@ impl Coordinator {
         self.capacity.is_heavy || self.cascade.is_heavy_among_few
     }
 
+    /// Whether a cell without a crowd is heavy for its line, but has not been overrun.
+    pub fn copes_by_cascading(&self) -> bool {
+        self.cascade.is_heavy_among_few
+    }
+
     /// What the cell has lately taken of the uplink. One that is rationed would take all.
     pub fn traffic_kbit(&self, net: &Net) -> u32 {
         match self.rationing.is_on(net.now) {

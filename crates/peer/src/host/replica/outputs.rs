@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use group::{Notable, Output, Payload, Role};
 use protocol::Trouble;
-use wire::{Index, MemberId, Time};
+use wire::{Index, MemberId, PeerId, Time};
 
 use super::{FIRST_GAUGE, Replica, log_bytes};
 use crate::cell::Applied;
@@ -13,6 +13,7 @@ use crate::host::membership::controller::MembershipController;
 use crate::host::recovery::orphans::ask_about_history;
 use crate::io::diverged_key;
 use crate::message::Message;
+use crate::net::Net;
 use crate::sizes::{CROWD, GROUP_SIZE};
 use crate::{Edit, Key, Note, Rare};
 
@@ -21,6 +22,8 @@ use crate::{Edit, Key, Note, Rare};
 const VOTERS_TO_SPARE: usize = 7;
 /// A repair that the spare uplink can carry has ended by then.
 const STARVED_AFTER: Duration = Duration::from_secs(120);
+/// In a cell that copes with its players, even a starved learner yields to events that would wait longer than this.
+const EVENTS_BEHIND_LEARNER: Duration = Duration::from_millis(250);
 
 impl Replica {
     /// The next to fill a group that has long been short. What the events leave over may be less than the log grows by.
@@ -47,6 +50,7 @@ impl Replica {
         // And a rush waits for one member, its relief, while no next entry comes to mend a loss.
         let is_crowded = self.coordinator().is_some_and(|it| it.crowd() >= CROWD || it.relief.is_some());
         let is_busy = self.coordinator().is_some_and(|it| it.is_heavily_loaded() && !it.awaits_relief);
+        let is_coping = self.coordinator().is_some_and(|it| it.copes_by_cascading());
         let starved = self.starved_learner(env.net.now).filter(|_| !is_crowded);
         for output in outputs.drain(..) {
             if let Output::Send(to, message) = &output {
@@ -64,7 +68,8 @@ impl Replica {
                 {
                     let member = message.addressee();
                     let is_needed = starved == Some(member) && self.group.is_catching_up(member);
-                    let class = if is_needed { link::Class::Commit } else { link::Class::Lookup };
+                    let goes_first = is_needed && (!is_coping || has_room_ahead_of_events(&env.net, to.id));
+                    let class = if goes_first { link::Class::Commit } else { link::Class::Lookup };
                     env.net.send_as(class, &to, Message::Group(cell, message), Default::default())
                 }
                 Output::Send(to, message)
@@ -191,6 +196,11 @@ impl Replica {
             }
         }
     }
+}
+
+/// Whether an append for `learner` would neither hold the events up for long, nor overtake an earlier one.
+fn has_room_ahead_of_events(net: &Net, learner: PeerId) -> bool {
+    net.wait() <= EVENTS_BEHIND_LEARNER && !net.links.has_backlog_for(learner, link::Class::Lookup)
 }
 
 fn rare(notable: Notable) -> Rare {
