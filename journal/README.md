@@ -579,6 +579,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 483: [483. Friends who quit together froze every cell for the one on a thin line](bug-483-friends-quit-together.md)
 - 484: [484. Friends who came back stopped a host on a thin line](bug-484-friends-swamp-a-thin-host.md)
 - 485: [A refused winner leaves its cell without a coordinator for 1.6 s](bug-485-slow-election-after-a-refused-winner.md)
+- 486: [Bug 486: a starved learner stops the events](bug-486-starved-learner-stops-the-events.md)
 - 490: [490. At `--max-disk` an explorer could not leave her island](bug-490-max-disk-traps-the-player.md)
 - 491: [491. After `patch --release`, a peer of the last release drops its copies](bug-491-old-peer-drops-young-copies.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)

@@ -1,6 +1,7 @@
 //! Voters at their `--max-disk` whom nobody can replace.
 
 use api::{Outcome, Refusal};
+use driftmoor_sim::Sim;
 use peer::Limits;
 use rules::Action;
 use stage::scenario::DiskFate;
