@@ -33,8 +33,11 @@ pub(crate) fn resumes(sim: &Sim) -> Result<(), String> {
     let mut rng = dice::rng(scenario.seed, "swarm majority", &[sim.now().0]);
     let Some(cell) = rng.choice(Vec::from_iter(cells(sim))).filter(|_| !has_liar) else { return Ok(()) };
     let Some((mut peers, back)) = start_majority(sim, cell, &mut rng) else { return Ok(()) };
+    let is_moderated = scenario.events.iter().any(|it| it.kind == Kind::Moderate);
     // One that is expelled or banned votes, but may ask nothing.
-    let Some(asker) = (0..back.len()).rfind(|&it| !is_out_anywhere(sim, back[it])) else { return Ok(()) };
+    let Some(asker) = (0..back.len()).rfind(|&it| !is_moderated || !is_out_anywhere(sim, back[it])) else {
+        return Ok(());
+    };
     // A coordinator answers an audit only once it has committed an entry.
     let audited = |reply| matches!(reply, Reply::Audit { .. }).then_some(());
     peers.ask(asker, |tag| Request::Audit { tag, cell }, audited).map_err(|_| {

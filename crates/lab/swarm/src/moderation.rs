@@ -119,7 +119,7 @@ impl Moderators {
             Power::Erase => {
                 let what = dice.choice([Erasure::Name { player }, Erasure::Chat { player }])?;
                 let cell = sim.cell_of(sim.number(player))?;
-                matches!(what, Erasure::Chat { .. }).then(|| sim.note_erasure(cell, player));
+                (matches!(what, Erasure::Chat { .. }) && sim.is_running(by)).then(|| sim.note_erasure(cell, player));
                 let action = Action::Erase { what, old: Default::default() };
                 Request::Intervene { tag, cell, action, nonce: None }
             }
@@ -149,6 +149,10 @@ impl Moderators {
 
     /// Once the world has recovered. A signer who has lost a disk may have taken its word with it.
     pub fn check(&self, sim: &mut Sim, has_lost_disk: impl Fn(PeerNo) -> bool) -> Result<(), String> {
+        let mut out = sim.peers().filter(|it| is_put_out(sim, *it) && !sim.population().is_turned_away(*it));
+        if let Some(peer) = out.find(|it| !self.may_have_put_out(sim, *it)) {
+            return Err(format!("{peer} is out, and nobody has put it out for good"));
+        }
         let playing = Vec::from_iter(welcome(sim).filter(|it| sim.is_in_play(*it)));
         for (deed, Deed { power, by, on }) in self.deeds.iter().enumerate() {
             let victim = sim.number(on.peer());
@@ -160,6 +164,7 @@ impl Moderators {
             let holds = match power {
                 Power::Expel => matches!(standing, Admission::Expelled { .. }),
                 Power::Ban => standing != Admission::Admitted || self.may_have_ended(*by, on),
+                Power::Approve => view.1 == Screening::None || self.may_have_ended(*by, on),
                 _ => true,
             };
             if !holds && self.confirmation(sim, deed).is_some() && playing.contains(by) && !has_lost_disk(*by) {
@@ -167,6 +172,18 @@ impl Moderators {
             }
         }
         self.probationers.iter().filter(|(_, it)| playing.contains(it)).try_for_each(|(_, it)| self.is_quiet(sim, *it))
+    }
+
+    fn may_have_put_out(&self, sim: &Sim, peer: PeerNo) -> bool {
+        let lineage = sim.lineage(peer);
+        let is_at_or_below = |key| {
+            key == sim.id(peer) || std::iter::successors(lineage.as_ref(), |it| it.inviter()).any(|it| it.peer() == key)
+        };
+        self.deeds.iter().any(|Deed { power, on, .. }| match power {
+            Power::Expel => is_at_or_below(on.peer()) || has_closed_invite(sim, peer),
+            Power::Ban => is_at_or_below(on.peer()),
+            _ => false,
+        })
     }
 
     /// A ban also ends with its signer's office, if a fault has kept it from the founder.

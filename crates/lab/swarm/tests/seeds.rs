@@ -128,6 +128,11 @@ fn a_transfer_to_a_cell_whose_voters_cannot_meet_ends_once_an_open_peer_is_back(
 }
 
 #[test]
+fn one_of_a_pair_whose_disk_is_known_to_be_a_copy_may_wait_for_its_owner() {
+    recovers(&draw(SMALL_WORLDS + 70_005_954));
+}
+
+#[test]
 fn a_group_that_sheds_its_cut_off_voters_as_two_more_end_their_goodbyes_goes_on() {
     recovers(&draw(THAWS + 910_286));
 }

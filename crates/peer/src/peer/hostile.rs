@@ -275,6 +275,11 @@ impl Peer {
         self.player.open_request(id)
     }
 
+    /// Whom this peer takes the cell's events from, as a liar would like to be.
+    pub fn source_of(&self, cell: CellId) -> Option<wire::PeerId> {
+        self.env.feeds.perch(cell)
+    }
+
     pub fn lie(&mut self, victim: Contact, cell: CellId, lie: Lie) {
         let (me, world, epoch) = (self.env.net.me, self.env.net.world, Epoch(1 << 40));
         let hint = |voters| Hint { epoch, coordinator: Some(me), config: Index(1 << 40), voters, ..Hint::default() };

@@ -20,13 +20,18 @@ fn received(cell: &Cell) -> Vec<Letter> {
 
 #[test]
 fn a_mailbox_keeps_the_last_letters_to_arrive_whatever_their_dates_and_however_often_they_come() {
+    keeps_the_last_letters(show_all);
+    under(18, || keeps_the_last_letters(|_| ()));
+}
+
+fn keeps_the_last_letters(after_each: fn(&mut dyn game::Cell)) {
     for seed in 0..50 {
         let all = Vec::from_iter((0..20).map(|n| letter(n, if n % 3 == 1 { "" } else { "hello" })));
         let (mut cell, mut all, mut arrived) = (Island::at(6).cell, [&all[..], &all].concat(), Vec::new());
         Rng::with_seed(seed).shuffle(&mut all);
         for letter in all {
             cell.receive(ADA, BOB, &from(&format!("Ada {}", letter.sent), letter.clone())).unwrap();
-            show_all(&mut cell);
+            after_each(&mut cell);
             if !arrived.contains(&letter) {
                 arrived.push(letter);
             }
@@ -53,11 +58,16 @@ fn a_letter_that_was_thrown_away_does_not_come_again_and_its_twin_with_another_n
 
 #[test]
 fn after_any_number_from_a_fast_clock_a_new_letter_arrives_and_no_old_one_comes_again() {
+    outlasts_a_fast_clock(show_all);
+    under(18, || outlasts_a_fast_clock(|_| ()));
+}
+
+fn outlasts_a_fast_clock(after_each: fn(&mut dyn game::Cell)) {
     let (mut cell, a_day) = (Island::at(6).cell, 86_400_000);
     let dates = Vec::from_iter((0..500).chain(a_day..a_day + 500));
     for &sent in &dates {
         cell.receive(ADA, BOB, &from("Ada", letter(sent, "hello"))).unwrap();
-        show_all(&mut cell);
+        after_each(&mut cell);
     }
     cell.receive(ADA, BOB, &from("Ada", letter(2000, "the clock is right again"))).unwrap();
     let before = received(&cell);

@@ -210,11 +210,16 @@ fn beyond_reach(before: &View, after: &View, unseen: u64, erased: &[PlayerId]) -
     }
 }
 
-/// A line goes only when a new one pushes it out, unless its author's were to be `erased`.
+/// A line goes only when a new one pushes it out, or with all of its author's if those were to be `erased`.
 fn keeps_chat(before: &View, after: &View, deeds: u64, erased: &[PlayerId]) -> bool {
-    let stays = |line: &&rules::Line| line.player.is_none_or(|it| !erased.contains(&it));
-    let [had, has] = [before, after].map(|view| Vec::from_iter(view.chat.iter().filter(stays).map(|line| &line.text)));
-    let fullest = if erased.is_empty() { has.len() } else { before.chat.len() + deeds as usize };
-    let most_pushed_out = if fullest < MAX_CHAT { 0 } else { had.len().min(deeds as usize) };
-    (0..=most_pushed_out).any(|gone| has.starts_with(&had[gone..]))
+    let has = Vec::from_iter(after.chat.iter().map(|line| &line.text));
+    let overflow = (before.chat.len() + deeds as usize).saturating_sub(MAX_CHAT);
+    // Each bit says whether one erasure happened between the views.
+    (0..1u32 << erased.len()).any(|chosen| {
+        let stays =
+            |line: &&rules::Line| (0..erased.len()).all(|at| chosen >> at & 1 == 0 || line.player != Some(erased[at]));
+        let had = Vec::from_iter(before.chat.iter().filter(stays).map(|line| &line.text));
+        let most_pushed_out = if chosen == 0 && has.len() < MAX_CHAT { 0 } else { had.len().min(overflow) };
+        (0..=most_pushed_out).any(|gone| has.starts_with(&had[gone..]))
+    })
 }

@@ -195,13 +195,13 @@ fn undone_bans_stay_undone_when_their_signer_is_appointed_again() {
 
 #[test]
 fn guests_whose_approval_is_undone_hand_their_cells_on() {
-    for (friends, count) in [(3, 5), (2, 22)] {
+    for (friends, links, guests_per_link) in [(3, 5, 1), (2, 22, 1), (3, 1, 5)] {
         let mut sim = world_of(friends);
         appoint(&mut sim, MO);
         let options = InviteOptions { screening: Some(Screening::Approval), ..Default::default() };
-        let guests = Vec::from_iter((0..count).map(|_| {
+        let guests = Vec::from_iter((0..links).flat_map(|_| {
             let link = invite(&mut sim, FOUNDER, options.clone());
-            sim.join_with(link)
+            Vec::from_iter((0..guests_per_link).map(|_| sim.join_with(link.clone())))
         }));
         sim.run_for(secs(30));
         let players = guests.iter().map(|guest| sim.id(*guest)).collect();

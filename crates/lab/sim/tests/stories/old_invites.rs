@@ -70,11 +70,12 @@ fn a_later_invite_pardons_however_many_are_expelled_before_it_is_used() {
 const MAKER: PeerNo = PeerNo(1);
 
 /// It was made, and used once, while its cell was silent. That answers again, and its maker has crashed.
-fn unrecorded_invite() -> (Sim, wire::Invite, wire::Branch) {
+fn unrecorded_invite(before_its_use: fn(&mut Sim)) -> (Sim, wire::Invite, wire::Branch) {
     let (mut sim, majority) = (world_of(5), [2, 3, 4].map(PeerNo));
     majority.iter().for_each(|friend| sim.crash(*friend, DiskFate::Kept));
     sim.run_for(secs(3));
     let long = invite(&mut sim, MAKER, InviteOptions::default());
+    before_its_use(&mut sim);
     let first = sim.join_with(long.clone());
     sim.within(60, "it admits", |sim| sim.lineage(first).is_some());
     let invite = sim.lineage(first).unwrap().branch().unwrap();
@@ -86,21 +87,34 @@ fn unrecorded_invite() -> (Sim, wire::Invite, wire::Branch) {
     (sim, long, invite)
 }
 
-#[test]
-fn a_long_invite_that_is_withdrawn_after_its_makers_restart_admits_nobody() {
-    let (mut sim, long, invite) = unrecorded_invite();
+fn assert_its_maker_withdraws(sim: &mut Sim, long: &wire::Invite, invite: wire::Branch) {
     sim.restart(MAKER);
     sim.gets_through(30, MAKER);
     sim.run_for(secs(5));
-    assert!(invitations(&mut sim, MAKER, MAKER).iter().any(|it| it.code == Some(long.code.id())));
+    assert!(invitations(sim, MAKER, MAKER).iter().any(|it| it.code == Some(long.code.id())));
     let maker = sim.id(MAKER);
     assert!(matches!(sim.ask(MAKER, |tag| Request::Withdraw { tag, maker, invite }), Reply::Invitations { .. }));
-    assert_rejects(&mut sim, &long, Rejection::Withdrawn);
+    assert_rejects(sim, long, Rejection::Withdrawn);
+}
+
+#[test]
+fn a_long_invite_that_is_withdrawn_after_its_makers_restart_admits_nobody() {
+    let (mut sim, long, invite) = unrecorded_invite(|_| ());
+    assert_its_maker_withdraws(&mut sim, &long, invite);
+}
+
+#[test]
+fn nor_does_one_whose_maker_restarted_before_its_first_guest_came() {
+    let (mut sim, long, invite) = unrecorded_invite(|sim| {
+        sim.crash(MAKER, DiskFate::Kept);
+        sim.restart(MAKER);
+    });
+    assert_its_maker_withdraws(&mut sim, &long, invite);
 }
 
 #[test]
 fn one_that_its_cell_has_not_recorded_is_withdrawn_only_by_its_text() {
-    let (mut sim, long, invite) = unrecorded_invite();
+    let (mut sim, long, invite) = unrecorded_invite(|_| ());
     assert!(invitations(&mut sim, FOUNDER, MAKER).iter().any(|it| it.id == invite && it.code.is_none()));
     let maker = sim.id(MAKER);
     assert!(matches!(sim.ask(FOUNDER, |tag| Request::Withdraw { tag, maker, invite }), Reply::Error { .. }));

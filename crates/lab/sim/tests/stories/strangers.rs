@@ -89,9 +89,11 @@ fn a_stranger_cannot_make_itself_the_source_of_a_players_events_though_a_voter_c
     let began = sim.now();
     let has_lapsed =
         |sim: &Sim| sim.was_told(traveller, began, |it| matches!(it, api::Reply::Stale { why: Some(_), .. }));
+    let source = |sim: &Sim| sim.peer(traveller).unwrap().source_of(from);
     for epoch in [of_a_later_era, of_this_era] {
         let lie = Lie::Feed(sim.look(traveller).version, epoch);
         insist(&mut sim, 15, liar, &[traveller], from, &lie);
+        assert_ne!(source(&sim), Some(sim.id(liar)));
         sim.gets_through(2, traveller);
         assert!(sim.look(traveller).tick.0 < 1 << 40 && !has_lapsed(&sim));
     }
@@ -99,6 +101,7 @@ fn a_stranger_cannot_make_itself_the_source_of_a_players_events_though_a_voter_c
     let voter = sim.voters(from).into_iter().find(|&voter| voter != traveller).unwrap();
     let lie = Lie::Feed(sim.look(traveller).version, of_this_era);
     insist(&mut sim, 8, voter, &[traveller], from, &lie);
+    assert_eq!(source(&sim), Some(sim.id(voter)));
     assert!(has_lapsed(&sim));
 }
 
