@@ -19,7 +19,7 @@ import traceback
 from collections import Counter
 from pathlib import Path
 
-from trials import backups, clients, folders, game, invitations, launcher, patches, successors, votes  # noqa: F401 (they add to TRIALS)
+from trials import backups, clients, excesses, folders, game, invitations, launcher, patches, successors, votes  # noqa: F401 (they add to TRIALS)
 from trials.stage import TRIALS, Stage
 
 

@@ -4,10 +4,11 @@ import { builtInCatalog, designInfo } from "@driftmoor/client";
 import { expect } from "vitest";
 import { button } from "./browser";
 import { knownIssue } from "./known";
-import { actionsSoFar, BO, carry, click, page, peer, playWithPuppet, settle } from "./scripted";
+import { actionsSoFar, BO, carry, click, outcome, page, peer, playWithPuppet, settle } from "./scripted";
 
 playWithPuppet();
 
+const price = (price: string | null) => ({ priced: { who: 0, stall: 1, price } });
 const UNCHANGED = { kinds: [], recipes: [], designs: [], biomes: [], surfaces: [] };
 
 /** The page asks its peer for everything anew. */
@@ -21,6 +22,27 @@ function befriend(...players: string[]): void {
   const received = [{ ...card, home: peer.scene.cell + 1 }];
   peer.afar.set(null, { friends: players.map((player) => ({ player, name: "Bo", sent: [card], received })) });
 }
+
+knownIssue("reopening a stall sells its takings", async () => {
+  peer.scene.view.rules = 18;
+  settle("stall", ["plank"]);
+  peer.arrive(BO, "Bo");
+  const bought = { who: 1, stall: 1, got: { id: "1.0", kind: "plank" }, gave: { id: "3.0", kind: "amber" } };
+  peer.commit([price("amber"), { bought }, price(null)]);
+  await click("Open Market Stall");
+  await outcome("news", "Bo bought Plank").waitFor();
+  await page.getByLabel("Price").selectOption("rope");
+  await expect.poll(() => peer.actions[0]?.action).toEqual({ price: { stall: 1, price: "rope" } });
+});
+
+knownIssue("stock passes for takings", async () => {
+  peer.scene.view.rules = 18;
+  settle("stall", ["amber"]);
+  peer.commit([price("amber")]);
+  await reopen();
+  await button(page, "Open Market Stall").press("Enter");
+  await page.getByText("Takings: 1").waitFor();
+});
 
 knownIssue("a site is built at a cost that was never shown", async () => {
   settle("cairn");

@@ -57,7 +57,8 @@ test.each([18, 19])("under rules %i a new price puts no takings on sale, not eve
   expect(peer.scene.satchel.items.map(({ kind }) => kind)).toEqual(["amber", "amber"]);
 });
 
-test("the price stays while the satchel has no room for the takings", async () => {
+test.each([18, 19])("under rules %i the price stays while the satchel has no room for the takings", async (rules) => {
+  peer.scene.view.rules = rules;
   peer.scene.view.takings = ["1.0"];
   settle("stall", ["amber"]);
   peer.commit([price("amber")]);

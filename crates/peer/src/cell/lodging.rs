@@ -214,6 +214,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue 377: avatars are sent home")]
+    fn under_rules_18_an_order_that_adds_nothing_leaves_room_for_as_many() {
+        let cell = Box::new(rules::Cell::new(&world(), HERE).under(18));
+        let (mut state, mut elsewhere) =
+            (State::new(Instance::resume(&rules::Driftmoor, HERE, cell, wire::Tick(0), [])), Border::default());
+        let (founder, terms) = (wire::Identity::from_secret([1; 32]), wire::OrderTerms::first(rules::BASE));
+        state.inherit_order(wire::Order::sign(&founder, &world().founded_by(founder.id()), None, terms));
+        players(false).take(MAX_LODGED).for_each(|guest| _ = lodge(&mut state, &mut elsewhere, guest));
+        assert!(state.border.outbound.is_empty(), "known issue 377: avatars are sent home");
+    }
+
+    #[test]
     fn nor_do_satchels_full_of_what_a_patch_has_added() {
         let (mut state, mut elsewhere) =
             (State::new(Instance::create(&rules::Driftmoor, &world(), HERE)), Border::default());

@@ -241,6 +241,7 @@ fn peers_that_have_compared_agree_on_where_each_key_stands_and_heed_nothing_that
         for peer in &mut peers {
             rng.shuffle(&mut held);
             held.iter().for_each(|fact| peer.hear(&history.world, fact.clone()));
+            assert!(peer.known.bans.all().all(|it| !history.undone.contains(&it)), "seed {seed}");
             peer.known.bans.drop_outgoing();
             peer.known.bans.date = date;
         }
