@@ -103,7 +103,7 @@ impl Moderators {
             _ => dice.choice([FOUNDER, MODERATOR])?,
         };
         let (player, key) = (on.peer(), KeyText::of(&Identity::from_secret([1; 32])));
-        let moderate = |change| Request::Moderate { tag, change: Some(change) };
+        let moderate = |change| Request::Moderate { tag, change: Some(change), nonce: None };
         let request = match power {
             Power::Expel => {
                 Request::Expel { tag, maker: on.inviter()?.peer(), invite: on.branch()?, guest: Some(player) }

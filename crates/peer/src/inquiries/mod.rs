@@ -12,7 +12,7 @@ use protocol::{Audit, Reply, Scene, Staleness, Tag};
 use wire::{Blob, CellId, Data, Epoch, Hash, PeerId, Time};
 
 use self::changes::Changes;
-pub use self::collecting::Collect;
+pub use self::collecting::{Collect, Standings};
 use self::reading::ReadMarks;
 pub(crate) use self::reading::Reading;
 use crate::ClientId;
@@ -123,6 +123,11 @@ impl Inquiries {
         self.wake = Some(net.now);
     }
 
+    /// A client that has left is shown no more letters. Those that it has named as shown are still marked.
+    pub fn forget(&mut self, client: ClientId) {
+        self.open.retain(|it| it.client != client || it.subject != Subject::StaleRead(Reading::All));
+    }
+
     pub fn on_routed(&mut self, now: Time, cell: CellId) {
         for inquiry in self.open.iter_mut().filter(|it| it.cell == cell && it.subject != Subject::Changes) {
             (inquiry.next, self.wake) = (now, Some(now));
@@ -136,6 +141,11 @@ impl Inquiries {
     }
 
     pub fn on_snapshot(&mut self, net: &mut Net, serial: Tag, snapshot: &Snapshot) {
+        // The answers to later questions may be behind this one on a thin line, and each repeat would bring the whole cell.
+        let later = self.open.iter_mut().skip_while(|it| it.serial != serial);
+        for inquiry in later.filter(|it| it.subject == Subject::Snapshot && it.tries > 0) {
+            inquiry.next = inquiry.next.max(net.now + ASK_AGAIN);
+        }
         if let Some(Inquiry { client, tag, .. }) = self.close(|it| *it == Subject::Snapshot, serial, snapshot.cell) {
             net.reply(client, Reply::Read { tag, data: Data(wire::encode(snapshot)) });
         }
@@ -306,6 +316,7 @@ impl Inquiries {
                 Subject::Changes => CHANGES_WITHIN,
                 Subject::Copy(_) if !unknown => ASK_AGAIN_FOR_A_COPY,
                 Subject::Collect(_) => ASK_AGAIN_FOR_A_COPY,
+                Subject::Snapshot if !unknown && inquiry.tries > 0 => ASK_AGAIN_FOR_A_COPY,
                 // The question or its answer may be long.
                 Subject::Moderation(_) if inquiry.tries > 1 => ASK_AGAIN_FOR_A_COPY,
                 _ => ASK_AGAIN,

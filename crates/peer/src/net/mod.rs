@@ -1,5 +1,6 @@
 //! The peer's voice: sending to others and to itself, lookups, and effects for the shell.
 
+mod acquaintances;
 mod backlog;
 mod census;
 mod costs;
@@ -9,6 +10,7 @@ mod goodbye;
 mod orders;
 mod providers;
 mod rendezvous;
+mod repeats;
 mod slowness;
 
 use std::collections::VecDeque;
@@ -118,6 +120,7 @@ pub(crate) struct Net {
     pub quests: Map<LookupId, Quest>,
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
+    pub repeats: repeats::Repeats,
 }
 
 impl Net {
@@ -233,6 +236,7 @@ impl Net {
     }
 
     pub fn reply(&mut self, client: ClientId, reply: Reply) {
+        let client = self.repeats.on_reply(client, &reply);
         self.effects.push(Effect::Reply(client, reply));
     }
 
@@ -491,6 +495,7 @@ impl Net {
             quests,
             signals,
             effects,
+            repeats: Default::default(),
         }
     }
 }

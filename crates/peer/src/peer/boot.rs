@@ -92,6 +92,7 @@ impl Peer {
             quests: Default::default(),
             signals: Default::default(),
             effects: Vec::new(),
+            repeats: Default::default(),
         };
         // They are on the disk already.
         net.lineages.bans.take_records();
@@ -165,7 +166,7 @@ impl Peer {
             friends,
             host_names,
             announcer,
-            successors: Heard::load(&world, record(Record::Successors)),
+            successors: Heard::load(&world, record(Record::Successors), record(Record::Announcements)),
             allowances: Allowances::default(),
             applicant,
             gate: Gate::default(),
@@ -180,6 +181,7 @@ impl Peer {
             rendezvous_peers: RendezvousPeers::default(),
             habit,
             chores_at,
+            caught_up_at: now,
             rounds: rng.u32(..ROUNDS_A_SAVE),
             saved_contacts: 0,
             saved_addresses: 0,

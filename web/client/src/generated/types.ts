@@ -810,7 +810,11 @@ nonce?: number, } | { "type": "snapshot", tag: number, cell: CellId, } | { "type
 /**
  * A request with this is refused, and gives no word: a world is never rolled back.
  */
-accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "moderate", tag: number, change: Moderation | null, } | { "type": "report", tag: number, player: PeerId, text: string, } | { "type": "inbox", tag: number, } | { "type": "resolve", tag: number, reports: Array<number>, } | { "type": "locate", tag: number, player: PeerId, } | { "type": "intervene", tag: number, cell: CellId, action: Action,
+accept_loss: boolean, } | { "type": "forecast", tag: number, targets: Array<Expellee>, } | { "type": "moderate", tag: number, change: Moderation | null,
+/**
+ * A repeat with the same nonce and tag gets the first answer.
+ */
+nonce?: number, } | { "type": "report", tag: number, player: PeerId, text: string, } | { "type": "inbox", tag: number, } | { "type": "resolve", tag: number, reports: Array<number>, } | { "type": "locate", tag: number, player: PeerId, } | { "type": "intervene", tag: number, cell: CellId, action: Action,
 /**
  * As for a post.
  */
@@ -1008,9 +1012,13 @@ founded: number,
  */
 last_played: number | null,
 /**
- * What this player would lose by following. A very large world does not say.
+ * What this player would lose by following. A very large world does not say, nor does a rival.
  */
-loss: SuccessorLoss | null, };
+loss: SuccessorLoss | null,
+/**
+ * It was made from a world that this one succeeds too, so it has nothing that was played here.
+ */
+is_rival: boolean, };
 
 /**
  * It counts only what this peer has, or has seen.
