@@ -854,3 +854,46 @@ A second reader, a model, read these changes and ran nothing.
 | Nine tests of the store's log damage unpadded logs. | **Weaker,** since commits are now padded. They need padded variants. |
 | K50's expected failure tries once after 15 s. | Stricter about the cause, but it has no deadline once mended, and its message names 46. |
 | The breakdown counts a draft's wait for an earlier entry as held. | Other gaps at that step can now count as held too. |
+
+## The changed tests, read again
+
+A second reader (a model) judged the changes to existing tests, checks and excuses from `7edaaed0` to `1eaf2d64`. It ran nothing. Another model made the edits that it proposed, and ran them. None showed a new bug.
+
+### Looser, and rightly so
+
+| change | what was done, and what is owed |
+| --- | --- |
+| `may_be_alone` excuses a disk that is only known to be a copy. With the demotion in both logs, the lost disk may have gone on alone, so the peer must wait. The excuse still needs a fault that took that disk. | Seed 1070005954 is a test in `seeds.rs`. **Owed:** its scenario as a file in `tests/failed`, which would outlast a change to the draw. |
+| `lineages/histories.rs` and `bans::only_the_founder_…` drop an outgoing signer's pages by hand. The old demand was the cause of K12. | The histories also demand that nothing undone is heeded before that. |
+
+### Looser than was needed
+
+| change | what was done, and what is owed |
+| --- | --- |
+| 1. `welcome` left out any peer that called itself expelled or banned. | Each such peer must be explained by an expulsion or a lasting ban. A ban that was lifted still explains one, and any expulsion explains a closed invite. |
+| 2. `majority::resumes` passed untried if some peer took each chosen voter for out. | That is confined to moderated worlds. |
+| 3. A probationer's last action is a walk, so an approval that was lost everywhere passed. | A confirmed approval must hold. |
+| 4. In `keeps_chat`, a mere request to erase exempted a player's lines for good, and others' lines could go too soon. | An erasure takes all of a player's lines or none, and counts only if it was sent. Other lines go only by overflow. |
+| 5. `strangers::a_stranger_cannot_make_itself_the_source_…` took any lapse for a change of source. | It asks who the source is, through `source_of` in `hostile.rs`. |
+| 6. Rules 18 had lost most of their tests. | Two tests of mail and one of stalls run under both rules. The expected failures of 377, 390 and 419 are back, under 18. **Owed:** the swarm never sets `base_rules`. The saved scenarios and the small worlds should run with it too. |
+| 7. Five expected failures were replaced by another scene. | The scenes of 434, 359 and 376 are trials in `audit/trials/excesses.py`, which `cargo xtask test` does not run. 355's early restart and 345's shared link are in the stories. |
+
+**Also owed:** 1, 2 and 4 judge unmoderated worlds too, but of the swarm only the 40 moderated seeds and 1070005954 were run. No tightened check has been seen to catch a planted bug.
+
+The trial of 376 failed at first by its own mistake: it demanded exit code 3, which only Driftmoor's `act` promises. It now demands a failing code and the refusal `too_long`.
+
+### As strict
+
+- `are_led` counts peers that it counted before. The swarm's list of players is the same but for point 1.
+- `rules::BASE` in `orders`, fuzz, `forwarding` and `flood` is the old value. `authors` expects the one more upgrade that there is. The pin for rules 17 is unchanged.
+- K39's story, `two_old_disks`, and the moved tests of expulsions.
+- The expected failures of 353, 354, 365, 374 and 375 became ordinary tests with the same limits. Those of 368, 380, 391, 398 and 418 became Rust tests of the same symptom, 398's without the command.
+- The simulated processor costs nothing unless a story starves it. The stage only gains a key and an event.
+
+### Stricter
+
+- `walk.rs`: its fallback is narrower, and the limit on untraced time stands.
+- An arrival must resume in 8 s and not 30. The old limit stays for rules 18.
+- K12's story looks every second, and 344's demands agreement. 453's and four more stories of letters run under both rules.
+- The store's tests damage both layouts. Only the new layout's padding is sampled.
+- Under rules 19, the tests of 377, 390, 419, 429 and 438. Also the test that replaces `the_signer_knows_whenever_…`, and the page's test of moderation.
