@@ -54,7 +54,10 @@ impl Survey {
         for (&cell, copy) in &self.cells {
             places.sure.insert(cell, items_in(self.state_after(&copy.log, copy.log.committed)?.game));
             for state in [&copy.committed, copy.state()] {
-                for (to, traveller) in state.border.outbound.values() {
+                for (&number, (to, traveller)) in &state.border.outbound {
+                    if self.cells.get(to).is_some_and(|it| it.committed.border.has_taken(cell, number, traveller)) {
+                        continue;
+                    }
                     places.bound_for.entry(*to).or_default().extend(items_in(self.alone(traveller, *to)?));
                 }
             }

@@ -493,36 +493,38 @@ fn one_arrival_ahead(history: &mut History) -> Option<(Vec<Snapshot>, Snapshot, 
     Some((copies, before, oldest))
 }
 
-/// How many histories were tried, and in how many of them more is emptied without a vector clock than with one.
-fn emptied_for_want_of_a_vector_clock() -> (usize, usize) {
-    let (mut cases, mut wider) = (0, 0);
-    for seed in 0..100 {
-        let [Some(exact), Some(traced)] = [true, false].map(|vector_clocks| {
-            let mut history = History::new(seed, vector_clocks).play(STEPS);
-            let (copies, ..) = one_arrival_ahead(&mut history)?;
-            let new = history.refound(&copies);
-            judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-            Some(new.losses.emptied_cells)
-        }) else {
-            continue;
+/// For each of many histories: whether the log shows an arrival all of whose cargo is in other copies, and whether more is
+/// emptied without a vector clock than with one.
+fn emptied_for_want_of_a_vector_clock() -> impl Iterator<Item = (bool, bool)> {
+    let outcome = |seed, vector_clocks| {
+        let mut history = History::new(seed, vector_clocks).play(STEPS);
+        let (mut copies, before, _) = one_arrival_ahead(&mut history)?;
+        let new = history.refound(&copies);
+        judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        let ahead = std::mem::replace(&mut copies[before.cell.0 as usize], before.clone());
+        let items = |copies: &[Snapshot]| {
+            let survey = Survey::of(&Driftmoor, history.world, copies).unwrap();
+            BTreeSet::from_iter(things(survey.states()).into_iter().map(|(id, _)| id))
         };
-        (cases, wider) = (cases + 1, wider + usize::from(!traced.is_subset(&exact)));
-    }
-    (cases, wider)
+        Some((!ahead.entries.is_empty() && items(&[ahead]).is_subset(&items(&copies)), new.losses.emptied_cells))
+    };
+    (0..100).filter_map(move |seed| {
+        let ((is_known, traced), (_, exact)) = outcome(seed, false).zip(outcome(seed, true))?;
+        Some((is_known, !traced.is_subset(&exact)))
+    })
 }
 
 #[test]
 #[should_panic(expected = "known issue K7")]
 fn no_cell_is_emptied_for_want_of_a_vector_clock() {
-    let (cases, wider) = emptied_for_want_of_a_vector_clock();
-    assert!(wider == 0, "known issue K7: cargo that no copy knows empties other cells, in {wider} of {cases}");
+    let wider = emptied_for_want_of_a_vector_clock().filter(|&(_, is_wider)| is_wider).count();
+    assert!(wider == 0, "known issue K7: cargo that cannot be traced empties other cells, in {wider} histories");
 }
 
 #[test]
 fn without_a_vector_clock_an_arrival_whose_cargo_is_known_empties_only_the_cells_that_it_came_through() {
-    let (cases, wider) = emptied_for_want_of_a_vector_clock();
-    // The others carry something that was gathered or made after the copies.
-    assert!(cases > 50 && wider < cases / 4, "{wider} of {cases} emptied more than a vector clock would");
+    let known = Vec::from_iter(emptied_for_want_of_a_vector_clock().filter(|&(is_known, _)| is_known));
+    assert!(known.len() >= 10 && known.iter().all(|&(_, is_wider)| !is_wider), "{known:?}");
 }
 
 #[test]
