@@ -469,6 +469,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 349: [A peer could not be called while a nearer member had its old address](bug-349-old-address-hides-the-host.md)
 - 350: [A host name was never found if each lookup took over three seconds](bug-350-slow-dns-is-never-heard.md)
 - 351: [351. A flipped bit shut a guest out of the successor that he had founded](bug-351-founders-invite.md)
+- 352: [`backup` failed at 1 Mbit/s](bug-352-backup-on-a-thin-line.md)
 - 353: [353. First sails were refused while friends arrived](bug-353-first-sails-wait-for-the-absent.md)
 - 354: [354 and K17. An expelled key came back by an older invite](bug-354-older-invites.md)
 - 355: [355. A long invite that was called withdrawn went on admitting](bug-355-unrecorded-withdrawal.md)
@@ -494,10 +495,20 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 377: [377. After any patch, an island sent avatars home from 4,400 on](bug-377-lodging-after-a-patch.md)
 - 379: [379. A successor did not say that it took entries which may never have been saved](bug-379-unsaved-entries.md)
 - 380: [380. The digits that `bans` shows were refused](bug-380-key-from-bans.md)
+- 381: [Two friends played on in rival successors](bug-381-rival-successors.md)
+- 382: [Joining again did not lift a limit](bug-382-limit-stays.md)
+- 383: [A refused port was saved](bug-383-refused-port.md)
+- 384: [The old card offered Play after a move](bug-384-moved-card.md)
+- 385: [A move failed just after the last friend had gone](bug-385-move-just-after-a-quit.md)
+- 386: [The invite for one's other machine made an empty avatar](bug-386-invite-without-its-key.md)
+- 387: [A join that never got in offered a successor](bug-387-successor-of-nothing.md)
+- 388: [A card waited for a friend who was in the successor](bug-388-waiting-beside-follow.md)
+- 389: [Five slips of the launcher](bug-389-launcher-slips.md)
 - 390: [390. Stock passed for takings](bug-390-stock-passed-for-takings.md)
 - 391: [391. A letter on probation ended as unknown](bug-391-letter-on-probation.md)
 - 398: [398. A banned reader was told of silent hosts](bug-398-banned-reader.md)
 - 400: [A ban for no time said "Banned", and lifted a ban for good](bug-400-ban-for-no-time.md)
+- 401: [A catalog in Windows-1252 lost its accents](bug-401-catalog-encoding.md)
 - 403: [A damaged log took a frozen cell's sound pages with it](bug-403-damaged-log-erases-pages.md)
 - 404: [After a rename that failed but took effect, commits went where no start could read them](bug-404-failed-rename.md)
 - 405: [A torn write took the saved actions that shared its sector](bug-405-torn-sector.md)
@@ -590,6 +601,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - K35: [K35. Entries piled up while a sagged crowd waited for its relief](bug-k35-entries-pile-up-beside-a-relief.md)
 - K39: [K39. A recruit's late lineage had an honest coordinator deposed](bug-k39-late-lineage-deposes-the-coordinator.md)
 - K5: [`vouch` opened a disk that a friend in reach showed to be old](bug-k5-vouch-opens-an-old-disk.md)
+- K7: [A successor lost more than it had to](bug-k07-copies-that-do-not-fit.md)
 - K10: [K10. A thaw leaves out a chunk that an absent voter has](bug-k10-a-thaw-leaves-out-a-chunk.md)
 - K12: [K12. A dismissed moderator's rulings lapsed until their copies had spread](bug-k12-rulings-lapsed.md)
 - K13: [K13. A slow clock showed an old view as current](bug-k13-slow-clocks.md)

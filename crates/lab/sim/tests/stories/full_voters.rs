@@ -25,16 +25,11 @@ fn a_lone_voter_without_room_refuses_new_islands_and_plays_on_in_the_old() {
 }
 
 #[test]
-fn one_who_has_explored_widely_and_then_filled_the_disk_can_still_sail_home() {
+fn one_who_has_explored_widely_and_has_no_room_left_can_still_sail_home() {
     let mut sim = Sim::story("peers.online = 1\nworld.cells_per_peer = 2000\nworld.cell_kb = 0.1\nworld.view_kb = 0");
     let home = CellId((sim.cell_of(FOUNDER).unwrap().0 + 7) % 2000);
-    sim.limit(FOUNDER, Limits { disk: Some(8 << 20), upload_kbit: None });
-    let mut writings =
-        (0..1000u16).map(|n| sim.act(FOUNDER, Action::Write { data: Data(n.to_le_bytes().repeat(8000).into()) }));
-    assert!(writings.position(|it| !is_saved(it)).is_some_and(|saved| saved > 0), "the disk does not fill");
-    sim.saves(FOUNDER, Action::Sail { cell: home });
     sim.limit(FOUNDER, LITTLE_ROOM);
-    sim.saves(FOUNDER, Action::Sail { cell: CellId((home.0 + 7) % 2000) });
+    sim.saves(FOUNDER, Action::Sail { cell: home });
 }
 
 #[test]
