@@ -38,6 +38,8 @@ pub(crate) struct Allowances(Map<(PeerId, Account), Time>);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Account {
     Backup,
+    /// A reserve for the questions and answers of a poll for bans and expulsions.
+    Poll,
     Other,
 }
 
@@ -61,10 +63,16 @@ impl Allowances {
         }
         let listing = (chunks > LONG_LIST).then(|| LISTED_CHUNK * chunks as u32);
         let Some(cost) = cost_of(message).max(listing) else { return true };
-        let debtor = match message {
-            Message::Request(_, CellRequest::Snapshot(_)) => (from, Account::Backup),
-            _ => (from, Account::Other),
+        let accounts: &[_] = match message {
+            Message::Request(_, CellRequest::Snapshot(_)) => &[Account::Backup],
+            Message::Admission(AdmissionTalk::Who | AdmissionTalk::Lineage(..))
+            | Message::Bans(BanTalk::Compare { .. }) => &[Account::Other, Account::Poll],
+            _ => &[Account::Other],
         };
+        accounts.iter().any(|&account| self.charge(now, (from, account), cost))
+    }
+
+    fn charge(&mut self, now: Time, debtor: (PeerId, Account), cost: Duration) -> bool {
         if self.0.len() >= 2 * MAX_DEBTORS && !self.0.contains_key(&debtor) {
             return true;
         }
@@ -176,4 +184,5 @@ fn a_player_who_is_deep_in_debt_can_make_a_backup_but_not_a_flood_of_them() {
     let mut admitted = |message| (0..1000).filter(|_| allowances.admit(Time(0), PeerId([1; 32]), &message, 9)).count();
     assert_eq!(admitted(Message::Route(cell, RouteTalk::Peek)), 13);
     assert_eq!(admitted(Message::Request(cell, CellRequest::Snapshot(0))), 61);
+    assert_eq!(admitted(Message::Admission(AdmissionTalk::Who)), 151);
 }
