@@ -247,8 +247,12 @@ impl<D: Dialect> Client<D> {
         self.question(|tag| Request::Withdraw { tag, maker, invite }).await.map(drop)
     }
 
-    pub async fn withdraw_long(&self, invite: &wire::Invite) -> Result<(), Error> {
-        self.question(|tag| Request::WithdrawLong { tag, invite: invite.to_string() }).await.map(drop)
+    /// Returns `false` if the peer is too old for this, and has done nothing.
+    pub async fn withdraw_long(&self, invite: &wire::Invite) -> Result<bool, Error> {
+        match self.question(|tag| Request::WithdrawLong { tag, invite: invite.to_string() }).await {
+            Err(Error::Declined(why)) if why.contains(crate::session::NO_WITHDRAW_LONG) => Ok(false),
+            reply => reply.map(|_| true),
+        }
     }
 
     /// Expels one guest of an invite, or all of them, with all whom they invited.

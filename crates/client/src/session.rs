@@ -11,6 +11,8 @@ use wire::ActionId;
 
 use crate::{Address, Connection, Error, Sight};
 
+/// In the error of a peer of protocol 22.
+pub(crate) const NO_WITHDRAW_LONG: &str = "unknown variant `withdraw_long`";
 /// A peer on the same machine that takes longer than this to say hello is paused or stuck.
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
 /// A little longer than the peer takes to answer anything.
@@ -132,7 +134,7 @@ impl<D: Dialect> Session<D> {
                     let reply = reply?;
                     match self.fall_back(&reply) {
                         Some(request) => requests.send(&request).await?,
-                        None => self.deliver(player, reply)?,
+                        None => self.deliver(player, self.with_tag(reply))?,
                     }
                 }
                 command = self.commands.recv() => {
@@ -175,6 +177,19 @@ impl<D: Dialect> Session<D> {
             *request = Request::Peek { tag, cell: None };
             Some(request.clone())
         })
+    }
+
+    /// Nor can it read `withdraw_long`. That error goes to whoever asked.
+    fn with_tag(&self, mut reply: ReplyIn<D>) -> ReplyIn<D> {
+        if let Reply::Error { tag: tag @ None, message } = &mut reply
+            && message.contains(NO_WITHDRAW_LONG)
+        {
+            *tag = self.unanswered.values().find_map(|(request, _)| match request {
+                Request::WithdrawLong { tag, .. } => Some(*tag),
+                _ => None,
+            });
+        }
+        reply
     }
 
     fn deliver(&mut self, player: wire::PlayerId, reply: ReplyIn<D>) -> Result<(), Error> {

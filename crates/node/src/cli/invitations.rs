@@ -116,11 +116,12 @@ impl Command {
                 tree.gap().inspect(|gap| sheet.line(gap));
                 Ok(sheet.0)
             }
-            Self::Withdraw { invite, .. } if let Ok(long @ Invite { permit: Some(_), .. }) = invite.parse() => {
-                client.withdraw_long(&long).await?;
-                Ok("That invite admits nobody more. Those who came by it stay.".into())
-            }
             Self::Withdraw { invite, top } => {
+                if let Ok(long @ Invite { permit: Some(_), .. }) = invite.parse()
+                    && client.withdraw_long(&long).await?
+                {
+                    return Ok("That invite admits nobody more. Those who came by it stay.".into());
+                }
                 let tree = below(top).await?;
                 let (invitation, _) = tree.find(&invite, false)?[0];
                 client.withdraw(invitation).await?;

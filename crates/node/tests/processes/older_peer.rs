@@ -3,8 +3,8 @@
 use client::Address;
 use tokio::net::TcpListener;
 
-use crate::proxy::stand_before;
-use crate::world::World;
+use crate::proxy::{cli_through, stand_before};
+use crate::world::{World, eventually};
 
 const UNKNOWN: &str =
     r#"{"type":"error","tag":null,"message":"not a request: unknown variant `mailbox`, expected one of `act`"}"#;
@@ -24,4 +24,22 @@ async fn a_peer_that_does_not_know_the_mailbox_request_is_asked_for_a_peek() {
         answers = ask_twice => drop(answers.unwrap()),
         () = stand_before(listener, &address, as_protocol_22) => unreachable!(),
     }
+}
+
+#[tokio::test]
+async fn a_long_invite_is_withdrawn_through_a_peer_that_does_not_know_that_request() {
+    let world = World::of(1).await;
+    let (client, options) = (world.client(0), protocol::InviteOptions { long: Some(true), ..Default::default() });
+    let long = client.invite_with(options).await.unwrap();
+    assert!(long.parse::<wire::Invite>().unwrap().permit.is_some());
+    let invites = async || client.invitations(client.player()).await.unwrap().0;
+    let code = long.parse::<wire::Invite>().unwrap().code.id();
+    let listed = async || invites().await.into_iter().find(|it| it.code == Some(code));
+    assert_eq!(eventually("the invite's record", &listed).await.closed, None);
+    let as_protocol_22 = async |request: serde_json::Value| {
+        (request["type"] == "withdraw_long").then(|| UNKNOWN.replace("mailbox", "withdraw_long"))
+    };
+    let ran = cli_through(&world, &["withdraw", &long], as_protocol_22).await;
+    assert_eq!(ran.code, 0, "{ran:?}");
+    assert_eq!(listed().await.unwrap().closed, Some(protocol::Rejection::Withdrawn));
 }
