@@ -13,6 +13,8 @@ use super::{Expulsions, Target, Verified, targets_of};
 use crate::message::Expulsion;
 
 const STAMP: [u8; 8] = *b"dated at";
+/// An undated filter pardons only if the chance of a false hit is less.
+const MAX_FALSE_HITS: f64 = 0.001;
 
 /// A key that asks to come in, and what its invite shows.
 #[derive(Clone, Copy)]
@@ -31,7 +33,7 @@ fn bits_of(target: &Target) -> u64 {
     Hash::of(&encode(target)).0[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
 }
 
-fn filter_of<'a>(expulsions: impl Iterator<Item = &'a Verified>) -> u64 {
+pub(super) fn filter_of<'a>(expulsions: impl Iterator<Item = &'a Verified>) -> u64 {
     expulsions.fold(0, |bits, it| bits | bits_of(&it.named))
 }
 
@@ -93,16 +95,27 @@ impl Expulsions {
     }
 
     fn pardons(&self, Entrant { filter, last_expulsion, .. }: Entrant, expulsion: &Verified) -> bool {
-        let named = expulsion.named;
+        let (named, date) = (expulsion.named, self.date_of(expulsion.signed.by, expulsion.named));
         is_in(filter, &named)
             && match last_expulsion {
-                Some(known) => self.date_of(expulsion.signed.by, named).is_none_or(|date| date <= known),
-                // The filter alone counts only if nothing else can have set those bits.
-                None => {
-                    let others = filter_of(self.all.values().filter(|it| it.named != named));
-                    !is_in(others, &named) && self.covers(filter)
-                }
+                Some(known) => date.is_none_or(|date| date <= known),
+                None => self.is_true_hit(filter, named, date),
             }
+    }
+
+    /// Whether an undated filter has bits that only this expulsion explains, or the stamps from its date on. A maker of
+    /// protocol 22 puts those in too.
+    fn is_true_hit(&self, filter: u64, named: Target, date: Option<u32>) -> bool {
+        let is_since = |it: &&Verified| date.is_some() && it.stamped() >= date;
+        let (mut stamps, rest): (Vec<_>, Vec<_>) = self.all.values().partition(is_since);
+        stamps.sort_by_key(|it| it.stamped());
+        let own = bits_of(&named) | filter_of(stamps.into_iter().take_while(|it| is_in(filter, &it.named)));
+        let others = rest.into_iter().chain(self.covered.values());
+        let free = !filter_of(others.filter(|it| it.named != named && is_in(filter, &it.named)));
+        let [telling, set, free] = [own & free, filter & free, free].map(u64::count_ones);
+        // Any further bits are of expulsions that are no longer kept, which may have set the telling ones too.
+        let chance: f64 = (0..telling).map(|taken| f64::from(set - taken) / f64::from(free - taken)).product();
+        telling > 0 && (set == telling || chance < MAX_FALSE_HITS)
     }
 
     /// A Bloom filter, short enough for an invite. With ten in it, it takes one in twenty others for its own.

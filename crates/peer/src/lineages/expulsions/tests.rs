@@ -125,6 +125,56 @@ fn nor_does_one_if_the_expulsion_has_no_stamp() {
     }
 }
 
+/// As a maker of protocol 22 writes it, to whom a stamp is an expulsion like any other.
+fn undated_filter(set: &Expulsions) -> u64 {
+    pardons::filter_of(set.all.values())
+}
+
+fn expel_with_a_stamp(set: &mut Expulsions, family: &Family, guest: u32) {
+    let lineage = family.line(&[guest]);
+    let target = (lineage.branch().unwrap(), Some(lineage.peer()));
+    let stamp = set.stamp(&identity(0), lineage.inviter().unwrap(), target, 0).unwrap();
+    set.merge(&family.0, &[stamp, family.expel(0, &[guest])]);
+}
+
+#[test]
+fn an_undated_invite_pardons_though_an_expulsion_that_its_maker_knew_has_gone_with_its_signer() {
+    let (family, mut set, mut newcomer) = (Family::new(), Expulsions::default(), Expulsions::default());
+    set.merge(&family.0, &[family.expel(1, &[1, 2])]);
+    let older = undated_filter(&set);
+    set.merge(&family.0, &[family.expel(0, &[3])]);
+    let later = undated_filter(&set);
+    set.merge(&family.0, &[family.expel(0, &[1])]);
+    newcomer.merge(&family.0, &Vec::from_iter(set.except(&[])));
+    for set in [set, newcomer] {
+        assert_eq!([older, later].map(|it| set.unpardoned(entrant(3, it, None)).is_none()), [false, true]);
+    }
+}
+
+#[test]
+fn an_undated_invite_pardons_the_twelve_before_it_and_none_after() {
+    let (family, mut set) = (Family::new(), Expulsions::default());
+    let mut filters = vec![0];
+    for guest in 1..=40 {
+        expel_with_a_stamp(&mut set, &family, guest);
+        filters.push(undated_filter(&set));
+    }
+    let pardons = |guest: usize, filter| set.unpardoned(entrant(guest as u32, filter, None)).is_none();
+    assert!((1..=12).all(|guest| pardons(guest, filters[12])));
+    assert!((1..=40).all(|guest| filters[..guest].iter().all(|&older| !pardons(guest, older))));
+}
+
+#[test]
+#[should_panic(expected = "known issue 488: a later invite is refused")]
+fn an_undated_invite_pardons_after_any_number_of_expulsions() {
+    let (family, mut set) = (Family::new(), Expulsions::default());
+    for guest in 1..60 {
+        expel_with_a_stamp(&mut set, &family, guest);
+        let later = entrant(guest, undated_filter(&set), None);
+        assert!(set.unpardoned(later).is_none(), "known issue 488: a later invite is refused");
+    }
+}
+
 #[test]
 fn a_peer_that_signs_without_end_pushes_out_nobody_elses_and_goes_with_all_of_its_own() {
     let (family, mut set) = (Family::new(), Expulsions::default());
