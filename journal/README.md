@@ -560,6 +560,9 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 474: [474. Five heavy writers at 500 kbit/s stop their cell](bug-474-five-on-thin-lines.md)
 - 483: [483. Friends who quit together froze every cell for the one on a thin line](bug-483-friends-quit-together.md)
 - 484: [484. Friends who came back stopped a host on a thin line](bug-484-friends-swamp-a-thin-host.md)
+- 487: [487. Bans that a founder of protocol 22 undid came back](bug-487-undone-bans-returned.md)
+- 488: [488. An invite that protocol 22 made after an expulsion did not pardon](bug-488-undated-pardons.md)
+- 489: [489. `withdraw` of a long invite failed against a running peer of the last release](bug-489-withdraw-on-an-old-peer.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)

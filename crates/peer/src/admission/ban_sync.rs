@@ -137,7 +137,7 @@ impl BanSync {
                 return has_changed;
             }
             BanTalk::IsApproved(key) => {
-                if let Some(page) = bans.approval_of(key).cloned() {
+                if let Some(page) = bans.approval_of(key).filter(|page| bans.passes_on(page)).cloned() {
                     (key == from.id).then(|| show_moderators(net, &from));
                     net.send(&from, Message::Bans(BanTalk::Pages { pages: vec![page], is_news: false }));
                 }
@@ -181,7 +181,8 @@ impl BanSync {
 /// Lets `peer` see whether it knows what we know. One that is banned is told of that at once.
 pub(crate) fn offer(net: &mut Net, peer: &Contact) {
     let (bans, digest) = (&net.lineages.bans, net.lineages.bans.digest());
-    if let Some(page) = net.lineage(peer.id).and_then(|it| bans.ban_of(it)).map(|(_, page)| page.clone()) {
+    let ban = net.lineage(peer.id).and_then(|it| bans.ban_of(it)).map(|(_, page)| page);
+    if let Some(page) = ban.filter(|page| bans.passes_on(page)).cloned() {
         show_moderators(net, peer);
         net.send(peer, Message::Bans(BanTalk::Pages { pages: vec![page], is_news: true }));
     } else if digest != 0 {

@@ -204,7 +204,7 @@ impl Bans {
     /// The pages that are compared and passed on.
     pub fn bucket(&self, bucket: u8) -> impl Iterator<Item = (u64, &BanPage)> {
         let pages = self.pages.range((bucket, 0)..=(bucket, u64::MAX)).map(|(&(_, id), (page, _))| (id, page));
-        pages.filter(|(_, page)| !self.outgoing.contains(&page.by))
+        pages.filter(|(_, page)| self.passes_on(page))
     }
 
     /// Zero for an empty bucket.
@@ -332,6 +332,55 @@ mod tests {
         bans.drop_outgoing();
         let forged = BanPage { by: identity(0).id(), ..page.clone() };
         assert!(bans.merge(&family.0, vec![page, forged]).is_empty() && bans.is_empty());
+    }
+
+    /// Moderator 7 has banned a key, and is dismissed by a founder who signs nothing with that, as in protocol 22.
+    fn after_an_unsigned_undo(family: &Family) -> Bans {
+        let mut bans = Bans::default();
+        bans.appoint(&[7]);
+        bans.rule(family, 7, 2, u32::MAX);
+        bans.appoint(&[]);
+        bans
+    }
+
+    /// The founder's tally comes, and the ruling on `key` that it counts does not.
+    fn hear_of_a_copy(bans: &mut Bans, family: &Family, key: u32) {
+        let copy = bans.next_ruling(prefix(identity(key).id()), u32::MAX);
+        let tally = bans.with_tally(identity(0).id(), vec![copy]).split_off(1);
+        bans.merge(&family.0, bans.sign(&family.0, &identity(0), tally).unwrap());
+    }
+
+    #[test]
+    fn what_a_founder_of_protocol_22_undid_does_not_return_with_its_signer() {
+        let family = Family::new();
+        let mut running = after_an_unsigned_undo(&family);
+        let records = running.take_records();
+        let mut restarted = Bans::load(&family.0, &records);
+        running.appoint(&[7]);
+        restarted.appoint(&[7]);
+        // Of the appointment, this one had stored only the staff.
+        let crashed = Bans::load(&family.0, &Vec::from_iter(records.into_iter().chain(running.record_of_staff())));
+        assert_eq!([running, restarted, crashed].map(|it| it.is_empty()), [true; 3]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue 487: the ban is back")]
+    fn nor_does_it_at_a_peer_that_lacks_copies_of_another_dismissal() {
+        let family = Family::new();
+        let mut bans = after_an_unsigned_undo(&family);
+        hear_of_a_copy(&mut bans, &family, 3);
+        bans.appoint(&[7]);
+        bans.drop_outgoing();
+        assert!(bans.ban_of(&family.line(&[2])).is_none(), "known issue 487: the ban is back");
+    }
+
+    #[test]
+    fn a_ban_whose_copy_is_on_its_way_holds_when_its_signer_returns() {
+        let family = Family::new();
+        let mut bans = after_an_unsigned_undo(&family);
+        hear_of_a_copy(&mut bans, &family, 2);
+        bans.appoint(&[7]);
+        assert!(bans.ban_of(&family.line(&[2])).is_some());
     }
 
     #[test]

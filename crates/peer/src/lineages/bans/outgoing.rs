@@ -4,7 +4,8 @@
 //! an outgoing signer, unless they are undone. It takes no more of them and passes none on, since that key could backdate any.
 //!
 //! The founder signs a *tally* of her rulings with each adoption or undo. A peer that holds fewer than that keeps the pages
-//! however long she is away. A founder of protocol 22 signs none.
+//! however long she is away. A founder of protocol 22 signs none, and no undo either. So the pages go when their signer is
+//! appointed again, unless copies are known to be missing.
 
 use wire::{PeerId, Staff};
 
@@ -19,6 +20,7 @@ impl Bans {
         if self.staff.as_ref() == Some(&staff) {
             return;
         }
+        self.drop_pages_of(self.outgoing().into_iter().filter(|it| self.starts_afresh(&staff, *it)).collect());
         let outgoing = self.pages.values().map(|(page, _)| page.by).filter(|it| !staff.includes(*it)).collect();
         if self.outgoing != outgoing {
             // Pages move between the buckets' records and their own.
@@ -30,6 +32,16 @@ impl Bans {
             self.insert(id_of(&page), page);
         }
         (self.staff, self.is_staff_unstored) = (Some(staff), true);
+    }
+
+    /// Whether an outgoing signer is a moderator again, and its last term's pages are not needed.
+    fn starts_afresh(&self, staff: &Staff, signer: PeerId) -> bool {
+        signer != staff.founder && staff.includes(signer) && !self.lacks_copies()
+    }
+
+    /// A peer that has heard of an outgoing signer's next appointment would take its page for a new one.
+    pub fn passes_on(&self, page: &BanPage) -> bool {
+        !self.outgoing.contains(&page.by)
     }
 
     pub fn outgoing(&self) -> Vec<PeerId> {
@@ -65,7 +77,12 @@ impl Bans {
     /// The founder has [adopted](Self::adopt) or [undone](Self::undo) them, so it makes no difference whether they come
     /// back with their signer.
     pub fn drop_outgoing(&mut self) {
-        let signers = Vec::from_iter(std::mem::take(&mut self.outgoing).into_iter().map(prefix));
+        self.drop_pages_of(self.outgoing());
+    }
+
+    fn drop_pages_of(&mut self, signers: Vec<PeerId>) {
+        self.outgoing.retain(|it| !signers.contains(it));
+        let signers = Vec::from_iter(signers.into_iter().map(prefix));
         self.is_outgoing_unstored |= !signers.is_empty();
         let void = Vec::from_iter(self.rulings.extract_if(.., |(_, signer), _| signers.contains(signer)));
         void.into_iter().for_each(|(_, (.., id))| self.discount(id));
@@ -76,10 +93,13 @@ impl Bans {
     }
 
     /// They are from this peer's own disk.
-    pub(super) fn restore_outgoing(&mut self, pages: Vec<BanPage>) {
+    pub(super) fn restore_outgoing(&mut self, mut pages: Vec<BanPage>) {
+        self.is_outgoing_unstored |= !pages.is_empty();
+        let mut void = wire::Set::from_iter(pages.iter().map(|page| page.by));
+        void.retain(|signer| self.staff.as_ref().is_some_and(|staff| self.starts_afresh(staff, *signer)));
+        pages.retain(|page| !void.contains(&page.by));
         for page in pages {
             self.outgoing.extend(self.staff.iter().filter(|it| !it.includes(page.by)).map(|_| page.by));
-            self.is_outgoing_unstored = true;
             self.insert(id_of(&page), page);
         }
     }
