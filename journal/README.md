@@ -591,6 +591,9 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 484: [484. Friends who came back stopped a host on a thin line](bug-484-friends-swamp-a-thin-host.md)
 - 485: [A refused winner leaves its cell without a coordinator for 1.6 s](bug-485-slow-election-after-a-refused-winner.md)
 - 486: [Bug 486: a starved learner stops the events](bug-486-starved-learner-stops-the-events.md)
+- 487: [487. Bans that a founder of protocol 22 undid came back](bug-487-undone-bans-returned.md)
+- 488: [488. An invite that protocol 22 made after an expulsion did not pardon](bug-488-undated-pardons.md)
+- 489: [489. `withdraw` of a long invite failed against a running peer of the last release](bug-489-withdraw-on-an-old-peer.md)
 - 490: [490. At `--max-disk` an explorer could not leave her island](bug-490-max-disk-traps-the-player.md)
 - 491: [491. After `patch --release`, a peer of the last release drops its copies](bug-491-old-peer-drops-young-copies.md)
 - 492: [492. The backup of a player who kept crossing was called partial](bug-492-travellers-backup-is-partial.md)
