@@ -159,7 +159,11 @@ async fn a_backup_is_whole_though_every_cell_comes_over_a_thin_line() {
             save(world.client(1), Action::Write { data: Data((0..15_000).map(|_| rng.u8(..)).collect()) }).await;
         }
     }
-    world.settled(1).await;
+    let hosted = async |peer| {
+        let status = world.client(peer).status().await.ok()?;
+        status.copying.is_empty().then_some(status.hosted.len())
+    };
+    eventually("both to host every cell", async || (hosted(0).await? == hosted(1).await?).then_some(())).await;
     world.kill(&[0]).await;
     world.start(0, &["run", "--always-on", "--max-upload", "1Mbit"]);
     say(&world, 1, "back").await;
