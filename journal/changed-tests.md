@@ -897,3 +897,10 @@ The trial of 376 failed at first by its own mistake: it demanded exit code 3, wh
 - K12's story looks every second, and 344's demands agreement. 453's and four more stories of letters run under both rules.
 - The store's tests damage both layouts. Only the new layout's padding is sampled.
 - Under rules 19, the tests of 377, 390, 419, 429 and 438. Also the test that replaces `the_signer_knows_whenever_…`, and the page's test of moderation.
+
+## Changed since, with no second reader yet
+
+- `a port that another program has taken is changed where the error says` demanded the symptom of 389. Its port is now one that the player chose, and its assertions are the same.
+- `two tabs that write while their peer is stalled…` waits for each tab's own letter.
+- Two tests in `avatar.test.ts` and one in `successor.test.ts` follow the launcher's fixes.
+- K7's new test missed the bound that its author had guessed, and was split into an exact test and an expected failure.

@@ -1,7 +1,7 @@
 /** What the launcher says of a world in trouble is true, and can be followed on its page. */
 
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { appendFileSync, readFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
@@ -64,6 +64,8 @@ test("a port that another program has taken is changed where the error says", as
   await ada.card("Skyhaven").getByText("set “Listen for peers at” to").waitFor();
   await ada.post("worlds/1/leave", null);
   const { port } = new URL(readFileSync(join(ada.folder(), "api.url"), "utf8"));
+  // One that the player has not chosen would give way by itself.
+  appendFileSync(join(ada.folder(), "config.toml"), `\nhttp = "127.0.0.1:${port}"\n`);
   const other = createServer((socket) => socket.destroy()).listen(Number(port), "127.0.0.1");
   onTestFinished(() => void other.close());
   await once(other, "listening");
