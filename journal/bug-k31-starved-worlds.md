@@ -2,7 +2,7 @@
 
 **K32's mend is back** ([storms.md](storms.md)). The three crowd stories for which it was taken out passed with it on today's code, so why they failed then is still not known. Of 174 stories near it, two failed.
 
-- `repairs::a_newcomer_with_a_slow_disk_…`, on one seed of six. The newcomer reckoned one sync for each chunk, and the trace shows two or more, since the log's syncs come between. It now reckons two.
+- `repairs::a_newcomer_with_a_slow_disk_…`, on one seed of six. The newcomer reckoned one sync for each chunk, and the trace shows two or more, since the log's syncs come between. On a slow disk it now reckons two.
 - `crowds::a_relay_that_alters_batches_…` saw a false alarm of a fork in another cell. The story alters all of the relay's long packets, also those that it sends as a voter, which is the likely cause. It passes again since later changes, untraced.
 
 **K31, at a smaller size.** Fifty real peers on one shared core saved 25% of their actions within a second at `1e4cb48e`.

@@ -319,6 +319,9 @@ impl Peer {
             walk.note_answer(maker);
         }
         (request.next, requests.wake) = (env.net.now, Some(env.net.now));
+        // One host answers only so many a second, so the rest are not given up while answers come.
+        let is_behind = |it: &&mut Request| listing.is_some() && matches!(it.task, Task::Visit(of) if of == forecast);
+        requests.open.iter_mut().filter(is_behind).for_each(|visit| visit.began = env.net.now);
     }
 
     pub(super) fn on_invites(&mut self, cell: wire::CellId, serial: u32, listing: &Listing) {

@@ -23,9 +23,11 @@ const INVITATION: Duration = Duration::from_secs(20);
 /// Cells that a peer copies at once. More would only make each wait longer. It takes as many again for each voter that
 /// an endangered cell is short of, since those are copied first and must not wait at the door.
 const MAX_COPYING: usize = 12;
-/// Each chunk takes a sync, and waits for one of the log, so a slow disk may hold copies up longer than any line. This much of
-/// such work is taken on, and as much again in the same way.
+/// Each chunk takes a sync, so a slow disk may hold copies up longer than any line. This much of such work is taken on, and
+/// as much again in the same way.
 const MAX_WRITING: Duration = Duration::from_secs(10);
+/// On a slower disk the log is nearly always being synced, and each chunk waits for that too.
+const SLOW_SYNC: Duration = Duration::from_millis(60);
 /// A seat whose copy is done costs no uplink, and may wait long: its inviter may have died. It holds up no other.
 const MAX_INVITED: usize = 256;
 /// The chunks that one peer's open invitations may name between them. Each is kept track of, here yet or not.
@@ -91,8 +93,10 @@ impl Seats {
     pub fn has_room_for(&self, env: &Env, cell: CellId, ahead: usize) -> bool {
         let shortage = (ENDANGERED + 1).saturating_sub(ahead.max(SHED_FLOOR - 1));
         let unwritten = env.chunks.unwritten(|cell| self.invited.contains_key(&cell));
+        let sync = env.disk.sync_time(env.net.now);
+        let per_chunk = if sync > SLOW_SYNC { 2 * sync } else { sync };
         let room = env.chunks.copies() < MAX_COPYING * (1 + shortage)
-            && env.disk.sync_time(env.net.now) * (2 * unwritten as u32) < MAX_WRITING * (1 + shortage as u32)
+            && per_chunk * (unwritten as u32) < MAX_WRITING * (1 + shortage as u32)
             && self.invited.len() < MAX_INVITED;
         room || self.invited.contains_key(&cell)
     }
