@@ -1,5 +1,6 @@
 //! What a quiet cell does without, to save its peers packets and wake-ups.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -9,6 +10,11 @@ use stage::PeerNo;
 use wire::{CellId, Lane};
 
 use crate::telling::{Telling, secs};
+
+/// The first byte of that frame.
+const PING: u8 = 2;
+/// No round trip takes longer on the default lines.
+const ROUND_TRIP: Duration = Duration::from_millis(130);
 
 /// A player who is alone in a cell and has no seat in its group, and the coordinator.
 fn lone_guest() -> (Sim, PeerNo, PeerNo) {
@@ -28,14 +34,18 @@ fn lone_guest() -> (Sim, PeerNo, PeerNo) {
     (sim, guest, coordinator)
 }
 
-/// The kind and the lane of each message to or from `peer`.
-fn overhear(sim: &mut Sim, peer: PeerNo, scene: impl FnOnce(&mut Sim)) -> Vec<(String, Lane)> {
+/// The kind and the lane of each message to or from `peer`, and whether its sender still awaited the answer to a ping.
+fn overhear(sim: &mut Sim, peer: PeerNo, scene: impl FnOnce(&mut Sim)) -> Vec<(String, Lane, bool)> {
     let heard = Arc::new(Mutex::new(Vec::new()));
     let hearing = heard.clone();
-    sim.intercept(move |_, from, to, packet| {
+    let pings = Mutex::new(BTreeMap::new());
+    sim.intercept(move |now, from, to, packet| {
+        let mut pings = pings.lock().unwrap();
+        pings.extend((packet.head.first() == Some(&PING)).then_some(((from, to), now)));
+        let is_probed = pings.get(&(from, to)).is_some_and(|&at| now - at < ROUND_TRIP);
         let message = packet.head.strip_prefix(&[0]).filter(|_| from == peer || to == peer);
         let kinds = message.and_then(peer::hostile::kinds_of).into_iter().flat_map(|(kinds, _)| kinds);
-        hearing.lock().unwrap().extend(kinds.map(|kind| (kind, packet.lane)));
+        hearing.lock().unwrap().extend(kinds.map(|kind| (kind, packet.lane, is_probed)));
         Verdict::Pass
     });
     scene(sim);
@@ -52,13 +62,15 @@ fn talk(sim: &mut Sim, player: PeerNo, lines: u64) {
 #[test]
 fn ticks_and_renewals_ask_for_no_acknowledgment_and_events_do() {
     let (mut sim, guest, _) = lone_guest();
-    let lanes = |heard: &[(String, Lane)], kind| Vec::from_iter(heard.iter().filter(|it| it.0 == kind).map(|it| it.1));
+    let lanes =
+        |heard: &[(String, Lane, bool)], kind| Vec::from_iter(heard.iter().filter(|it| it.0 == kind).map(|it| it.1));
     let idle = overhear(&mut sim, guest, |sim| sim.run_for(secs(20)));
+    // One that goes while its link is being probed is reliable.
+    let idle = Vec::from_iter(idle.into_iter().filter(|&(_, lane, is_probed)| lane == Lane::Probe || !is_probed));
     for kind in ["FeedTalk Batch", "FeedTalk Renew", "CellRequest Stay"] {
         let lanes = lanes(&idle, kind);
-        // One that goes while its link is being probed is reliable.
         let spared = lanes.iter().filter(|lane| **lane == Lane::Probe).count();
-        assert!(spared >= 4 && lanes.len() - spared <= 1, "{kind}: {lanes:?}");
+        assert!(spared >= 4 && lanes.len() == spared, "{kind}: {lanes:?}");
     }
     let busy = overhear(&mut sim, guest, |sim| talk(sim, guest, 5));
     assert_eq!(lanes(&busy, "FeedTalk Batch").iter().filter(|lane| **lane == Lane::Prompt).count(), 5);
@@ -82,7 +94,7 @@ fn events_that_have_gone_ahead_in_a_draft_get_no_second_copy() {
     let received = |sim: &Sim| sim.peer(guest).unwrap().usage().datagrams_received as usize;
     let before = received(&sim);
     let heard = overhear(&mut sim, guest, |sim| talk(sim, guest, 100));
-    let receipts = heard.iter().filter(|(kind, _)| kind == "FeedTalk Receipt").count();
+    let receipts = heard.iter().filter(|(kind, ..)| kind == "FeedTalk Receipt").count();
     let others = received(&sim) - before - receipts;
     assert!(others < 510, "{others} datagrams beside the receipts of 100 actions");
     sim.assert_promises_kept();
