@@ -82,17 +82,6 @@ impl Net {
         self.ranked(in_order(near.chain(members).collect()))
     }
 
-    /// What a lookup of the cell's key would find, if this peer is near enough to know, and the world too large to need outsiders.
-    pub fn known_closest(&self, cell: CellId) -> Option<Vec<Contact>> {
-        let key = self.key(cell);
-        (self.is_large_world() && !self.is_outlying(cell, self.me.id)).then_some(())?;
-        let mut known = Vec::from_iter(self.links.partners().chain(self.overlay.closest(key, WIDER_NEIGHBOURHOOD)));
-        known.retain(|it| self.standing(it.id) == Standing::Up && !self.is_outlying(cell, it.id));
-        known.sort_by_cached_key(|it| key.distance(Key::of_peer(it.id)));
-        known.dedup_by_key(|it| it.id);
-        known.get(..overlay::CLOSEST).map(<[_]>::to_vec)
-    }
-
     pub fn is_large_world(&self) -> bool {
         self.overlay.population() > MOST_PEERS_BORNE
     }

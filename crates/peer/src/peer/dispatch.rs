@@ -83,10 +83,7 @@ impl Peer {
                             let led = |&cell: &CellId| routes.coordinator(cell).is_some_and(|it| it.id == peer);
                             self.player.cell().filter(led).into_iter().for_each(|cell| routes.doubt(net, cell));
                         }
-                        Health::Down => {
-                            net.links.partners().any(|it| it.id == peer).then(|| net.backlog.note_death(net.now));
-                            net.overlay.lost(peer)
-                        }
+                        Health::Down => net.overlay.lost(peer),
                         Health::Up => net.links.contact(peer).into_iter().for_each(|it| admission::heard(net, it)),
                     }
                     if self.rendezvous_peers.includes(peer) {

@@ -1,9 +1,6 @@
 //! More to repair than the uplinks can carry at once.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
-use driftmoor_sim::{Sim, Verdict};
+use driftmoor_sim::Sim;
 use peer::Limits;
 use rules::Action;
 use stage::PeerNo;
@@ -163,28 +160,5 @@ fn a_cell_that_overruns_each_voter_in_turn_stays_with_one_until_it_has_replaced_
 fn so_does_one_whose_players_leave_nothing_of_any_line() {
     let (voters, sim) = voters_of_an_overrun_cell(20.0);
     assert!(voters >= 9, "still only {voters}");
-    sim.assert_promises_kept();
-}
-
-#[test]
-fn after_many_deaths_at_once_single_seats_are_filled_in_turns_and_with_few_lookups() {
-    let mut sim = Sim::story("peers.online = 140\nworld.cells_per_peer = 2\nworld.cell_kb = 10");
-    let cells = Vec::from_iter((0..sim.population().world().cells).map(CellId));
-    sim.run_for(secs(20));
-    let victims = Vec::from_iter((1..=10).map(PeerNo));
-    let is_whole = |voters: Vec<_>| voters.iter().filter(|it| !victims.contains(it)).count() >= 9;
-    let short = |sim: &Sim| cells.iter().filter(|cell| !is_whole(sim.voters(**cell))).count();
-    let (stricken, queries) = (short(&sim), Arc::new(AtomicUsize::new(0)));
-    let counted = queries.clone();
-    sim.intercept(move |_, _, _, packet| {
-        let kinds = packet.head.strip_prefix(&[0]).and_then(peer::hostile::kinds_of).unwrap_or_default().0;
-        counted.fetch_add(kinds.iter().any(|kind| kind.ends_with(" Query")).into(), Relaxed);
-        Verdict::Pass
-    });
-    victims.iter().for_each(|&peer| sim.crash(peer, DiskFate::Kept));
-    sim.run_for(secs(6));
-    assert!(short(&sim) > stricken / 4, "{} of {stricken} still wait", short(&sim));
-    sim.within(20, "every group is whole", |sim| short(sim) == 0);
-    assert!(queries.load(Relaxed) < 20 * stricken, "{queries:?} queries for {stricken} groups");
     sim.assert_promises_kept();
 }

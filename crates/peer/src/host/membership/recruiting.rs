@@ -20,7 +20,7 @@ use crate::net::{Net, Peers, Quest};
 use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread, WIDER_NEIGHBOURHOOD};
 use crate::sizes::{AWAITED, ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD};
 
-/// For candidates whose connections are open.
+/// The candidates have just answered a lookup, so their connections are open.
 const CANDIDATE_POLL: Duration = Duration::from_millis(400);
 /// After a search that found nobody. It doubles, up to the limit.
 const SEARCH_AGAIN: Duration = Duration::from_millis(500);
@@ -48,7 +48,6 @@ pub(in crate::host) struct Recruiter {
     cell: CellId,
     search: Search,
     fruitless: u32,
-    one_short_since: Option<Time>,
     /// Peers have appeared since the search began.
     is_outdated: bool,
     recruits: Vec<Recruit>,
@@ -103,7 +102,6 @@ impl Recruiter {
             cell,
             search,
             fruitless: 0,
-            one_short_since: None,
             is_outdated: false,
             recruits,
             swap: None,
@@ -183,7 +181,6 @@ impl Recruiter {
             && matches!(self.search, Search::NotBefore(_))
             && serving(net, group) == GROUP_SIZE
             && may_look(net, group)
-            && !net.links.is_overloaded(net.now)
     }
 
     /// Recruits those who are nearer the cell's players, if that is due and no repair waits. Returns whether a move has just ended.
@@ -288,9 +285,7 @@ impl Recruiter {
         for candidate in &candidates {
             net.send(&candidate.peer, Message::Seat(self.cell, SeatTalk::PollCandidate { sample, ahead }));
         }
-        let must_dial = net.is_large_world() && candidates.iter().any(|it| net.round_trips_to(&it.peer) > 1);
-        let until = net.now + CANDIDATE_POLL + net.overlay.patience() * u32::from(must_dial);
-        self.search = Search::Polling { until, unanswered: candidates, willing: Vec::new() };
+        self.search = Search::Polling { until: net.now + CANDIDATE_POLL, unanswered: candidates, willing: Vec::new() };
     }
 
     fn weigh(&self, net: &Net, group: &Group, candidates: &mut [Candidate<Contact>]) {
@@ -411,14 +406,6 @@ impl Recruiter {
 
     fn search(&mut self, net: &mut Net, group: &Group) -> Time {
         let vacancies = self.vacancies(net, group);
-        if vacancies == 0 {
-            self.one_short_since = None;
-        } else if matches!(self.search, Search::NotBefore(_)) && serving(net, group) + 1 == GROUP_SIZE {
-            let until = net.repair_at(self.cell, *self.one_short_since.get_or_insert(net.now));
-            if net.now < until {
-                return until;
-            }
-        }
         match &mut self.search {
             Search::NotBefore(_) if vacancies == 0 => return Time::NEVER,
             Search::NotBefore(time) if net.now < *time => return *time,
@@ -445,13 +432,6 @@ impl Recruiter {
                 {
                     self.poll_candidates(net, group, &net.overlay.closest(key, overlay::CLOSEST));
                     return net.now + CANDIDATE_POLL;
-                }
-                // One death empties some 45 seats among the same few peers, and each lookup would ask them all again.
-                if self.fruitless == 0
-                    && let Some(closest) = net.known_closest(self.cell).filter(|it| !self.has_drifted(net, group, it))
-                {
-                    self.poll_candidates(net, group, &closest);
-                    return self.search(net, group);
                 }
                 if has_outsider {
                     self.search = Search::Looking(net.look_up(Quest::Recruits(self.cell)));
