@@ -904,3 +904,5 @@ The trial of 376 failed at first by its own mistake: it demanded exit code 3, wh
 - `two tabs that write while their peer is stalled…` waits for each tab's own letter.
 - Two tests in `avatar.test.ts` and one in `successor.test.ts` follow the launcher's fixes.
 - K7's new test missed the bound that its author had guessed, and was split into an exact test and an expected failure.
+- `crowds::the_tree_outlives_its_coordinator_…` forbade ordinary rebalancing for five seconds. All six relays were inherited, but the stream fell from 90 to 75 kbit/s, and `Tree::rebalance` emptied and retired the idlest 2.4 s after the crash.
+  The old assertion is now made at 2 s, after the successor's first review. At 5 s it admits one case more: the idlest relay may be gone, if fewer players are relayed and there is no new relay.

@@ -71,14 +71,23 @@ fn muffle(sim: &mut Sim, relay: PeerNo) -> Arc<Mutex<Tape>> {
 fn the_tree_outlives_its_coordinator_and_nobody_needs_a_new_view() {
     let mut sim = crowd();
     let (before, coordinator, since) = (relays(&mut sim), sim.coordinator(SQUARE).unwrap(), sim.now());
+    let loads: Vec<_> = before.iter().map(|&relay| (sim.status(relay).feeding, relay)).collect();
     sim.crash(coordinator, DiskFate::Kept);
-    sim.run_for(secs(5));
+    sim.run_for(secs(2));
+    assert_eq!(changes_of_coordinator(&sim, since), 1);
+    // A relay that is recruited into the group is excused from relaying.
+    let (inherited, voters) = (relays(&mut sim), sim.voters(SQUARE));
+    assert!(before.iter().all(|relay| inherited.contains(relay) || voters.contains(relay)));
+    sim.run_for(secs(3));
     assert!(longest_silence(&sim, since, coordinator) < secs(3));
     let is_view = |reply: &Reply| matches!(reply, Reply::View { .. });
     assert!(sim.peers().all(|player| !sim.was_told(player, since, is_view)));
-    // A relay that is recruited into the group is excused from relaying.
+    // Any coordinator retires its idlest relay when it has room to feed more players itself, and needs no other instead.
     let (after, voters) = (relays(&mut sim), sim.voters(SQUARE));
-    assert!(before.iter().all(|relay| after.contains(relay) || voters.contains(relay)));
+    let relayed: u32 = after.iter().map(|&relay| sim.status(relay).feeding).sum();
+    let has_shrunk = relayed < loads.iter().map(|(load, _)| load).sum() && after.iter().all(|it| before.contains(it));
+    let needless = loads.iter().min().map(|(_, relay)| relay).filter(|_| has_shrunk);
+    assert!(before.iter().all(|relay| after.contains(relay) || voters.contains(relay) || Some(relay) == needless));
     assert!(before.iter().any(|relay| after.contains(relay)), "nothing of the tree is left");
     sim.assert_promises_kept();
 }
