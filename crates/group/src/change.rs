@@ -197,6 +197,13 @@ impl Group {
         self.has_untold_successor && self.config().voters().count() == 1 && !self.is_defunct()
     }
 
+    /// Whether it has committed its own demotion, and the two who are left have yet to settle. Neither can learn of that
+    /// change, or undo it, without the other or this member.
+    pub fn has_left_an_unsettled_pair(&self) -> bool {
+        let config = self.config();
+        self.has_unseated_itself && config.unsettled && config.demoted().is_some_and(|it| it.id == self.me)
+    }
+
     /// Whether a learner's admission is proposed and not yet applied.
     pub fn is_admitting(&self) -> bool {
         let admits =
@@ -308,6 +315,7 @@ impl Group {
             // kept until others say `Removed`: before that, it may be the only one that knows.
             _ if change.unseats(self.me) => {
                 self.has_untold_successor = coordinating && config.voters().count() == 1;
+                self.has_unseated_itself = coordinating || self.node.leader().is_none();
                 self.undo_change();
                 self.step_down();
             }

@@ -66,6 +66,8 @@ pub struct Group {
     pub(crate) left_behind_at: Index,
     /// It has committed the loss of its own vote, as one of two, and the other has yet to show that it knows.
     pub(crate) has_untold_successor: bool,
+    /// It followed no coordinator when it last lost its vote, so it may be the only one to know.
+    pub(crate) has_unseated_itself: bool,
     /// A bit for each place in the configuration whose peer has said that it has no such seat.
     pub(crate) vacated: u32,
     /// And for each whose member was unconfirmed when it last asked anything.
@@ -119,6 +121,7 @@ impl Group {
             dismissed_by: None,
             left_behind_at: Index(0),
             has_untold_successor: false,
+            has_unseated_itself: false,
             vacated: 0,
             unconfirmed: 0,
             excuses: Excuses::default(),

@@ -49,6 +49,14 @@ fn is_dwindling(net: &Net, group: &Group) -> bool {
         .is_some_and(|(goodbye, round_trip)| goodbye.expects_a_change(net.now, round_trip))
 }
 
+/// Whether we have left the votes to two who are not quitting, of whom one has died. The other needs us to undo that.
+fn strands_a_pair(net: &Net, group: &Group) -> bool {
+    let states = || group.config().voters().map(|it| net.links.state(it.contact.id));
+    group.has_left_an_unsettled_pair()
+        && states().all(|(_, condition)| condition != Condition::Leaving)
+        && states().any(|(health, _)| health == Health::Down)
+}
+
 /// The peers that could be recruited, as far as this one knows.
 fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
     peers_at_hand(net, cell, GROUP_SIZE).into_iter().filter(|it| net.standing(it.id) == Standing::Up)
@@ -86,6 +94,7 @@ impl Host {
                 && neighbours(net, cell).any(|it| net.links.partners().any(|partner| partner.id == it.id))
         };
         self.untold().any(|it| !it.group.config().voters().all(has_quit))
+            || self.replicas.values().any(|it| strands_a_pair(net, &it.group))
             || self.voting().any(|replica @ Replica { cell, group, .. }| {
                 let has_successor = stayers(net, group).next().is_some() || has_recruit(replica);
                 group.has_majority_up(&Peers { net, crowd: 0 })
