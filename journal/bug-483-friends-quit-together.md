@@ -17,6 +17,7 @@ With that mended, one to three cells were still left: they had lost their coordi
 The last was not kept. It changes who leaves a group when, and the promise does not need it. On real processes, with only the first change, the tester's script held once, in 124 s.
 
 **Not closed.** With the whole fix, a second tester's run of that script froze all 413 cells, at a load near 300. That is not traced.
+And with seven leavers the simulator leaves one cell of 216. Four leavers hand it round for fifty epochs, until their goodbyes run out. `so_do_seven_who_quit_together` is that case, as an expected failure.
 
 **Cost.** One thin line slows the upkeep of idle cells for all friends, and such a goodbye takes minutes.
 

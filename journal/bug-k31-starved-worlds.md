@@ -1,9 +1,12 @@
 # K31, K32. Starved worlds, and the return of calmer storms
 
-**K32's mend is back** ([storms.md](storms.md)). The three crowd stories for which it was taken out passed with it on today's code, so why they failed then is still not known. Of 174 stories near it, two failed.
+**Half of K32's mend is back** ([storms.md](storms.md)): paced dials, and what a starved peer leaves out. The three crowd stories for which it was taken out passed with it on today's code, so why they failed then is still not known. Of 174 stories near it, two failed.
 
 - `repairs::a_newcomer_with_a_slow_disk_…`, on one seed of six. The newcomer reckoned one sync for each chunk, and the trace shows two or more, since the log's syncs come between. On a slow disk it now reckons two.
 - `crowds::a_relay_that_alters_batches_…` saw a false alarm of a fork in another cell. The story alters all of the relay's long packets, also those that it sends as a voter, which is the likely cause. It passes again since later changes, untraced.
+
+**The other half went out again:** spreading repairs over twelve seconds, and recruiting without a lookup. With it, `public_links::the_few_who_did_not_come_by_the_link_…` gave one peer twice its share of seats, and without it that story passes.
+That is one seed, and was not traced further.
 
 **K31, at a smaller size.** Fifty real peers on one shared core saved 25% of their actions within a second at `1e4cb48e`.
 Ninety on two cores, one run each, side by side on a busy machine:

@@ -906,3 +906,8 @@ The trial of 376 failed at first by its own mistake: it demanded exit code 3, wh
 - K7's new test missed the bound that its author had guessed, and was split into an exact test and an expected failure.
 - `crowds::the_tree_outlives_its_coordinator_…` forbade ordinary rebalancing for five seconds. All six relays were inherited, but the stream fell from 90 to 75 kbit/s, and `Tree::rebalance` emptied and retired the idlest 2.4 s after the crash.
   The old assertion is now made at 2 s, after the successor's first review. At 5 s it admits one case more: the idlest relay may be gone, if fewer players are relayed and there is no new relay.
+
+## Two stories whose checks depended on luck
+
+- `packets::ticks_and_renewals_…` allowed one reliable message of each kind, for any reason, and two happened to go during pings. It now allows none but those within 130 ms of their sender's ping.
+- Five stories in `thaws` damaged a chunk at the voters only. A recruit that was never admitted had copied it, so their scene was not set. They now damage every copy.
