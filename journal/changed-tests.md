@@ -911,3 +911,14 @@ The trial of 376 failed at first by its own mistake: it demanded exit code 3, wh
 
 - `packets::ticks_and_renewals_…` allowed one reliable message of each kind, for any reason, and two happened to go during pings. It now allows none but those within 130 ms of their sender's ping.
 - Five stories in `thaws` damaged a chunk at the voters only. A recruit that was never admitted had copied it, so their scene was not set. They now damage every copy.
+
+A second reader (a model) then judged these, and those of the browser above. It ran nothing.
+
+| test | verdict | owed |
+| --- | --- | --- |
+| `packets::ticks_and_renewals_…` | Stricter outside pings, and without a cap during them | End the excuse at the pong. |
+| The stories in `thaws`, two tabs, a moved folder | Stricter | |
+| A taken port | As strict | A test of the page's port giving way. |
+| `crowds::the_tree_outlives_…` | **Slightly looser** | Excuse only a relay that `rebalance` has retired. |
+| `avatar.test.ts`, a move beside a friend | **Slightly looser** | Assert that the peer has stopped. |
+| `avatar.test.ts`, joining again | **Looser, and the old one was not wrong.** An untouched form now erases an upload limit. | Send only the limits that were touched, and restore the test. |
