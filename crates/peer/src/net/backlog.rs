@@ -35,6 +35,11 @@ impl Backlog {
         self.refusals.iter().any(|it| it.peer == peer && it.ahead <= ahead && now - it.at < HEEDED_FOR)
     }
 
+    /// Whether it has refused lately, even if it is due to be asked again.
+    pub fn was_busy(&self, now: Time, peer: PeerId) -> bool {
+        self.refusals.iter().any(|it| it.peer == peer && now - it.at < OVER_AFTER)
+    }
+
     /// Whether copies are waiting for room.
     pub fn exists(&self, now: Time) -> bool {
         self.refusals.last().is_some_and(|last| now - last.at < OVER_AFTER)

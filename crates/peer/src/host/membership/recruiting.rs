@@ -9,7 +9,7 @@ use std::time::Duration;
 use group::{Change, Group, Member, Standing};
 use link::Condition;
 use overlay::{Key, LookupId};
-use wire::{CellId, Contact, MemberId, PeerId, Tick, Time};
+use wire::{CellId, Contact, MemberId, PeerId, Provider, Tick, Time};
 
 use super::housemates::{self, peers_at_hand};
 use super::moving::Moving;
@@ -393,8 +393,12 @@ impl Recruiter {
             return None;
         }
         let near = net.overlay.closest(net.key(self.cell), WIDER_NEIGHBOURHOOD).into_iter();
-        let busy =
-            near.filter(|it| net.backlog.is_busy(net.now, it.id, GROUP_SIZE) && self.is_eligible(net, group, *it));
+        // A refusal may lapse during the very poll that left the peer out for it.
+        let is_busy = |it: &Contact| {
+            net.backlog.is_busy(net.now, it.id, GROUP_SIZE)
+                || net.backlog.was_busy(net.now, it.id) && matches!(net.domains(*it).provider, Provider::Listed(_))
+        };
+        let busy = near.filter(|it| is_busy(it) && self.is_eligible(net, group, *it));
         busy.map(|it| spread.excess_with(&net.domains(it))).min()
     }
 
