@@ -600,6 +600,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 493: [493. A forecast gave up on makers while answers were still coming](bug-493-forecast-gives-up-while-answers-come.md)
 - 494: [Bug 494: a group stops waiting for a busy peer too soon, and goes over a quota](bug-494-refusal-lapses-during-a-poll.md)
 - 495: [495. A leaver left the votes to a pair of whom one was dead](bug-495-leaver-strands-a-pair.md)
+- 496: [496. A second machine never gets into a cell that its twin coordinates](bug-496-second-machine-cannot-reach-its-twin.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)
