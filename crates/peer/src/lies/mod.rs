@@ -5,6 +5,7 @@
 mod consensus;
 mod entries;
 mod exports;
+mod thaws;
 mod travellers;
 mod unguarded;
 

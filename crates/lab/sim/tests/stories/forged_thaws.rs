@@ -1,0 +1,77 @@
+//! A voter runs altered code, and tries to have a cell given a successor of its own making.
+
+use driftmoor_sim::Sim;
+use peer::Rare;
+use stage::PeerNo;
+use wire::{CellId, MemberId, Time};
+
+use crate::custodians::kill;
+use crate::telling::{Telling, secs};
+use crate::thaws::{MIDDLE, ROOT, shared, wards_of_root};
+
+/// A child of the root whose players have all sailed away, so that it commits nothing by itself.
+fn idle_ward(keys: &str) -> (Sim, CellId) {
+    let shape = "peers.online = 45\nworld.cells_per_peer = 0.2\nworld.thaws = true\nplayers.zipf = 0";
+    let mut sim = Sim::story(&format!("{keys}\n{shape}"));
+    sim.run_for(secs(10));
+    let children = (1..9).map(CellId).filter(|&cell| cell != MIDDLE);
+    let cell = children.min_by_key(|&cell| shared(&sim, cell, ROOT)).unwrap();
+    for player in Vec::from_iter(sim.peers().filter(|&it| sim.cell_of(it) == Some(cell))) {
+        sim.travel(player, MIDDLE);
+    }
+    sim.run_for(secs(10));
+    (sim, cell)
+}
+
+fn outsiders(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
+    sim.all_but(&[sim.voters(cell), sim.voters(ROOT)].concat())
+}
+
+/// They say that they are all of the cell's voters.
+fn pass_for_the_group(sim: &mut Sim, cell: CellId, keys: [PeerNo; 3]) {
+    let voters = Vec::from_iter((1..).map(MemberId).zip(keys.map(|it| sim.contact(it))));
+    keys.into_iter().for_each(|key| sim.tamper(key, |peer| peer.forge_thaw(cell, &voters)));
+}
+
+fn gets_a_successor(sim: &mut Sim) -> bool {
+    sim.run_until(secs(90), |sim| sim.has_taken(Rare::Thawed, Time(0)))
+}
+
+#[test]
+fn a_voter_with_two_more_keys_gets_no_successor_beside_its_live_group() {
+    for (keys, absent) in [("seed = 1", 0), ("seed = 2", 0), ("seed = 3", 2), ("world.base_rules = true", 0)] {
+        let (mut sim, cell) = idle_ward(keys);
+        let (liar, others) = (sim.coordinator(cell).unwrap(), outsiders(&sim, cell));
+        assert_ne!(sim.coordinator(ROOT), Some(liar), "the scene is not set");
+        pass_for_the_group(&mut sim, cell, [liar, others[0], others[1]]);
+        sim.within(60, "the custodian holds a forged promise", |sim| {
+            wards_of_root(sim).iter().any(|&(ward, promises)| ward == cell && promises > 0)
+        });
+        let fellows = sim.majority_of(cell, &[liar]);
+        kill(&mut sim, &fellows[..absent]);
+        assert!(!gets_a_successor(&mut sim), "with {keys}");
+        sim.travel(others[2], cell);
+        sim.gets_through(5, others[2]);
+        sim.assert_promises_kept();
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue K51: a promised log names its own voters")]
+fn nor_while_its_group_is_frozen() {
+    let (mut sim, cell) = idle_ward("");
+    let (liar, others) = (sim.coordinator(cell).unwrap(), outsiders(&sim, cell));
+    let majority = sim.majority_of(cell, &[liar]);
+    kill(&mut sim, &majority);
+    pass_for_the_group(&mut sim, cell, [liar, others[0], others[1]]);
+    assert!(!gets_a_successor(&mut sim), "known issue K51: a promised log names its own voters");
+}
+
+#[test]
+#[should_panic(expected = "known issue K51: a custodian's followers check nothing")]
+fn nor_if_one_of_those_keys_coordinates_the_custodian() {
+    let (mut sim, cell) = idle_ward("");
+    let keys = [sim.coordinator(cell).unwrap(), sim.coordinator(ROOT).unwrap(), outsiders(&sim, cell)[0]];
+    pass_for_the_group(&mut sim, cell, keys);
+    assert!(!gets_a_successor(&mut sim), "known issue K51: a custodian's followers check nothing");
+}
