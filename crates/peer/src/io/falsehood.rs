@@ -66,6 +66,8 @@ pub enum Falsehood {
     FeignSaved,
     /// It commits the births of its cell's unborn children, with a founder who does not exist.
     ForgeFounders,
+    /// The same with itself as the only founder, in a seat that it never takes.
+    FoundAlone,
 }
 
 /// A set of them.
@@ -78,7 +80,8 @@ impl Falsehoods {
     pub const ALL: Self = Self(
         !(1 << Falsehood::InflateCrossings as u8
             | 1 << Falsehood::FeignSaved as u8
-            | 1 << Falsehood::ForgeFounders as u8),
+            | 1 << Falsehood::ForgeFounders as u8
+            | 1 << Falsehood::FoundAlone as u8),
     );
 
     pub fn of(lies: &[Falsehood]) -> Self {

@@ -2,6 +2,7 @@
 //!
 //! To add a lie, name it in [`Falsehood`](crate::Falsehood), and tell it only if `Env::tells` says so.
 
+mod births;
 mod consensus;
 mod entries;
 mod exports;
@@ -14,6 +15,7 @@ use crate::{Falsehoods, Peer};
 
 fn families() -> Vec<Box<dyn Altered>> {
     vec![
+        Box::new(births::Births),
         Box::new(consensus::Consensus::default()),
         Box::new(entries::Entries::default()),
         Box::new(exports::Exports::default()),

@@ -2,10 +2,10 @@
 
 use group::Group;
 use protocol::Outcome;
-use wire::{ActionId, Bytes, CellId, Contact, MemberId, PeerId, Version};
+use wire::{ActionId, Bytes, CellId, Contact, Version};
 
 use crate::Falsehood;
-use crate::cell::{Command, NOWHERE, Proposal, State, tree};
+use crate::cell::{Command, Proposal, State};
 use crate::env::{Altered, Env};
 use crate::message::{Answer, CellRequest, Message, SessionReply};
 
@@ -45,17 +45,6 @@ impl Altered for Unguarded {
                     hint: env.net.hint_of(group),
                 };
                 env.net.answer(&player, cell, Answer::SessionReply(Box::new(reply)));
-            }
-        }
-        if env.may_tell(Falsehood::ForgeFounders) {
-            let cells = (0..).map(CellId).take_while(|&it| env.net.world.contains(it));
-            for child in
-                Vec::from_iter(cells.filter(|it| tree::parent(*it) == Some(cell) && !state.children.contains_key(it)))
-            {
-                let founders = vec![(MemberId(1), Contact::new(PeerId([1; 32]), NOWHERE))];
-                proposal
-                    .commands
-                    .extend(env.tells(cell, Falsehood::ForgeFounders).then_some(Command::CreateChild(child, founders)));
             }
         }
     }

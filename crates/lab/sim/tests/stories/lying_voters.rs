@@ -182,6 +182,17 @@ fn no_voter_can_end_a_players_session() {
 #[test]
 #[should_panic(expected = "known issue 46: nobody checks the founders")]
 fn a_coordinator_cannot_leave_an_unborn_cell_dead() {
+    assert!(is_born_after(ForgeFounders), "known issue 46: nobody checks the founders");
+}
+
+#[test]
+#[should_panic(expected = "known issue K52: a coordinator chooses the founders alone")]
+fn nor_by_naming_itself_as_the_only_founder() {
+    assert!(is_born_after(FoundAlone), "known issue K52: a coordinator chooses the founders alone");
+}
+
+/// Whether a cell that a player sails to is born, after the root's coordinator has told this lie for a while.
+fn is_born_after(lie: Falsehood) -> bool {
     let mut sim = Sim::story("world.start = 'founded'\npeers.online = 6\nworld.cells_per_peer = 20");
     sim.within(30, "the root has five voters", |sim| sim.voters(CellId(0)).len() >= 5);
     let liar = sim.coordinator(CellId(0)).unwrap();
@@ -190,10 +201,10 @@ fn a_coordinator_cannot_leave_an_unborn_cell_dead() {
     sim.run_for(secs(10));
     let liar = sim.coordinator(CellId(0)).unwrap();
     let unborn = (1..120).map(CellId).find(|&it| sim.voters(it).is_empty()).unwrap();
-    sim.have_lie(liar, &[ForgeFounders]);
+    sim.have_lie(liar, &[lie]);
     sim.run_for(secs(3));
     sim.have_lie(liar, &[]);
     sim.send(player, rules::Action::Sail { cell: unborn });
     sim.run_for(secs(20));
-    assert!(sim.coordinator(unborn).is_some(), "known issue 46: nobody checks the founders");
+    sim.coordinator(unborn).is_some()
 }
