@@ -38,6 +38,7 @@ pub(crate) enum OfferTalk {
     Prepared {
         child: CellId,
         seat: MemberId,
+        signature: super::Appended<wire::Signature>,
     },
     Woken {
         child: CellId,
