@@ -460,3 +460,60 @@ fn a_liar_cannot_unseat_each_voter_in_turn() {
     harass(&mut crew, HONEST, Duration::from_secs(120));
     assert!(crew.elected.len() <= 3, "{:?}", crew.elected);
 }
+
+fn has_committed(crew: &Crew, name: char, text: &'static str) -> bool {
+    crew.group(name).history().any(|it| it.payload == Payload::Data(text.into()))
+}
+
+#[test]
+#[should_panic(expected = "known issue K48: two majorities share only the liar")]
+fn a_coordinator_cannot_have_two_histories_committed() {
+    let (mut crew, _) = under_the_liar();
+    crew.deceived = true;
+    let after = crew.group('D').end();
+    for (half, text) in [("AB", "one"), ("CD", "another")] {
+        let entries = vec![Entry { epoch: Epoch(3), payload: Payload::Data(text.into()) }];
+        tell(&mut crew, half, 3, Lie::Append { after, entries, is_committed: true });
+    }
+    let is_forked = has_committed(&crew, 'B', "one") && has_committed(&crew, 'C', "another");
+    assert!(!is_forked, "known issue K48: two majorities share only the liar");
+}
+
+#[test]
+#[should_panic(expected = "known issue K53: only the liar could have told of the entry")]
+fn a_winner_cannot_drop_a_saved_entry_whose_honest_holders_are_cut_off() {
+    let (mut crew, end) = saved_by_a_bare_majority();
+    crew.deceived = true;
+    crew.run_for(Duration::from_secs(2));
+    let ballots = win_votes(&mut crew, "CD", 3);
+    crew.split("AB");
+    let lie = Lie::Append { after: end, entries: vec![entry(3)], is_committed: true };
+    tell_with(&mut crew, "CD", 3, lie, |it| it.forged_on(&ballots));
+    let is_dropped = has_committed(&crew, 'C', "forged") && !has_committed(&crew, 'C', "saved");
+    assert!(!is_dropped, "known issue K53: only the liar could have told of the entry");
+}
+
+#[test]
+#[should_panic(expected = "known issue K54: a fetched log needs no mandate")]
+fn a_rebooted_member_takes_no_entries_from_a_follower_that_has_made_them_up() {
+    let mut crew = with_a_liar();
+    crew.deceived = true;
+    let log = LogSnapshot { committed: crew.group('C').last_index().next(), ..log_with(&crew, &[2]) };
+    crew.hold(|it| muted(it) || it.to == 'C');
+    crew.crash("C");
+    crew.reboot("C");
+    tell(&mut crew, "C", 2, Lie::Fetched(log));
+    assert!(!has_committed(&crew, 'C', "forged"), "known issue K54: a fetched log needs no mandate");
+}
+
+#[test]
+#[should_panic(expected = "known issue K55: the guards begin at five voters")]
+fn one_of_four_who_has_not_won_is_not_followed() {
+    let mut crew = Crew::of("ABCE");
+    crew.assert_agreed("ABCE");
+    crew.hold(muted);
+    crew.deceived = true;
+    let after = crew.group('C').end();
+    tell(&mut crew, "C", 3, Lie::Append { after, entries: vec![entry(3)], is_committed: true });
+    assert!(!has_committed(&crew, 'C', "forged"), "known issue K55: the guards begin at five voters");
+}

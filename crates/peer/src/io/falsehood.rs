@@ -68,6 +68,8 @@ pub enum Falsehood {
     ForgeFounders,
     /// The same with itself as the only founder, in a seat that it never takes.
     FoundAlone,
+    /// It replaces its fellows by peers that it has invited itself.
+    SeatOwnGuests,
 }
 
 /// A set of them.
@@ -81,7 +83,8 @@ impl Falsehoods {
         !(1 << Falsehood::InflateCrossings as u8
             | 1 << Falsehood::FeignSaved as u8
             | 1 << Falsehood::ForgeFounders as u8
-            | 1 << Falsehood::FoundAlone as u8),
+            | 1 << Falsehood::FoundAlone as u8
+            | 1 << Falsehood::SeatOwnGuests as u8),
     );
 
     pub fn of(lies: &[Falsehood]) -> Self {

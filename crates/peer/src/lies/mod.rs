@@ -6,6 +6,7 @@ mod births;
 mod consensus;
 mod entries;
 mod exports;
+mod guests;
 mod thaws;
 mod travellers;
 mod unguarded;
@@ -19,6 +20,7 @@ fn families() -> Vec<Box<dyn Altered>> {
         Box::new(consensus::Consensus::default()),
         Box::new(entries::Entries::default()),
         Box::new(exports::Exports::default()),
+        Box::new(guests::Guests),
         Box::new(travellers::Travellers),
         Box::new(unguarded::Unguarded),
     ]

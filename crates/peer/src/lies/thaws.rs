@@ -57,7 +57,7 @@ impl Altered for ForgedThaw {
         self.say(env, ThawTalk::Ask);
     }
 
-    fn hears(&mut self, env: &mut Env, from: Contact, message: &mut Message) -> bool {
+    fn hears(&mut self, env: &mut Env, _: Contact, message: &mut Message) -> bool {
         match message {
             Message::Answer(_, Answer::Thaw { ward, report, .. }) if *ward == self.ward => {
                 if report.successor > END.1 {
@@ -72,7 +72,7 @@ impl Altered for ForgedThaw {
                 false
             }
             // As the ward's coordinator it commits nothing to show that the ward runs. As the custodian's it hears no such thing.
-            Message::Request(cell, CellRequest::Thaw(ward, talk)) if *ward == self.ward && from.id != env.net.me.id => {
+            Message::Request(cell, CellRequest::Thaw(ward, talk)) if *ward == self.ward => {
                 cell != ward && !matches!(talk, ThawTalk::Running)
             }
             _ => true,

@@ -2,7 +2,7 @@
 
 use group::Group;
 use protocol::Outcome;
-use wire::{ActionId, Bytes, CellId, Contact, Version};
+use wire::{ActionId, Bytes, Contact, Version};
 
 use crate::Falsehood;
 use crate::cell::{Command, Proposal, State};

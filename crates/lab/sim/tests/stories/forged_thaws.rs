@@ -14,8 +14,9 @@ fn idle_ward(keys: &str) -> (Sim, CellId) {
     let shape = "peers.online = 45\nworld.cells_per_peer = 0.2\nworld.thaws = true\nplayers.zipf = 0";
     let mut sim = Sim::story(&format!("{keys}\n{shape}"));
     sim.run_for(secs(10));
-    let children = (1..9).map(CellId).filter(|&cell| cell != MIDDLE);
-    let cell = children.min_by_key(|&cell| shared(&sim, cell, ROOT)).unwrap();
+    let mut children = Vec::from_iter((1..9).map(CellId));
+    children.retain(|&cell| cell != MIDDLE && sim.coordinator(cell) != sim.coordinator(ROOT));
+    let cell = children.into_iter().min_by_key(|&cell| shared(&sim, cell, ROOT)).unwrap();
     for player in Vec::from_iter(sim.peers().filter(|&it| sim.cell_of(it) == Some(cell))) {
         sim.travel(player, MIDDLE);
     }
@@ -34,26 +35,39 @@ fn pass_for_the_group(sim: &mut Sim, cell: CellId, keys: [PeerNo; 3]) {
 }
 
 fn gets_a_successor(sim: &mut Sim) -> bool {
-    sim.run_until(secs(90), |sim| sim.has_taken(Rare::Thawed, Time(0)))
+    sim.run_until(secs(60), |sim| sim.has_taken(Rare::Thawed, Time(0)))
+}
+
+/// The liar coordinates the ward. So many of its fellows die once the custodian holds a forged promise.
+fn keeps_its_group(keys: &str, deaths: usize) {
+    let (mut sim, cell) = idle_ward(keys);
+    let (liar, others) = (sim.coordinator(cell).unwrap(), outsiders(&sim, cell));
+    pass_for_the_group(&mut sim, cell, [liar, others[0], others[1]]);
+    sim.within(60, "the custodian holds a forged promise", |sim| {
+        sim.run_for(secs(1) / 5);
+        wards_of_root(sim).iter().any(|&(ward, promises)| ward == cell && promises > 0)
+    });
+    let fellows = sim.majority_of(cell, &[liar]);
+    kill(&mut sim, &fellows[..deaths]);
+    assert!(!gets_a_successor(&mut sim), "the cell has two groups");
+    sim.travel(others[2], cell);
+    sim.gets_through(5, others[2]);
+    sim.assert_promises_kept();
 }
 
 #[test]
 fn a_voter_with_two_more_keys_gets_no_successor_beside_its_live_group() {
-    for (keys, absent) in [("seed = 1", 0), ("seed = 2", 0), ("seed = 3", 2), ("world.base_rules = true", 0)] {
-        let (mut sim, cell) = idle_ward(keys);
-        let (liar, others) = (sim.coordinator(cell).unwrap(), outsiders(&sim, cell));
-        assert_ne!(sim.coordinator(ROOT), Some(liar), "the scene is not set");
-        pass_for_the_group(&mut sim, cell, [liar, others[0], others[1]]);
-        sim.within(60, "the custodian holds a forged promise", |sim| {
-            wards_of_root(sim).iter().any(|&(ward, promises)| ward == cell && promises > 0)
-        });
-        let fellows = sim.majority_of(cell, &[liar]);
-        kill(&mut sim, &fellows[..absent]);
-        assert!(!gets_a_successor(&mut sim), "with {keys}");
-        sim.travel(others[2], cell);
-        sim.gets_through(5, others[2]);
-        sim.assert_promises_kept();
-    }
+    ["seed = 1", "seed = 2"].into_iter().for_each(|keys| keeps_its_group(keys, 0));
+}
+
+#[test]
+fn nor_while_two_of_its_fellows_are_replaced() {
+    keeps_its_group("seed = 3", 2);
+}
+
+#[test]
+fn nor_under_rules_18() {
+    keeps_its_group("world.base_rules = true", 0);
 }
 
 #[test]

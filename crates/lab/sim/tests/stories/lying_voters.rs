@@ -13,7 +13,7 @@ use crate::telling::{Telling, is_saved, secs};
 
 const WORLD: &str = "peers.online = 16\nworld.cells_per_peer = 0.5";
 
-fn at_play() -> (Sim, PeerNo, CellId, PeerNo) {
+pub fn at_play() -> (Sim, PeerNo, CellId, PeerNo) {
     let mut sim = Sim::story(WORLD);
     sim.run_for(secs(10));
     let (player, cell, coordinator) = sim.guest();
