@@ -98,7 +98,7 @@ impl Offer {
             contents.insert(name.hash, bytes);
             name
         };
-        let snapshots = redacted(&folder.world, std::mem::take(&mut folder.snapshots))?;
+        let snapshots = redacted(std::mem::take(&mut folder.snapshots))?;
         let date = UNIX_EPOCH.elapsed().unwrap_or_default();
         let records = Sharing::Public.select(&folder.own_records).into_iter().map(|it| as_offered(it, date));
         let index = Index {

@@ -155,7 +155,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     // Only the cells themselves can say that nothing was lost without a trace.
     let damage_matters = !has_all_entries || client.is_none() || !silent.is_empty();
     folder.damage.into_iter().filter(|_| damage_matters).for_each(|it| draft.note("the backed-up folder", it));
-    let len = draft.finish(game.id(), world, redacted(&world, snapshots)?)?;
+    let len = draft.finish(game.id(), world, redacted(snapshots)?)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
     sheet.section("Saved", [format!("world {:.8} in {}", world.id(), file.display()), size]);
@@ -193,11 +193,11 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
 }
 
 /// As they may leave the folder.
-pub(super) fn redacted(world: &wire::World, snapshots: Vec<Snapshot>) -> Result<Vec<Snapshot>, UnreadableCell> {
+pub(super) fn redacted(snapshots: Vec<Snapshot>) -> Result<Vec<Snapshot>, UnreadableCell> {
     snapshots
         .into_iter()
         .map(|it| (UnreadableCell(it.cell), it))
-        .map(|(error, it)| it.redacted(world).ok_or(error))
+        .map(|(error, it)| it.redacted().ok_or(error))
         .collect()
 }
 

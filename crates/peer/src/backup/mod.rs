@@ -87,13 +87,13 @@ impl Snapshot {
     }
 
     /// What a running replica knows to be committed, for anybody to see. `None` if it cannot be read.
-    pub(crate) fn of(world: &wire::World, cell: CellId, group: &Group) -> Option<Self> {
-        Self::of_entries(world, cell, group, Vec::from_iter(group.history().cloned()))
+    pub(crate) fn of(cell: CellId, group: &Group) -> Option<Self> {
+        Self::of_entries(cell, group, Vec::from_iter(group.history().cloned()))
     }
 
     /// The same, with the entries that may have been committed without its knowing.
-    pub(crate) fn of_whole_log(world: &wire::World, cell: CellId, group: &Group) -> Option<Self> {
-        Self::of_entries(world, cell, group, Vec::from_iter(group.entries().cloned()))
+    pub(crate) fn of_whole_log(cell: CellId, group: &Group) -> Option<Self> {
+        Self::of_entries(cell, group, Vec::from_iter(group.entries().cloned()))
     }
 
     /// The highest genuine order that is committed in it.
@@ -102,20 +102,20 @@ impl Snapshot {
         orders.into_iter().filter(|it| it.is_genuine(world)).max_by_key(wire::Order::rank)
     }
 
-    fn of_entries(world: &wire::World, cell: CellId, group: &Group, entries: Vec<Entry>) -> Option<Self> {
+    fn of_entries(cell: CellId, group: &Group, entries: Vec<Entry>) -> Option<Self> {
         let (checkpoint, committed) = (group.checkpoint().clone(), group.history().count());
-        Self { cell, checkpoint, entries, committed, openings: None }.redacted(world)
+        Self { cell, checkpoint, entries, committed, openings: None }.redacted()
     }
 
     /// As it may leave its host's folder. `None` if it cannot be read.
-    pub fn redacted(self, world: &wire::World) -> Option<Self> {
+    pub fn redacted(self) -> Option<Self> {
         if self.openings.is_some() {
             return Some(self);
         }
         Some(Self {
             openings: Some(self.checkpoint.openings_with(&self.entries)),
             checkpoint: redact_checkpoint(&self.checkpoint)?,
-            entries: self.entries.iter().map(|it| redact_entry(world, it)).collect::<Option<_>>()?,
+            entries: self.entries.iter().map(redact_entry).collect::<Option<_>>()?,
             ..self
         })
     }

@@ -6,9 +6,9 @@ use protocol::{Committed, Outcome, Refusal};
 use wire::{ActionId, Bug, CellId, Contact, Malformed, Planted, PlayerId, World};
 
 use super::{
-    Applied, Command, Delivery, Departure, Fact, FencingToken, Instance, Landing, Login, Proposal, Recall, Receipt,
-    RequestKey, SIGNED_ACTION, SessionRecord, Setting, Start, State, Traveller, Whereabouts, lodging, signed_form,
-    tree,
+    Applied, Child, Command, Delivery, Departure, Fact, FencingToken, Instance, Landing, Login, Proposal, Recall,
+    Receipt, RequestKey, SIGNED_ACTION, SessionRecord, Setting, Start, State, Traveller, Whereabouts, lodging,
+    signed_form, tree,
 };
 
 impl State {
@@ -120,11 +120,12 @@ impl State {
             Command::Untrail(player, crossings) => self.border.untrail(player, crossings),
             Command::Date(player, era) => self.date(setting, player, era),
             Command::EndSearch(finding) => self.end_search(setting, *finding),
-            Command::CreateChild(..) if self.wants_proven_founders() => {}
-            Command::CreateChild(child, founders) => self.create_child(setting, child, founders),
-            Command::Birth(birth) if !birth.is_genuine(setting.world) => {}
-            Command::Birth(birth) => self.create_child(setting, birth.child, birth.voters()),
-            Command::RedactedBirth(child) => self.create_child(setting, child, Vec::new()),
+            Command::CreateChild(child, founders) => {
+                if tree::parent(child) == Some(self.id()) && !self.children.contains_key(&child) {
+                    self.children.insert(child, Child { era: Era::of(setting.epoch), founders });
+                    setting.out.facts.push(Fact::ChildCreated(child));
+                }
+            }
             Command::Adopt(child) => {
                 if tree::parent(child) == Some(self.id()) {
                     self.children.entry(child).or_default();

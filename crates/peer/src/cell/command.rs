@@ -164,10 +164,6 @@ pub(crate) enum Command {
 
     /// Followers check it before they take the entry. Applying ignores it.
     Countersign(Box<super::Countersignature>),
-    /// It takes the place of `CreateChild` from [`game::Platform::Second`] on.
-    Birth(super::Birth),
-    /// What a genuine `Birth` comes to in a copy.
-    RedactedBirth(CellId),
 }
 
 impl Command {
@@ -182,8 +178,7 @@ impl Command {
             Act { .. } | Depart { .. } | Abort { .. } | Login { .. } | Register { .. } | Logout(_) => false,
             Reserve { .. } | Import(_) | CreateChild(..) | Settle(_) | Crew(_) | Mail(..) | Thaw(..) => false,
             Upgrade(_) | Invites(_) | Switch(_) | Moderate { .. } | ListNewcomer { .. } => false,
-            Countersign(_) | Birth(_) => false,
-            RedactedBirth(_) => true,
+            Countersign(_) => false,
         }
     }
 }

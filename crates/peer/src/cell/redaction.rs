@@ -20,7 +20,7 @@ pub(crate) fn redact_checkpoint(checkpoint: &Checkpoint) -> Option<Checkpoint> {
 }
 
 /// `None` if it cannot be read.
-pub(crate) fn redact_entry(world: &wire::World, entry: &Entry) -> Option<Entry> {
+pub(crate) fn redact_entry(entry: &Entry) -> Option<Entry> {
     let payload = match &entry.payload {
         Payload::Data(data) if !data.is_empty() => {
             let mut proposal: Proposal = decode(data).ok()?;
@@ -29,11 +29,6 @@ pub(crate) fn redact_entry(world: &wire::World, entry: &Entry) -> Option<Entry> 
                     founders.clear();
                 }
                 match command {
-                    Command::Birth(birth) => {
-                        let is_genuine = birth.is_genuine(world);
-                        *command = Command::RedactedBirth(birth.child);
-                        is_genuine
-                    }
                     Command::Moderate { submission, .. } => submission.is_intervention(),
                     command => !matches!(command, Command::Thaw(..) | Command::ListNewcomer { .. }),
                 }

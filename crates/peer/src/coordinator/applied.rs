@@ -44,7 +44,7 @@ impl Coordinator {
                     Answer::Audit(tag, desk.group.epoch(), Box::new(desk.state.audit())),
                 ),
                 Question::Snapshot(tag) => {
-                    if let Some(snapshot) = Snapshot::of(&desk.env.net.world, self.cell, desk.group) {
+                    if let Some(snapshot) = Snapshot::of(self.cell, desk.group) {
                         desk.env.net.answer(&asker, self.cell, Answer::Snapshot(tag, Box::new(snapshot)))
                     }
                 }

@@ -12,11 +12,11 @@ use std::time::Duration;
 use group::{Configuration, Standing};
 use link::Condition;
 use overlay::LookupId;
-use wire::{CellId, Contact, MemberId, PeerId, Signature, Time};
+use wire::{CellId, Contact, MemberId, PeerId, Time};
 
 use super::outbox::OutboxItem;
 use super::{Coordinator, Desk};
-use crate::cell::{self, Child, Command, Founder, tree};
+use crate::cell::{Child, Command, tree};
 use crate::message::{Answer, Hint, Message, SeatTalk};
 use crate::net::{Costs, Net, Peers, Quest};
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
@@ -55,7 +55,6 @@ struct Call {
     /// Asked only if too few of the best answer.
     spares: Vec<Contact>,
     founders: Vec<(MemberId, Contact)>,
-    proofs: Vec<Founder>,
     /// When the last few are no longer waited for. They are recruited later.
     closes_at: Time,
 }
@@ -175,40 +174,19 @@ impl Coordinator {
             }
             _ => best.split_off(best.len().min(GROUP_SIZE)),
         };
-        let mut call = Call {
-            since: net.now,
-            asked: Vec::new(),
-            spares,
-            founders: Vec::new(),
-            proofs: Vec::new(),
-            closes_at: Time::NEVER,
-        };
+        let mut call = Call { since: net.now, asked: Vec::new(), spares, founders: Vec::new(), closes_at: Time::NEVER };
         birth.until = net.now + PATIENCE + net.slowness();
         call.ask(desk, child, best);
         birth.stage = Stage::Preparing(call);
     }
 
-    pub fn on_prepared(
-        &mut self,
-        desk: &Desk,
-        from: Contact,
-        child: CellId,
-        seat: MemberId,
-        signature: Option<Signature>,
-    ) {
-        let (net, now) = (&desk.env.net, desk.env.net.now);
-        let proof = signature
-            .zip(net.lineage(from.id))
-            .map(|(signature, lineage)| Founder { seat, contact: from, signature, lineage: lineage.chain() })
-            .filter(|it| it.is_genuine(&net.world, child));
-        if let Some(Birth { stage: Stage::Preparing(Call { since, asked, founders, proofs, closes_at, .. }), .. }) =
+    pub fn on_prepared(&mut self, now: Time, from: Contact, child: CellId, seat: MemberId) {
+        if let Some(Birth { stage: Stage::Preparing(Call { since, asked, founders, closes_at, .. }), .. }) =
             self.births.get_mut(&child)
             && asked.iter().any(|asked| asked.id == from.id)
             && founders.iter().all(|&(id, founder)| founder.id != from.id && id != seat)
             && seat.0 != 0
-            && (proof.is_some() || !desk.state.wants_proven_founders())
         {
-            proofs.extend(proof);
             founders.push((seat, from));
             if founders.len() == NEARLY_ALL {
                 *closes_at = now + (now - *since) / 4;
@@ -246,12 +224,7 @@ impl Coordinator {
                     let costs = Costs::new(net, &Configuration::of_voters(founders), 0, None);
                     let cost = |place: &usize| costs.of(founders[*place].1.id);
                     (0..founders.len()).min_by_key(cost).inspect(|&first| founders.swap(0, first));
-                    let proof = |(seat, _): &(MemberId, _)| call.proofs.iter().find(|it| it.seat == *seat).cloned();
-                    ready.push(if desk.state.wants_proven_founders() {
-                        Command::Birth(cell::Birth { child, founders: founders.iter().filter_map(proof).collect() })
-                    } else {
-                        Command::CreateChild(child, std::mem::take(founders))
-                    });
+                    ready.push(Command::CreateChild(child, std::mem::take(founders)));
                     (birth.stage, birth.until) = (Stage::Proposed, now + PATIENCE + slowness);
                 }
                 Stage::Preparing(call) => {

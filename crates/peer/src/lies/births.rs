@@ -4,7 +4,7 @@ use group::Group;
 use wire::{CellId, Contact, MemberId, PeerId};
 
 use crate::Falsehood::{ForgeFounders, FoundAlone};
-use crate::cell::{Birth, Command, Founder, NOWHERE, Proposal, State, tree};
+use crate::cell::{Command, NOWHERE, Proposal, State, tree};
 use crate::env::{Altered, Env};
 
 pub(super) struct Births;
@@ -18,11 +18,6 @@ impl Altered for Births {
             for child in tree::children(&env.net.world, state.id()).map(CellId) {
                 if !state.children.contains_key(&child) && env.tells(state.id(), lie) {
                     proposal.commands.push(Command::CreateChild(child, vec![(MemberId(1), founder)]));
-                    let (net, seat) = (&env.net, MemberId(1));
-                    let signature = Founder::sign(&net.identity, &net.world, child, seat);
-                    let proof = |it: &wire::Lineage| Founder { seat, contact: founder, signature, lineage: it.chain() };
-                    let founders = Vec::from_iter(net.lineage(net.me.id).map(proof));
-                    proposal.commands.push(Command::Birth(Birth { child, founders }));
                 }
             }
         }

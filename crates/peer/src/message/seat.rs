@@ -38,7 +38,6 @@ pub(crate) enum OfferTalk {
     Prepared {
         child: CellId,
         seat: MemberId,
-        signature: super::Appended<wire::Signature>,
     },
     Woken {
         child: CellId,

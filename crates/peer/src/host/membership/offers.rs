@@ -120,8 +120,8 @@ impl Host {
     pub fn on_offer(&mut self, env: &mut Env, from: Contact, cell: CellId, offer: OfferTalk) {
         let Some(replica) = self.touch(cell) else { return };
         match offer {
-            OfferTalk::Prepared { child, seat, signature } => {
-                replica.coordinate(env, |parent, desk| parent.on_prepared(desk, from, child, seat, signature.0));
+            OfferTalk::Prepared { child, seat } => {
+                replica.coordinate(env, |parent, desk| parent.on_prepared(desk.env.net.now, from, child, seat));
             }
             OfferTalk::Woken { child } => {
                 replica.coordinate(env, |parent, desk| parent.on_woken(desk, from.id, child));

@@ -166,9 +166,7 @@ impl Seats {
     }
 
     pub fn prepare(&mut self, env: &mut Env, child: CellId, parent: CellId, asker: Contact) {
-        let seat = self.keep(env, child);
-        let signature = crate::cell::Founder::sign(&env.net.identity, &env.net.world, child, seat).into();
-        let answer = Message::Offer(parent, OfferTalk::Prepared { child, seat, signature });
+        let answer = Message::Offer(parent, OfferTalk::Prepared { child, seat: self.keep(env, child) });
         env.disk.wait(Waiter::Send(asker, Box::new(answer)));
     }
 

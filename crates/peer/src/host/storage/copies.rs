@@ -41,7 +41,7 @@ impl Host {
 
     /// Even an unconfirmed replica is a true copy of its cell, and may be the best that is left.
     pub fn serve_collector(&self, net: &mut Net, to: Contact, serial: Tag, cell: Option<CellId>) {
-        let log = |cell| Snapshot::of_whole_log(&net.world, cell, self.best_log(cell)?).map(|it| encode(&it));
+        let log = |cell| Snapshot::of_whole_log(cell, self.best_log(cell)?).map(|it| encode(&it));
         if has_room(net)
             && let Some(data) = cell.map_or_else(|| Some(encode(&self.tips())), log)
         {
@@ -58,7 +58,7 @@ impl Host {
     pub fn serve_copy(&self, net: &mut Net, to: Contact, cell: CellId, serial: Tag, outline: &Outline) {
         if let Some(replica) = self.replicas.get(&cell).filter(|replica| may_show(replica))
             && (to.id == net.me.id || has_room(net))
-            && let Some(snapshot) = Snapshot::of(&net.world, cell, &replica.group)
+            && let Some(snapshot) = Snapshot::of(cell, &replica.group)
         {
             let patch = Patch::of(&encode(&snapshot), outline);
             let answer = Message::Answer(cell, Answer::Copy(serial, Box::new(patch)));
