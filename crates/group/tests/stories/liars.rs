@@ -499,9 +499,10 @@ fn a_rebooted_member_takes_no_entries_from_a_follower_that_has_made_them_up() {
     let mut crew = with_a_liar();
     crew.deceived = true;
     let log = LogSnapshot { committed: crew.group('C').last_index().next(), ..log_with(&crew, &[2]) };
-    crew.hold(|it| muted(it) || it.to == 'C');
+    crew.hold(|it| it.from == 'E' || it.is("Vouch"));
     crew.crash("C");
     crew.reboot("C");
+    crew.run_for(A_MOMENT);
     tell(&mut crew, "C", 2, Lie::Fetched(log));
     assert!(!has_committed(&crew, 'C', "forged"), "known issue K54: a fetched log needs no mandate");
 }

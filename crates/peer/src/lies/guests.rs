@@ -27,7 +27,7 @@ impl Altered for Guests {
     }
 
     fn drives(&mut self, env: &mut Env, cell: CellId, group: &mut Group, _: Option<&State>) {
-        if !env.may_tell(SeatOwnGuests) || !group.can_change() {
+        if !env.may_tell(SeatOwnGuests) || !group.is_established() {
             return;
         }
         let config = group.config();
@@ -35,7 +35,8 @@ impl Altered for Guests {
         let fellow = config.voters().find(|it| !is_own(env, it.contact.id) && config.voters().count() > SHED_FLOOR);
         let change = fellow.map(|it| Change::Remove(it.id)).or(guest.map(|it| Change::Promote(it.id)));
         if let Some(change) = change.filter(|_| env.tells(cell, SeatOwnGuests)) {
-            group.change(change);
+            // Its honest part would take the guests' votes away again.
+            group.change_instead(change);
         }
     }
 }

@@ -180,9 +180,9 @@ fn no_voter_can_end_a_players_session() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 46: nobody checks the founders")]
+#[should_panic(expected = "known issue K52: nobody checks the founders")]
 fn a_coordinator_cannot_leave_an_unborn_cell_dead() {
-    assert!(is_born_after(ForgeFounders), "known issue 46: nobody checks the founders");
+    assert!(is_born_after(ForgeFounders), "known issue K52: nobody checks the founders");
 }
 
 #[test]

@@ -109,6 +109,18 @@ fn callers_from_many_addresses_neither_overfill_the_table_nor_oust_a_friend_nor_
 }
 
 #[test]
+#[should_panic(expected = "known issue K70: the table is full")]
+fn nor_do_they_keep_a_newcomer_out() {
+    let (mut victim, mut now) = (guarded(5000), Time(0));
+    for number in 0..MAX_SESSIONS as u16 + 100 {
+        let [a, b] = number.to_be_bytes();
+        now += Duration::from_micros(10);
+        call(now, number, [198, 18, a, b], &mut victim);
+    }
+    assert!(call(now, 5003, [192, 0, 2, 1], &mut victim).is_some(), "known issue K70: the table is full");
+}
+
+#[test]
 fn senders_that_one_forwarder_makes_up_leave_room_for_another_forwarders() {
     let ([mut victim, mut liar], mut honest, mut now) = ([5000, 5001].map(guarded), at([192, 0, 2, 1], 5002), Time(0));
     let mut is_let_in = |forwarder: &mut End, number: u16| {
