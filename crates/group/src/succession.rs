@@ -57,6 +57,11 @@ impl Group {
         self.is_suspended
     }
 
+    /// Whether this member has given no promise, and could take part in its group as it stands.
+    pub fn is_free_to_vote(&self) -> bool {
+        !self.is_suspended && self.doubt().is_none() && !self.is_halted() && !self.is_dismissed()
+    }
+
     /// Only once no successor can ever count its promise.
     pub fn reinstate(&mut self) {
         (self.is_suspended, self.renunciation) = (false, None);

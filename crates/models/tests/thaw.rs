@@ -1,6 +1,6 @@
 //! A thaw loses nothing and forks nothing, and needs every one of its guards. Member 0 is the one with an old disk.
 
-use driftmoor_models::restart::thaw::{Guard, NOT_RELIED_ON, NOTHING_LOST, ONE_SUCCESSOR, Promises, Thaws};
+use driftmoor_models::restart::thaw::{Guard, NOT_RELIED_ON, NOTHING_LOST, ONE_SUCCESSOR, Promises, Thaws, UNOPPOSED};
 use driftmoor_models::restart::{Appends, Members, ProcessId, Restarts, Step};
 use driftmoor_models::{refute, verify};
 
@@ -93,6 +93,12 @@ fn so_is_one_that_changes_its_voters_and_has_an_old_disk() {
 #[test]
 fn voters_that_are_released_may_go_on_and_promise_again() {
     [RELEASES, RELEASES_WITH_AN_OLD_DISK, RELEASES_IN_A_CHANGE].into_iter().for_each(verify);
+}
+
+#[test]
+fn only_a_majority_and_one_more_who_have_not_promised_show_a_thaw_to_be_false() {
+    needs(Guard::SpareOpponent, without_elections(FIVE_SHED_THREE), UNOPPOSED);
+    needs(Guard::UnboundOppose, sound_disks(FIVE_VOTERS), UNOPPOSED);
 }
 
 #[test]

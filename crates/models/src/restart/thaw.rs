@@ -20,6 +20,8 @@ pub const ONE_SUCCESSOR: &str = "a group has at most one successor";
 pub const NOTHING_LOST: &str = "the successor has all that the group ever commits";
 /// It is what keeps the other two, and shows a fault in a scene that is too short for them to be broken.
 pub const NOT_RELIED_ON: &str = "no thaw relies on the promise of a voter that breaks free";
+/// So a custodian may call off a thaw that so many oppose: only a liar can have won it.
+pub const UNOPPOSED: &str = "beside a true thaw, no voters have a majority and one more who are confirmed and free";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Guard {
@@ -63,6 +65,10 @@ pub enum Guard {
     Renounced,
     /// It needs a quorum of the latest voters that any promise has shown, too.
     LatestConfig,
+    /// It takes one voter more than a majority to oppose a thaw, since one may be a twin that its group has left behind.
+    SpareOpponent,
+    /// None of them has promised.
+    UnboundOppose,
 }
 
 #[derive(Clone, Copy)]
@@ -336,6 +342,19 @@ impl Thaws {
         Some(())
     }
 
+    fn is_opposed(&self, state: &State) -> bool {
+        let names = |process: ProcessId, voters: Members| {
+            let own = state.group.processes[process];
+            own.takes_part()
+                && (state.voters[process].bound.is_none() || !self.has(Guard::UnboundOppose))
+                && self.group.configurations[usize::from(own.log.at(own.commit).configuration)] == voters
+        };
+        self.group.configurations.iter().any(|&voters| {
+            let opponents = voters.count(|voter| names(voter, voters) || voter == X && names(NEW, voters));
+            opponents > voters.len() / 2 + usize::from(self.has(Guard::SpareOpponent))
+        })
+    }
+
     /// Learners promise too, and so does a member that is unconfirmed.
     fn promise(&self, state: &mut State, process: ProcessId, custodian: usize) -> Option<()> {
         let (own, round) = (&mut state.group.processes[process], state.custodians[custodian].round);
@@ -508,6 +527,7 @@ impl Model for Thaws {
                 state.successors.iter().flatten().all(|it| it.starts_with(&state.group.history))
             }),
             always(NOT_RELIED_ON, |_, state| !state.has_relied[state.freed()]),
+            always(UNOPPOSED, |model, state| state.successors[0].is_none() || !model.is_opposed(state)),
             sometimes("a group that has saved something is thawed", |_, state| {
                 state.successors[0].is_some() && state.group.history.len() > 0
             }),

@@ -73,7 +73,7 @@ impl Altered for ForgedThaw {
             }
             // As the ward's coordinator it commits nothing to show that the ward runs. As the custodian's it hears no such thing.
             Message::Request(cell, CellRequest::Thaw(ward, talk)) if *ward == self.ward => {
-                cell != ward && !matches!(talk, ThawTalk::Running)
+                cell != ward && !matches!(talk, ThawTalk::Running | ThawTalk::Voters(_))
             }
             _ => true,
         }

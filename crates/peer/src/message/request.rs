@@ -107,7 +107,7 @@ impl CellRequest {
             Self::Thaw(_, talk) => match talk {
                 ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,
                 ThawTalk::Cede(..) => Needs::Seat,
-                ThawTalk::Ask | ThawTalk::Copying | ThawTalk::Held { .. } => Needs::Admission,
+                ThawTalk::Ask | ThawTalk::Copying | ThawTalk::Held { .. } | ThawTalk::Voters(_) => Needs::Admission,
                 ThawTalk::Running | ThawTalk::Woken | ThawTalk::Claim(..) => Needs::Admission,
             },
             Self::Enter(_) | Self::Act { .. } | Self::Stay | Self::Goodbye(_) | Self::Starved(_) => Needs::Admission,

@@ -36,6 +36,8 @@ pub(crate) enum ThawTalk {
     /// What a `Begin` or a `Promise` comes to if its sender is not known to be a voter: the configuration that it
     /// claims, and the promise.
     Claim(Index, Option<Box<Promise>>),
+    /// To [`DepositTalk::WhoVotes`]: I am free to vote among these. It is empty from any other peer.
+    Voters(Vec<Contact>),
 }
 
 /// What a custodian asks of a ward's voters just now.
@@ -53,4 +55,6 @@ pub(crate) enum DepositTalk {
     Hold { contents: Contents, sources: Vec<Contact>, seat: bool, is_claimed: bool },
     /// The custodian has committed this successor.
     Wake { founding: Founding, sources: Vec<Contact> },
+    /// A thaw has been won. Do you still vote in the ward?
+    WhoVotes,
 }

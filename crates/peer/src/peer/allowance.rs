@@ -101,6 +101,7 @@ fn chunks_named(message: &Message) -> usize {
         Message::Deposit { talk, .. } => match &**talk {
             DepositTalk::Hold { contents, .. } => contents.all().len() + contents.gaps.len(),
             DepositTalk::Wake { founding, .. } => founding.contents.all().len() + founding.contents.gaps.len(),
+            DepositTalk::WhoVotes => 0,
         },
         _ => 0,
     }
@@ -114,7 +115,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Request(
             _,
             CellRequest::Thaw(_, ThawTalk::Copying | ThawTalk::Held { .. } | ThawTalk::Running | ThawTalk::Woken),
-        ) => return None,
+        )
+        | Message::Request(_, CellRequest::Thaw(_, ThawTalk::Voters(_))) => return None,
         // A voter may have hundreds of frozen cells with one custodian, and half a minute for all.
         Message::Request(_, CellRequest::Thaw(_, ThawTalk::Ask)) => 5,
         Message::Request(

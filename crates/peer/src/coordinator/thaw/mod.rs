@@ -13,6 +13,7 @@
 
 mod claimants;
 mod early;
+mod opposition;
 mod visits;
 
 use std::collections::BTreeMap;
@@ -178,6 +179,12 @@ impl Custodian {
                 let ward = self.wards.get_mut(&cell).filter(|it| is_near || it.hosts.iter().any(|it| it.id == from.id));
                 if let Some(witnesses) = ward.map(|ward| &mut ward.witnesses).filter(|it| !it.contains(&from.id)) {
                     witnesses.push(from.id);
+                }
+            }
+            ThawTalk::Voters(named) => {
+                let opposition = self.wards.get_mut(&cell).and_then(|it| it.visit.as_mut()?.opposition.as_mut());
+                if let Some(opposition) = opposition {
+                    opposition.on_answer(now, from.id, named);
                 }
             }
             ThawTalk::Woken => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use group::Standing;
 use wire::{CellId, Contact, MemberId, PeerId, Time};
 
+use super::opposition::Opposition;
 use super::{ASK_AGAIN, HOLDERS, VISIT_EVERY, Waking, Ward};
 use crate::Rare;
 use crate::cell::{Claim, Contents, Founding, Promise, Thaw, ThawCommand};
@@ -34,6 +35,8 @@ pub(super) struct Visit {
     pub rounds: usize,
     pub next: Time,
     pub until: Time,
+    /// Only a visit that is to found the successor looks for any.
+    pub opposition: Option<Opposition>,
 }
 
 pub(super) enum Purpose {
@@ -75,6 +78,15 @@ impl Ward {
     pub(super) fn continue_visit(&mut self, desk: &mut Desk, cell: CellId, thaw: &Thaw) -> Option<ThawCommand> {
         let (now, callers) = (desk.env.net.now, self.callers(desk.env.net.now));
         let visit = self.visit.as_mut()?;
+        if matches!(visit.purpose, Purpose::Found) {
+            let opposition = visit.opposition.get_or_insert_with(|| Opposition::new(thaw.round()));
+            opposition.include(now, &visit.near);
+            opposition.ask(&mut desk.env.net, desk.state.id(), cell);
+            if opposition.prevails() {
+                tracing::warn!(cell = cell.0, "calls off a thaw that was won while the cell's voters are free");
+                return Some(ThawCommand::CallOff(self.visit.take()?.opposition?.round));
+            }
+        }
         let (wanted, is_enough) = (visit.wanted(), visit.held.len() >= HOLDERS);
         if visit.held.len() < wanted && now < visit.until && !(is_enough && visit.rounds > 1 && now >= visit.next) {
             if now >= visit.next {
@@ -88,6 +100,11 @@ impl Ward {
                 let sources = callers.into_iter().chain(self.holders.iter().copied()).collect();
                 visit.ask(&mut desk.env.net, desk.state.id(), cell, sources, &sure);
             }
+            return None;
+        }
+        if visit.opposition.as_ref().is_some_and(|it| it.is_open(&desk.env.net)) {
+            visit.next = if now < visit.next { visit.next } else { now + ASK_AGAIN };
+            visit.until = visit.until.max(visit.next);
             return None;
         }
         let Visit { purpose, contents, held, .. } = self.visit.take()?;
@@ -174,7 +191,7 @@ impl Visit {
         let (near, asked, willing, held, rounds) = Default::default();
         let bytes: usize = contents.all().iter().map(|chunk| chunk.len as usize).sum();
         let weight = HEAVIEST_VISIT.min(1 + bytes / BYTES_A_VISIT);
-        Self { purpose, contents, weight, near, asked, willing, held, rounds, next: until, until }
+        Self { purpose, contents, weight, near, asked, willing, held, rounds, next: until, until, opposition: None }
     }
 
     pub(super) fn begin(&mut self, net: &Net, cell: CellId, closest: &[Contact]) {

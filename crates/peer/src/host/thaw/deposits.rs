@@ -80,12 +80,18 @@ fn answer(env: &mut Env, to: Contact, custodian: CellId, ward: CellId, talk: Tha
 impl Host {
     pub fn on_deposit(&mut self, env: &mut Env, from: Contact, custodian: CellId, ward: CellId, talk: DepositTalk) {
         let is_willing = env.net.condition() == Condition::Well && part(&env.net) >= Part::Holds;
-        if !is_willing || !tree::custodians(&env.net.world, ward).contains(&custodian) {
+        if !tree::custodians(&env.net.world, ward).contains(&custodian) {
             return;
         }
         let group = self.replicas.get(&ward).map(|replica| &replica.group);
         let key = (ward, matches!(talk, DepositTalk::Hold { is_claimed: true, .. }));
         let (contents, mut sources, job) = match talk {
+            DepositTalk::WhoVotes => {
+                let voters = group.filter(|it| it.is_free_to_vote()).map(|it| env.net.hint_of(it).voters);
+                let talk = ThawTalk::Voters(voters.unwrap_or_default());
+                return env.net.send(&from, Message::Request(custodian, CellRequest::Thaw(ward, talk)));
+            }
+            _ if !is_willing => return,
             DepositTalk::Hold { .. }
                 if group.is_some_and(|it| {
                     it.coordinator().is_some() && it.has_majority_up(&Peers { net: &env.net, crowd: 0 })
