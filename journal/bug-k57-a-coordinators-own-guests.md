@@ -1,0 +1,11 @@
+# K57. A coordinator fills its group with its own guests
+
+**Found by** [the design of mandates](mandates.md). **Not mended,** and no code was tried.
+
+**Why no design with open membership can.** In one past a player invites four friends, the other voters leave for good, and the group must recruit the four or die. In the other, the four are that player's own keys.
+Every message is the same in both. Only somebody who vouches that two keys are two people could tell them apart, and a world has no such authority.
+
+**Not covered.** The argument needs the others to leave, with nobody else to recruit. The lab's liar needs neither: it removes voters who are well, down to five, and passes over willing strangers.
+Followers could refuse a change that gives one branch the majority while they see outsiders online. They see other peers than the coordinator does, so that needs a way out, such as a second voter proposing the same.
+
+**Test.** `unguarded::a_coordinator_cannot_give_its_own_guests_the_majority` is expected to fail. It shows the case that is not covered.

@@ -1,0 +1,19 @@
+# K65. What any invited peer can do by hearsay and cheap keys
+
+**Found by** reviews of what a guest can do. **Not mended,** and no code was tried. Most of it is an open bug.
+
+**What no design with open membership can do.** A guest's 4,400 keys look like 4,400 friends, as in [K57](bug-k57-a-coordinators-own-guests.md). Any room that is finite and open to newcomers can be filled by them.
+Nor can anybody check a promise to stay online, since it is about the future.
+
+**Not covered.**
+
+| harm | what could be done |
+| --- | --- |
+| One chosen home is shut | A full home could pass new keys on to another. |
+| A claim to be always on takes the only vote | Both of two could vote unless the owner agrees. Either one's crash would then stop the world. |
+| A rebooted lone voter waits for its owner | It could heed only what it has signed itself, and would then miss some true old disks. |
+| False `forked` alarms | Signed entries would let an alarm carry proof. |
+| A thaw is delayed, or its promises are voided | "It runs" could need a certificate. |
+| False contents for unborn cells, filled disks and false seats, among friends | The parent's certificate of the birth could be asked for: see [K52](bug-k52-false-founders.md). |
+
+**Test.** `unguarded::a_friend_raises_no_false_alarm` is expected to fail. No test shows the other rows as failures.
