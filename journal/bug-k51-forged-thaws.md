@@ -24,7 +24,7 @@ Four keys near a cell can now void a true thaw in this way, which two could alre
 | --- | --- |
 | The ward is frozen, or fewer than six of its nine voters answer the custodian. The same three keys get their successor. | `nor_while_its_group_is_frozen` |
 | The liar coordinates a custodian. Its followers check no promise, and nobody else asks the ward. | `nor_if_one_of_those_keys_coordinates_the_custodian` |
-| In a true thaw, one promiser's invented log is the best. That takes no second key. | Reading |
+| In a true thaw, one promiser's invented log is the best. That takes no second key. | `a_true_thaw_does_not_start_from_a_log_that_one_voter_has_made_up` |
 | Any voter of a custodian has seats prepared and woken without a commit. | Reading |
 | A lying coordinator changes the voters so fast that their answers differ, or the custodian's coordinator runs protocol 22. | Reading |
 

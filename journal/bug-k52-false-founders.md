@@ -13,7 +13,7 @@ and `CreateChild` was ignored. No follower held anything back.
 | --- | --- |
 | The lie `forge_founders`, with a founder who does not exist | Stopped: the cell is born |
 | The lie `found_alone`: the liar names itself, with its true signature and lineage, and never takes the seat | **The cell is as dead as before** |
-| The 14 stories of `births.rs`, and 16 seeds of the swarm | Pass |
+| The 15 stories of `births.rs`, and 16 seeds of the swarm | Pass |
 
 So the liar needs no guests, nor any more effort than before. The gain is only that the dead cell's record names it. The price, by the sizes of the fields, is 97 bytes for each founder and 192 for each invite above it:
 2.6 KB more for a birth among the founder's own guests, and 18 KB ten invites deep, to each of eight followers while a traveller waits. We took it out.

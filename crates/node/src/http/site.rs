@@ -49,7 +49,6 @@ fn open(addr: SocketAddr) -> io::Result<Vec<TcpListener>> {
     Ok(sockets)
 }
 
-#[cfg(target_os = "linux")]
 #[tokio::test]
 #[should_panic(expected = "known issue K72: the origin is the address")]
 async fn a_page_at_another_address_has_an_origin_that_nobody_can_foresee_too() {

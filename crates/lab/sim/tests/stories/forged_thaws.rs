@@ -5,7 +5,7 @@ use peer::Rare;
 use stage::PeerNo;
 use wire::{CellId, MemberId, Time};
 
-use crate::custodians::kill;
+use crate::custodians::{kill, restart};
 use crate::telling::{Telling, secs};
 use crate::thaws::{MIDDLE, ROOT, shared, wards_of_root};
 
@@ -88,4 +88,21 @@ fn nor_if_one_of_those_keys_coordinates_the_custodian() {
     let keys = [sim.coordinator(cell).unwrap(), sim.coordinator(ROOT).unwrap(), outsiders(&sim, cell)[0]];
     pass_for_the_group(&mut sim, cell, keys);
     assert!(!gets_a_successor(&mut sim), "known issue K51: a custodian's followers check nothing");
+}
+
+#[test]
+#[should_panic(expected = "known issue K51: a promised log is not checked")]
+fn a_true_thaw_does_not_start_from_a_log_that_one_voter_has_made_up() {
+    let (mut sim, cell) = idle_ward("");
+    let (liar, reader) = (sim.coordinator(cell).unwrap(), outsiders(&sim, cell)[0]);
+    let (before, voters) = (sim.audit_of(reader, cell).version, sim.voters(cell));
+    let seats = Vec::from_iter(voters.iter().map(|&it| (sim.seat(cell, it).unwrap(), sim.contact(it))));
+    let gone = sim.majority_of(cell, &[liar]);
+    kill(&mut sim, &gone);
+    sim.tamper(liar, |peer| peer.forge_thaw(cell, &seats));
+    sim.run_for(secs(45));
+    kill(&mut sim, &Vec::from_iter(voters.into_iter().filter(|it| !gone.contains(it))));
+    restart(&mut sim, &gone[..2]);
+    assert!(gets_a_successor(&mut sim), "the scene is not set");
+    assert!(sim.audit_of(reader, cell).version >= before, "known issue K51: a promised log is not checked");
 }
