@@ -163,6 +163,22 @@ impl Stored {
 #[derive(Default)]
 pub struct Fragments(pub BTreeMap<u64, (usize, Bytes)>);
 
+/// How far a damaged log is known to have got.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Reached {
+    last: (Epoch, Index),
+    committed: Index,
+}
+
+impl Reached {
+    /// The fewest entries that may have been saved, and that a log with this last one lacks. One of an earlier epoch has other
+    /// entries, however long it is. One of a later epoch has all that were saved, however short.
+    pub fn beyond(self, tip @ (_, end): (Epoch, Index)) -> u64 {
+        let unsure = if self.last > tip { self.last.1.0.saturating_sub(end.0).max(1) } else { 0 };
+        unsure.max(self.committed.0.saturating_sub(end.0))
+    }
+}
+
 impl Fragments {
     /// The checkpoint, the entries that are sure to follow from it, and how many of those are known to be committed.
     pub fn log(&self) -> Option<(Checkpoint, Vec<Entry>, usize)> {
@@ -182,10 +198,14 @@ impl Fragments {
         Some((checkpoint, entries, committed))
     }
 
-    /// The last entry of which there is a trace.
-    pub fn reached(&self) -> Option<Index> {
-        let last = self.0.range(ENTRIES).next_back().map(|(slot, _)| Index(slot - ENTRIES.start));
-        last.max(self.hard_state().map(|(_, hard_state)| hard_state.committed))
+    /// `None` if there is no trace of any entry.
+    pub fn reached(&self) -> Option<Reached> {
+        let tip = |(slot, (_, entry)): (&u64, &(_, Bytes))| {
+            (decode::<Entry>(entry).map_or(Epoch(0), |it| it.epoch), Index(slot - ENTRIES.start))
+        };
+        let (last, committed) = (self.0.range(ENTRIES).map(tip).max(), self.hard_state().map(|(_, it)| it.committed));
+        (last.is_some() || committed.is_some())
+            .then(|| Reached { last: last.unwrap_or_default(), committed: committed.unwrap_or_default() })
     }
 
     fn hard_state(&self) -> Option<(usize, HardState)> {

@@ -16,10 +16,10 @@ use std::path::{Path, PathBuf};
 use game::Game;
 use os::Positioned;
 use peer::Key;
-use peer::backup::{Salvage, Snapshot};
+use peer::backup::{Reached, Salvage, Snapshot};
 use peer::succession::{Sharing, Witnessed};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash, Index, RulesId, World};
+use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash, RulesId, World};
 
 use crate::error::{At, Error};
 use crate::log::salvage::{self, Remains};
@@ -78,7 +78,7 @@ pub struct Damage {
     pub log: PathBuf,
     pub unreadable_bytes: u64,
     /// The last entry of each cell of which it has any trace, if it cannot be read that far.
-    pub reached: BTreeMap<CellId, Index>,
+    pub reached: BTreeMap<CellId, Reached>,
 }
 
 impl Damage {

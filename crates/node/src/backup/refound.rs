@@ -246,12 +246,11 @@ pub(super) fn describe_damage<'a>(
     snapshots: impl Iterator<Item = &'a Snapshot> + Clone,
     sheet: &mut Sheet,
 ) -> bool {
-    // That of the copy which is used. A longer one of an earlier epoch has other entries.
-    let end = |cell| snapshots.clone().filter(|it| it.cell == cell).map(Snapshot::tip).max().map_or(0, |(_, it)| it.0);
+    let tip = |cell| snapshots.clone().filter(|it| it.cell == cell).map(Snapshot::tip).max().unwrap_or_default();
     let mut is_whole = true;
     for Damage { log, unreadable_bytes, reached } in damage {
-        let lacking = reached.iter().filter(|&(&cell, last)| last.0 > end(cell));
-        let lacking: Vec<_> = lacking.map(|(&cell, last)| format!("{} of cell {cell}", last.0 - end(cell))).collect();
+        let lacking = reached.iter().map(|(&cell, it)| (cell, it.beyond(tip(cell)))).filter(|&(_, count)| count > 0);
+        let lacking: Vec<_> = lacking.map(|(cell, count)| format!("{count} of cell {cell}")).collect();
         let gone = match lacking.is_empty() {
             true => "Every entry that the rest of it mentions is kept.".into(),
             false => format!("The last entries are in no copy, and are lost: {}.", some_of(lacking.iter())),
@@ -345,9 +344,14 @@ mod tests {
             let checkpoint = group::Checkpoint { epoch: wire::Epoch(epoch), index: wire::Index(index), ..first };
             wire::decode(&wire::encode(&(cell, checkpoint, Vec::<group::Entry>::new(), 0usize, None::<()>))).unwrap()
         };
-        let damage = Damage { log: "log".into(), unreadable_bytes: 1, reached: [(cell, wire::Index(12))].into() };
+        let entry = group::Entry { epoch: wire::Epoch(2), payload: group::Payload::Data(Bytes::new()) };
+        let trace = [(group::records::SPARE.end + 12, (0, wire::encode(&entry)))];
+        let reached = [(cell, group::records::Fragments(trace.into()).reached().unwrap())].into();
+        let damage = Damage { log: "log".into(), unreadable_bytes: 1, reached };
         let is_whole = |copies: &[Snapshot]| describe_damage([&damage], copies.iter(), &mut Sheet::default());
         assert!(is_whole(&[copy(1, 30), copy(2, 12)]));
         assert!(!is_whole(&[copy(1, 30), copy(2, 10)]));
+        assert!(!is_whole(&[copy(1, 30)]));
+        assert!(is_whole(&[copy(3, 10)]), "a later coordinator has all that was saved");
     }
 }

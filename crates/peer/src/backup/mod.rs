@@ -37,6 +37,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+pub use group::records::Reached;
 use group::records::Stored;
 use group::{Checkpoint, Entry, Era, Group, LogHash, LogSnapshot};
 use serde::{Deserialize, Serialize};

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use group::records::Fragments;
-use wire::{CellId, Index};
+use group::records::{Fragments, Reached};
+use wire::CellId;
 
 use super::Snapshot;
 use crate::Edit;
@@ -17,7 +17,7 @@ use crate::io::{PEER_SHELF, diverged_key};
 pub struct Salvage {
     pub snapshots: Vec<Snapshot>,
     /// The last entry of each cell of which there is any trace, if its snapshot falls short of that.
-    pub reached: BTreeMap<CellId, Index>,
+    pub reached: BTreeMap<CellId, Reached>,
 }
 
 impl Salvage {
@@ -48,7 +48,8 @@ impl Salvage {
                     openings: None,
                 };
                 let snapshot = fragments.log().map(snapshot);
-                let beyond = fragments.reached().filter(|&last| snapshot.as_ref().is_none_or(|it| it.end() < last));
+                let beyond =
+                    fragments.reached().filter(|&last| snapshot.as_ref().is_none_or(|it| last.beyond(it.tip()) > 0));
                 salvage.reached.extend(beyond.map(|last| (cell, last)));
                 salvage.snapshots.extend(snapshot);
             }
