@@ -14,4 +14,19 @@
 
 **Cost.** Beyond the limit the cells that are behind are emptied instead, so that happens more often: after a long sleep and a checkpoint, from 60 entries and not from 300.
 
-**What is left.** The limit is on play, not on its age. A few short visits can be set back though they were days apart.
+## Short visits over days
+
+That limit was on play, not on its age, so a few visits could be set back though they were days apart. Two changes narrow that.
+
+- A cell that is set back takes its logbook, mural, chat and mailboxes from its newest copy (`game::Cell::keep_writings`). None of those travels, so none can be in two places.
+- If the log shows each arrival that no copy has sent, and earlier copies have all that it carried, those give up only these items. Nothing is emptied then, so the five minutes are counted by the clock.
+
+**Tests.** `a_cell_that_is_set_back_keeps_all_that_was_written_painted_and_said` and `visits_over_days_with_known_cargo_are_all_kept_and_empty_no_cell`, in `peer/src/backup/tests/misfits.rs`. Both failed before.
+
+**Cost.** One more method for a game, with a default. More replays when copies do not fit. An inscription may outlast its building.
+
+## Left
+
+An arrival may carry an item that no earlier copy has, or a checkpoint may have replaced its entry. The platform cannot tell a gathered item from one that was made of what the older copy
+still holds. So either that copy is emptied, or what followed the arrival is dropped, and up to five minutes of play is taken for the smaller loss.
+A game could say which items need no ingredients. That would narrow it again, and was not tried. `so_it_does_what_was_gathered_days_ago_…` is the expected failure.

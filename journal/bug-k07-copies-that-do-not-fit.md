@@ -13,3 +13,5 @@ allows none, and `no_cell_is_emptied_for_want_of_a_vector_clock` is an expected 
 
 **What is left.** An item that no copy has may have been made of anything, in cells of which no copy knows, and a checkpoint does not say what arrived. The copies of today cannot tell.
 Cells could: by keeping the latest 256 departures with their Lamport clocks, and the clock of the last that was dropped. That changes what every transfer carries, and was not tried.
+
+Since then a cell that is set back keeps its writings, and cargo that can be traced empties nothing: see [bug 406](bug-406-long-set-back.md#short-visits-over-days).

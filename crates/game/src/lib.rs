@@ -262,7 +262,13 @@ pub trait Cell: Send + Sync {
     /// the same goes for [`Game::create`]: those may be in other cells, however little this copy knows of them.
     fn salvage(&mut self, world: &World, loss: Loss);
 
-    /// Follows [`salvage`](Self::salvage) if the old world had accepted a loss, which may have left a thing in two places.
+    /// Comes before [`salvage`](Self::salvage) if the cell has been set back. Takes from its `later` state, which is under the
+    /// same rules, whatever neither travels nor is made of things that do.
+    fn keep_writings(&mut self, _later: &Saved) -> Result<(), Malformed> {
+        Ok(())
+    }
+
+    /// Follows [`salvage`](Self::salvage) if the copies may have a thing in two places.
     /// Goes through the things that are `carried`, or else the others. Drops each whose name has been `seen`, adds the
     /// names of the rest, and says how many it dropped. A game whose things have no names cannot tell.
     fn drop_doubles(&mut self, _carried: bool, _seen: &mut BTreeSet<Bytes>) -> usize {

@@ -172,6 +172,13 @@ impl Cell {
         }
     }
 
+    /// See [`game::Cell::keep_writings`].
+    pub(crate) fn keep_writings(&mut self, later: Self) {
+        let Self { view: View { chat, pages, mural, painter, .. }, open_page, mail, .. } = later;
+        (self.view.chat, self.view.pages, self.view.mural, self.view.painter) = (chat, pages, mural, painter);
+        (self.open_page, self.mail) = (open_page, mail);
+    }
+
     /// `keep` is also told whether an avatar carries the item. Nobody may be present.
     pub(crate) fn retain_items(&mut self, mut keep: impl FnMut(&Item, bool) -> bool) {
         for Resident { satchel, .. } in self.residents.values_mut() {

@@ -64,11 +64,7 @@ impl Game for Driftmoor {
     }
 
     fn load(&self, saved: &Saved) -> Result<Box<dyn game::Cell>, Malformed> {
-        let mut cell = stored::load(&saved.state)?;
-        let (mural, rest) = (cell.as_view().mural, Vec::from_iter(cell.chunks()));
-        let pages = saved.chunks.strip_suffix(rest.as_slice()).ok_or(Malformed)?;
-        cell.furnish(pages.to_vec(), mural);
-        Ok(Box::new(cell))
+        Ok(Box::new(load(saved)?))
     }
 
     fn load_view(&self, view: &[u8]) -> Result<Box<dyn game::View>, Malformed> {
@@ -155,6 +151,14 @@ impl Game for Driftmoor {
     fn letters(&self, private: &[u8]) -> Vec<game::Letter> {
         decode::<Private>(private).unwrap_or_default().friends.iter().flat_map(PenFriend::letters).collect()
     }
+}
+
+fn load(saved: &Saved) -> Result<Cell, Malformed> {
+    let mut cell = stored::load(&saved.state)?;
+    let (mural, rest) = (cell.as_view().mural, Vec::from_iter(cell.chunks()));
+    let pages = saved.chunks.strip_suffix(rest.as_slice()).ok_or(Malformed)?;
+    cell.furnish(pages.to_vec(), mural);
+    Ok(cell)
 }
 
 impl game::Cell for Cell {
@@ -269,6 +273,10 @@ impl game::Cell for Cell {
 
     fn salvage(&mut self, world: &World, loss: game::Loss) {
         self.salvage(world, loss);
+    }
+
+    fn keep_writings(&mut self, later: &Saved) -> Result<(), Malformed> {
+        load(later).map(|later| self.keep_writings(later))
     }
 
     fn drop_doubles(&mut self, carried: bool, seen: &mut BTreeSet<Bytes>) -> usize {

@@ -140,6 +140,10 @@ impl game::Cell for Cell {
         self.inner.salvage(world, loss);
     }
 
+    fn keep_writings(&mut self, later: &Saved) -> Result<(), Malformed> {
+        self.inner.keep_writings(&Self::load(later)?.inner.save())
+    }
+
     fn drop_doubles(&mut self, carried: bool, seen: &mut BTreeSet<Bytes>) -> usize {
         self.inner.drop_doubles(carried, seen)
     }

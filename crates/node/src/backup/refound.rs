@@ -272,6 +272,7 @@ pub(super) fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet
     let Losses {
         missing_cells,
         set_back_cells,
+        traced_cells,
         emptied_cells,
         emptied_avatars,
         missing_avatars,
@@ -295,10 +296,14 @@ pub(super) fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet
     let (count, cells) = (missing_chunks.values().sum(), some_of(missing_chunks.keys()));
     say("Missing", count, format!("{count} chunks of cells {cells} are in no copy."));
     let words = format!(
-        "go back by up to {} s of play, so that all copies fit together. More friends' folders may avoid that.",
+        "go back by up to {} s of play, so that all copies fit together. They keep their logbooks, murals, chat and \
+         letters. More friends' folders may save the rest.",
         set_back_by.as_secs().max(1)
     );
     say("Set back", set_back_cells.len(), format!("Cells {} {words}", some_of(set_back_cells.iter())));
+    let words = "are older than the others' copies. They lack what was played there since, and keep all but what is \
+                 known to have been carried away.";
+    say("Outdated", traced_cells.len(), format!("The copies of cells {} {words}", some_of(traced_cells.iter())));
     let words = "are older than the others' copies. What could be carried away from them may be elsewhere by now, so it \
                  is dropped. A newer backup or folder would keep it.";
     say("Outdated", emptied_cells.len(), format!("The copies of cells {} {words}", some_of(emptied_cells.iter())));

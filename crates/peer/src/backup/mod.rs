@@ -18,8 +18,9 @@
 //!    names each outdated cell. If it has none (`cell/past.rs`), `cargo` traces what the arrivals carried.
 //!    Failing that, every cell with a lower Lamport clock may be one.
 //!
-//! An outdated cell keeps what cannot travel, and forfeits what can. Of an avatar's bodies the one with most crossings
-//! stays. That is the last resort: `set_back` first looks for slightly older copies that fit. `journal/backups.md` has the
+//! An outdated cell gives up what those arrivals carried. If `cargo` cannot trace that, it forfeits all that can travel.
+//! Of an avatar's bodies the one with most crossings stays.
+//! That is the last resort: `set_back` first looks for slightly older copies that fit. `journal/backups.md` has the
 //! alternatives.
 //!
 //! A log's last entries may have been committed without its knowing, so they are applied too, unless the cell is

@@ -10,6 +10,7 @@ use wire::{
     Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, Order, PlayerId, Secrets, Tick, Version, World,
 };
 
+use super::cargo;
 use super::survey::{Newest, Survey, latest};
 use crate::Key;
 use crate::cell::{
@@ -50,8 +51,10 @@ pub struct NewWorld {
 pub struct Losses {
     /// In no copy, so they begin again.
     pub missing_cells: BTreeSet<CellId>,
-    /// A slightly older copy was used, so that all fit together.
+    /// A slightly older copy was used, so that all fit together. They keep their later writings.
     pub set_back_cells: BTreeSet<CellId>,
+    /// Their copies were outdated, but it is known what was carried away since, so they keep all the rest.
+    pub traced_cells: BTreeSet<CellId>,
     /// Their copies were outdated, so they have forfeited all that can be carried away.
     pub emptied_cells: BTreeSet<CellId>,
     /// In such a cell, or only in a copy that a newer one has replaced.
@@ -109,9 +112,20 @@ impl Survey {
         Body::of(traveller, cell).enter(&mut game, &mut Effects::default()).ok().map(|()| game)
     }
 
+    /// Where `older` has the last state of each cell that is set back.
+    fn later_states(&self) -> Vec<usize> {
+        let last = |cell: &CellId| {
+            let kept = self.cells.get(cell).map(|it| it.state().proposals);
+            let later = self.older.iter().enumerate().filter(|(_, it)| it.id() == *cell && Some(it.proposals) > kept);
+            later.max_by_key(|(_, it)| it.proposals).map(|(at, _)| at)
+        };
+        self.set_back.iter().filter_map(last).collect()
+    }
+
     /// `world` is a [successor](World::succeeded_by) of the old one. `has` says which chunks can be had.
     pub fn refound(self, world: World, has: impl Fn(Hash) -> bool) -> NewWorld {
         let (outdated, missing_cells, known) = (self.outdated(), self.missing(), self.leads());
+        let (carried_away, later) = (self.carried_away(), self.later_states());
         let (shows_a_loss, mut doubled_avatars) = (self.shows_a_loss(), BTreeSet::new());
         let (order, mut unsure_cells) = (self.order().cloned(), BTreeSet::new());
         let Self { rules, cells: newest, mut older, mut stored, set_back, set_back_by, .. } = self;
@@ -160,9 +174,12 @@ impl Survey {
         travellers.into_iter().for_each(|body| cells.put(body));
 
         let mut losses = Losses { missing_cells, set_back_cells: set_back, doubled_avatars, ..Losses::default() };
-        let doubtful = |(_, at): &(&PlayerId, &Whereabouts)| outdated.contains(&at.cell);
+        losses.traced_cells = carried_away.as_ref().map(|_| &outdated & &copied).unwrap_or_default();
+        let emptied = &outdated - &losses.traced_cells;
+        let doubtful = |(_, at): &(&PlayerId, &Whereabouts)| emptied.contains(&at.cell);
         losses.emptied_avatars.extend(places.iter().filter(doubtful).map(|(&player, _)| player));
-        losses.emptied_cells = &outdated & &copied;
+        losses.emptied_cells = &emptied & &copied;
+        later.into_iter().for_each(|at| cells.keep_writings(&mut older[at].game));
 
         // One that only an older copy has may since have parted with anything.
         strays.extend(older.into_iter().flat_map(|state| cells.bodies_in(state)));
@@ -190,10 +207,12 @@ impl Survey {
             let mut chunks = game.save().chunks;
             chunks.retain(|chunk| !stored.contains_key(&chunk.hash) && !has(chunk.hash));
             game.salvage(&world, Loss { movables: false, chunks: &chunks });
-            if outdated.contains(&cell) {
-                let before = game.cell().audit();
-                game.salvage(&world, Loss { movables: true, chunks: &[] });
-                has_forfeited |= game.cell().audit() != before;
+            if emptied.contains(&cell) {
+                has_forfeited |= cargo::empty(game, &world);
+            } else if let Some(gone) = carried_away.as_ref().and_then(|it| it.get(&cell))
+                && outdated.contains(&cell)
+            {
+                cargo::drop_seen(game, &mut gone.clone());
             }
             lacking.extend(chunks.iter().map(|chunk| (cell, chunk.hash)));
             losses.missing_chunks.extend(Some((cell, chunks.len())).filter(|_| !chunks.is_empty()));
@@ -279,6 +298,11 @@ impl Cells {
         body.enter(game, effects).expect("it has been read before");
     }
 
+    fn keep_writings(&mut self, later: &mut Instance) {
+        self.order.iter().for_each(|order| later.switch(order, &mut self.effects));
+        self.get(later.id()).0.keep_writings(later);
+    }
+
     fn bodies_in(&mut self, mut state: State) -> Vec<Body> {
         let mut bodies = Vec::new();
         for (player, at) in state.residents().collect::<Vec<_>>() {
@@ -330,6 +354,11 @@ impl NewWorld {
 
     pub(crate) fn has(&self, cell: CellId) -> bool {
         self.cells.contains_key(&cell)
+    }
+
+    pub(super) fn empties_nothing(&self) -> bool {
+        let Losses { emptied_cells, emptied_avatars, missing_avatars, .. } = &self.losses;
+        emptied_cells.is_empty() && emptied_avatars.is_empty() && missing_avatars.is_empty()
     }
 
     /// Each avatar's private state.

@@ -1,6 +1,8 @@
 //! Going back a little, where that makes the copies fit. A folder has its own replicas as they were when it stopped, and
 //! all cells as they were some seconds before. Better to lose those seconds than to empty the cells that are behind.
+//! What was written in them is kept all the same, since no other cell can have it.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use super::survey::{Newest, latest};
 use super::{Snapshot, Survey, UnreadableCell};
 use crate::cell::{Proposal, State, tree};
 
-/// The most play that a cell loses. The time for which it slept does not count.
+/// The most play that a cell loses. The time for which it slept counts too, unless other cells would then be emptied.
 const MAX_SET_BACK: Duration = Duration::from_secs(300);
 /// A cell in which somebody plays has an entry at least this often, or else goes to sleep.
 const LONGEST_GAP: u64 = 5 * Tick::PER_SECOND;
@@ -33,7 +35,7 @@ impl Survey {
             if survey.cells.get(&snapshot.cell).is_some_and(|kept| kept.log.tip() >= snapshot.tip()) {
                 continue;
             }
-            survey.set_back_by = survey.set_back_by.max(survey.play_until(snapshot, &state));
+            survey.set_back_by = survey.set_back_by.max(survey.play_until(snapshot, &state, LONGEST_GAP));
             survey.older.push(state);
             survey.set_back.insert(snapshot.cell);
         }
@@ -76,8 +78,8 @@ impl Survey {
         fits
     }
 
-    /// How much play this survey lacks, of a `newer` copy that ends in `state`.
-    fn play_until(&self, newer: &Snapshot, state: &State) -> Duration {
+    /// How much play this survey lacks, of a `newer` copy that ends in `state`. No pause in it counts for over `longest_gap` ticks.
+    fn play_until(&self, newer: &Snapshot, state: &State, longest_gap: u64) -> Duration {
         let kept = self.cells.get(&newer.cell).map_or(Tick(0), |it| it.state().game.tick());
         let (shared, checkpoint) =
             (self.cells.get(&newer.cell).map_or(0, |it| it.log.end().0), newer.checkpoint.index.0);
@@ -87,7 +89,7 @@ impl Survey {
         });
         let ticks = Vec::from_iter(logged.chain([state.game.tick()]));
         let awake =
-            |from: Tick, to: Tick, entries: u64| to.0.saturating_sub(from.0).min(entries.saturating_mul(LONGEST_GAP));
+            |from: Tick, to: Tick, entries: u64| to.0.saturating_sub(from.0).min(entries.saturating_mul(longest_gap));
         // The entries that a checkpoint has replaced can only be counted.
         let replaced = awake(kept, ticks[0], checkpoint.saturating_sub(shared));
         let all = ticks.windows(2).map(|pair| awake(pair[0], pair[1], 1)).fold(replaced, u64::saturating_add);
@@ -96,8 +98,7 @@ impl Survey {
 
     /// The copies that are ahead. If none is, those that have sent away an avatar which no copy has received.
     fn too_new(&self) -> BTreeSet<CellId> {
-        let ahead = self.states().filter(|state| self.overtaken_by(state).next().is_some());
-        let mut too_new: BTreeSet<_> = ahead.map(State::id).collect();
+        let mut too_new: BTreeSet<_> = self.ahead().map(State::id).collect();
         if too_new.is_empty() {
             let (now, mut gone) = (self.bodies(), latest(self.states().chain(&self.older).flat_map(State::bodies)));
             // A copy from before a loss is no stand-in for the one that has been played since.
@@ -132,6 +133,9 @@ pub(super) fn choose<'a>(
     all.retain(|it| whole.cells.contains_key(&it.cell));
     let (mut used, mut left_out) = (all.clone(), Vec::new());
     let (mut too_new, mut drops_a_cell) = (whole.too_new(), false);
+    let needs_no_emptying = LazyCell::new(|| {
+        Survey::of(rules, world, all.iter().copied()).is_ok_and(|it| it.refound(world, |_| true).empties_nothing())
+    });
     while !too_new.is_empty() {
         for &cell in &too_new {
             let age = newest(&used, cell).map(Snapshot::age);
@@ -140,14 +144,14 @@ pub(super) fn choose<'a>(
         let survey = Survey::of(rules, world, used.iter().copied())?;
         for cell in too_new {
             let Some((from, now)) = newest(&all, cell).zip(whole.cells.get(&cell)) else {
-                return Ok((all, Vec::new()));
+                return Ok((all.clone(), Vec::new()));
             };
             // Without a copy it goes back to before its birth.
             drops_a_cell |= !survey.cells.contains_key(&cell);
             let can_go_back = survey.cells.contains_key(&cell) || whole.shows_unborn(cell);
-            let step = survey.play_until(from, now.state());
-            if !can_go_back || step > MAX_SET_BACK {
-                return Ok((all, Vec::new()));
+            let [awake, by_the_clock] = [LONGEST_GAP, u64::MAX].map(|gap| survey.play_until(from, now.state(), gap));
+            if !can_go_back || awake > MAX_SET_BACK || by_the_clock > MAX_SET_BACK && *needs_no_emptying {
+                return Ok((all.clone(), Vec::new()));
             }
         }
         too_new = survey.too_new();
@@ -158,7 +162,7 @@ pub(super) fn choose<'a>(
         if !emptied.has_forfeited
             && emptied.carried() != Survey::of(rules, world, used.iter().copied())?.refound(world, |_| true).carried()
         {
-            return Ok((all, Vec::new()));
+            return Ok((all.clone(), Vec::new()));
         }
     }
     Ok((used, left_out))

@@ -46,6 +46,10 @@ impl Newest {
         self.tail.as_ref().map_or(&self.committed, |(state, _)| state)
     }
 
+    pub fn has_unsure_events(&self) -> bool {
+        self.state().version > self.committed.version
+    }
+
     fn has(&self, departure: Departure) -> bool {
         departure.number <= self.committed.border.last_sent()
             || self.tail.as_ref().is_some_and(|(_, departures)| departures.contains(&departure))
@@ -149,12 +153,17 @@ impl Survey {
         state.border.last_taken().filter(|&(from, departure)| !self.has(from, departure)).map(|(from, _)| from)
     }
 
+    /// The copies that have taken such a transfer.
+    pub(super) fn ahead(&self) -> impl Iterator<Item = &State> {
+        self.states().filter(|state| self.overtaken_by(state).next().is_some())
+    }
+
     /// The cells from which something may have gone, after their own copy was made, into another cell's copy.
     pub(super) fn outdated(&self) -> BTreeSet<CellId> {
         let (mut outdated, mut uncopied) = (BTreeSet::new(), self.missing());
         uncopied.extend(self.awaited().into_iter().filter(|cell| !self.cells.contains_key(cell)));
         let places = LazyCell::new(|| self.places());
-        for ahead in self.states().filter(|state| self.overtaken_by(state).next().is_some()) {
+        for ahead in self.ahead() {
             outdated.extend(self.overtaken_by(ahead));
             let past = &ahead.border.past;
             if let Some(departures) = &past.departures {
@@ -162,8 +171,8 @@ impl Survey {
             } else {
                 let earlier = self.cells.iter().filter(|(_, it)| it.committed.border.past.clock < past.clock);
                 let all = || earlier.map(|(&cell, _)| cell).filter(|&cell| cell != ahead.id()).collect();
-                outdated
-                    .extend(places.as_ref().and_then(|it| self.sources_of_cargo(ahead.id(), it)).unwrap_or_else(all));
+                let sources = places.as_ref().and_then(|it| self.sources_of_cargo(ahead.id(), it));
+                outdated.extend(sources.map_or_else(all, |it| Vec::from_iter(it.into_keys())));
                 outdated.extend(&uncopied);
             }
         }

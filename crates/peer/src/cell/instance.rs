@@ -132,6 +132,10 @@ impl Instance {
         self.cell.salvage(world, loss);
     }
 
+    pub fn keep_writings(&mut self, later: &mut Self) {
+        self.cell.keep_writings(&later.save()).expect("it has just been saved");
+    }
+
     pub fn drop_doubles(&mut self, carried: bool, seen: &mut BTreeSet<Bytes>) -> usize {
         self.cell.drop_doubles(carried, seen)
     }
