@@ -135,7 +135,7 @@ impl Source {
     fn open_folder(path: &Path, world: World, records: Records) -> Result<Self, Error> {
         let (records, copies) = (Vec::from_iter(records.0), Copies::of(path));
         let snapshots = Vec::from_iter(peer::stored::copies(&records).chain(copies.snapshots().at(path)?));
-        let own_records = Sharing::Private.select(&records);
+        let own_records = Sharing::Private.select(records.iter().chain(&copies.clocks()));
         Ok(Self {
             world,
             sound_snapshots: snapshots.len(),

@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use peer::Limits;
 use peer::backup::Snapshot;
+use peer::{Key, Limits};
 use wire::{Bytes, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash};
 
 use crate::place::Place;
@@ -16,6 +16,7 @@ use crate::{COPIES_DIR, Chunks, files};
 
 /// Ends the name of a copy that has been replaced.
 const EARLIER: &str = "earlier";
+const CLOCKS_FILE: &str = "clocks";
 
 #[derive(Clone)]
 pub struct Copies {
@@ -89,6 +90,16 @@ impl Copies {
         }
         let bytes = [&Hash::of_both(&DISK_VERSION, &body).0[..], &body].concat();
         self.add(&path, bytes.len(), |draft| files::write(draft, &bytes)?.sync_data())
+    }
+
+    /// The record of the clocks of cells that the peer does not host.
+    pub fn clocks(&self) -> Option<(Key, Bytes)> {
+        files::read_triplicate(&self.dir().join(CLOCKS_FILE)).ok()?
+    }
+
+    pub fn keep_clocks(&self, record: &(Key, Bytes)) -> io::Result<()> {
+        let bytes = files::triplicate(record);
+        self.add(&self.dir().join(CLOCKS_FILE), bytes.len(), |draft| files::write(draft, &bytes)?.sync_data())
     }
 
     pub fn has_chunk(&self, hash: Hash) -> bool {

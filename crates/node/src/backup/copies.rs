@@ -5,18 +5,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use client::Address;
 use game::Game;
 use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey, Tip};
-use peer::succession::Holdings;
+use peer::succession::{Collect, Holdings, clocks_record, ticks_in};
 use store::{Copies, Folder, Source};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
-use wire::{CellId, World};
+use wire::{CellId, Tick, World};
 
+use super::collect::ask_own;
 use super::{Gathering, Purpose, from_anywhere, newest};
 use crate::cli::Client;
 use crate::mail::{self, Mail};
@@ -27,6 +28,9 @@ const ROUND: Duration = Duration::from_secs(10);
 const MAX_AVATARS: usize = 200;
 /// Chunks are fetched no faster than this, which is a fifth of a slow uplink.
 const BYTES_A_SECOND: u32 = 25_000;
+/// A friend of an earlier release never answers. The next round begins with another.
+const ASK_FOR_CLOCKS: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_secs(24 * 3600);
 
 enum Size {
     Small,
@@ -129,7 +133,33 @@ impl Keeping {
                 return Ok(Size::Large);
             }
         }
-        self.keep(client, &kept, &gathering.newest).await.map(|()| Size::Small)
+        let clocks = self.keep_clocks(client, &BTreeSet::from_iter(gathering.newest.keys().copied()) - &hosted).await;
+        self.keep(client, &kept, &gathering.newest).await.and(clocks).map(|()| Size::Small)
+    }
+
+    /// Asks friends for the time in each of these cells, until it is known. It then runs on by the date.
+    async fn keep_clocks(&self, client: &Client, mut unknown: BTreeSet<CellId>) -> Result<()> {
+        let (record, date) = (self.copies.clocks(), UNIX_EPOCH.elapsed().unwrap_or_default());
+        let [mut ticks, lately, before] =
+            [0, 1, 2].map(|days| ticks_in(record.as_slice(), date.saturating_sub(DAY * days)));
+        let (known, is_a_day_old) = (ticks.len(), lately != before);
+        unknown.retain(|cell| !ticks.contains_key(cell));
+        let friends = if unknown.is_empty() { Vec::new() } else { ask_own(client, Collect::Friends).await? };
+        let asking = async {
+            for friend in from_anywhere(friends) {
+                let told: Vec<(CellId, Tick)> = ask_own(client, Collect::Clocks(friend)).await.unwrap_or_default();
+                ticks.extend(told.into_iter().filter(|(cell, _)| unknown.remove(cell)));
+                if unknown.is_empty() {
+                    break;
+                }
+            }
+        };
+        let _ = tokio::time::timeout(ASK_FOR_CLOCKS, asking).await;
+        // A record runs on for only a month.
+        if ticks.len() > known || is_a_day_old {
+            self.copies.keep_clocks(&clocks_record(date, ticks))?;
+        }
+        Ok(())
     }
 
     async fn keep(

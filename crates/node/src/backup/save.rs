@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use game::Game;
 use peer::Key;
 use peer::backup::{Losses, NewWorld, Snapshot, Survey, UnreadableCell, going_back};
-use peer::succession::{Collect, Standings, merge_backed_up};
+use peer::succession::{Collect, Standings, clocks_record, merge_backed_up};
 use store::{Draft, Folder, Source};
 use wire::{Bytes, CellId};
 
@@ -82,7 +82,10 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         let mut gathering =
             Gathering { game, world, newest: newest(snapshots.clone()), passed_over, purpose: Purpose::Backup };
         silent = gathering.refresh(client, gathering.newest.keys().copied().collect(), |_| true).await?;
-        silent.extend(gathering.passed_over);
+        silent.extend(&gathering.passed_over);
+        // A cell that has answered has just stamped an entry.
+        let (survey, date) = (gathering.survey()?, UNIX_EPOCH.elapsed().unwrap_or_default());
+        folder.own_records.push(clocks_record(date, survey.ticks().filter(|(cell, _)| !silent.contains(cell))));
         // An avatar that is missing from the newest copies may be in an older one.
         snapshots.retain(|older| !silent.is_empty() && gathering.newest[&older.cell] != *older);
         snapshots.extend(gathering.newest.into_values());

@@ -226,6 +226,11 @@ impl Survey {
         self.cells.iter().map(|(&cell, newest)| (cell, newest.committed.version)).collect()
     }
 
+    /// The time of each cell's last entry.
+    pub fn ticks(&self) -> impl Iterator<Item = (CellId, wire::Tick)> {
+        self.states().map(|state| (state.id(), state.game.tick()))
+    }
+
     /// How many cells are known to have been born.
     pub fn born(&self) -> usize {
         self.cells.len() + self.missing().len()

@@ -31,6 +31,8 @@ pub enum Collect {
     IsOut(PeerId),
     /// The [`Standings`]. Each new number begins a poll of the peers in reach, which goes on while it is asked about.
     Standings(u64),
+    /// The cell and the tick of each of its replicas. A peer of protocol 22 does not answer.
+    Clocks(Contact),
 }
 
 /// Who rules the world and who is out of it.
@@ -48,6 +50,7 @@ impl Collect {
         match self {
             Self::Friends | Self::Lineage | Self::Uptime | Self::IsOut(_) | Self::Standings(_) => {}
             Self::Part(friend, part) => net.send(&friend, Message::Copies(CopyTalk::CollectPart { serial, part })),
+            Self::Clocks(friend) => net.send(&friend, Message::Copies(CopyTalk::Clocks { serial })),
             Self::Tips(friend) => net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell: None })),
             Self::Log(friend, cell) => {
                 net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell: Some(cell) }))
@@ -67,7 +70,10 @@ impl Inquiries {
     }
 
     pub fn on_collected(&mut self, net: &mut Net, from: PeerId, serial: Tag, data: Bytes) {
-        let was_asked = |it: &Collect| matches!(it, Collect::Tips(friend) | Collect::Log(friend, _) | Collect::Part(friend, _) if friend.id == from);
+        let was_asked = |it: &Collect| match it {
+            Collect::Tips(to) | Collect::Log(to, _) | Collect::Part(to, _) | Collect::Clocks(to) => to.id == from,
+            _ => false,
+        };
         let is_it =
             |it: &mut Inquiry| it.serial == serial && matches!(&it.subject, Subject::Collect(it) if was_asked(it));
         for Inquiry { client, tag, .. } in self.open.extract_if(.., is_it) {

@@ -40,6 +40,10 @@ pub(crate) enum CopyTalk {
         serial: Tag,
         part: crate::io::Part,
     },
+    /// What do your replicas' clocks read? It is answered with `Collected`.
+    Clocks {
+        serial: Tag,
+    },
 }
 
 /// A time on one peer's clock, which means nothing in another run of it.

@@ -300,6 +300,7 @@ impl Peer {
             CopyTalk::CollectPart { serial, part } => {
                 net.effects.push(Effect::ReadPart(Box::new(crate::io::Collector { friend: from, serial, part })))
             }
+            CopyTalk::Clocks { serial } => self.host.serve_clocks(net, from, serial),
             CopyTalk::Collected { serial, data } => self.inquiries.on_collected(net, from.id, serial, data),
             CopyTalk::Want { cell, serial, have } => self.host.serve_copy(net, from, cell, serial, &have),
         }

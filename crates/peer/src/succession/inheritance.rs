@@ -8,11 +8,11 @@ use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, Order, PeerId, Set, 
 
 use super::announcer::{Announcement, MAX_PEERS};
 use super::heard::{Heard, Verified, describe};
-use super::{Holdings, Sharing};
+use super::{Holdings, Sharing, age_of};
 use crate::Key;
 use crate::authority::Authority;
 use crate::backup::{MAX_COPIED_CELLS, NewWorld};
-use crate::cell::{Clocks, tree};
+use crate::cell::tree;
 use crate::disk::Record;
 use crate::lineages::{Expulsions, Lineages};
 use crate::message::{Inventory, News, Notice};
@@ -212,40 +212,6 @@ impl Inheritance {
     fn decoded<T: DeserializeOwned>(&self, record: Record) -> Vec<T> {
         self.each(record).filter_map(|value| decode(value).ok()).collect()
     }
-}
-
-/// How long before `date` the cells of `new` were last played in, if the records of those who had them can tell.
-pub fn age_of<'a>(
-    new: &NewWorld,
-    records: impl IntoIterator<Item = &'a (Key, Bytes)>,
-    date: Duration,
-) -> Option<Duration> {
-    let clocks = records.into_iter().filter(|(key, _)| *key == Record::Clocks.key());
-    clocks.filter_map(|(_, clocks)| new.age(decode(clocks).ok()?, date)).min()
-}
-
-/// The founder's record by which the clocks of `new` run on, from the `records` of those who hosted its cells.
-pub fn clocks_of(new: &NewWorld, records: &[(Key, Bytes)], date: Duration) -> (Key, Bytes) {
-    let known = Record::Clocks.each_in(records).filter_map(|it| decode::<Clocks>(it).ok());
-    let mut ticks = Vec::from_iter(known.flat_map(|it| it.at(date)).filter(|&(cell, _)| new.has(cell)));
-    ticks.sort_by_key(|&(cell, tick)| (cell, std::cmp::Reverse(tick)));
-    ticks.dedup_by_key(|&mut (cell, _)| cell);
-    (Record::Clocks.key(), encode(&Clocks { date, ticks }))
-}
-
-/// A record for a friend who collects. Two machines' dates may differ, so clocks go as they read at this one's `date`.
-pub fn as_offered(record: (Key, Bytes), date: Duration) -> (Key, Bytes) {
-    with_clocks(record, |clocks| Clocks { date, ticks: clocks.at(date).collect() })
-}
-
-/// A record that a friend has just [offered](as_offered), by this machine's `date`.
-pub fn as_received(record: (Key, Bytes), date: Duration) -> (Key, Bytes) {
-    with_clocks(record, |clocks| Clocks { date, ..clocks })
-}
-
-fn with_clocks((key, value): (Key, Bytes), change: impl FnOnce(Clocks) -> Clocks) -> (Key, Bytes) {
-    let clocks = Some(&value).filter(|_| key == Record::Clocks.key()).and_then(|it| decode(it).ok());
-    (key, clocks.map_or(value, |it| encode(&change(it))))
 }
 
 /// The order that holds by the records of several folders, of which the heir's own come first.

@@ -12,6 +12,7 @@
 //! | --- | --- |
 //! | `records` | Says which of a peer's own records go into a successor, a backup, or a friend's collection. |
 //! | `inheritance` | Makes a founder's or a follower's own records in the successor from those in the old world. |
+//! | `clocks` | Lets each cell's clock run on. |
 //! | `announcer` | In the successor: speaks the old world's handshake, for the news alone. |
 //! | `heard` | In the old world: keeps the news, and passes it on. |
 //! | `rivals` | Tells the news of another successor of the same world. |
@@ -20,6 +21,7 @@
 //! The cells are [`backup`](crate::backup)'s work. `journal/successor-worlds.md` has the alternatives.
 
 mod announcer;
+mod clocks;
 mod heard;
 mod holdings;
 mod inheritance;
@@ -31,9 +33,10 @@ mod tests;
 #[cfg(test)]
 pub(crate) use announcer::Announcement;
 pub(crate) use announcer::Announcer;
+pub use clocks::{age_of, as_offered, as_received, clocks_of, clocks_record, ticks_in};
 pub(crate) use heard::Heard;
 pub use holdings::Witnessed;
-pub use inheritance::{Inheritance, age_of, as_offered, as_received, clocks_of, order_in};
+pub use inheritance::{Inheritance, order_in};
 pub use records::{Sharing, merge_backed_up};
 
 pub use crate::inquiries::{Collect, Standings};

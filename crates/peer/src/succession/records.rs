@@ -27,7 +27,6 @@ impl Sharing {
                 Record::Stamp
                 | Record::Anchor
                 | Record::Verdict
-                | Record::NewClocks
                 | Record::FormerCells
                 | Record::Whereabouts
                 | Record::LastSeen
@@ -47,7 +46,9 @@ impl Sharing {
                 | Record::Providers
                 | Record::Announcements,
             ) => Self::BackedUp,
-            Some(Record::Order | Record::Expulsions | Record::Successors | Record::Clocks) => Self::Public,
+            Some(Record::Order | Record::Expulsions | Record::Successors | Record::Clocks | Record::NewClocks) => {
+                Self::Public
+            }
             None if Bans::is_record_of_pages(key) => Self::Public,
             None if Bans::is_record_of_muted(key) => Self::Private,
             None if Bans::is_record(key) => Self::BackedUp,
@@ -63,13 +64,16 @@ impl Sharing {
 
 /// The records of a backup that replaces an `earlier` one. The `folder` may have lost some since, or be another player's.
 pub fn merge_backed_up(world: &World, folder: &[(Key, Bytes)], earlier: &[(Key, Bytes)]) -> Vec<(Key, Bytes)> {
+    let all = [folder, earlier].concat();
     // Who rules and who is out is the same for any key.
-    let Authority { orders, lineages } = Authority::load(world, PeerId([0; 32]), &[folder, earlier].concat());
+    let Authority { orders, lineages } = Authority::load(world, PeerId([0; 32]), &all);
     let mut merged = records_of(&orders, &lineages);
+    merged.extend(super::clocks::merged(&all));
     // Of the rest the folder's are the later, but each lineage may be the only proof of some key's place.
     for records in [folder, earlier] {
         let is_new = |record: &&(Key, Bytes)| match Record::of(record.0) {
             Some(Record::Lineage) => !merged.contains(record),
+            Some(Record::NewClocks) => false,
             _ => merged.iter().all(|(key, _)| *key != record.0),
         };
         merged.extend(Vec::from_iter(records.iter().filter(is_new).cloned()));

@@ -50,9 +50,11 @@ impl Host {
     }
 
     pub fn serve_part(net: &mut Net, Collector { friend, serial, .. }: Collector, data: Bytes) {
-        if has_room(net) {
-            net.send_as(Class::Repair, &friend, Message::Copies(CopyTalk::Collected { serial, data }), Blob::default());
-        }
+        answer(net, friend, serial, data);
+    }
+
+    pub fn serve_clocks(&self, net: &mut Net, to: Contact, serial: Tag) {
+        answer(net, to, serial, encode(&self.ticks(net.now)));
     }
 
     pub fn serve_copy(&self, net: &mut Net, to: Contact, cell: CellId, serial: Tag, outline: &Outline) {
@@ -64,6 +66,12 @@ impl Host {
             let answer = Message::Answer(cell, Answer::Copy(serial, Box::new(patch)));
             net.send_as(Class::Repair, &to, answer, Blob::default());
         }
+    }
+}
+
+fn answer(net: &mut Net, to: Contact, serial: Tag, data: Bytes) {
+    if has_room(net) {
+        net.send_as(Class::Repair, &to, Message::Copies(CopyTalk::Collected { serial, data }), Blob::default());
     }
 }
 
