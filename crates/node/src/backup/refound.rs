@@ -276,6 +276,7 @@ pub(super) fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet
         emptied_cells,
         emptied_avatars,
         missing_avatars,
+        forked_cells,
         doubled_avatars,
         doubled_items,
         missing_chunks,
@@ -308,6 +309,9 @@ pub(super) fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet
                  is dropped. A newer backup or folder would keep it.";
     say("Outdated", emptied_cells.len(), format!("The copies of cells {} {words}", some_of(emptied_cells.iter())));
     say("Outdated", emptied_avatars.len(), format!("Avatars {} come back empty-handed.", players(emptied_avatars)));
+    let words = "have had two histories. One is kept, and the other counts as an accepted loss: what was saved only in that \
+                 is gone.";
+    say("Forked", forked_cells.len(), format!("Cells {} {words}", some_of(forked_cells.iter())));
     let words = "have had a second copy since a loss was accepted. A new world has only the one that is played, and not \
                  what the other carries.";
     say("Doubled", doubled_avatars.len(), format!("Avatars {} {words}", players(doubled_avatars)));

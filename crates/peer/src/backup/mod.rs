@@ -140,8 +140,7 @@ impl Snapshot {
     /// Whether it has all that `older` knew to be committed, and by Raft's rule all else that was. A second history begins with
     /// an election, so the two must agree on those.
     fn continues(&self, older: &Self) -> bool {
-        let openings = |it: &Self| it.openings.clone().unwrap_or_else(|| it.checkpoint.openings_with(&it.entries));
-        let [ours, theirs] = [self, older].map(openings);
+        let [ours, theirs] = [self, older].map(Self::openings);
         let sure = older.index(older.committed);
         let first = [&ours, &theirs].map(|all| all.first().map_or(sure, |&(index, _)| index));
         let shared = |&(index, _): &(Index, _)| (first[0].max(first[1])..=sure).contains(&index);
@@ -151,6 +150,20 @@ impl Snapshot {
             && (first[0] <= sure
                 || opening.is_none_or(|&(_, chain)| self.checkpoint.epoch_history.confirm(sure, chain)))
             && ours.into_iter().filter(shared).eq(theirs.into_iter().filter(shared))
+    }
+
+    /// Whether the two have committed different elections, as far as both remember those.
+    fn has_forked_from(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(Self::openings);
+        let sure = self.index(self.committed).min(other.index(other.committed));
+        ours.first().zip(theirs.first()).is_some_and(|(a, b)| {
+            let shared = |it: &&(Index, _)| (a.0.max(b.0)..=sure).contains(&it.0);
+            ours.iter().filter(shared).ne(theirs.iter().filter(shared))
+        })
+    }
+
+    fn openings(&self) -> Vec<(Index, LogHash)> {
+        self.openings.clone().unwrap_or_else(|| self.checkpoint.openings_with(&self.entries))
     }
 
     /// Leaves out the copies of histories that were given up with `vouch --accept-loss`. They may well be the longer.

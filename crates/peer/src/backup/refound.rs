@@ -61,6 +61,8 @@ pub struct Losses {
     pub emptied_avatars: BTreeSet<PlayerId>,
     /// Known to have existed, and in no copy. Their players begin again, or from what an accepted loss had left of them.
     pub missing_avatars: BTreeSet<PlayerId>,
+    /// The copies show two histories of each, and only one is kept.
+    pub forked_cells: BTreeSet<CellId>,
     /// An accepted loss had left a second copy of each, which nobody played. It is left out, with what it carried.
     pub doubled_avatars: BTreeSet<PlayerId>,
     /// How many items an accepted loss had left in a second place, where they are left out.
@@ -119,7 +121,7 @@ impl Survey {
             let later = self.older.iter().enumerate().filter(|(_, it)| it.id() == *cell && Some(it.proposals) > kept);
             later.max_by_key(|(_, it)| it.proposals).map(|(at, _)| at)
         };
-        self.set_back.iter().filter_map(last).collect()
+        self.set_back.difference(&self.forked).filter_map(last).collect()
     }
 
     /// `world` is a [successor](World::succeeded_by) of the old one. `has` says which chunks can be had.
@@ -128,7 +130,7 @@ impl Survey {
         let (carried_away, later) = (self.carried_away(), self.later_states());
         let (shows_a_loss, mut doubled_avatars) = (self.shows_a_loss(), BTreeSet::new());
         let (order, mut unsure_cells) = (self.order().cloned(), BTreeSet::new());
-        let Self { rules, cells: newest, mut older, mut stored, set_back, set_back_by, .. } = self;
+        let Self { rules, cells: newest, mut older, mut stored, set_back, set_back_by, forked, .. } = self;
         let (copied, mut chosen) = (BTreeSet::from_iter(newest.keys().copied()), BTreeMap::new());
         for (cell, Newest { committed, tail, .. }) in newest {
             let tail = tail.map(|(state, _)| state);
@@ -173,7 +175,13 @@ impl Survey {
         }
         travellers.into_iter().for_each(|body| cells.put(body));
 
-        let mut losses = Losses { missing_cells, set_back_cells: set_back, doubled_avatars, ..Losses::default() };
+        let mut losses = Losses {
+            missing_cells,
+            set_back_cells: set_back,
+            forked_cells: forked,
+            doubled_avatars,
+            ..Losses::default()
+        };
         losses.traced_cells = carried_away.as_ref().map(|_| &outdated & &copied).unwrap_or_default();
         let emptied = &outdated - &losses.traced_cells;
         let doubtful = |(_, at): &(&PlayerId, &Whereabouts)| emptied.contains(&at.cell);

@@ -28,6 +28,8 @@ impl Survey {
     ) -> Result<Self, UnreadableCell> {
         let (used, left_out) = choose(rules, world, snapshots.into_iter().collect())?;
         let mut survey = Self::of(rules, world, used.iter().copied())?;
+        let has_forked = |newer: &&&Snapshot| used.iter().any(|it| it.cell == newer.cell && it.has_forked_from(newer));
+        survey.forked.extend(left_out.iter().filter(has_forked).map(|it| it.cell));
         // One cell's step may let another take its next.
         while left_out.iter().filter(|newer| survey.advance_along(newer)).count() > 0 {}
         for snapshot in left_out {

@@ -29,6 +29,8 @@ pub struct Survey {
     pub(super) set_back: BTreeSet<CellId>,
     /// The most play that one of those loses.
     pub(super) set_back_by: Duration,
+    /// The cells of which the copies show two histories.
+    pub(super) forked: BTreeSet<CellId>,
     /// A cell takes up an order only when somebody is there, so the peers may know of a later one.
     pub(super) order: Option<Order>,
 }
@@ -62,8 +64,8 @@ impl Survey {
         world: World,
         snapshots: impl IntoIterator<Item = &'a Snapshot>,
     ) -> Result<Self, UnreadableCell> {
-        let (cells, eras, older, stored, set_back, set_back_by, order) = Default::default();
-        let mut survey = Self { rules, world, cells, eras, older, stored, set_back, set_back_by, order };
+        let (cells, eras, older, stored, set_back, set_back_by, forked, order) = Default::default();
+        let mut survey = Self { rules, world, cells, eras, older, stored, set_back, set_back_by, forked, order };
         let mut snapshots = Snapshot::not_given_up(snapshots);
         snapshots.sort_by_key(|it| (it.cell, it.index(it.committed)));
         // A parent's number is lower than its children's.
@@ -108,6 +110,7 @@ impl Survey {
             let state = self.replay(other, other.committed)?.0;
             self.older.push(state);
         }
+        self.forked.extend(others.iter().any(|it| it.has_forked_from(surest)).then_some(surest.cell));
         let longest = copies.iter().max_by_key(|it| it.age())?;
         let is_further = longest.index(longest.entries.len()) > surest.index(surest.committed);
         let tail = if is_further { Some(self.replay(longest, longest.entries.len())?) } else { None };
@@ -143,9 +146,9 @@ impl Survey {
         newest.is_some_and(|(newest, &own)| era < own || era == own && newest.has(departure))
     }
 
-    /// Whether any cell has accepted a loss.
+    /// Whether any cell has accepted a loss, or is to lose one of two histories.
     pub(super) fn shows_a_loss(&self) -> bool {
-        self.eras.values().any(|&era| era > Era::default())
+        !self.forked.is_empty() || self.eras.values().any(|&era| era > Era::default())
     }
 
     /// The cells from which `state` has taken a transfer that their own copies never sent.
