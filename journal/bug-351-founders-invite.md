@@ -6,8 +6,10 @@
 
 **Cause.** A follower's profile kept its invite, and the founder's lost it.
 
-**Fix.** Both keep it. Whether a peer opens its router's port as a founder now goes by the successor's news too, since it went by having no invite. One who founds from only a key and a backup has no invite to keep, and needs a new one after losing the log.
+**Fix.** Both keep it. Whether a peer opens its router's port as a founder now goes by the successor's news too, since it went by having no invite. One who founds from only a key and a backup has no invite to keep, so his folder has a spare copy of his lineage and first contacts, in the file `lineage`.
 
-**Tests.** `inheritance::a_guest_who_has_founded_a_successor_keeps_the_use_of_his_invite_…`.
+**Failed attempt.** The spare was first written only where there was a profile, which such a founder lacks during his first start.
 
-**Cost.** None.
+**Tests.** `inheritance::a_guest_who_has_founded_a_successor_keeps_the_use_of_his_invite_…`, and `…with_only_a_key_and_a_backup_is_let_in_after_losing_his_log`, which failed before.
+
+**Cost.** One small file, written once.

@@ -75,6 +75,11 @@ pub fn lineage_key() -> Key {
     Record::Lineage.key()
 }
 
+/// The record of the peers that it calls at a start.
+pub fn contacts_key() -> Key {
+    Record::Contacts.key()
+}
+
 /// The record of other peers' names.
 pub fn friends_key() -> Key {
     Record::Friends.key()

@@ -32,7 +32,7 @@ const TRAILER: usize = 8 + 32;
 /// More than any system follows, so a ring of links fails when it is opened.
 const MAX_LINKS: usize = 100;
 /// How the names begin that a peer uses in its folder.
-const OWN_NAMES: [&str; 13] = [
+const OWN_NAMES: [&str; 14] = [
     KEY_FILE,
     PROFILE_FILE,
     LOG_FILE,
@@ -41,6 +41,7 @@ const OWN_NAMES: [&str; 13] = [
     COPIES_DIR,
     DAMAGED_DIR,
     crate::ANCESTORS_DIR,
+    crate::LINEAGE_FILE,
     "anchor",
     "api",
     "config",

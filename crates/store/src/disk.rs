@@ -18,7 +18,7 @@ use crate::guard::{self, RollbackGuard};
 use crate::log::salvage::{Remains, chunks_to_keep};
 use crate::place::Place;
 use crate::quota::{Quota, taken_by};
-use crate::{CHUNKS_DIR, COPIES_DIR, Chunks, Copies, DAMAGED_LOG_FILE, Folder, LOG_FILE, Log, Outside, log};
+use crate::{CHUNKS_DIR, COPIES_DIR, Chunks, Copies, DAMAGED_LOG_FILE, Folder, LOG_FILE, Log, Outside, lineage, log};
 
 /// Soon enough that a disk with room again is back before its seats are missed for long.
 const RETRY: Duration = Duration::from_millis(200);
@@ -112,14 +112,17 @@ impl Disk {
         guard::notice_a_move(folder).at(folder)?;
         let (mut log, records) = Log::open(folder)?;
         let mut records = Vec::from_iter(records.0);
-        if records.is_empty()
-            && let Ok(remains) = Remains::of(&folder.join(DAMAGED_LOG_FILE))
-        {
-            records = remains.own_records();
-            log.commit(&Vec::from_iter(records.iter().map(|(key, value)| Edit::Put(*key, value.clone()))))
-                .at(folder)?;
+        if records.is_empty() {
+            let remains = Remains::of(&folder.join(DAMAGED_LOG_FILE)).ok();
+            records.extend(remains.iter().flat_map(Remains::own_records));
+            lineage::restore(folder, &mut records);
+            if remains.is_some() || !records.is_empty() {
+                log.commit(&Vec::from_iter(records.iter().map(|(key, value)| Edit::Put(*key, value.clone()))))
+                    .at(folder)?;
+            }
         }
         let (witnesses, guard) = RollbackGuard::open(folder, outside, &mut records, log.was_sealed()).at(folder)?;
+        lineage::keep_spare(folder, &records);
         let chunks = Chunks::of(folder);
         // The limit counts a file once for each of its names.
         if limit.is_none() {

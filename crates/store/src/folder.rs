@@ -14,7 +14,7 @@ use crate::error::{At, Error};
 use crate::{COPIES_DIR, DAMAGED_DIR, DAMAGED_LOG_FILE, KEY_FILE, LOCK_FILE, LOG_FILE, PROFILE_FILE, files, guard};
 
 /// The profile, until the world has cells.
-const FOUNDING_FILE: &str = "profile.founding";
+pub(crate) const FOUNDING_FILE: &str = "profile.founding";
 /// Whoever only looks whether the folder is in use has let go long before, even on a busy machine.
 const OUTWAIT_A_LOOK: Duration = Duration::from_secs(2);
 

@@ -7,6 +7,7 @@
 //! | `profile.founding` | the profile, until a new world has cells; the folder holds no world meanwhile | |
 //! | `invite.new` | an invite that has yet to admit this peer, or be refused | ignored |
 //! | `log` | every record ([`Log`]) | written again by a running peer; else set aside as `log.damaged`, whose chunks stay; the peer starts with no replicas |
+//! | `lineage` | in a successor that the peer has no invite to, a spare of its lineage and first contacts | made again |
 //! | `damaged/` | any damaged log that was set aside before that one | |
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | set aside as `HASH.damaged` when it is read, and fetched again |
 //! | `copies/` | in a small world, every cell ([`Copies`]) | made again |
@@ -33,6 +34,7 @@ mod error;
 mod files;
 mod folder;
 mod guard;
+mod lineage;
 mod loan;
 mod log;
 mod medium;
@@ -57,6 +59,7 @@ pub use seed::Seed;
 pub const KEY_FILE: &str = "key";
 pub const PROFILE_FILE: &str = "profile";
 pub const LOG_FILE: &str = "log";
+const LINEAGE_FILE: &str = "lineage";
 pub const LOCK_FILE: &str = "lock";
 pub const DAMAGED_LOG_FILE: &str = "log.damaged";
 pub const DAMAGED_DIR: &str = "damaged";
