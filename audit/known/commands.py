@@ -7,16 +7,7 @@ from asyncio import sleep
 from trials.stage import until
 from world import RECOVERY_S
 
-from . import issue, must, need
-
-
-@issue
-async def backup_has_what_was_erased(stage):
-    ada, file = await stage.found("Ada"), stage.root / "backup"
-    await ada.do("say", text="a rude word")
-    await must(ada, "erase", "chat", ada.key)
-    await must(ada, "backup", file)
-    return b"a rude word" in file.read_bytes() and "a backup from after the erasure has the words"
+from . import issue, need
 
 
 @issue

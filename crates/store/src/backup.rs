@@ -299,6 +299,12 @@ impl Draft {
                 Ok(None)
             }
             Err(Error::OtherVersion { .. } | Error::OtherRules { .. }) => Err(Error::OthersBackup(self.path.clone())),
+            // Whoever goes back to that release has no other.
+            Ok(Source { chunks: Shelf::File(ref file, _), .. })
+                if read_at(file, 0, HEADER as u64).at(&self.path)? != header() =>
+            {
+                Err(Error::OthersBackup(self.path.clone()))
+            }
             opened => opened.map(Some),
         }
     }

@@ -28,7 +28,7 @@ pub enum Error {
     WouldReplace(PathBuf),
     #[error("{} is a name that a peer uses in its data folder. Keep backups in another folder", .0.display())]
     InDataFolder(PathBuf),
-    #[error("{} is a backup that only another release can read, so it was not replaced. Choose another name", .0.display())]
+    #[error("{} is a backup by another release, so it was not replaced. Choose another name", .0.display())]
     OthersBackup(PathBuf),
     #[error("another backup was saved in {} meanwhile, so it was not replaced. Try again", .0.display())]
     Overtaken(PathBuf),

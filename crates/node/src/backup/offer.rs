@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use game::Game;
-use peer::backup::Age;
+use peer::backup::{Age, Snapshot};
 use peer::succession::{Collector, Part, Sharing, as_offered};
 use peer::{Input, Key};
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use store::{Damage, Source};
 use tokio::sync::mpsc;
 use wire::{Blob, Bytes, CellId, ChunkRef, Hash};
 
-use super::save::{open_folder, redacted};
+use super::save::{each_of, open_folder};
 use crate::mail::Mail;
 
 /// About a second of the slowest line.
@@ -98,7 +98,7 @@ impl Offer {
             contents.insert(name.hash, bytes);
             name
         };
-        let snapshots = redacted(std::mem::take(&mut folder.snapshots))?;
+        let snapshots = each_of(std::mem::take(&mut folder.snapshots), Snapshot::redacted)?;
         let date = UNIX_EPOCH.elapsed().unwrap_or_default();
         let records = Sharing::Public.select(&folder.own_records).into_iter().map(|it| as_offered(it, date));
         let index = Index {

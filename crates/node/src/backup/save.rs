@@ -115,13 +115,19 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     }
 
     let before = earlier.as_ref().map(|earlier| world_of(game, earlier)).transpose()?;
+    let uncut = Survey::of_fitting(game, world, &snapshots)?.refound(world.succeeded_by([0; 32]), |_| true);
+    // Older copies may have what has been erased since, and are of use only if the newest do not fit.
+    if uncut.losses == Losses::default() {
+        snapshots = newest(snapshots).into_values().collect();
+    }
+    let snapshots = each_of(snapshots, |it| it.without_the_erased(game, &world))?;
     let chunks: BTreeMap<_, _> =
         snapshots.iter().flat_map(|it| it.chunks().into_iter().map(|chunk| (chunk, it.cell))).collect();
     let (mut saved, mut elsewhere) = (BTreeSet::new(), Vec::new());
     for (chunk, cell) in chunks {
         let sources = [Some(&folder), earlier.as_ref()];
         let kept = sources.into_iter().flatten().find_map(|source| source.chunk(chunk.hash).transpose()).transpose()?;
-        match kept.or_else(|| before.as_ref()?.chunk(chunk.hash)) {
+        match kept.or_else(|| uncut.chunk(chunk.hash)).or_else(|| before.as_ref()?.chunk(chunk.hash)) {
             Some(contents) => draft.add(chunk, &contents).map(|()| _ = saved.insert(chunk.hash))?,
             None => elsewhere.extend(client.iter().filter(|_| !silent.contains(&cell)).map(|it| (it, chunk, cell))),
         }
@@ -158,7 +164,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     // Only the cells themselves can say that nothing was lost without a trace.
     let damage_matters = !has_all_entries || client.is_none() || !silent.is_empty();
     folder.damage.into_iter().filter(|_| damage_matters).for_each(|it| draft.note("the backed-up folder", it));
-    let len = draft.finish(game.id(), world, redacted(snapshots)?)?;
+    let len = draft.finish(game.id(), world, snapshots)?;
     let mut sheet = Sheet::default();
     let size = format!("{} cells and {} avatars, in {}", trial.cells(), trial.avatars.len(), bytes(len));
     sheet.section("Saved", [format!("world {:.8} in {}", world.id(), file.display()), size]);
@@ -195,13 +201,12 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     Ok(if is_whole || is_stopped { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// As they may leave the folder.
-pub(super) fn redacted(snapshots: Vec<Snapshot>) -> Result<Vec<Snapshot>, UnreadableCell> {
-    snapshots
-        .into_iter()
-        .map(|it| (UnreadableCell(it.cell), it))
-        .map(|(error, it)| it.redacted().ok_or(error))
-        .collect()
+/// `change` gives `None` for one that it cannot read.
+pub(super) fn each_of(
+    snapshots: Vec<Snapshot>,
+    change: impl Fn(Snapshot) -> Option<Snapshot>,
+) -> Result<Vec<Snapshot>, UnreadableCell> {
+    snapshots.into_iter().map(|it| (UnreadableCell(it.cell), it)).map(|(error, it)| change(it).ok_or(error)).collect()
 }
 
 /// With the remains of its damaged logs, but for what has since been given up.

@@ -27,6 +27,7 @@
 //! outdated. If they never were committed, they are a future that nothing else contradicts.
 
 mod cargo;
+mod erased;
 mod inbox;
 mod patch;
 mod refound;
