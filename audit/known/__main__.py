@@ -11,7 +11,7 @@ from pathlib import Path
 
 from trials.stage import Stage
 
-from . import ISSUES, commands, limits  # noqa: F401 (they add to ISSUES)
+from . import ISSUES, commands  # noqa: F401 (it adds to ISSUES)
 
 # A limit on hanging. The slowest takes about two minutes on a busy machine.
 PATIENCE_S = 340

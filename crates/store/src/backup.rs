@@ -197,6 +197,13 @@ impl Source {
         })
     }
 
+    /// Gives a folder's sound chunk a second name among `others`, so that it takes no more room. Says whether it could.
+    pub fn share_chunk(&self, hash: Hash, others: &Chunks) -> bool {
+        let Shelf::Folder(all) = &self.chunks else { return false };
+        let sound = all.iter().find(|chunks| matches!(chunks.read(hash), Ok(Some(_))));
+        sound.is_some_and(|chunks| fs::hard_link(chunks.path(hash), others.path(hash)).is_ok())
+    }
+
     /// `None` unless it has a sound one.
     pub fn chunk(&self, hash: Hash) -> Result<Option<Bytes>, Error> {
         let found = match &self.chunks {

@@ -17,7 +17,7 @@ use crate::error::{At, Error};
 use crate::guard::{self, RollbackGuard};
 use crate::log::salvage::{Remains, chunks_to_keep};
 use crate::place::Place;
-use crate::quota::{Quota, taken_by};
+use crate::quota::{Quota, taken_by, taken_by_folder};
 use crate::{CHUNKS_DIR, COPIES_DIR, Chunks, Copies, DAMAGED_LOG_FILE, Folder, LOG_FILE, Log, Outside, lineage, log};
 
 /// Soon enough that a disk with room again is back before its seats are missed for long.
@@ -133,10 +133,9 @@ impl Disk {
             Contents { records, kept: chunks_to_keep(folder, &stored), chunks: stored, guard, room: None };
         let mut quota = Quota::default();
         if let Some(limit) = limit {
-            let [of_chunks, of_copies, of_log, of_ancestors] =
-                [CHUNKS_DIR, COPIES_DIR, LOG_FILE, crate::ANCESTORS_DIR].map(|it| taken_by(&folder.join(it)));
-            // An old world may have filled the limit by itself.
-            let of_the_rest = taken_by(folder).saturating_sub(of_chunks + of_copies + of_log + of_ancestors);
+            let [of_chunks, of_copies, of_log] =
+                [CHUNKS_DIR, COPIES_DIR, LOG_FILE].map(|it| taken_by(&folder.join(it)));
+            let of_the_rest = taken_by_folder(folder).saturating_sub(of_chunks + of_copies + of_log);
             quota = log.limit(limit, of_chunks + of_copies + of_the_rest);
             contents.room = Some(limit.saturating_sub(of_the_rest + log::OVERHEAD));
         }

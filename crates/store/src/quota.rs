@@ -3,11 +3,14 @@
 //! The peer is told how much it has, and keeps well away from the wall (`peer/src/host/storage/limits.rs`). The wall is here so
 //! that the limit holds whatever the peer, or those who write to its cells, may do.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::{fs, io};
 
 use peer::Limits;
+
+use crate::{ANCESTORS_DIR, CHUNKS_DIR};
 
 /// A folder that is over its limit at the start may grow by this much, since giving up a seat takes some writing too.
 const GRACE: u64 = 2 << 20;
@@ -56,12 +59,29 @@ impl Quota {
 
 /// What a file takes, or a directory with all that is in it. What is not there takes nothing.
 pub fn taken_by(path: &Path) -> u64 {
+    taken_by_those(path, &mut |_| true)
+}
+
+/// What a data folder takes. A chunk that an old world shares with a later one counts once.
+pub fn taken_by_folder(folder: &Path) -> u64 {
+    let (ancestors, mut seen) = (folder.join(ANCESTORS_DIR), BTreeSet::new());
+    if !ancestors.exists() {
+        return taken_by(folder);
+    }
+    let mut is_new = |file: &Path| {
+        os::fingerprint(file).ok().is_none_or(|[id, ..]| seen.insert((id, file.file_name().map(ToOwned::to_owned))))
+    };
+    let chunks = folder.join(CHUNKS_DIR);
+    taken_by_those(folder, &mut |file| !file.starts_with(&ancestors) && !file.starts_with(&chunks) || is_new(file))
+}
+
+fn taken_by_those(path: &Path, counts: &mut dyn FnMut(&Path) -> bool) -> u64 {
     let Ok(found) = path.symlink_metadata() else { return 0 };
     if !found.is_dir() {
-        return Limits::on_disk(found.len());
+        return if counts(path) { Limits::on_disk(found.len()) } else { 0 };
     }
     let entries = fs::read_dir(path).into_iter().flatten().flatten();
-    Limits::on_disk(1) + entries.map(|entry| taken_by(&entry.path())).sum::<u64>()
+    Limits::on_disk(1) + entries.map(|entry| taken_by_those(&entry.path(), counts)).sum::<u64>()
 }
 
 #[cfg(test)]

@@ -15,8 +15,8 @@ use wire::{Contact, Identity};
 use super::collect::{self, Collected};
 use super::refound::{Members, Refounding, SHUT_OUT, read_sources};
 use super::succession::{Old, moved_to, say_where};
-use crate::cli::reader::{self, Reader};
-use crate::cli::text::Sheet;
+use crate::cli::reader::{self, Reader, Setting};
+use crate::cli::text::{Sheet, bytes};
 use crate::cli::{Client, successors};
 use crate::host::{Start, fresh_profile};
 use crate::options::Options;
@@ -106,13 +106,28 @@ impl Founding<'_> {
         profile.invite.take_if(|_| !refounding.has_members());
         let addr = profile.advertise.or(sockets::reachable_at(profile.listen, &[])).unwrap_or(profile.listen);
         let (founder, mut sheet) = (Contact::new(self.identity.id(), addr), Sheet::default());
+        if let Some(limit) = old.max_disk {
+            self.ensure_room(refounding.room_needed(founder)?, limit)?;
+        }
         let kept = folder.replace_world(&profile, |moved| {
-            refounding.sources[0].has_moved_to(moved);
+            refounding.succeeds(moved);
             sheet.0 = refounding.write(folder.path(), &self.identity, &profile, founder, &old.marks)?;
             anyhow::Ok(())
         })?;
         say_where(&kept, &mut sheet);
         Ok(sheet.0)
+    }
+
+    fn ensure_room(&self, needed: u64, limit: u64) -> Result<()> {
+        let collected = self.collected().metadata().map_or(0, |file| file.len());
+        let both = store::taken_by_folder(self.dir).saturating_sub(collected) + needed;
+        ensure!(
+            both <= limit,
+            "nothing was changed, since the old world is kept, and would take {} with its successor. Raise {} above that",
+            bytes(both),
+            Setting::MAX_DISK
+        );
+        Ok(())
     }
 
     /// Makes `dir` a folder of the old world that has no cell, but this key's place and friends.

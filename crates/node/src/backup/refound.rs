@@ -42,7 +42,9 @@ pub enum Members<'a> {
 /// A new world, and where its chunks are.
 pub struct Refounding {
     new: NewWorld,
-    pub(super) sources: Vec<Source>,
+    sources: Vec<Source>,
+    /// With the first source, which stays in the same folder.
+    shares_chunks: bool,
     pub providers: Option<ProviderTable>,
     /// The founder's own records, if the world has the old one's members.
     inherited: Option<Vec<(Key, Bytes)>>,
@@ -123,7 +125,18 @@ impl Refounding {
                 (None, providers)
             }
         };
-        Ok(Self { new, sources, providers, inherited, age, clocks, has_inbox, is_outdated: false, collected: None })
+        Ok(Self {
+            new,
+            sources,
+            shares_chunks: false,
+            providers,
+            inherited,
+            age,
+            clocks,
+            has_inbox,
+            is_outdated: false,
+            collected: None,
+        })
     }
 
     pub fn world(&self) -> World {
@@ -145,6 +158,22 @@ impl Refounding {
         self.has_members() || self.new.avatars.contains_key(&player)
     }
 
+    /// The first source is the founder's folder, whose old world is now at `path`.
+    pub(super) fn succeeds(&mut self, path: &Path) {
+        self.sources[0].has_moved_to(path);
+        self.shares_chunks = true;
+    }
+
+    /// About how much it adds to the first source's folder.
+    pub(super) fn room_needed(&mut self, founder: Contact) -> Result<u64> {
+        let (records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&[]));
+        let mut needed = records.iter().map(|(_, value)| value.len() as u64).sum();
+        for chunk in chunks {
+            needed += self.sources[0].chunk(chunk.hash)?.map_or(peer::Limits::on_disk(chunk.len.into()), |_| 0);
+        }
+        Ok(needed)
+    }
+
     /// Durably writes the cells into a folder whose founding has begun, and returns the report for its founder.
     pub fn write(
         mut self,
@@ -161,6 +190,9 @@ impl Refounding {
         let (store, unwritable) = (Chunks::of(folder), || unwritable(folder));
         store.create_dir().with_context(unwritable)?;
         for chunk in chunks {
+            if self.shares_chunks && self.sources[0].share_chunk(chunk.hash, &store) {
+                continue;
+            }
             let contents =
                 self.new.chunk(chunk.hash).map_or_else(|| find(&self.sources, chunk.hash), |it| Ok(Some(it)))?;
             let contents = contents.context("a copy has changed while it was read. Stop its peer, and try again")?;

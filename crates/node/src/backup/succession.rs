@@ -31,6 +31,8 @@ pub(super) struct Old<'a> {
     pub world: World,
     pub identity: Identity,
     pub marks: Marks,
+    /// A running peer may have been started with another.
+    pub max_disk: Option<u64>,
     pub was_running: bool,
     pub hosting: Hosting,
 }
@@ -151,8 +153,9 @@ impl<'a> Old<'a> {
         if !was_running {
             Folder::lock(dir)?.settle_succession()?;
         }
-        let marks = options.marks.clone().or(Options::in_folder(dir)?.marks).map_or_else(Marks::default, Marks::Dir);
-        Ok(Self { app, dir, world, identity, marks, was_running, hosting: Hosting::new(app, dir, options) })
+        let Options { marks, max_disk, .. } = options.clone().or(Options::in_folder(dir)?);
+        let (marks, max_disk) = (marks.map_or_else(Marks::default, Marks::Dir), max_disk.map(|size| size.0));
+        Ok(Self { app, dir, world, identity, marks, max_disk, was_running, hosting: Hosting::new(app, dir, options) })
     }
 
     /// With the successors that the folder knows of.

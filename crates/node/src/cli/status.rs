@@ -135,7 +135,14 @@ pub fn at_limit(limit: Limit, reader: &Reader) -> String {
         Limit::Disk => Setting::MAX_DISK,
         Limit::Upload => Setting::MAX_UPLOAD,
     });
-    format!("This peer is near its {flag}, so it takes no more cells and may hand some on. Raise it if you can")
+    let words =
+        format!("This peer is near its {flag}, so it takes no more cells and may hand some on. Raise it if you can");
+    match (limit, reader) {
+        (Limit::Disk, Reader::Terminal(dir)) if dir.join(store::ANCESTORS_DIR).exists() => {
+            format!("{words}, or move or delete the old worlds in {}", dir.join(store::ANCESTORS_DIR).display())
+        }
+        _ => words,
+    }
 }
 
 fn reach(status: &Status) -> impl Iterator<Item = String> {
