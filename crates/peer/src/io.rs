@@ -176,6 +176,8 @@ pub struct Collector {
     /// The same when the question is repeated.
     pub serial: protocol::Tag,
     pub part: Part,
+    /// The cell that keeps the moderators' inbox, if the friend may read that.
+    pub inbox: Option<CellId>,
 }
 
 /// A part of what a folder offers to a successor.

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use futures_util::{TryStreamExt, future};
 use game::Game;
-use peer::backup::{Age, Snapshot, Survey};
+use peer::backup::{Age, InboxCopy, Snapshot, Survey};
 use peer::succession::{Collect, Sharing, as_received};
 use serde::de::DeserializeOwned;
 use store::{Draft, Source};
@@ -25,6 +25,7 @@ const GLANCE: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct Collected {
     pub asked: usize,
+    pub inboxes: Vec<InboxCopy>,
     /// Each friend that has not, and the cells of which it has or may have a later copy.
     shortfalls: BTreeMap<PeerId, (Shortfall, BTreeSet<CellId>)>,
 }
@@ -96,13 +97,15 @@ pub async fn collect(
     }
 
     let Collection { mut draft, snapshots, listings, .. } = all;
+    let mut inboxes = Vec::new();
     for (friend, listing) in listings {
         let Listing::Folder(index) = listing else { continue };
+        inboxes.extend(index.inbox);
         index.damage.into_iter().for_each(|it| draft.note(&format!("peer {:.8}", friend.id), it));
     }
     draft.own_records.extend(ask_own::<Option<_>>(client, Collect::Lineage).await?);
     draft.finish(game.id(), sources[0].world, snapshots)?;
-    Ok(Collected { asked, shortfalls })
+    Ok(Collected { asked, inboxes, shortfalls })
 }
 
 struct Collection<'a> {

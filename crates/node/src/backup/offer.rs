@@ -1,5 +1,5 @@
 //! What a running peer's folder offers to a friend who founds a successor: every copy of a cell, their chunks, and the
-//! public records.
+//! public records. One of the staff gets the moderators' inbox too.
 //!
 //! Each is named by its hash and sent in pieces, so the friend sees progress on any line, and never asks for a whole cell twice.
 
@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use game::Game;
-use peer::backup::{Age, Snapshot};
+use peer::backup::{Age, InboxCopy, Snapshot};
 use peer::succession::{Collector, Part, Sharing, as_offered};
 use peer::{Input, Key};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,7 @@ pub struct Index {
     pub snapshots: Vec<(CellId, Age, ChunkRef)>,
     pub records: Vec<(Key, ChunkRef)>,
     pub damage: Vec<Damage>,
+    pub inbox: Option<InboxCopy>,
 }
 
 /// The folder as it was when one friend asked for its index.
@@ -98,6 +99,7 @@ impl Offer {
             contents.insert(name.hash, bytes);
             name
         };
+        let inbox = made_for.inbox.and_then(|cell| InboxCopy::of(game, &folder.world, cell, &folder.snapshots));
         let snapshots = each_of(std::mem::take(&mut folder.snapshots), Snapshot::redacted)?;
         let date = UNIX_EPOCH.elapsed().unwrap_or_default();
         let records = Sharing::Public.select(&folder.own_records).into_iter().map(|it| as_offered(it, date));
@@ -105,6 +107,7 @@ impl Offer {
             snapshots: snapshots.into_iter().map(|it| (it.cell, it.age(), add(wire::encode(&it)))).collect(),
             records: records.map(|(key, it)| (key, add(it))).collect(),
             damage: folder.damage.drain(..).map(Damage::without_folder).collect(),
+            inbox,
         };
         Ok(Self { made_for, index: add(wire::encode(&index)), contents, folder })
     }

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use game::Game;
 use peer::Key;
-use peer::backup::{Losses, NewWorld, Snapshot, Survey};
+use peer::backup::{InboxCopy, Losses, NewWorld, Snapshot, Survey};
 use peer::succession::{Inheritance, age_of, clocks_of, order_in};
 use store::{Chunks, Damage, Marks, Profile, Seed, Source};
 use wire::{Admission, Bytes, Contact, Hash, Identity, PeerId, ProviderTable, Secrets, World};
@@ -23,7 +23,7 @@ const NEWCOMER: &str = "This folder's key has no avatar in these copies, so you 
 const SINCE: &str = "Whatever was played after that. A later copy of this folder has run, and only that or an absent \
     friend can show how much it was.";
 const NO_INBOX: &str = "Reports in the moderators' inbox may be gone. Only `refound` keeps them, as far as the folder of one \
-    who hosts them has them: no backup does, nor what friends send.";
+    who hosts them has them: no backup does, and friends send them only to the founder and the moderators.";
 const FOLLOW: &str = "They are told when their peers next meet this one, and each may follow with their own avatar. Old \
     invites admit nobody new.";
 const NO_EXPULSIONS: &str = "This backup does not say who was expelled. The first friend to follow brings that.";
@@ -33,8 +33,9 @@ const INVITE: &str = "Each needs a new invite, and keeps their avatar by joining
 
 /// Who belongs to the new world.
 pub enum Members<'a> {
-    /// Those of the old one, on the word of this one of them, who has this name. Its settings stay too.
-    Kept(&'a Identity, &'a str, Box<Inheritance>),
+    /// Those of the old one, on the word of this one of them, who has this name. Its settings stay too, and its inbox,
+    /// of which friends have given these copies.
+    Kept(&'a Identity, &'a str, Box<Inheritance>, Vec<InboxCopy>),
     /// Only its founder. It admits keys as the old one did, unless it is `local`.
     New { local: bool, sandbox: bool, thaws: bool, providers: Option<ProviderTable> },
 }
@@ -111,9 +112,12 @@ impl Refounding {
         let (age, clocks) = (age_of(&new, &records, date), clocks_of(&new, &records, date));
         let mut has_inbox = false;
         let (inherited, providers) = match members {
-            Members::Kept(founder, name, inheritance) => {
+            Members::Kept(founder, name, inheritance, mut inboxes) => {
                 ensure!(!inheritance.is_out(), SHUT_OUT);
-                has_inbox = inheritance.inbox_cell().is_some_and(|cell| new.keep_inbox(game, &old, cell, &snapshots));
+                if let Some(cell) = inheritance.inbox_cell() {
+                    inboxes.extend(InboxCopy::of(game, &old, cell, snapshots.iter().copied()));
+                    has_inbox = new.keep_inbox(cell, &inboxes, &snapshots);
+                }
                 new.lists_details = true;
                 (inheritance.found(&mut new, founder, name, date), None)
             }

@@ -298,7 +298,8 @@ impl Peer {
             CopyTalk::Tell { until, cells } => self.inquiries.changes.on_told(net, from.id, until, cells),
             CopyTalk::Collect { serial, cell } => self.host.serve_collector(net, from, serial, cell),
             CopyTalk::CollectPart { serial, part } => {
-                net.effects.push(Effect::ReadPart(Box::new(crate::io::Collector { friend: from, serial, part })))
+                let inbox = net.lineages.bans.authority_of(&net.world, from.id).and(net.inbox_cell());
+                net.effects.push(Effect::ReadPart(Box::new(crate::io::Collector { friend: from, serial, part, inbox })))
             }
             CopyTalk::Clocks { serial } => self.host.serve_clocks(net, from, serial),
             CopyTalk::Collected { serial, data } => self.inquiries.on_collected(net, from.id, serial, data),
