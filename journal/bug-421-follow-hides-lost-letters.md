@@ -11,3 +11,11 @@
 **Test.** `a_follower_is_told_of_the_letters_and_reports_that_a_successor_lacks`, in `node/tests/processes/losses.rs`.
 
 **Cost.** About 11 bytes of news for each letter, within the limit that avatars had. Members can learn how many letters and reports there are. Uses of invites are not compared.
+
+## Left
+
+What only a follower holds is not brought. The founder could not know of it, and by the time he follows, the successor has saved play of its own on the older state.
+Both may have used one item, so his events cannot be added without undoing something that was saved.
+
+Letters and lines conflict with nothing, but each was signed for the old world, and a mailbox keeps no signatures. The successor would have to take one member's word for what others wrote.
+He can write his own again, or found another successor from `ancestors/`. `losses::a_follower_brings_what_only_he_holds` is the expected failure.

@@ -11,3 +11,5 @@
 **Test.** `a_follower_without_copies_is_told_of_the_events_that_it_saw`, in `node/tests/processes/losses.rs`.
 
 **Cost.** Among more than nine friends, that sentence is usual.
+
+**Left.** His folder has only the numbers of those events, so there is nothing to bring. For one who has them, see [bug 421](bug-421-follow-hides-lost-letters.md#left).

@@ -11,3 +11,6 @@ Found by a tester, which is a model.
 **Cost.** A takeover reaches a successor that lacks it only with its heir. One who follows by an invite, without the news, brings no bans.
 
 **Test.** `followers::` in the process tests, and `succession::tests::a_later_lift_…`.
+
+**Left.** A takeover is one signature over a whole order of the old world. A bystander can bring it only whole, and it would then outrank the successor's orders, which is this bug again.
+Only the heir can sign it anew over the successor's terms. `losses::a_bystander_brings_a_takeover` is the expected failure.

@@ -165,6 +165,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         Disk::open(&folder, outside.clone(), options.max_disk.map(|size| size.0), done)
     })?;
 
+    let replicas = crate::backup::copies::replicas_at_start(&contents.records);
     let mut clock = Clock::start();
     let now = clock.now();
     let boot = Boot {
@@ -216,7 +217,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     }
     let (world, copies) = (profile.world, disk.copies());
     Keeping { game: app.game, world, folder: folder.clone(), address: address.clone(), copies, mail: mail.clone() }
-        .start()?;
+        .start(replicas)?;
     let offer = crate::backup::offer::start(app.game, folder.path().to_owned(), mail.clone())?;
     tokio::spawn(follow_the_network(udp.addr, addr, advertised.is_some(), invited_by, mail.clone()));
     tokio::spawn(tell_of_admission(mail.clone()));

@@ -80,6 +80,14 @@ pub fn contacts_key() -> Key {
     Record::Contacts.key()
 }
 
+/// How many peers that record names.
+pub fn contacts(records: &[(Key, Bytes)]) -> usize {
+    Record::Contacts
+        .each_in(records)
+        .find_map(|it| wire::decode::<Vec<wire::Contact>>(it).ok())
+        .map_or(0, |it| it.len())
+}
+
 /// The record of other peers' names.
 pub fn friends_key() -> Key {
     Record::Friends.key()

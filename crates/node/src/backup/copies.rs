@@ -12,10 +12,11 @@ use client::Address;
 use game::Game;
 use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey, Tip};
 use peer::succession::{Collect, Holdings, clocks_record, ticks_in};
+use peer::{Key, stored};
 use store::{Copies, Folder, Source};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
-use wire::{CellId, Tick, World};
+use wire::{Bytes, CellId, Tick, World};
 
 use super::collect::ask_own;
 use super::{Gathering, Purpose, from_anywhere, newest};
@@ -44,6 +45,27 @@ fn is_small(survey: &Survey) -> bool {
     survey.avatars() <= MAX_AVATARS && survey.born() <= MAX_COPIED_CELLS
 }
 
+/// The replicas among a starting peer's records, if it keeps copies. Their groups may have removed it meanwhile, and a peer
+/// that is too old for the world's rules then has nowhere to copy them from.
+pub fn replicas_at_start(records: &[(Key, Bytes)]) -> Vec<Snapshot> {
+    if stored::contacts(records) < peer::SMALL_WORLD { stored::copies(records).collect() } else { Vec::new() }
+}
+
+fn keep_the_uncopied(
+    game: &'static dyn Game,
+    world: World,
+    copies: &Copies,
+    mut replicas: Vec<Snapshot>,
+) -> Result<()> {
+    let kept = newest(copies.snapshots()?);
+    if replicas.iter().all(|it| kept.contains_key(&it.cell)) || !is_small(&Survey::of(game, world, &replicas)?) {
+        return Ok(());
+    }
+    replicas.retain(|it| !kept.contains_key(&it.cell));
+    replicas.iter().try_for_each(|it| copies.keep(it))?;
+    Ok(replicas.iter().flat_map(Snapshot::chunks).try_for_each(|it| copies.link_chunk(it).map(drop))?)
+}
+
 pub struct Keeping {
     pub game: &'static dyn Game,
     pub world: World,
@@ -55,15 +77,18 @@ pub struct Keeping {
 
 impl Keeping {
     /// On a thread of its own, since it reads the disk and replays logs. It ends with the peer.
-    pub fn start(self) -> std::io::Result<()> {
+    pub fn start(self, replicas: Vec<Snapshot>) -> std::io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let work = async move || {
-            tokio::select! { () = self.run() => {}, () = self.count_events() => {}, () = self.mail.closed() => {} }
+            tokio::select! { () = self.run(replicas) => {}, () = self.count_events() => {}, () = self.mail.closed() => {} }
         };
         std::thread::Builder::new().name("copies".into()).spawn(move || runtime.block_on(work())).map(drop)
     }
 
-    async fn run(&self) {
+    async fn run(&self, replicas: Vec<Snapshot>) {
+        if let Err(error) = keep_the_uncopied(self.game, self.world, &self.copies, replicas) {
+            tracing::debug!(%error, "some replicas have no copy");
+        }
         sleep(ROUND / 2).await;
         loop {
             let began = Instant::now();

@@ -1,15 +1,16 @@
 //! What a successor and a backup keep beside the cells, and what they must not.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use api::Admission;
 use rustix::process::Signal;
 
 use crate::command_line::assert_fails;
+use crate::losses::refound_as;
 use crate::moderation::ok;
 use crate::successors::{news, say, succeed};
-use crate::world::{World, eventually, fresh};
+use crate::world::{World, eventually, fresh, save};
 
 pub fn file(world: &World, name: &str) -> String {
     world.folder(0).with_file_name(name).to_str().unwrap().to_owned()
@@ -171,4 +172,57 @@ async fn copies_of_an_ordinary_world_are_not_passed_off_as_a_sandbox() {
     let ran =
         world.cli(1, &["new", "--sandbox", "--listen=127.0.0.1:0", "--from", world.folder(0).to_str().unwrap()]).await;
     assert_fails(ran, 1, "Leave out --sandbox");
+}
+
+#[tokio::test]
+async fn a_guest_who_has_founded_a_successor_with_only_a_key_and_a_backup_is_let_in_after_losing_his_log() {
+    let mut world = World::of(3).await;
+    let backup = file(&world, "backup");
+    world.settled(0).await;
+    ok(&world, 1, &["backup", &backup]).await;
+    world.stop(1, Signal::TERM).await;
+    refound_as(&mut world, 1, &backup).await;
+    for peer in [0, 2] {
+        succeed(&mut world, peer, &["follow"]).await;
+    }
+    world.settled(0).await;
+    world.stop(1, Signal::TERM).await;
+    let log = world.folder(1).join(store::LOG_FILE);
+    let mut bytes = fs::read(&log).unwrap();
+    bytes[100] ^= 1;
+    fs::write(log, bytes).unwrap();
+    world.start(1, &["run"]);
+    say(&world, 1, "back").await;
+}
+
+#[tokio::test]
+async fn the_clock_of_an_island_that_a_folder_only_has_a_copy_of_has_run_on_in_a_new_world() {
+    let (mut old, cell) = (World::of(12).await, wire::CellId(7));
+    let sail = async |world: &World, cell| {
+        save(world.client(0), rules::Action::Sail { cell }).await;
+        eventually("the voyage", async || Some(fresh(world.client(0)).await).filter(|it| it.cell == cell)).await.tick.0
+    };
+    let start = fresh(old.client(0)).await.cell;
+    let (before, visited) = (sail(&old, cell).await, Instant::now());
+    sail(&old, start).await;
+    let outsider = eventually("a copy at a friend who does not host the cell", async || {
+        for peer in 1..12 {
+            let has_copy = store::Copies::of(&old.folder(peer)).snapshots().ok()?.iter().any(|it| it.cell == cell);
+            if has_copy && old.client(peer).status().await.ok()?.hosted.iter().all(|it| it.cell != cell) {
+                return Some(peer);
+            }
+        }
+        None
+    })
+    .await;
+    let backup = file(&old, "backup");
+    ok(&old, outsider, &["backup", &backup]).await;
+    old.kill(&old.running()).await;
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    for source in [&backup, old.folder(outsider).to_str().unwrap()] {
+        let (mut new, passed) = (World::empty(), visited.elapsed().as_secs());
+        new.add(&["new", "--from", source]).await;
+        let gone_on = sail(&new, cell).await.saturating_sub(before) / wire::Tick::PER_SECOND;
+        assert!(gone_on + 3 >= passed, "{gone_on} s of {passed}, from {source}");
+    }
 }

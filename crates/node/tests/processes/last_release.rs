@@ -63,6 +63,16 @@ async fn its_backup_and_its_key_found_a_world() {
     assert_is_ada(world.client(0), &SAID[..1]).await;
 }
 
+#[tokio::test]
+async fn its_backup_is_not_replaced_by_one_that_it_could_not_read() {
+    let world = World::empty();
+    let backup = crate::inheritance::file(&world, "backup");
+    copy_folder(&released("folder"), &world.folder(0));
+    fs::copy(released("backup"), &backup).unwrap();
+    crate::command_line::assert_fails(world.cli(0, &["backup", &backup]).await, 1, "another release");
+    assert_eq!(fs::read(backup).unwrap(), fs::read(released("backup")).unwrap());
+}
+
 #[test]
 fn its_copies_of_the_world_are_read() {
     assert_eq!(Copies::of(&released("folder")).snapshots().unwrap().len(), 3);

@@ -1,5 +1,6 @@
 //! A peer keeps to the limits that its owner sets.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -49,10 +50,15 @@ async fn a_host_copies_a_cell_and_plays_on_within_its_upload_limit() {
 
 const MAX_DISK: u64 = 16_000_000;
 
-/// As `du` counts.
+/// The inode and the size behind each name.
+fn files_in(path: &Path) -> Vec<(u64, u64)> {
+    let inside = fs::read_dir(path).into_iter().flatten().flatten().flat_map(|entry| files_in(&entry.path()));
+    inside.chain(path.metadata().map(|found| (found.ino(), 512 * found.blocks()))).collect()
+}
+
+/// As `du -l` counts.
 fn taken_by(path: &Path) -> u64 {
-    let inside = fs::read_dir(path).into_iter().flatten().flatten().map(|entry| taken_by(&entry.path()));
-    path.metadata().map_or(0, |found| 512 * found.blocks()) + inside.sum::<u64>()
+    files_in(path).into_iter().map(|(_, size)| size).sum()
 }
 
 /// Measures the folder again and again, until it is asked for the most that it saw.
@@ -154,4 +160,28 @@ async fn a_lone_host_at_its_disk_limit_refuses_to_write_more_says_why_and_goes_o
     world.start(0, &["run", "--max-disk", "1GB"]);
     save(&client, Action::Write { data: writing(saved) }).await;
     assert_logbook_has(&client, saved + 1, 1).await;
+}
+
+#[tokio::test]
+async fn a_successor_and_its_ancestor_keep_to_the_disk_limit_together() {
+    let mut world = World::founded_with(&["--max-disk", "16MB"], 1).await;
+    let mut numbers = 0..;
+    let mut fill = async |client: &Client| {
+        let mut write = || client.act(Action::Write { data: writing(numbers.next().unwrap()) });
+        while matches!(write().await, Outcome::Saved { .. }) {}
+    };
+    fill(world.client(0)).await;
+    fs::write(world.folder(0).join("ballast"), vec![1; MAX_DISK as usize]).unwrap();
+    let refused = world.cli(0, &["refound", "--max-disk", "16MB"]).await;
+    crate::command_line::assert_fails(refused, 1, "--max-disk");
+    fs::remove_file(world.folder(0).join("ballast")).unwrap();
+    crate::successors::say(&world, 0, "the old world goes on").await;
+
+    crate::successors::succeed(&mut world, 0, &["refound", "--max-disk", "16MB"]).await;
+    crate::successors::say(&world, 0, "chat goes on").await;
+    fill(world.client(0)).await;
+    let status = world.cli(0, &["status"]).await.out;
+    world.kill(&[0]).await;
+    let taken: u64 = BTreeMap::from_iter(files_in(&world.folder(0))).values().sum();
+    assert!(taken <= MAX_DISK && status.contains(store::ANCESTORS_DIR), "{taken} bytes. {status}");
 }

@@ -12,19 +12,24 @@ use crate::disks::fill_logbook;
 use crate::inheritance::file;
 use crate::moderation::ok;
 use crate::successors::{chat, news, one_line, say, succeed};
-use crate::world::{World, eventually, save};
+use crate::world::{World, eventually, fresh, save};
 
-/// The stopped founder is left with only a key, a backup and the same address. Returns the report.
-pub async fn refound_from(world: &mut World, backup: &str) -> String {
+/// A stopped peer is left with only a key, a backup and the same address. Returns the report.
+pub async fn refound_as(world: &mut World, peer: usize, backup: &str) -> String {
     let key = file(world, "key");
-    fs::write(&key, ok(world, 0, &["key", "export", "--anyway"]).await).unwrap();
-    let profile = store::read_profile(&world.folder(0), &rules::Driftmoor).unwrap().unwrap();
+    fs::write(&key, ok(world, peer, &["key", "export", "--anyway"]).await).unwrap();
+    let profile = store::read_profile(&world.folder(peer), &rules::Driftmoor).unwrap().unwrap();
     let [listen, http] = [profile.listen, profile.http].map(|it| it.to_string());
-    fs::remove_dir_all(world.folder(0)).unwrap();
-    ok(world, 0, &["key", "import", &key]).await;
-    world.start(0, &["refound", "--from", backup, "--listen", &listen, "--http", &http]);
-    world.reconnect_in_successor(0).await;
-    eventually("the report", async || Some(one_line(&world.output(0))).filter(|it| it.contains("is hosting"))).await
+    fs::remove_dir_all(world.folder(peer)).unwrap();
+    ok(world, peer, &["key", "import", &key]).await;
+    world.start(peer, &["refound", "--from", backup, "--listen", &listen, "--http", &http]);
+    world.reconnect_in_successor(peer).await;
+    eventually("the report", async || Some(one_line(&world.output(peer))).filter(|it| it.contains("is hosting"))).await
+}
+
+/// The same for the founder.
+pub async fn refound_from(world: &mut World, backup: &str) -> String {
+    refound_as(world, 0, backup).await
 }
 
 /// Whether a backup or a folder has a ban or an expulsion of this stopped peer.
@@ -259,4 +264,119 @@ async fn a_peer_that_does_not_answer_is_backed_up_from_its_folder() {
     let ran = world.cli(0, &["backup", &backup]).await;
     assert!(ran.code == 1 && ran.out.contains("PARTIAL"), "{ran:?}");
     assert!(!store::Source::open(backup.as_ref(), &rules::Driftmoor).unwrap().snapshots.is_empty());
+}
+
+#[tokio::test]
+async fn a_friend_gives_the_inbox_to_a_founder_who_is_of_the_staff_and_to_no_other() {
+    for (founder, friend, reports) in [(0, 1, 1), (1, 0, 0)] {
+        let mut world = World::of(2).await;
+        let (backup, troll) = (file(&world, "backup"), wire::Identity::from_secret([5; 32]).id());
+        ok(&world, 1, &["report", &troll.to_string(), "a complaint"]).await;
+        world.settled(0).await;
+        ok(&world, founder, &["backup", &backup]).await;
+        world.stop(founder, Signal::TERM).await;
+        let report = refound_as(&mut world, founder, &backup).await;
+        succeed(&mut world, friend, &["follow"]).await;
+        let inbox = eventually("the inbox", async || world.client(0).inbox().await.ok()).await;
+        assert_eq!((inbox.reports.len(), report.contains("moderators' inbox")), (reports, reports == 0), "{report}");
+    }
+}
+
+#[tokio::test]
+async fn a_backup_has_nothing_that_was_erased_and_all_else() {
+    let mut world = World::of(1).await;
+    let (backup, mural) = (file(&world, "backup"), Data(vec![7; 3000].into()));
+    let is_rude = |bytes: &[u8]| bytes.windows(11).any(|it| it == b"a rude word");
+    say(&world, 0, "a rude word").await;
+    save(world.client(0), Action::Paint { data: mural.clone() }).await;
+    let copies = || wire::encode(&store::Copies::of(&world.folder(0)).snapshots().unwrap());
+    eventually("a copy", async || is_rude(&copies()).then_some(())).await;
+    ok(&world, 0, &["backup", &backup]).await;
+    ok(&world, 0, &["erase", "chat", &world.client(0).player().to_string()]).await;
+    say(&world, 0, "a kind word").await;
+    ok(&world, 0, &["backup", &backup]).await;
+    assert!(!is_rude(&fs::read(&backup).unwrap()), "of a running peer");
+    world.stop(0, Signal::TERM).await;
+    ok(&world, 0, &["backup", &backup]).await;
+    assert!(!is_rude(&fs::read(&backup).unwrap()), "of a stopped peer");
+
+    refound_from(&mut world, &backup).await;
+    assert_eq!(chat(&world, 0).await, ["a kind word"]);
+    let cell = fresh(world.client(0)).await.cell;
+    assert_eq!(world.client(0).read(cell, wire::Hash::of(&mural.0)).await.unwrap(), mural.0);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the follower's line stays behind")]
+async fn a_follower_brings_what_only_he_holds() {
+    let mut world = World::of(2).await;
+    let backup = file(&world, "backup");
+    world.settled(1).await;
+    ok(&world, 0, &["backup", &backup]).await;
+    world.stop(0, Signal::TERM).await;
+    say(&world, 1, "after the backup").await;
+    world.stop(1, Signal::TERM).await;
+    refound_from(&mut world, &backup).await;
+    come_back_and_follow(&mut world, 1).await;
+    say(&world, 1, "in the successor").await;
+    let said = chat(&world, 1).await;
+    drop(world);
+    assert!(said.contains(&"after the backup".into()), "the follower's line stays behind");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the takeover stays behind")]
+async fn a_bystander_brings_a_takeover() {
+    let mut world = World::of(3).await;
+    let ([backup, key], heir) = (["backup", "recovery.txt"].map(|it| file(&world, it)), world.client(1).player());
+    let has_heir = async |world: &World| Some(world.client(2).moderate(None).await.ok()?.founder? == heir);
+    ok(&world, 0, &["recovery", "new", &key]).await;
+    eventually("the news", async || world.client(1).moderate(None).await.ok()?.recovery_key).await;
+    world.settled(0).await;
+    ok(&world, 0, &["backup", &backup]).await;
+    ok(&world, 1, &["recovery", "use", &key]).await;
+    eventually("the takeover", async || has_heir(&world).await.filter(|&it| it)).await;
+    for peer in 0..3 {
+        world.stop(peer, Signal::TERM).await;
+    }
+    refound_from(&mut world, &backup).await;
+    come_back_and_follow(&mut world, 2).await;
+    say(&world, 2, "in the successor").await;
+    let is_brought = eventually("the staff", async || has_heir(&world).await).await;
+    drop(world);
+    assert!(is_brought, "the takeover stays behind");
+}
+
+#[tokio::test]
+async fn a_replica_that_had_no_copy_yet_outlasts_its_peers_removal_from_the_group() {
+    let mut world = World::of(4).await;
+    let (folder, key) = (world.folder(3), world.client(3).player());
+    let cell = world.settled(0).await.cell;
+    world.stop(3, Signal::TERM).await;
+    let _ = fs::remove_dir_all(folder.join(store::COPIES_DIR));
+    // Like one that is too old for the rules, it loses its seats and is given no copies.
+    ok(&world, 0, &["ban", &key.to_string()]).await;
+    eventually("its removal", async || (!fresh(world.client(0)).await.voters.contains(&key)).then_some(())).await;
+    world.start(3, &["run"]);
+    let has_replica = || Some(store::read_whole(&folder).ok()?.0.contains_key(&peer::stored::group_key(cell)));
+    eventually("the replica to go", async || has_replica().filter(|has| !has)).await;
+    let copies = || store::Copies::of(&folder).snapshots().unwrap();
+    eventually("a copy", async || copies().into_iter().find(|it| it.cell == cell)).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the island is gone")]
+async fn a_folder_whose_replica_an_earlier_release_has_dropped_still_gives_that_island() {
+    let mut world = World::of(1).await;
+    say(&world, 0, "saved").await;
+    world.stop(0, Signal::TERM).await;
+    // As that release leaves it.
+    let _ = fs::remove_dir_all(world.folder(0).join(store::COPIES_DIR));
+    keep_only(&world, 0, |key| key.shelf == 0 || is_the_peers_own(key));
+    world.start(0, &["refound"]);
+    world.reconnect_in_successor(0).await;
+    say(&world, 0, "in the successor").await;
+    let said = chat(&world, 0).await;
+    drop(world);
+    assert!(said.contains(&"saved".into()), "the island is gone");
 }

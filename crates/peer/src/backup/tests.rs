@@ -1,5 +1,7 @@
 //! Random histories, copied at random times, and judged by the ledger that the checker uses.
 
+mod misfits;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use rules::{Action, Driftmoor, Event, ItemId, Ledger, LedgerEntry, Place, Who};
@@ -74,7 +76,8 @@ impl History {
         if latest.entries.len() == 8 {
             let (epoch, index, _) = latest.age();
             let (state, chunks) = state.checkpoint();
-            latest.checkpoint = Checkpoint { index, epoch, state, chunks, ..latest.checkpoint.clone() };
+            let openings = latest.checkpoint.openings_with(&latest.entries);
+            latest.checkpoint = Checkpoint { index, epoch, openings, state, chunks, ..latest.checkpoint.clone() };
             (latest.entries, latest.committed) = (Vec::new(), 0);
         }
     }

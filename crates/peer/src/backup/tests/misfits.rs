@@ -1,0 +1,163 @@
+//! One player's voyages, and copies of them that do not fit together.
+
+use wire::Data;
+
+use super::*;
+
+const DAY: u64 = 86_400;
+const GATHER: Action = Action::Gather { node: Some(rules::NodeId(0)) };
+
+impl History {
+    /// With the first player at home. Returns that cell and the next two.
+    fn of_one(vector_clocks: bool) -> (Self, [CellId; 3]) {
+        let mut history = Self::new(1, vector_clocks);
+        let player = Contact::new(history.players[0].id(), NOWHERE);
+        let home = tree::home_of(&history.world, player.id);
+        let start = Start { name: "Ada".into(), cell: home, beside: None };
+        history.commit(home, Command::OldRegister { player, login: Login::default(), start });
+        (history, [0, 1, 2].map(|further| CellId((home.0 + further) % CELLS)))
+    }
+
+    fn commit(&mut self, cell: CellId, command: Command) {
+        self.step += 1;
+        let Log { state, epoch, latest, .. } = &mut self.cells[cell.0 as usize];
+        let data = encode(&Proposal { tick: Tick(self.step * Tick::PER_SECOND), commands: vec![command] });
+        let entry = Entry { epoch: *epoch, payload: group::Payload::Data(data) };
+        apply(&self.world, state, &entry, &mut self.recipes);
+        latest.entries.push(entry);
+        latest.committed += 1;
+    }
+
+    fn act(&mut self, cell: CellId, what: Action) {
+        let (who, id, action) = (&self.players[0], ActionId(self.step), encode(&what));
+        let (token, key) = (self.state(cell).session(who.id()).unwrap().0, RequestKey::new(id, None, &[]));
+        let signature = Some(who.sign(SIGNED_ACTION, &signed_form(&self.world, id, &action)));
+        let Action::Sail { cell: to } = what else {
+            return self.commit(cell, Command::OldAct { token, key, action, signature });
+        };
+        self.commit(cell, Command::OldDepart { token, key, action });
+        let border = &self.state(cell).border;
+        let (_, delivery) = border.delivery(border.last_sent()).unwrap();
+        self.commit(to, Command::Arrive(cell, Box::new(delivery)));
+    }
+
+    fn drop_something(&mut self, cell: CellId) -> ItemId {
+        self.act(cell, GATHER);
+        let (item, _) = things([self.state(cell)].into_iter()).pop().unwrap();
+        self.act(cell, Action::Drop { item });
+        item
+    }
+
+    fn state(&self, cell: CellId) -> &State {
+        &self.cells[cell.0 as usize].state
+    }
+
+    fn backup(&self) -> Vec<Snapshot> {
+        self.cells.iter().map(|log| log.latest.clone()).collect()
+    }
+
+    fn refound_with_latest(&self, cell: CellId, mut backup: Vec<Snapshot>) -> NewWorld {
+        backup.push(self.cells[cell.0 as usize].latest.clone());
+        let new = self.refound(&backup);
+        judge(self, &backup, &new).unwrap();
+        new
+    }
+}
+
+/// After a backup she gathers something, takes it abroad, and does one thing a day. Returns that cell, and its successor.
+fn after_visits_with_unknown_cargo(deeds: impl IntoIterator<Item = Action>) -> [State; 2] {
+    let (mut history, [home, abroad, _]) = History::of_one(true);
+    history.drop_something(home);
+    let backup = history.backup();
+    history.act(home, GATHER);
+    history.act(home, Action::Sail { cell: abroad });
+    for deed in deeds {
+        history.act(abroad, deed);
+        history.step += DAY;
+    }
+    let mut new = history.refound_with_latest(abroad, backup);
+    assert_eq!(new.losses.emptied_cells, [].into());
+    [history.cells.swap_remove(abroad.0 as usize).state, new.cells.remove(&abroad).unwrap()]
+}
+
+#[test]
+fn a_cell_that_is_set_back_keeps_all_that_was_written_painted_and_said() {
+    let write = |byte| Action::Write { data: Data(vec![byte; rules::limits::MAX_DATA].into()) };
+    let others = [Action::Paint { data: Data("a mural".into()) }, Action::Say { text: "hello".into() }];
+    let [old, new] = after_visits_with_unknown_cargo((0..10).map(write).chain(others)).map(|state| {
+        let Ledger { pages, open_page, mural, .. } = ledger(&state);
+        (pages, wire::Hash::of(&open_page.0), mural, view(&state).chat)
+    });
+    assert!(!old.0.is_empty() && old.2.is_some() && !old.3.is_empty());
+    assert_eq!(new, old);
+}
+
+#[test]
+#[should_panic(expected = "what was gathered days ago is gone")]
+fn so_it_does_what_was_gathered_days_ago_by_one_who_came_with_unknown_cargo() {
+    let [old, new] = after_visits_with_unknown_cargo([GATHER; 3]).map(|state| ledger(&state).items.len());
+    assert!(new == old, "what was gathered days ago is gone");
+}
+
+#[test]
+fn visits_over_days_with_known_cargo_are_all_kept_and_empty_no_cell() {
+    for (vector_clocks, visits, pause) in [(true, 3, DAY), (false, 3, DAY), (true, 15, 30), (true, 400, 0)] {
+        let (mut history, [home, between, abroad]) = History::of_one(vector_clocks);
+        let [_stays, item] = [(); 2].map(|()| history.drop_something(home));
+        let backup = history.backup();
+        history.act(home, Action::PickUp { item });
+        history.act(home, Action::Sail { cell: between });
+        history.act(between, Action::Sail { cell: abroad });
+        for visit in 0..visits {
+            history.act(abroad, if visit < 3 { GATHER } else { Action::Say { text: "hello".into() } });
+            history.step += pause;
+        }
+        let new = history.refound_with_latest(abroad, backup);
+        assert_eq!(things(new.cells.values()), things(history.cells.iter().map(|log| &log.state)));
+        assert!(new.losses.emptied_cells.is_empty() && new.losses != Losses::default());
+    }
+}
+
+#[test]
+fn copies_from_both_sides_of_a_fork_are_reported_and_give_each_item_once() {
+    let side = |further: usize| {
+        let (mut history, cells) = History::of_one(true);
+        let item = history.drop_something(cells[0]);
+        history.cells[cells[0].0 as usize].epoch = Epoch(1 + further as u64);
+        history.act(cells[0], Action::PickUp { item });
+        history.act(cells[0], Action::Sail { cell: cells[further] });
+        history.act(cells[further], Action::Drop { item });
+        history
+    };
+    let new = side(1).refound(&[side(1).backup(), side(2).backup()].concat());
+    assert_eq!(things(new.cells.values()).len(), 1);
+    assert_ne!(new.losses, Losses::default());
+}
+
+#[test]
+#[should_panic(expected = "beside what it was made into")]
+fn no_item_is_beside_what_it_became_after_an_earlier_releases_rollback() {
+    let (mut history, [home, abroad, _]) = History::of_one(true);
+    (0..8).for_each(|turn| history.act(home, Action::Gather { node: Some(rules::NodeId(turn % 4)) }));
+    let items = Vec::from_iter(ledger(history.state(home)).items.into_iter().map(|(item, _)| item.id));
+    items.iter().for_each(|&item| history.act(home, Action::Drop { item }));
+    let mut rolled_back = history.backup().swap_remove(home.0 as usize);
+    rolled_back.entries.push(Entry { epoch: Epoch(7_000_000), payload: group::Payload::Data(Bytes::new()) });
+    rolled_back.committed += 1;
+    items.iter().for_each(|&item| history.act(home, Action::PickUp { item }));
+    history.act(home, Action::Sail { cell: abroad });
+    history.act(abroad, Action::Craft { kind: "plank".parse().unwrap() });
+
+    let copies = [history.backup(), vec![rolled_back]].concat();
+    judge(&history, &copies, &history.refound(&copies)).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "has what was never saved")]
+fn a_successor_of_a_deposed_coordinators_folder_has_nothing_that_was_never_saved() {
+    let (mut history, [home, ..]) = History::of_one(true);
+    history.act(home, GATHER);
+    let mut copies = history.backup();
+    copies[home.0 as usize].committed -= 1;
+    assert!(things(history.refound(&copies).cells.values()).is_empty(), "it has what was never saved");
+}
