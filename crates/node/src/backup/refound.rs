@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use game::Game;
 use peer::Key;
-use peer::backup::{Losses, NewWorld, Snapshot, Survey};
+use peer::backup::{InboxCopy, Losses, NewWorld, Snapshot, Survey};
 use peer::succession::{Inheritance, age_of, clocks_of, order_in};
 use store::{Chunks, Damage, Marks, Profile, Seed, Source};
 use wire::{Admission, Bytes, Contact, Hash, Identity, PeerId, ProviderTable, Secrets, World};
@@ -23,7 +23,7 @@ const NEWCOMER: &str = "This folder's key has no avatar in these copies, so you 
 const SINCE: &str = "Whatever was played after that. A later copy of this folder has run, and only that or an absent \
     friend can show how much it was.";
 const NO_INBOX: &str = "Reports in the moderators' inbox may be gone. Only `refound` keeps them, as far as the folder of one \
-    who hosts them has them: no backup does, nor what friends send.";
+    who hosts them has them: no backup does, and friends send them only to the founder and the moderators.";
 const FOLLOW: &str = "They are told when their peers next meet this one, and each may follow with their own avatar. Old \
     invites admit nobody new.";
 const NO_EXPULSIONS: &str = "This backup does not say who was expelled. The first friend to follow brings that.";
@@ -33,8 +33,9 @@ const INVITE: &str = "Each needs a new invite, and keeps their avatar by joining
 
 /// Who belongs to the new world.
 pub enum Members<'a> {
-    /// Those of the old one, on the word of this one of them, who has this name. Its settings stay too.
-    Kept(&'a Identity, &'a str, Box<Inheritance>),
+    /// Those of the old one, on the word of this one of them, who has this name. Its settings stay too, and its inbox,
+    /// of which friends have given these copies.
+    Kept(&'a Identity, &'a str, Box<Inheritance>, Vec<InboxCopy>),
     /// Only its founder. It admits keys as the old one did, unless it is `local`.
     New { local: bool, sandbox: bool, thaws: bool, providers: Option<ProviderTable> },
 }
@@ -42,7 +43,9 @@ pub enum Members<'a> {
 /// A new world, and where its chunks are.
 pub struct Refounding {
     new: NewWorld,
-    pub(super) sources: Vec<Source>,
+    sources: Vec<Source>,
+    /// With the first source, which stays in the same folder.
+    shares_chunks: bool,
     pub providers: Option<ProviderTable>,
     /// The founder's own records, if the world has the old one's members.
     inherited: Option<Vec<(Key, Bytes)>>,
@@ -109,9 +112,12 @@ impl Refounding {
         let (age, clocks) = (age_of(&new, &records, date), clocks_of(&new, &records, date));
         let mut has_inbox = false;
         let (inherited, providers) = match members {
-            Members::Kept(founder, name, inheritance) => {
+            Members::Kept(founder, name, inheritance, mut inboxes) => {
                 ensure!(!inheritance.is_out(), SHUT_OUT);
-                has_inbox = inheritance.inbox_cell().is_some_and(|cell| new.keep_inbox(game, &old, cell, &snapshots));
+                if let Some(cell) = inheritance.inbox_cell() {
+                    inboxes.extend(InboxCopy::of(game, &old, cell, snapshots.iter().copied()));
+                    has_inbox = new.keep_inbox(cell, &inboxes, &snapshots);
+                }
                 new.lists_details = true;
                 (inheritance.found(&mut new, founder, name, date), None)
             }
@@ -123,7 +129,18 @@ impl Refounding {
                 (None, providers)
             }
         };
-        Ok(Self { new, sources, providers, inherited, age, clocks, has_inbox, is_outdated: false, collected: None })
+        Ok(Self {
+            new,
+            sources,
+            shares_chunks: false,
+            providers,
+            inherited,
+            age,
+            clocks,
+            has_inbox,
+            is_outdated: false,
+            collected: None,
+        })
     }
 
     pub fn world(&self) -> World {
@@ -145,6 +162,22 @@ impl Refounding {
         self.has_members() || self.new.avatars.contains_key(&player)
     }
 
+    /// The first source is the founder's folder, whose old world is now at `path`.
+    pub(super) fn succeeds(&mut self, path: &Path) {
+        self.sources[0].has_moved_to(path);
+        self.shares_chunks = true;
+    }
+
+    /// About how much it adds to the first source's folder.
+    pub(super) fn room_needed(&mut self, founder: Contact) -> Result<u64> {
+        let (records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&[]));
+        let mut needed = records.iter().map(|(_, value)| value.len() as u64).sum();
+        for chunk in chunks {
+            needed += self.sources[0].chunk(chunk.hash)?.map_or(peer::Limits::on_disk(chunk.len.into()), |_| 0);
+        }
+        Ok(needed)
+    }
+
     /// Durably writes the cells into a folder whose founding has begun, and returns the report for its founder.
     pub fn write(
         mut self,
@@ -161,6 +194,9 @@ impl Refounding {
         let (store, unwritable) = (Chunks::of(folder), || unwritable(folder));
         store.create_dir().with_context(unwritable)?;
         for chunk in chunks {
+            if self.shares_chunks && self.sources[0].share_chunk(chunk.hash, &store) {
+                continue;
+            }
             let contents =
                 self.new.chunk(chunk.hash).map_or_else(|| find(&self.sources, chunk.hash), |it| Ok(Some(it)))?;
             let contents = contents.context("a copy has changed while it was read. Stop its peer, and try again")?;
@@ -246,12 +282,11 @@ pub(super) fn describe_damage<'a>(
     snapshots: impl Iterator<Item = &'a Snapshot> + Clone,
     sheet: &mut Sheet,
 ) -> bool {
-    // That of the copy which is used. A longer one of an earlier epoch has other entries.
-    let end = |cell| snapshots.clone().filter(|it| it.cell == cell).map(Snapshot::tip).max().map_or(0, |(_, it)| it.0);
+    let tip = |cell| snapshots.clone().filter(|it| it.cell == cell).map(Snapshot::tip).max().unwrap_or_default();
     let mut is_whole = true;
     for Damage { log, unreadable_bytes, reached } in damage {
-        let lacking = reached.iter().filter(|&(&cell, last)| last.0 > end(cell));
-        let lacking: Vec<_> = lacking.map(|(&cell, last)| format!("{} of cell {cell}", last.0 - end(cell))).collect();
+        let lacking = reached.iter().map(|(&cell, it)| (cell, it.beyond(tip(cell)))).filter(|&(_, count)| count > 0);
+        let lacking: Vec<_> = lacking.map(|(cell, count)| format!("{count} of cell {cell}")).collect();
         let gone = match lacking.is_empty() {
             true => "Every entry that the rest of it mentions is kept.".into(),
             false => format!("The last entries are in no copy, and are lost: {}.", some_of(lacking.iter())),
@@ -273,9 +308,11 @@ pub(super) fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet
     let Losses {
         missing_cells,
         set_back_cells,
+        traced_cells,
         emptied_cells,
         emptied_avatars,
         missing_avatars,
+        forked_cells,
         doubled_avatars,
         doubled_items,
         missing_chunks,
@@ -296,14 +333,21 @@ pub(super) fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet
     let (count, cells) = (missing_chunks.values().sum(), some_of(missing_chunks.keys()));
     say("Missing", count, format!("{count} chunks of cells {cells} are in no copy."));
     let words = format!(
-        "go back by up to {} s of play, so that all copies fit together. More friends' folders may avoid that.",
+        "go back by up to {} s of play, so that all copies fit together. They keep their logbooks, murals, chat and \
+         letters. More friends' folders may save the rest.",
         set_back_by.as_secs().max(1)
     );
     say("Set back", set_back_cells.len(), format!("Cells {} {words}", some_of(set_back_cells.iter())));
+    let words = "are older than the others' copies. They lack what was played there since, and keep all but what is \
+                 known to have been carried away.";
+    say("Outdated", traced_cells.len(), format!("The copies of cells {} {words}", some_of(traced_cells.iter())));
     let words = "are older than the others' copies. What could be carried away from them may be elsewhere by now, so it \
                  is dropped. A newer backup or folder would keep it.";
     say("Outdated", emptied_cells.len(), format!("The copies of cells {} {words}", some_of(emptied_cells.iter())));
     say("Outdated", emptied_avatars.len(), format!("Avatars {} come back empty-handed.", players(emptied_avatars)));
+    let words = "have had two histories. One is kept, and the other counts as an accepted loss: what was saved only in that \
+                 is gone.";
+    say("Forked", forked_cells.len(), format!("Cells {} {words}", some_of(forked_cells.iter())));
     let words = "have had a second copy since a loss was accepted. A new world has only the one that is played, and not \
                  what the other carries.";
     say("Doubled", doubled_avatars.len(), format!("Avatars {} {words}", players(doubled_avatars)));
@@ -345,9 +389,14 @@ mod tests {
             let checkpoint = group::Checkpoint { epoch: wire::Epoch(epoch), index: wire::Index(index), ..first };
             wire::decode(&wire::encode(&(cell, checkpoint, Vec::<group::Entry>::new(), 0usize, None::<()>))).unwrap()
         };
-        let damage = Damage { log: "log".into(), unreadable_bytes: 1, reached: [(cell, wire::Index(12))].into() };
+        let entry = group::Entry { epoch: wire::Epoch(2), payload: group::Payload::Data(Bytes::new()) };
+        let trace = [(group::records::SPARE.end + 12, (0, wire::encode(&entry)))];
+        let reached = [(cell, group::records::Fragments(trace.into()).reached().unwrap())].into();
+        let damage = Damage { log: "log".into(), unreadable_bytes: 1, reached };
         let is_whole = |copies: &[Snapshot]| describe_damage([&damage], copies.iter(), &mut Sheet::default());
         assert!(is_whole(&[copy(1, 30), copy(2, 12)]));
         assert!(!is_whole(&[copy(1, 30), copy(2, 10)]));
+        assert!(!is_whole(&[copy(1, 30)]));
+        assert!(is_whole(&[copy(3, 10)]), "a later coordinator has all that was saved");
     }
 }

@@ -29,6 +29,8 @@ pub struct Survey {
     pub(super) set_back: BTreeSet<CellId>,
     /// The most play that one of those loses.
     pub(super) set_back_by: Duration,
+    /// The cells of which the copies show two histories.
+    pub(super) forked: BTreeSet<CellId>,
     /// A cell takes up an order only when somebody is there, so the peers may know of a later one.
     pub(super) order: Option<Order>,
 }
@@ -46,6 +48,10 @@ impl Newest {
         self.tail.as_ref().map_or(&self.committed, |(state, _)| state)
     }
 
+    pub fn has_unsure_events(&self) -> bool {
+        self.state().version > self.committed.version
+    }
+
     fn has(&self, departure: Departure) -> bool {
         departure.number <= self.committed.border.last_sent()
             || self.tail.as_ref().is_some_and(|(_, departures)| departures.contains(&departure))
@@ -58,8 +64,8 @@ impl Survey {
         world: World,
         snapshots: impl IntoIterator<Item = &'a Snapshot>,
     ) -> Result<Self, UnreadableCell> {
-        let (cells, eras, older, stored, set_back, set_back_by, order) = Default::default();
-        let mut survey = Self { rules, world, cells, eras, older, stored, set_back, set_back_by, order };
+        let (cells, eras, older, stored, set_back, set_back_by, forked, order) = Default::default();
+        let mut survey = Self { rules, world, cells, eras, older, stored, set_back, set_back_by, forked, order };
         let mut snapshots = Snapshot::not_given_up(snapshots);
         snapshots.sort_by_key(|it| (it.cell, it.index(it.committed)));
         // A parent's number is lower than its children's.
@@ -104,6 +110,7 @@ impl Survey {
             let state = self.replay(other, other.committed)?.0;
             self.older.push(state);
         }
+        self.forked.extend(others.iter().any(|it| it.has_forked_from(surest)).then_some(surest.cell));
         let longest = copies.iter().max_by_key(|it| it.age())?;
         let is_further = longest.index(longest.entries.len()) > surest.index(surest.committed);
         let tail = if is_further { Some(self.replay(longest, longest.entries.len())?) } else { None };
@@ -139,9 +146,9 @@ impl Survey {
         newest.is_some_and(|(newest, &own)| era < own || era == own && newest.has(departure))
     }
 
-    /// Whether any cell has accepted a loss.
+    /// Whether any cell has accepted a loss, or is to lose one of two histories.
     pub(super) fn shows_a_loss(&self) -> bool {
-        self.eras.values().any(|&era| era > Era::default())
+        !self.forked.is_empty() || self.eras.values().any(|&era| era > Era::default())
     }
 
     /// The cells from which `state` has taken a transfer that their own copies never sent.
@@ -149,12 +156,17 @@ impl Survey {
         state.border.last_taken().filter(|&(from, departure)| !self.has(from, departure)).map(|(from, _)| from)
     }
 
+    /// The copies that have taken such a transfer.
+    pub(super) fn ahead(&self) -> impl Iterator<Item = &State> {
+        self.states().filter(|state| self.overtaken_by(state).next().is_some())
+    }
+
     /// The cells from which something may have gone, after their own copy was made, into another cell's copy.
     pub(super) fn outdated(&self) -> BTreeSet<CellId> {
         let (mut outdated, mut uncopied) = (BTreeSet::new(), self.missing());
         uncopied.extend(self.awaited().into_iter().filter(|cell| !self.cells.contains_key(cell)));
         let places = LazyCell::new(|| self.places());
-        for ahead in self.states().filter(|state| self.overtaken_by(state).next().is_some()) {
+        for ahead in self.ahead() {
             outdated.extend(self.overtaken_by(ahead));
             let past = &ahead.border.past;
             if let Some(departures) = &past.departures {
@@ -162,8 +174,8 @@ impl Survey {
             } else {
                 let earlier = self.cells.iter().filter(|(_, it)| it.committed.border.past.clock < past.clock);
                 let all = || earlier.map(|(&cell, _)| cell).filter(|&cell| cell != ahead.id()).collect();
-                outdated
-                    .extend(places.as_ref().and_then(|it| self.sources_of_cargo(ahead.id(), it)).unwrap_or_else(all));
+                let sources = places.as_ref().and_then(|it| self.sources_of_cargo(ahead.id(), it));
+                outdated.extend(sources.map_or_else(all, |it| Vec::from_iter(it.into_keys())));
                 outdated.extend(&uncopied);
             }
         }
@@ -215,6 +227,11 @@ impl Survey {
     /// How many events the newest copy of each cell is known to have committed.
     pub fn versions(&self) -> BTreeMap<CellId, wire::Version> {
         self.cells.iter().map(|(&cell, newest)| (cell, newest.committed.version)).collect()
+    }
+
+    /// The time of each cell's last entry.
+    pub fn ticks(&self) -> impl Iterator<Item = (CellId, wire::Tick)> {
+        self.states().map(|state| (state.id(), state.game.tick()))
     }
 
     /// How many cells are known to have been born.
