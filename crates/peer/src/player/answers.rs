@@ -64,9 +64,10 @@ impl Player {
                 env.report_fork(cell, from);
                 self.stop_at_fork(env, cell, from);
             }
-            Answer::SessionReply(mut reply)
-                if reply.login == self.login && self.lead.is_none_or(|lead| reply.crossings >= lead.crossings) =>
-            {
+            Answer::SessionReply(reply) if reply.login == self.login && self.is_overtaken(&reply) => {
+                self.question_lead(now, cell)
+            }
+            Answer::SessionReply(mut reply) if reply.login == self.login => {
                 if !std::mem::replace(&mut self.logged_in, true) {
                     reply.asked = reply.asked.max(self.first_sent.unwrap_or(0));
                 }
@@ -103,6 +104,11 @@ impl Player {
                     let is_new = lead == Whereabouts { cell: self.beginning.start.cell, crossings: 0 };
                     self.follow_lead(env, lead, if is_new { now + REQUEST_AGAIN } else { now });
                 }
+            }
+            Answer::Elsewhere(Some((lead, _)))
+                if concerned && env.net.world.contains(lead.cell) && self.cell() != Some(lead.cell) =>
+            {
+                self.question_lead(now, lead.cell)
             }
             Answer::MayHaveGone(to, hint) if self.cell() == Some(cell) && to != cell && env.net.world.contains(to) => {
                 env.routes.learn(&mut env.net, to, from, hint.into_hearsay());
@@ -143,6 +149,23 @@ impl Player {
         }
     }
 
+    /// Whether it may be of an earlier stay than the lead. One that was asked for after the lead had come cannot be, so
+    /// if that has fewer crossings, the lead was false.
+    fn is_overtaken(&self, reply: &SessionReply) -> bool {
+        self.lead.is_some_and(|lead| reply.crossings < lead.crossings) && reply.asked <= self.asked_before_lead
+    }
+
+    /// The avatar is said to be in `cell`, with no more crossings than the lead has. If the lead gets nowhere, it may be
+    /// false, so that cell is asked too.
+    fn question_lead(&mut self, now: Time, cell: CellId) {
+        if self.session_request.as_ref().is_some_and(|request| request.unanswered >= REQUESTS_A_HOME) {
+            if self.asked == self.asked_before_lead {
+                (self.asked, self.asked_at) = (self.asked + 1, now);
+            }
+            self.other_lead = self.other_lead.or((self.cell() != Some(cell)).then_some(cell));
+        }
+    }
+
     pub(super) fn on_stale_read(&mut self, crossings: u64, scene: Scene) {
         // A member that lags may still have the avatar as it was on an earlier stay.
         if self.lead.is_some_and(|lead| lead.cell == scene.cell && crossings >= lead.crossings)
@@ -168,7 +191,7 @@ impl Player {
             return;
         }
         self.actions.islands.on_moved(lead.cell);
-        self.other_lead = None;
+        (self.other_lead, self.asked_before_lead) = (None, self.first_sent.map_or(0, |_| self.asked));
         self.clearances.source = self.cell();
         self.interrupt(env.net.now, self.cell().is_some_and(|cell| cell != lead.cell));
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, stale_read: None });
