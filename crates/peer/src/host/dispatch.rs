@@ -11,7 +11,7 @@ use super::replica::Replica;
 use crate::cell::{Clock, Export, Import};
 use crate::env::Env;
 use crate::message::{
-    Answer, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk, VettingTalk,
+    Answer, Assertion, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk, VettingTalk,
 };
 use crate::net::Net;
 use crate::sizes::OVERDUE;
@@ -270,6 +270,10 @@ impl Host {
 
     pub fn show_transit(&mut self, env: &mut Env, from: Contact, cell: CellId) {
         self.touch(cell).into_iter().for_each(|replica| replica.show_transit(env, from));
+    }
+
+    pub fn on_check(&self, env: &mut Env, from: Contact, cell: CellId, assertion: Box<Assertion>) {
+        self.replicas.get(&cell).inspect(|replica| replica.on_check(env, from, assertion));
     }
 
     pub fn on_peek(&mut self, env: &mut Env, from: Contact, cell: CellId, afar: Option<protocol::Tag>) {

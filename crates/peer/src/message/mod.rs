@@ -45,7 +45,7 @@ pub(crate) use self::order::OrderTalk;
 pub(crate) use self::overview::{OverviewTalk, Walk};
 pub(crate) use self::poll::{Known, PollTalk};
 pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
-pub(crate) use self::route::{Footing, Hint, MarksRead, RouteTalk, Stall};
+pub(crate) use self::route::{Assertion, Footing, Hint, MarksRead, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
 pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
@@ -133,6 +133,8 @@ impl Message {
                 }
                 RouteTalk::Peek
                 | RouteTalk::InTransit
+                | RouteTalk::Check(_)
+                | RouteTalk::Checked(..)
                 | RouteTalk::Afar(..)
                 | RouteTalk::Stalled(_)
                 | RouteTalk::WhyStalled => Needs::Admission,

@@ -1,8 +1,11 @@
 //! Asking who coordinates a cell, and what others say of its group.
 
+use group::Position;
 use protocol::{Cause, Tag};
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Contact, Epoch, Index, PeerId, Set};
+use wire::{CellId, Contact, Epoch, Index, PeerId, Set, Version};
+
+use crate::cell::Login;
 
 /// What somebody says of a cell's group. `routes` decides whether to believe it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +106,21 @@ pub(crate) enum RouteTalk {
     WhyStalled,
     /// To any member: is my avatar still on its way from this cell?
     InTransit,
+    /// To any voter: I have only one voter's word for this. Does your log bear it out?
+    Check(Box<Assertion>),
+    /// A voter that cannot tell says nothing.
+    Checked(Box<Assertion>, bool),
+}
+
+/// What a player does not take from one voter alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Assertion {
+    /// The asker's avatar has a login that fences this one.
+    Fenced(Login),
+    /// The cell's history lacks this position, or what its epoch went on to commit.
+    Lacks(Position, Option<Index>),
+    /// It has this position, and this version there.
+    Has(Position, Version),
 }
 
 /// Why one cell saves nothing.

@@ -144,6 +144,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Bans(_) => 100,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek | RouteTalk::InTransit) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
+        // A log to replay.
+        Message::Route(_, RouteTalk::Check(_)) => 100,
         // A look at every cell that it names.
         Message::Poll(_, PollTalk::Ask(_)) => 250,
         // Signatures to check, or a chain to look through.

@@ -229,6 +229,10 @@ impl Peer {
             }
             Message::Copies(talk) => self.on_copy_talk(from, talk),
             Message::Route(cell, RouteTalk::InTransit) => host.show_transit(env, from, cell),
+            Message::Route(cell, RouteTalk::Check(assertion)) => host.on_check(env, from, cell, assertion),
+            Message::Route(cell, RouteTalk::Checked(assertion, holds)) => {
+                self.player.on_checked(env.net.now, from.id, (cell, *assertion), holds)
+            }
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
             Message::Route(cell, RouteTalk::Afar(tag, marks_read)) => {
                 host.on_peek(env, from, cell, Some(tag));

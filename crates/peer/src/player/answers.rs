@@ -7,7 +7,7 @@ use super::standby::Standby;
 use super::{Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
 use crate::cell::Whereabouts;
 use crate::env::Env;
-use crate::message::{Answer, Appended, SessionReply};
+use crate::message::{Answer, Appended, Assertion, SessionReply};
 
 impl Player {
     pub fn on_answer(&mut self, env: &mut Env, from: Contact, cell: CellId, answer: Answer) {
@@ -55,14 +55,15 @@ impl Player {
             {
                 self.actions.standby = Some(Standby::new(cell, from.id, standby, takes_over));
             }
-            Answer::Forked if self.seen.position(cell).is_some() => self.stop_at_fork(env, cell, from),
+            Answer::Forked if let Some(seen) = self.seen.position(cell) => {
+                self.check(env, cell, from, Assertion::Lacks(seen, self.seen.reached(cell)))
+            }
             Answer::SessionReply(reply)
                 if reply.login == self.login
                     && self.seen.rules_out(cell, &reply)
                     && !env.planted.has(Bug::MergeHistories) =>
             {
-                env.report_fork(cell, from);
-                self.stop_at_fork(env, cell, from);
+                self.check(env, cell, from, Assertion::Has(reply.position, reply.version))
             }
             Answer::SessionReply(reply) if reply.login == self.login && self.is_overtaken(&reply) => {
                 self.question_lead(now, cell)
@@ -125,12 +126,14 @@ impl Player {
             Answer::Fenced(login) | Answer::StaleRead { login: Appended(Some(login)), .. }
                 if concerned && login.fences(self.login) && self.logged_in =>
             {
-                self.on_fenced(now)
+                self.check(env, self.cell().unwrap_or(cell), from, Assertion::Fenced(self.login))
             }
             Answer::Fenced(login) if concerned && login.bars(self.login) && !self.logged_in => {
                 self.login.number = login.number.saturating_add(1);
                 self.request_session_at(now);
             }
+            // They may be of another history, or from before the login that has fenced this one.
+            Answer::InTransit(..) | Answer::StaleRead { .. } if self.checks.are_open() => {}
             Answer::InTransit(bound, login)
                 if (Some(cell), Some(bound), login) == (self.clearances.source, self.lead, self.login) =>
             {

@@ -7,7 +7,7 @@ use stage::PeerNo;
 use stage::scenario::DiskFate;
 use wire::{CellId, Tick};
 
-use crate::telling::{Telling, is_saved, secs};
+use crate::telling::{Telling, secs};
 
 const WORLD: &str = "peers.online = 16\nworld.cells_per_peer = 0.5";
 /// Most groups have no voter in common.
@@ -53,25 +53,6 @@ fn a_player_who_is_talked_into_the_last_login_number_can_still_log_in_next_time(
     (0..2).for_each(|_| logs_in_again(&mut sim, player, DiskFate::Kept));
     assert!(times_told(&sim, InflateLogin, cell) > 0);
     sim.assert_promises_kept();
-}
-
-#[test]
-#[should_panic(expected = "known issue 46: the player is locked out")]
-fn so_can_one_who_was_told_of_more_crossings_than_its_avatar_has_made() {
-    let mut sim = Sim::story(WORLD);
-    sim.run_for(secs(10));
-    let (player, cell, liar) = sim.guest();
-    sim.have_lie(liar, &[InflateCrossings]);
-    sim.crash(player, DiskFate::Kept);
-    sim.restart(player);
-    sim.run_for(secs(20));
-    assert!(times_told(&sim, InflateCrossings, cell) > 0);
-    sim.have_lie(liar, &[]);
-    sim.crash(player, DiskFate::Kept);
-    sim.restart(player);
-    sim.run_for(secs(15));
-    assert!(is_saved(sim.say(player, "I am back")), "known issue 46: the player is locked out");
-    sim.travel(player, CellId(cell.0 ^ 1));
 }
 
 #[test]

@@ -3,17 +3,16 @@
 use driftmoor_sim::{Sim, Verdict};
 use peer::Falsehood::{self, *};
 use peer::Note;
-use peer::hostile::{self, Lie};
+use peer::hostile;
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
 use wire::CellId;
 
-use crate::pretenders::tell;
-use crate::telling::{Telling, is_saved, secs};
+use crate::telling::{Telling, secs};
 
 const WORLD: &str = "peers.online = 16\nworld.cells_per_peer = 0.5";
 
-fn at_play() -> (Sim, PeerNo, CellId, PeerNo) {
+pub fn at_play() -> (Sim, PeerNo, CellId, PeerNo) {
     let mut sim = Sim::story(WORLD);
     sim.run_for(secs(10));
     let (player, cell, coordinator) = sim.guest();
@@ -155,28 +154,6 @@ fn followers_whose_own_disks_hold_up_a_commit_do_not_blame_the_coordinator() {
         assert!(!is_distrusted(&sim, coordinator), "with syncs of {sync:?}");
         sim.assert_promises_kept();
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue 46: a coordinator's word is taken")]
-fn no_client_is_told_saved_for_what_nobody_holds() {
-    let (mut sim, player, _, liar) = at_play();
-    sim.have_lie(liar, &[FeignSaved]);
-    let id = sim.send(player, rules::Action::Say { text: "is this kept?".into() });
-    sim.run_for(secs(1));
-    assert!(!sim.outcome(player, id).is_some_and(is_saved), "known issue 46: a coordinator's word is taken");
-}
-
-#[test]
-#[should_panic(expected = "known issue 46: a voter's word is taken")]
-fn no_voter_can_end_a_players_session() {
-    let (mut sim, player, cell, coordinator) = at_play();
-    let liar = sim.majority_of(cell, &[player, coordinator])[0];
-    let began = sim.now();
-    tell(&mut sim, liar, player, cell, [Lie::Forked]);
-    sim.run_for(secs(15));
-    let is_out = sim.was_told(player, began, |it| *it == api::Reply::Waiting { why: api::Wait::TwoHistories });
-    assert!(!is_out, "known issue 46: a voter's word is taken");
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod imports;
 mod outputs;
 mod probes;
 mod receipts;
+mod second_opinion;
 mod signing;
 mod sleep;
 mod stale_read;
