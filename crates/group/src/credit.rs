@@ -270,7 +270,7 @@ impl Group {
             let is_expected = self.credit.promised == Some((candidate, epoch)) || self.node.leader() == Some(candidate);
             if !is_expected && !self.is_ordered(candidate, Epoch(epoch.0 - 1), message) {
                 self.probe_coordinator();
-                if epoch.0 <= self.epoch().0 + MAX_LEAP && self.reconcile_incarnations(now, message) {
+                if epoch.0 <= self.epoch().0 + MAX_LEAP && self.take_incarnations(now, message) {
                     self.discount_commit(message);
                     self.put_off_pre_vote(now, message.clone());
                 }

@@ -38,6 +38,8 @@ pub enum Lie {
     Seconds(MemberId),
     /// Another disk of the addressee has run since.
     Superseded,
+    /// This member has restarted so often.
+    Restarted(MemberId, u32),
 }
 
 /// Each signs as the member that it is, if it is one.
@@ -81,7 +83,11 @@ impl Group {
                 Body::Backs { backing: Backing::Followed { coordinator, floor: Some(floor) }, end: nothing }
             }
             Lie::Superseded => {
-                incarnations.forge(to);
+                incarnations.forge(to, u32::MAX);
+                Body::NotCoordinating
+            }
+            Lie::Restarted(member, count) => {
+                incarnations.forge(member, count);
                 Body::NotCoordinating
             }
         };

@@ -41,6 +41,7 @@ pub struct Group {
     pub(crate) me: MemberId,
     pub(crate) node: Node,
     pub(crate) incarnations: Incarnations,
+    pub(crate) news_debts: crate::restart::NewsDebts,
     pub(crate) phase: Phase,
     /// As last put on disk.
     pub(crate) persisted: HardState,
@@ -103,6 +104,7 @@ impl Group {
             me,
             node: Node::new(me, snapshot, hard_state.epoch, hard_state.vote),
             incarnations: hard_state.incarnations.clone(),
+            news_debts: Default::default(),
             phase: Phase::Member(Candidacy::default()),
             persisted: hard_state,
             outbox: Vec::new(),
@@ -234,7 +236,7 @@ impl Group {
         if self.is_suspended && !message.body.is_for_the_suspended() {
             return;
         }
-        if !self.reconcile_incarnations(now, &message) {
+        if !self.take_incarnations(now, &message) {
             return;
         }
         if let Some(committed) = message.body.committed_beside_raft() {

@@ -61,9 +61,9 @@ impl Incarnations {
         self.0.push((member, incarnation, stage, renounced));
     }
 
-    /// The last that there can be, which `member` never began.
-    pub fn forge(&mut self, member: MemberId) {
-        self.set(member, Incarnation(u32::MAX, [u8::MAX; 6]), Stage::Confirmed);
+    /// One that `member` never began.
+    pub fn forge(&mut self, member: MemberId, count: u32) {
+        self.set(member, Incarnation(count, [u8::MAX; 6]), Stage::Confirmed);
     }
 
     pub fn renounced(&self) -> impl Iterator<Item = (MemberId, u32)> {
@@ -144,7 +144,7 @@ impl Group {
 
     /// Learns the incarnations that a message carries, and says whether it passed between the current incarnations of
     /// both ends.
-    pub(crate) fn reconcile_incarnations(&mut self, now: Time, message: &Message) -> bool {
+    pub(super) fn reconcile_incarnations(&mut self, now: Time, message: &Message) -> bool {
         for &(member, incarnation, stage, renounced) in message.incarnations.0.iter().take(2 * Configuration::MAX) {
             // We may be too far behind to know the sender, but its answer must still be on record.
             let relevant = member == message.from || self.config().get(member).is_some();

@@ -36,6 +36,7 @@
 mod answers;
 mod hearsay;
 mod incarnations;
+mod pacing;
 mod withholding;
 
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,7 @@ use wire::{Index, MemberId, PeerId, Time};
 use self::answers::Answer;
 pub use self::hearsay::Refutation;
 pub(crate) use self::incarnations::Incarnations;
+pub(crate) use self::pacing::NewsDebts;
 use crate::group::Phase;
 use crate::log::Tip;
 use crate::message::Body;

@@ -433,6 +433,18 @@ fn nor_do_they_keep_anybody_unconfirmed_once_the_liar_has_gone_and_the_group_is_
 }
 
 #[test]
+fn a_flood_of_tales_of_later_disks_costs_a_write_a_second() {
+    for (victim, subject) in [('A', 'A'), ('A', 'B'), ('B', 'C'), ('B', 'E')] {
+        let mut crew = with_a_liar();
+        let before = crew.home(victim).finished_writes;
+        (1..=400).for_each(|count| tell(&mut crew, &victim.to_string(), 2, Lie::Restarted(seat(subject), count)));
+        let writes = crew.home(victim).finished_writes - before;
+        assert!(writes <= 50, "tales of {subject} cost {victim} {writes} writes in 20 s");
+        crew.assert_agreed(HONEST);
+    }
+}
+
+#[test]
 fn nobody_seconds_itself() {
     let (mut crew, end) = saved_by_a_bare_majority();
     tell(&mut crew, "CD", 3, append(end, &[3]));

@@ -38,6 +38,7 @@ pub struct Home {
     /// Writes that are not durable yet: when each will be, its number and its edits.
     pub writing: VecDeque<(Time, u64, Vec<Output>)>,
     pub writes: u64,
+    pub finished_writes: u64,
     pub peers: Peers,
     /// What it takes every checkpoint's state to be.
     pub state: Bytes,
@@ -53,6 +54,7 @@ impl Home {
 
     pub fn finish_write(&mut self) {
         let (_, write, edits) = self.writing.pop_front().expect("a write is under way");
+        self.finished_writes += 1;
         self.marked = true;
         for edit in edits {
             match edit {
