@@ -16,7 +16,8 @@ use crate::message::{Expulsion, ExpulsionId};
 
 /// Every peer keeps them all. Beyond this, the branch that has signed the most loses one. Their stamps are counted apart.
 const MAX_EXPULSIONS: usize = 1024;
-/// In the lineages of their makers, each counted once. With this many the set fills 1 MB.
+/// In the lineages of their makers, each counted once. With this many the set fills 1 MB. It limits what guests can make every
+/// peer keep, so the founder's expulsions do not count.
 const MAX_LINKS: usize = 4500;
 /// In bytes. One that is longer takes the turns of as many as it fills.
 const SHARE: usize = 1000;
@@ -300,14 +301,17 @@ impl Expulsions {
                 return self.ranked(weights).into_iter().rfind(|key| counts(&self.all[key]));
             }
         }
-        let (tree, places) = Some(self.makers()).filter(|(tree, _)| tree.links() > MAX_LINKS)?;
-        let users = tree.totals(places.iter().map(|&place| (place, 1)));
-        let share_of_links = |&place: &usize| tree.path(place).map(|place| MAX_EXPULSIONS / users[place]).sum();
-        self.ranked(places.iter().map(share_of_links).collect()).pop()
+        let mut tree = Tree::default();
+        let places = Vec::from_iter(self.all.values().map(|it| (it.depth > 0).then(|| tree.add(&it.signed.maker))));
+        (tree.links() > MAX_LINKS).then_some(())?;
+        let users = tree.totals(places.iter().flatten().map(|&place| (place, 1)));
+        let share_of_links = |place| tree.path(place).map(|place| MAX_EXPULSIONS / users[place]).sum();
+        let weights = places.iter().map(|place| place.map_or(0, share_of_links)).collect();
+        self.ranked(weights).into_iter().rfind(|key| self.all[key].depth > 0)
     }
 
-    /// By the weight of all that has been signed in each branch that the signer is in, from the founder down, and then by
-    /// the signer. So a peer that signs without end, with any number of keys, comes last with its own alone.
+    /// By the weight of all that has been signed under each invite and each peer above the signer, from the founder down, and
+    /// then by the signer. So a peer that signs without end, with any number of keys, comes last with its own alone.
     fn ranked(&self, weights: Vec<usize>) -> Vec<Key> {
         let mut tree = Tree::default();
         let places = Vec::from_iter(self.all.values().map(|it| tree.add(&it.signer)));
@@ -315,12 +319,14 @@ impl Expulsions {
         for (it, weight) in self.all.values().zip(&weights) {
             *of_signer.entry(it.signed.by).or_default() += weight;
         }
-        for (lineage, total) in tree.lineages().zip(tree.totals(places.iter().copied().zip(weights))) {
+        let under_peer = tree.totals(places.iter().copied().zip(weights));
+        for (lineage, total) in tree.lineages().zip(&under_peer) {
             *of_branch.entry(lineage.branch()).or_default() += total;
         }
         let of_place = Vec::from_iter(tree.lineages().map(|it| of_branch[&it.branch()]));
         let rank = |((&key, it), place): ((&Key, &Verified), usize)| {
-            let upwards = [of_signer[&it.signed.by]].into_iter().chain(tree.path(place).map(|place| of_place[place]));
+            let above = tree.path(place).flat_map(|place| [under_peer[place], of_place[place]]);
+            let upwards = [of_signer[&it.signed.by]].into_iter().chain(above);
             let mut rank = Vec::from_iter(upwards);
             rank.reverse();
             (rank, key)

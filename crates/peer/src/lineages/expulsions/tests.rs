@@ -273,6 +273,43 @@ fn lineages_that_share_nothing_take_no_more_room_and_push_out_nobody_elses() {
 }
 
 #[test]
+fn all_of_the_founders_are_kept_whatever_their_lineages_and_leave_the_others_their_room() {
+    let (family, mut set) = (Family::new(), Expulsions::default());
+    let line = |n: u32| Vec::from_iter((0..=60).map(|step| 50_000 + 100 * n + step));
+    set.merge(&family.0, &Vec::from_iter((0..84).map(|n| family.expel(0, &line(n)))));
+    set.merge(&family.0, &of_separate_lines(&family, 10, 60));
+    assert_eq!(set.ids().len(), 94);
+    assert_eq!(Expulsions::load(&family.0, set.stored()).digest(), set.digest());
+}
+
+/// Peer 3, a guest of peer 1, expels two. Then each of 1,024 keys signs one expulsion.
+fn a_fellows_expulsions_outlast(lineage_of: impl Fn(u32) -> Lineage) -> bool {
+    let (family, mut set, expelled) = (Family::new(), Expulsions::default(), [[1, 3, 4], [1, 3, 5]]);
+    set.merge(&family.0, &expelled.map(|it| family.expel(3, &it)));
+    let sign = |key| Expulsion::sign(&identity(key), &lineage_of(key), identity(9).id(), None);
+    let spam = (5000..).take(MAX_EXPULSIONS).map(sign);
+    set.merge(&family.0, &Vec::from_iter(spam));
+    expelled.iter().all(|it| set.expeller(&family.line(it)).is_some())
+}
+
+#[test]
+fn a_guest_who_makes_an_invite_for_each_of_its_keys_does_not_push_out_what_a_fellow_signed() {
+    let (family, guest) = (Family::new(), identity(2));
+    let lineage = family.line(&[1, 2]);
+    assert!(a_fellows_expulsions_outlast(|key| {
+        let invite = identity(key + 5000);
+        lineage.admit(&family.0, lineage.grant(&guest, invite.id()), &invite, identity(key).id()).unwrap()
+    }));
+}
+
+#[test]
+#[should_panic(expected = "known issue K68: they are pushed out")]
+fn nor_does_one_who_brings_its_keys_by_the_invite_that_both_came_by() {
+    let family = Family::new();
+    assert!(a_fellows_expulsions_outlast(|key| family.line(&[1, key])), "known issue K68: they are pushed out");
+}
+
+#[test]
 #[should_panic(expected = "known issue 252: fewer are kept")]
 fn as_many_are_kept_whatever_their_lineages() {
     let (family, mut set) = (Family::new(), Expulsions::default());
