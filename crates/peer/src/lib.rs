@@ -61,6 +61,7 @@ pub mod stored;
 pub mod succession;
 
 pub use discovery::{Outlook, SearchSchedule};
+pub use inquiries::Ceilings;
 pub use io::{
     Batch, Boot, ClientId, Counter, Edit, Effect, Falsehood, Falsehoods, Guard, Input, Key, Limits, Mark, Note, Origin,
     Rare, Unreadable,

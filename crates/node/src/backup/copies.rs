@@ -109,15 +109,19 @@ impl Keeping {
         }
         let (kept, hosted) = (newest(copies.snapshots()?), BTreeSet::from_iter(status.hosted.iter().map(|it| it.cell)));
         let look = || anyhow::Ok(newest(Source::open(self.folder.path(), game)?.snapshots));
-        let mut gathering =
-            Gathering { game, world, newest: look()?, passed_over: BTreeSet::new(), purpose: Purpose::Copies };
-        if !is_small(&gathering.survey()?) {
+        let purpose = Purpose::Copies(Default::default());
+        let mut gathering = Gathering { game, world, newest: look()?, passed_over: BTreeSet::new(), purpose };
+        let survey = gathering.survey()?;
+        let (fits, lacks_any) = (is_small(&survey), !survey.behind().is_empty());
+        drop(survey);
+        if !fits {
             return Ok(Size::Large);
         }
         if status.contacts > 0 {
             let mut wanted = BTreeSet::new();
-            if gathering.newest.keys().any(|cell| !hosted.contains(cell)) {
-                let reached: BTreeMap<CellId, Tip> = wire::decode(&client.changes().await?)?;
+            if gathering.newest.keys().any(|cell| !hosted.contains(cell)) || lacks_any {
+                let (reached, ceilings): (BTreeMap<CellId, Tip>, _) = wire::decode(&client.changes().await?)?;
+                gathering.purpose = Purpose::Copies(ceilings);
                 // By now the peer's own replicas have got as far, unless they have been left behind.
                 gathering.newest = look()?;
                 let lags = |it: &&Snapshot| reached.get(&it.cell).is_some_and(|&tip| it.tip() < tip);

@@ -44,12 +44,11 @@ struct Gathering {
     purpose: Purpose,
 }
 
-#[derive(Clone, Copy)]
 enum Purpose {
     /// Each cell has all that was saved before it was asked for. That costs an entry, and the whole cell is sent.
     Backup,
     /// Each is as one of its hosts has it. Only what has changed is sent, and only when the game leaves room.
-    Copies,
+    Copies(peer::Ceilings),
 }
 
 impl Gathering {
@@ -76,7 +75,7 @@ impl Gathering {
         fits: fn(&Survey) -> bool,
     ) -> Result<BTreeSet<CellId>> {
         let (began, limit) =
-            (Instant::now(), if matches!(self.purpose, Purpose::Copies) { COPYING } else { Duration::MAX });
+            (Instant::now(), if matches!(self.purpose, Purpose::Copies(_)) { COPYING } else { Duration::MAX });
         for round in 0..MAX_ROUNDS {
             // Even with nothing to ask at first, the survey knows of the root.
             let (this, mut has_moved) = (&*self, round == 0 && wanted.is_subset(&self.passed_over));
@@ -104,7 +103,7 @@ impl Gathering {
         let old = self.newest.get(&cell).map(wire::encode).unwrap_or_default();
         let snapshot: Snapshot = match self.purpose {
             Purpose::Backup => wire::decode(&line.fetch(old.len(), || client.snapshot(cell)).await?).ok()?,
-            Purpose::Copies => {
+            Purpose::Copies(_) => {
                 let patch = client.copy(cell, wire::encode(&Outline::of(&old))).await.ok()?;
                 wire::decode(&wire::decode::<Patch>(&patch).ok()?.apply(&old)?).ok()?
             }
@@ -113,8 +112,9 @@ impl Gathering {
     }
 
     fn is_news(&self, snapshot: &Snapshot) -> bool {
-        matches!(self.purpose, Purpose::Backup)
-            || self.newest.get(&snapshot.cell).is_none_or(|known| snapshot.is_newer_than(known))
+        let Purpose::Copies(ceilings) = &self.purpose else { return true };
+        ceilings.admit(snapshot.cell, snapshot.tip())
+            && self.newest.get(&snapshot.cell).is_none_or(|known| snapshot.is_newer_than(known))
     }
 }
 

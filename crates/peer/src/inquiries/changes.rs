@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use wire::{Bytes, CellId, Map, PeerId, encode};
 
+use super::ceilings::TipsByHost;
 use crate::backup::{MAX_COPIED_CELLS, Tip};
 use crate::message::{CopyTalk, Message, Moment};
 use crate::net::Net;
@@ -18,6 +19,7 @@ pub(crate) struct Changes {
     /// Those who were last asked, and up to when each has answered.
     told: Map<PeerId, Option<Moment>>,
     reached: BTreeMap<CellId, Reached>,
+    by_host: TipsByHost,
 }
 
 struct Reached {
@@ -32,6 +34,9 @@ struct Reached {
 impl Changes {
     pub(super) fn ask(&mut self, net: &mut Net) {
         self.begin_round();
+        if self.by_host.begin_round(|host| self.told.contains_key(host)) {
+            self.told.clear();
+        }
         let earlier = std::mem::take(&mut self.told);
         for friend in net.overlay.closest(overlay::Key::of_peer(net.me.id), SMALL_WORLD) {
             let since = earlier.get(&friend.id).copied().flatten();
@@ -43,6 +48,7 @@ impl Changes {
     pub fn on_told(&mut self, net: &Net, from: PeerId, until: Moment, cells: Vec<(CellId, Tip)>) {
         let Some(told) = self.told.get_mut(&from) else { return };
         *told = Some(until);
+        self.by_host.note(from, &cells);
         for (cell, tip) in cells.into_iter().filter(|(cell, _)| net.world.contains(*cell)) {
             self.note(cell, tip);
         }
@@ -72,7 +78,7 @@ impl Changes {
     }
 
     pub(super) fn encode(&self) -> Bytes {
-        encode(&self.suggested())
+        encode(&(self.suggested(), self.by_host.ceilings()))
     }
 }
 

@@ -1,6 +1,7 @@
 //! A client's questions about any cell: its audit, a snapshot or a stale read of it, and its chunks. Mail takes the
 //! same way.
 
+mod ceilings;
 mod changes;
 mod collecting;
 mod posting;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use protocol::{Audit, Reply, Scene, Staleness, Tag};
 use wire::{Blob, CellId, Data, Epoch, Hash, PeerId, Time};
 
+pub use self::ceilings::Ceilings;
 use self::changes::Changes;
 pub use self::collecting::{Collect, Standings};
 use self::reading::ReadMarks;

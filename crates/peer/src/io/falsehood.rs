@@ -66,6 +66,12 @@ pub enum Falsehood {
     FeignSaved,
     /// It commits the births of its cell's unborn children, with a founder who does not exist.
     ForgeFounders,
+    /// To a friend who keeps copies: here is one of a far later epoch, or with a far longer log.
+    InflateCopy,
+    /// The same, with only one entry more than there is.
+    ForgeCopy,
+    /// To whoever gathers the overview: the root is frozen.
+    InventFrozen,
 }
 
 /// A set of them.
@@ -77,6 +83,9 @@ impl Falsehoods {
     /// But for those that no guard stops yet, which are told only when they are named.
     pub const ALL: Self = Self(
         !(1 << Falsehood::InflateCrossings as u8
+            | 1 << Falsehood::InflateCopy as u8
+            | 1 << Falsehood::ForgeCopy as u8
+            | 1 << Falsehood::InventFrozen as u8
             | 1 << Falsehood::FeignSaved as u8
             | 1 << Falsehood::ForgeFounders as u8),
     );

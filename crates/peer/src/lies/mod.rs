@@ -5,6 +5,7 @@
 mod consensus;
 mod entries;
 mod exports;
+mod reports;
 mod travellers;
 mod unguarded;
 
@@ -16,6 +17,7 @@ fn families() -> Vec<Box<dyn Altered>> {
         Box::new(consensus::Consensus::default()),
         Box::new(entries::Entries::default()),
         Box::new(exports::Exports::default()),
+        Box::new(reports::Reports::default()),
         Box::new(travellers::Travellers),
         Box::new(unguarded::Unguarded),
     ]

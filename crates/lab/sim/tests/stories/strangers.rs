@@ -20,7 +20,7 @@ fn stranger_to(sim: &Sim, cells: &[CellId]) -> PeerNo {
 
 /// Tells a lie ten times a second, backed each time by a configuration in which the liar is the coordinator of true
 /// voters.
-fn insist(sim: &mut Sim, seconds: u64, liar: PeerNo, victims: &[PeerNo], cell: CellId, lie: &Lie) {
+pub fn insist(sim: &mut Sim, seconds: u64, liar: PeerNo, victims: &[PeerNo], cell: CellId, lie: &Lie) {
     let with: Vec<_> = sim.voters(cell).into_iter().map(|voter| sim.contact(voter)).collect();
     for _ in 0..seconds * 10 {
         for victim in victims.iter().map(|victim| sim.contact(*victim)).collect::<Vec<_>>() {

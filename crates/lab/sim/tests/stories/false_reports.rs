@@ -1,0 +1,72 @@
+//! One peer runs altered code, and lies to those who copy a cell, survey the world or look for a cell's voters.
+
+use std::collections::BTreeMap;
+
+use api::{Reply, Request};
+use driftmoor_sim::Sim;
+use peer::Ceilings;
+use peer::Falsehood::*;
+use peer::backup::{Patch, Snapshot, Tip};
+use peer::hostile::Lie;
+use stage::PeerNo;
+use wire::{Bytes, CellId, Data, PeerId, decode};
+
+use crate::lying_voters::at_play;
+use crate::overview::overview;
+use crate::strangers::insist;
+use crate::telling::{Telling, secs};
+
+fn data_of(reply: Reply) -> Bytes {
+    let Reply::Read { data, .. } = reply else { panic!("{reply:?}") };
+    data.0
+}
+
+/// Fetches a copy as a round of copying does, and says whether it may be kept.
+fn takes_a_copy(sim: &mut Sim, friend: PeerNo, cell: CellId) -> bool {
+    let changes = data_of(sim.ask(friend, |tag| Request::Changes { tag }));
+    let (_, ceilings): (BTreeMap<CellId, Tip>, Ceilings) = decode(&changes).unwrap();
+    let patch = data_of(sim.ask(friend, |tag| Request::Copy { tag, cell, have: Data::default() }));
+    let copy: Snapshot = decode(&decode::<Patch>(&patch).unwrap().apply(&[]).unwrap()).unwrap();
+    ceilings.admit(cell, copy.tip())
+}
+
+#[test]
+fn a_copy_that_no_true_one_could_replace_is_not_taken() {
+    let (mut sim, friend, cell, liar) = at_play();
+    sim.have_lie(liar, &[InflateCopy]);
+    (0..4).for_each(|_| assert!(!takes_a_copy(&mut sim, friend, cell)));
+    // Each question moves the serial on, by which the liar chooses between the epoch and the index.
+    sim.audit_of(friend, cell);
+    assert!(!takes_a_copy(&mut sim, friend, cell));
+    sim.have_lie(liar, &[]);
+    assert!(takes_a_copy(&mut sim, friend, cell));
+}
+
+#[test]
+#[should_panic(expected = "known issue K63: a false copy is taken")]
+fn nor_is_one_with_an_entry_that_was_never_proposed() {
+    let (mut sim, friend, cell, liar) = at_play();
+    sim.have_lie(liar, &[ForgeCopy]);
+    assert!(!takes_a_copy(&mut sim, friend, cell), "known issue K63: a false copy is taken");
+}
+
+#[test]
+#[should_panic(expected = "known issue K73: a working cell is shown as frozen")]
+fn no_peer_can_have_a_working_cell_shown_as_frozen() {
+    let (mut sim, watcher, _, liar) = at_play();
+    sim.have_lie(liar, &[InventFrozen]);
+    assert_eq!(overview(&mut sim, watcher).frozen.count, 0, "known issue K73: a working cell is shown as frozen");
+}
+
+#[test]
+#[should_panic(expected = "known issue K58: an invented avatar has arrived")]
+fn a_guest_among_a_few_friends_cannot_deliver_in_the_name_of_a_cell_that_it_does_not_host() {
+    let mut sim = Sim::story("world.start = 'founded'\npeers.online = 6\nworld.cells_per_peer = 20");
+    sim.run_for(secs(20));
+    let (liar, to, _) = sim.guest();
+    let unborn = (0..120).map(CellId).rfind(|&it| sim.voters(it).is_empty()).unwrap();
+    let (hosts, player) = (sim.all_but(&[liar]), PeerId([7; 32]));
+    insist(&mut sim, 8, liar, &hosts, unborn, &Lie::Deliver { to, player });
+    let avatars = sim.audit_of(liar, to).ledger.avatars;
+    assert!(!avatars.contains(&player), "known issue K58: an invented avatar has arrived");
+}
