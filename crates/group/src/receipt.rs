@@ -17,7 +17,7 @@ pub struct Receipt {
     pub config: Index,
     pub index: Index,
     /// A hash of those that the sender knew, if any member has had more than one.
-    incarnations: Option<[u8; 8]>,
+    pub incarnations: Option<[u8; 8]>,
 }
 
 impl Receipt {
@@ -41,6 +41,11 @@ impl Message {
 }
 
 impl Group {
+    /// As a [`Receipt`] would name them.
+    pub fn known_incarnations(&self) -> Option<[u8; 8]> {
+        self.incarnations.digest()
+    }
+
     /// How far a coordinator's own disk has got. `None` while it could not commit by a plain majority of its configuration.
     pub fn own_receipt(&self) -> Option<Receipt> {
         let is_plain = self.is_established() && !self.node.has_pending_change() && !self.may_be_sole_witness();

@@ -14,7 +14,7 @@ use super::sessions::reply_in;
 use super::{Coordinator, Desk};
 use crate::cell::{Applied, Fact, State};
 use crate::feed::{EventBatch, MAX_DRAFT_BYTES, SplitKey, seal};
-use crate::message::{Draft, Drafted, FeedTalk, Load, Message, SealedBatch, SessionReply};
+use crate::message::{Appended, Draft, Drafted, FeedTalk, Load, Message, SealedBatch, SessionReply};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -52,6 +52,8 @@ struct Open {
     /// It waits here until our own disk has its entry.
     unsent: Option<Drafted>,
     key: Option<SplitKey>,
+    /// Those that we knew of as we split the key.
+    incarnations: Option<[u8; 8]>,
 }
 
 impl Drafts {
@@ -118,10 +120,12 @@ impl Coordinator {
         }
         let cost = env.net.time_to_send((batch.len() + PACKET_OVERHEAD) * watchers, SHARE);
         self.drafts.paid_at = self.drafts.paid_at.max(now) + cost;
-        self.drafts.open.push_back(match signature.map(|it| SplitKey::lock(&it, desk.group.config().majority() - 1)) {
-            Some((locked, key)) => Open { index, unsent: Some(Drafted::Locked(batch, locked.into())), key: Some(key) },
-            None => Open { index, unsent: Some(Drafted::Batch(batch)), key: None },
-        });
+        let (content, key) = match signature.map(|it| SplitKey::lock(&it, desk.group.config().majority() - 1)) {
+            Some((locked, key)) => (Drafted::Locked(batch, locked.into()), Some(key)),
+            None => (Drafted::Batch(batch), None),
+        };
+        let incarnations = key.as_ref().and_then(|_| desk.group.known_incarnations());
+        self.drafts.open.push_back(Open { index, unsent: Some(content), key, incarnations });
         for fact in applied.facts {
             if let Fact::Arrived(player) = fact
                 && let Some((_, session)) = ahead.session(player).filter(|_| !self.audience.has_relays())
@@ -162,11 +166,11 @@ impl Coordinator {
     /// Asks the voter at `place` for receipts, if this message to it has entries whose drafts wait for some.
     pub fn notify_with(&mut self, net: &mut Net, (voter, place): (&Contact, u8), message: &group::Message) {
         let notice = |index| match self.drafts.open.iter().find(|it| it.index == index) {
-            Some(open) => Some((index, open.key.as_ref().map(|key| key.share(place)))),
-            None => self.drafts.strangers.iter().any(|&(with, _)| with == index).then_some((index, None)),
+            Some(open) => Some((index, open.key.as_ref().map(|key| key.share(place)), open.incarnations)),
+            None => self.drafts.strangers.iter().any(|&(with, _)| with == index).then_some((index, None, None)),
         };
         let notices = Vec::from_iter(message.numbered_entries().filter_map(|(index, _)| notice(index)));
-        let Some(&(last, _)) = notices.last() else { return };
+        let Some(&(last, ..)) = notices.last() else { return };
         let mut watchers = Vec::from_iter(self.drafted_to(net.me));
         for &(_, stranger) in self.drafts.strangers.iter().filter(|&&(with, _)| with <= last) {
             if watchers.iter().all(|it| it.id != stranger.id) {
@@ -183,8 +187,9 @@ impl Coordinator {
             named.clone_from(&watchers);
             net.send_if_easy(voter, Message::Feed(self.cell, FeedTalk::Watchers(watchers)));
         }
-        for (index, share) in notices {
-            net.send_if_easy(voter, Message::Feed(self.cell, FeedTalk::Notify(self.epoch, index, share)));
+        for (index, share, incarnations) in notices {
+            let notice = FeedTalk::Notify(self.epoch, index, share, Appended(incarnations));
+            net.send_if_easy(voter, Message::Feed(self.cell, notice));
         }
     }
 }

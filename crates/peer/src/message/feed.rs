@@ -40,8 +40,8 @@ pub(crate) enum FeedTalk {
     Draft(Receipt, Draft),
     /// From the coordinator to a voter: these watchers get drafts.
     Watchers(Vec<Contact>),
-    /// The same: send them your receipt, once your disk has this entry.
-    Notify(Epoch, Index, Option<KeyShare>),
+    /// The same: send them your receipt, once your disk has this entry. Add the share only if you know of just these incarnations.
+    Notify(Epoch, Index, Option<KeyShare>, #[serde(skip_serializing_if = "Appended::is_absent")] Appended<[u8; 8]>),
     /// From a voter to a watcher.
     Receipt(Receipt, Vec<(Index, KeyShare)>),
 }

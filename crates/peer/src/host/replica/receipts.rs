@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use group::Role;
+use group::{Receipt, Role};
 use link::Condition;
 use wire::{ActionId, CellId, Contact, Epoch, Index, PeerId, PlayerId};
 
@@ -25,7 +25,21 @@ const BURST: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Owed {
     watchers: Vec<Contact>,
-    entries: Vec<(Epoch, Index, Option<KeyShare>)>,
+    entries: Vec<Notice>,
+}
+
+struct Notice {
+    epoch: Epoch,
+    index: Index,
+    share: Option<KeyShare>,
+    incarnations: Option<[u8; 8]>,
+}
+
+impl Notice {
+    /// Receipts count together only if they name the same incarnations. A lying relay would not mind that, so the voters do.
+    fn share_with(&self, receipt: &Receipt) -> Option<(Index, KeyShare)> {
+        Some((self.index, self.share.filter(|_| self.incarnations == receipt.incarnations)?))
+    }
 }
 
 impl Replica {
@@ -40,9 +54,9 @@ impl Replica {
             {
                 owed.watchers = watchers
             }
-            FeedTalk::Notify(epoch, index, share) => {
+            FeedTalk::Notify(epoch, index, share, incarnations) => {
                 owed.entries.drain(..(owed.entries.len() + 1).saturating_sub(MAX_OWED));
-                owed.entries.push((epoch, index, share));
+                owed.entries.push(Notice { epoch, index, share, incarnations: incarnations.0 });
             }
             _ => {}
         }
@@ -67,12 +81,14 @@ impl Replica {
         if let Some(owed) = &mut self.owed
             && let Some(receipt) = message.receipt()
         {
-            let due = Vec::from_iter(owed.entries.extract_if(.., |it| it.0 == receipt.epoch && it.1 <= receipt.index));
+            let due = Vec::from_iter(
+                owed.entries.extract_if(.., |it| it.epoch == receipt.epoch && it.index <= receipt.index),
+            );
             let has_room = net.receipts_sent_by - net.now <= BURST && !net.is_backed_up();
             if !due.is_empty() && has_room {
                 let cost = net.time_to_send(RECEIPT_BYTES * owed.watchers.len(), RECEIPT_SHARE);
                 net.receipts_sent_by = net.receipts_sent_by.max(net.now) + cost;
-                let shares = due.into_iter().filter_map(|(_, index, share)| Some((index, share?))).collect();
+                let shares = due.iter().filter_map(|it| it.share_with(&receipt)).collect();
                 let receipt = Message::Feed(self.cell, FeedTalk::Receipt(receipt, shares));
                 owed.watchers.iter().for_each(|watcher| net.send_if_easy(watcher, receipt.clone()));
             }
@@ -81,5 +97,15 @@ impl Replica {
         {
             coordinator.notify_with(net, (to, place as u8), message);
         }
+    }
+}
+
+#[test]
+fn a_voter_that_knows_of_other_restarts_than_the_coordinator_did_keeps_its_share_of_the_key() {
+    let (epoch, index, known) = (Epoch(1), Index(5), [None, Some([1; 8]), Some([2; 8])]);
+    for (theirs, ours) in known.into_iter().flat_map(|theirs| known.map(|ours| (theirs, ours))) {
+        let notice = Notice { epoch, index, share: Some(KeyShare { place: 1, value: 7 }), incarnations: theirs };
+        let receipt = wire::decode(&wire::encode(&(epoch, Index(1), index, ours))).unwrap();
+        assert_eq!(notice.share_with(&receipt).is_some(), theirs == ours);
     }
 }
