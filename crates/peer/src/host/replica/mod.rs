@@ -4,6 +4,7 @@ mod callers;
 mod changes;
 mod checkpoints;
 mod complaints;
+mod decisions;
 mod imports;
 mod outputs;
 mod probes;
@@ -80,6 +81,7 @@ pub(super) struct Replica {
     unanswered_since: Option<Time>,
     /// Who is to be sent a receipt for which entry.
     owed: Option<Box<receipts::Owed>>,
+    decisions: Option<Box<decisions::Decisions>>,
     callers: Option<Box<callers::Callers>>,
     /// The last epoch in which the players were called ahead of an election.
     called_in: Epoch,
@@ -160,6 +162,7 @@ impl Replica {
             called_in: Epoch(0),
             signing: None,
             owed: None,
+            decisions: None,
             callers: None,
             wake: Time::NEVER,
             dirty: false,
@@ -294,7 +297,7 @@ impl Replica {
     pub fn look_in(&mut self, env: &mut Env, is_behind: bool) {
         let now = env.net.now;
         if !self.is_awake() {
-            self.owed = None;
+            (self.owed, self.decisions) = (None, None);
         }
         if now >= self.probe_at {
             self.probe_at = now + PROBE_EVERY;

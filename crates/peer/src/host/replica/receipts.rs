@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use group::{Receipt, Role};
 use link::Condition;
-use wire::{ActionId, CellId, Contact, Epoch, Index, PeerId, PlayerId};
+use protocol::Outcome;
+use wire::{ActionId, CellId, Contact, Epoch, Index, PeerId, PlayerId, Version};
 
 use super::Replica;
+use super::decisions::Decision;
+use crate::cell::RequestKey;
 use crate::coordinator::say_fit;
 use crate::env::Env;
-use crate::message::{FeedTalk, KeyShare, Message};
-use crate::net::Net;
+use crate::message::{Appended, FeedTalk, KeyShare, Message};
 use crate::sizes::CROWD;
 
 /// More than a coordinator names, and than it has entries with drafts under way.
@@ -40,6 +42,14 @@ impl Notice {
     fn share_with(&self, receipt: &Receipt) -> Option<(Index, KeyShare)> {
         Some((self.index, self.share.filter(|_| self.incarnations == receipt.incarnations)?))
     }
+}
+
+fn saved_of(watcher: PlayerId, decided: &[Decision]) -> Appended<Vec<(RequestKey, Version)>> {
+    let saved = Vec::from_iter(decided.iter().filter_map(|&(player, key, outcome)| match outcome {
+        Outcome::Saved { version, .. } if player == watcher => Some((key, version)),
+        _ => None,
+    }));
+    Appended((!saved.is_empty()).then_some(saved))
 }
 
 impl Replica {
@@ -77,7 +87,8 @@ impl Replica {
     }
 
     /// Sends what goes beside a message of the group that is leaving now.
-    pub(super) fn accompany(&mut self, net: &mut Net, to: &Contact, message: &group::Message) {
+    pub(super) fn accompany(&mut self, env: &mut Env, to: &Contact, message: &group::Message) {
+        let net = &mut env.net;
         if let Some(owed) = &mut self.owed
             && let Some(receipt) = message.receipt()
         {
@@ -89,8 +100,12 @@ impl Replica {
                 let cost = net.time_to_send(RECEIPT_BYTES * owed.watchers.len(), RECEIPT_SHARE);
                 net.receipts_sent_by = net.receipts_sent_by.max(net.now) + cost;
                 let shares = due.iter().filter_map(|it| it.share_with(&receipt)).collect();
-                let receipt = Message::Feed(self.cell, FeedTalk::Receipt(receipt, shares));
-                owed.watchers.iter().for_each(|watcher| net.send_if_easy(watcher, receipt.clone()));
+                let (cell, watchers) = (self.cell, owed.watchers.clone());
+                let decided = if self.crowd() < CROWD { self.decide_ahead(env) } else { Vec::new() };
+                for watcher in watchers {
+                    let receipt = FeedTalk::Receipt(receipt, Vec::clone(&shares), saved_of(watcher.id, &decided));
+                    env.net.send_if_easy(&watcher, Message::Feed(cell, receipt));
+                }
             }
         } else if let Some(coordinator) = self.awake.as_mut().and_then(|it| it.coordinator.as_mut())
             && let Some(place) = self.group.config().voters().position(|voter| voter.contact.id == to.id)
