@@ -15,8 +15,8 @@ impl Player {
         self.wake = now;
         // The sender is a voter of `cell`. That gives it no say over an avatar that the cell has nothing to do with.
         let concerned = self.cell() == Some(cell) || cell == self.home(env);
-        if concerned {
-            self.mind_era(env, from, cell, &answer);
+        if concerned && !self.mind_era(env, from, cell, &answer) {
+            return;
         }
         match answer {
             Answer::Beside(greeting) => self.beginning.on_greeting(env, from, cell, greeting),

@@ -34,6 +34,7 @@ impl Replica {
             }
             Assertion::Has(position, version) => {
                 (group.checkpoint().index..=end).contains(&position.index)
+                    && position.epoch <= last_epoch
                     && !group.contradicts(&position)
                     && self.state_at(env, position.index)?.version == version
             }
