@@ -98,6 +98,7 @@ impl Replica {
                     self.mend(env);
                 }
                 Output::ConfigurationChanged => {
+                    tracing::debug!(%cell, voters = self.group.config().voters().count(), "reconfigured");
                     env.net.goodbye.iter_mut().for_each(|goodbye| goodbye.changed_at = env.net.now);
                     self.hold_partners(env)
                 }
