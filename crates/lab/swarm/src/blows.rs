@@ -224,7 +224,9 @@ impl Blows {
     fn goodbye(&self, sim: &Sim) -> Goodbye {
         let is_settled = |peer: &PeerNo| self.started.get(peer).is_none_or(|since| *since + CALM <= sim.now());
         let is_inside = |peer: &PeerNo| sim.is_in_play(*peer) || sim.population().is_always_on(*peer);
-        let runs = |(_, voter): &Seat| sim.is_running(sim.number(*voter)) && is_settled(&sim.number(*voter));
+        // A liar may have given a vote to a key that no peer has.
+        let runs =
+            |(_, voter): &Seat| sim.peers().any(|it| sim.id(it) == *voter && sim.is_running(it) && is_settled(&it));
         let sound = self.groups.iter().filter(|(_, reading)| reading.voters().iter().all(runs));
         Goodbye {
             sound: sound.map(|(cell, _)| *cell).collect(),

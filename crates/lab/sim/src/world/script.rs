@@ -418,8 +418,9 @@ impl Sim {
     }
 
     /// As of a second ago at most; call [`judge`](Self::judge) first to have them as of now.
+    /// Without any key that a liar has made up.
     pub fn voters(&self, cell: CellId) -> Vec<PeerNo> {
-        self.judge.voters(cell).into_iter().map(|id| self.number(id)).collect()
+        self.judge.voters(cell).into_iter().filter_map(|id| self.engine.network.numbers.get(&id).copied()).collect()
     }
 
     pub fn seat(&self, cell: CellId, voter: PeerNo) -> Option<MemberId> {
