@@ -8,6 +8,7 @@ mod entries;
 mod exports;
 mod guests;
 mod thaws;
+mod reports;
 mod travellers;
 mod unguarded;
 
@@ -21,6 +22,7 @@ fn families() -> Vec<Box<dyn Altered>> {
         Box::new(entries::Entries::default()),
         Box::new(exports::Exports::default()),
         Box::new(guests::Guests),
+        Box::new(reports::Reports::default()),
         Box::new(travellers::Travellers),
         Box::new(unguarded::Unguarded),
     ]
