@@ -224,9 +224,7 @@ impl Blows {
     fn goodbye(&self, sim: &Sim) -> Goodbye {
         let is_settled = |peer: &PeerNo| self.started.get(peer).is_none_or(|since| *since + CALM <= sim.now());
         let is_inside = |peer: &PeerNo| sim.is_in_play(*peer) || sim.population().is_always_on(*peer);
-        // A liar may have given a vote to a key that no peer has.
-        let runs =
-            |(_, voter): &Seat| sim.peers().any(|it| sim.id(it) == *voter && sim.is_running(it) && is_settled(&it));
+        let runs = |(_, voter): &Seat| sim.try_number(*voter).is_some_and(|it| sim.is_running(it) && is_settled(&it));
         let sound = self.groups.iter().filter(|(_, reading)| reading.voters().iter().all(runs));
         Goodbye {
             sound: sound.map(|(cell, _)| *cell).collect(),

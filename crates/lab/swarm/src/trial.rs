@@ -271,7 +271,7 @@ fn marooned(sim: &mut Sim, running: &[PeerNo]) -> Vec<PeerNo> {
 fn has_outlived_a_good_invite(sim: &Sim, blows: &Blows, newcomer: PeerNo) -> bool {
     let is_open = |peer: &PeerNo| sim.population().traits(*peer).nat == Nat::Open;
     let named = sim.invite_of(newcomer).into_iter().flat_map(|invite| &invite.contacts);
-    let named: Vec<_> = named.map(|contact| sim.number(contact.id)).filter(is_open).collect();
+    let named: Vec<_> = named.filter_map(|contact| sim.try_number(contact.id)).filter(is_open).collect();
     let online: Vec<_> = blows.known_to_inviter_of(newcomer).iter().copied().filter(is_open).collect();
     let was_good =
         named.len() >= OPEN_IN_AN_INVITE && (online.is_empty() || online.iter().any(|it| named.contains(it)));
@@ -297,7 +297,7 @@ fn is_mended(sim: &Sim, lost: &[CellId], running: &[PeerNo]) -> Result<(), Strin
 }
 
 fn named_in_invite(sim: &Sim, newcomer: PeerNo) -> String {
-    let named = sim.invite_of(newcomer).into_iter().flat_map(|it| &it.contacts).map(|it| sim.number(it.id));
+    let named = sim.invite_of(newcomer).into_iter().flat_map(|it| &it.contacts).filter_map(|it| sim.try_number(it.id));
     let state = |peer| if sim.is_running(peer) { "running" } else { "gone" };
     Vec::from_iter(named.map(|it| format!("{it} ({:?}, {})", sim.population().traits(it).nat, state(it)))).join(", ")
 }

@@ -332,6 +332,11 @@ impl Sim {
         self.engine.network.numbers[&id]
     }
 
+    /// `None` for a key that a liar has made up.
+    pub fn try_number(&self, id: PeerId) -> Option<PeerNo> {
+        self.engine.network.numbers.get(&id).copied()
+    }
+
     pub fn contact(&self, peer: PeerNo) -> Contact {
         Contact::new(self.id(peer), address::main(self.population.addresses(), peer))
     }
@@ -339,7 +344,12 @@ impl Sim {
     /// Those named by the invite that this peer came with, and by one that it would give now.
     pub fn acquaintances(&mut self, peer: PeerNo) -> Vec<PeerNo> {
         let invites = self.engine.with(peer, |host, context| [host.invite.clone(), host.make_invite(context)]);
-        invites.into_iter().flatten().flat_map(|invite| invite.contacts).map(|it| self.number(it.id)).collect()
+        invites
+            .into_iter()
+            .flatten()
+            .flat_map(|invite| invite.contacts)
+            .filter_map(|it| self.try_number(it.id))
+            .collect()
     }
 
     /// The last that it was started with.
@@ -418,9 +428,8 @@ impl Sim {
     }
 
     /// As of a second ago at most; call [`judge`](Self::judge) first to have them as of now.
-    /// Without any key that a liar has made up.
     pub fn voters(&self, cell: CellId) -> Vec<PeerNo> {
-        self.judge.voters(cell).into_iter().filter_map(|id| self.engine.network.numbers.get(&id).copied()).collect()
+        self.judge.voters(cell).into_iter().filter_map(|id| self.try_number(id)).collect()
     }
 
     pub fn seat(&self, cell: CellId, voter: PeerNo) -> Option<MemberId> {
