@@ -8,7 +8,7 @@ use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
 use wire::CellId;
 
-use crate::telling::{Telling, secs};
+use crate::telling::{Telling, is_saved, secs};
 
 const WORLD: &str = "peers.online = 16\nworld.cells_per_peer = 0.5";
 
@@ -75,6 +75,20 @@ fn a_coordinator_can_neither_vote_its_fellows_out_nor_made_up_keys_in() {
         assert_ne!(sim.coordinator(cell), Some(liar));
         sim.assert_promises_kept();
     }
+}
+
+/// As in the swarm's seed 700000123.
+#[test]
+#[should_panic(expected = "known issue K56: the cell stays halted")]
+fn a_cell_that_has_come_to_need_a_liar_resumes_once_that_has_stopped_lying() {
+    let (mut sim, player, cell, liar) = at_play();
+    let lost = sim.majority_of(cell, &[player, liar]);
+    lost[1..].iter().for_each(|&it| sim.crash(it, DiskFate::Empty));
+    sim.have_lie(liar, &[LogGarbage]);
+    sim.say(player, "is anybody there?");
+    sim.have_lie(liar, &[]);
+    sim.run_for(secs(60));
+    assert!(is_saved(sim.say(player, "and now?")), "known issue K56: the cell stays halted");
 }
 
 #[test]
