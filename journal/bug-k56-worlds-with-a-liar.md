@@ -16,7 +16,7 @@ The counts below come from replays with that line and a few other changes, in wh
 | 170 | A false alarm, or a fork | not counted | The liar itself raised `forked`. Untraced. |
 | 183 | The same | not counted | An honest peer raised `forked` during a handover. **Untraced.** |
 
-**Fixed:** only the lab, which could not number a made-up key.
+**Fixed:** only the lab, which could not number a made-up key. Seeds 046, 068 and 268 now pass.
 
 **What is left.** Under five voters nothing is promised, yet the swarm demands recovery there. Seed 123 is a cell that needs its liar: the others cannot tell that from a voter with saved entries that they lack.
 They could take an unreadable entry as an empty one, under later rules. That was not attempted. `a_cell_that_has_come_to_need_a_liar_resumes_once_that_has_stopped_lying` is expected to fail.

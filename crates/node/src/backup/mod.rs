@@ -145,7 +145,7 @@ pub fn some_of<T: ToString>(all: impl ExactSizeIterator<Item = T>) -> String {
 #[cfg(test)]
 #[tokio::test(start_paused = true)]
 async fn a_round_of_copying_ends_in_time_though_fetches_are_slow_and_a_backup_goes_on() {
-    for (purpose, ends_early) in [(Purpose::Copies, true), (Purpose::Backup, false)] {
+    for (purpose, ends_early) in [(Purpose::Copies(Default::default()), true), (Purpose::Backup, false)] {
         let (world, began, (newest, passed_over)) = (World::new([1; 32], 2, 1000), Instant::now(), Default::default());
         let mut gathering = Gathering { game: &rules::Driftmoor, world, newest, passed_over, purpose };
         let slowly = async |_: &Gathering, _| {
