@@ -84,6 +84,21 @@ impl Routes {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue K59: the false group is believed")]
+fn a_liar_cannot_speak_for_a_cell_with_two_former_voters_that_it_has_seated_in_a_false_group() {
+    let key = |number| wire::Identity::from_secret([number; 32]);
+    let (net, mut routes, cell) = (Net::of_a_lone_peer(), Routes::default(), CellId(0));
+    routes.route(&net, cell).signers = Signers::new((1..=9).map(|it| key(it).id()));
+    let (false_group, subject) = ([1, 8, 9].map(key), group::Subject::new(net.world.id(), cell, &"an avatar"));
+    let mut certificate = ExportCertificate::unsigned(false_group.iter().map(|it| it.id()).collect());
+    for signer in &false_group {
+        certificate.add(subject, signer.id(), certificate.attest(signer, subject, None));
+    }
+    assert!(certificate.certifies(subject));
+    assert!(!routes.knows_signers(cell, &certificate), "known issue K59: the false group is believed");
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -99,21 +114,6 @@ mod tests {
             let signers = Signers::agreed_by(&[&group(1..=5), &lie]);
             assert!(signers.count(lie.voters.iter().map(|it| it.id)) < signers.needed());
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue K59: the false group is believed")]
-    fn a_liar_cannot_speak_for_a_cell_with_two_former_voters_that_it_has_seated_in_a_false_group() {
-        let key = |number| wire::Identity::from_secret([number; 32]);
-        let (net, mut routes, cell) = (Net::of_a_lone_peer(), Routes::default(), CellId(0));
-        routes.route(&net, cell).signers = Signers::new((1..=9).map(|it| key(it).id()));
-        let (false_group, subject) = ([1, 8, 9].map(key), group::Subject::new(net.world.id(), cell, &"an avatar"));
-        let mut certificate = ExportCertificate::unsigned(false_group.iter().map(|it| it.id()).collect());
-        for signer in &false_group {
-            certificate.add(subject, signer.id(), certificate.attest(signer, subject, None));
-        }
-        assert!(certificate.certifies(subject));
-        assert!(!routes.knows_signers(cell, &certificate), "known issue K59: the false group is believed");
     }
 
     #[test]

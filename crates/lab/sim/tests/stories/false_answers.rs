@@ -120,7 +120,7 @@ fn no_follower_can_make_itself_the_source_of_a_players_events() {
 }
 
 /// They pass over questions that they do not know. Their receipts would name no action, and so count for as little as none.
-pub fn with_voters_of_an_earlier_release(sim: &mut Sim) {
+fn with_voters_of_an_earlier_release(sim: &mut Sim) {
     sim.intercept(|_, _, _, packet| {
         let is_new = |kind: &String| ["RouteTalk Check", "FeedTalk Receipt"].contains(&kind.as_str());
         let is_unheard = hostile::kinds_of(&packet.head[1..]).is_some_and(|it| it.0.iter().any(is_new));

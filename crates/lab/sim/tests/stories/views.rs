@@ -106,10 +106,10 @@ fn a_client_that_has_seen_more_than_the_cell_has_is_told_so_and_is_never_resumed
 
 #[test]
 fn a_client_that_resumes_is_told_why_its_player_is_out_of_play() {
-    let mut sim = Sim::story("");
+    // Among more, one voter's word would not fence the player.
+    let mut sim = Sim::story("peers.online = 4");
     let (player, cell, coordinator) = sim.guest();
     let (contact, resume) = (sim.contact(player), Some(sim.sight(player).unwrap().position));
-    crate::false_answers::with_voters_of_an_earlier_release(&mut sim);
     sim.tamper(coordinator, |peer| peer.lie(contact, cell, peer::hostile::Lie::Fenced));
     sim.run_for(secs(3));
     let since = sim.now();
