@@ -66,6 +66,10 @@ pub enum Falsehood {
     FeignSaved,
     /// It commits the births of its cell's unborn children, with a founder who does not exist.
     ForgeFounders,
+    /// The same with itself as the only founder, in a seat that it never takes.
+    FoundAlone,
+    /// It replaces its fellows by peers that it has invited itself.
+    SeatOwnGuests,
     /// To a friend who keeps copies: here is one of a far later epoch, or with a far longer log.
     InflateCopy,
     /// The same, with only one entry more than there is.
@@ -87,7 +91,9 @@ impl Falsehoods {
             | 1 << Falsehood::ForgeCopy as u8
             | 1 << Falsehood::InventFrozen as u8
             | 1 << Falsehood::FeignSaved as u8
-            | 1 << Falsehood::ForgeFounders as u8),
+            | 1 << Falsehood::ForgeFounders as u8
+            | 1 << Falsehood::FoundAlone as u8
+            | 1 << Falsehood::SeatOwnGuests as u8),
     );
 
     pub fn of(lies: &[Falsehood]) -> Self {
