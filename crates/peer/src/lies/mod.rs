@@ -7,8 +7,8 @@ mod consensus;
 mod entries;
 mod exports;
 mod guests;
-mod thaws;
 mod reports;
+mod thaws;
 mod travellers;
 mod unguarded;
 
