@@ -21,6 +21,8 @@ const ASKED_AT_ONCE: usize = 16;
 pub enum Command {
     /// Print a new invite. Whoever has it can join, also while you are offline, and starts beside you
     ///
+    /// Your home cell must answer then, unless it is a long invite.
+    ///
     /// One without --uses becomes a public link once 40 have come by it. It then admits any number, and lists no more.
     Invite {
         /// How many players it admits [default: any number]

@@ -165,8 +165,8 @@ enum Command<P: Play> {
         #[arg(long)]
         json: bool,
     },
-    /// Save the world in one file: all of it while this peer runs, and otherwise what this folder has, which in a small
-    /// world is all too. `new --from` makes a new world of it
+    /// Save the world in one file: every cell that answers while this peer runs, and otherwise what this folder has.
+    /// The moderators' inbox is left out. `new --from` makes a new world of it
     Backup { file: PathBuf },
     /// Take your key, and with it your avatar, to another machine
     #[command(subcommand)]
