@@ -19,7 +19,7 @@
 That limit was on play, not on its age, so a few visits could be set back though they were days apart. Two changes narrow that.
 
 - A cell that is set back takes its logbook, mural, chat and mailboxes from its newest copy (`game::Cell::keep_writings`). None of those travels, so none can be in two places.
-- If the log shows each arrival that no copy has sent, and earlier copies have all that it carried, those give up only these items. Nothing is emptied then, so the five minutes are counted by the clock.
+- If the log shows each arrival that no copy has sent, and earlier copies have all that it carried, those give up only these items. What an avatar had put down in no copy is in its satchel again. Nothing is emptied then, so the five minutes are counted by the clock.
 
 **Tests.** `a_cell_that_is_set_back_keeps_all_that_was_written_painted_and_said` and `visits_over_days_with_known_cargo_are_all_kept_and_empty_no_cell`, in `peer/src/backup/tests/misfits.rs`. Both failed before.
 

@@ -271,6 +271,7 @@ pub trait Cell: Send + Sync {
     /// Follows [`salvage`](Self::salvage) if the copies may have a thing in two places.
     /// Goes through the things that are `carried`, or else the others. Drops each whose name has been `seen`, adds the
     /// names of the rest, and says how many it dropped. A game whose things have no names cannot tell.
+    /// In one that can, an avatar that [arrives](Self::arrive) where its player has another must get that one's things.
     fn drop_doubles(&mut self, _carried: bool, _seen: &mut BTreeSet<Bytes>) -> usize {
         0
     }

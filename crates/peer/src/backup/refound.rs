@@ -162,10 +162,11 @@ impl Survey {
         let travellers = keep_later(&mut places, travellers);
         let mut cells =
             Cells { rules, world, order: order.clone(), games: BTreeMap::new(), effects: Effects::default() };
-        let (mut versions, mut invites) = (BTreeMap::new(), BTreeMap::new());
+        let (mut versions, mut invites, mut former) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         for (cell, mut state) in chosen {
-            for (player, _) in state.residents().filter(|(player, at)| places[player] != *at).collect::<Vec<_>>() {
-                state.game.depart(player, cell, &mut cells.effects);
+            for (player, at) in state.residents().filter(|(player, at)| places[player] != *at).collect::<Vec<_>>() {
+                let avatar = state.game.depart(player, cell, &mut cells.effects);
+                former.push(Body { player, avatar, rules: state.ordered_rules(), at });
                 doubled_avatars.extend(Some(player).filter(|_| shows_a_loss && !outdated.contains(&cell)));
             }
             order.iter().for_each(|order| state.game.switch(order, &mut cells.effects));
@@ -187,6 +188,10 @@ impl Survey {
         let doubtful = |(_, at): &(&PlayerId, &Whereabouts)| emptied.contains(&at.cell);
         losses.emptied_avatars.extend(places.iter().filter(doubtful).map(|(&player, _)| player));
         losses.emptied_cells = &emptied & &copied;
+        for body in former.into_iter().filter(|it| losses.traced_cells.contains(&it.at.cell)) {
+            let gone = carried_away.as_ref().and_then(|it| it.get(&body.at.cell).cloned());
+            cells.return_the_rest(places[&body.player], body, gone.unwrap_or_default());
+        }
         later.into_iter().for_each(|at| cells.keep_writings(&mut older[at].game));
 
         // One that only an older copy has may since have parted with anything.
@@ -309,6 +314,21 @@ impl Cells {
     fn keep_writings(&mut self, later: &mut Instance) {
         self.order.iter().for_each(|order| later.switch(order, &mut self.effects));
         self.get(later.id()).0.keep_writings(later);
+    }
+
+    /// Gives the avatar that is `at` some place whatever its `former` body had, and has not `gone` into any other copy.
+    fn return_the_rest(&mut self, at: Whereabouts, former: Body, mut gone: cargo::Items) {
+        let mut game = untouched(self.rules, &self.world, self.order.as_ref(), at.cell);
+        former.enter(&mut game, &mut self.effects).expect("it has just departed");
+        let (player, rules, count) = (former.player, ordered_rules(self.rules, self.order.as_ref()), gone.len());
+        cargo::drop_seen(&mut game, &mut gone);
+        if gone.len() > count {
+            // Two bodies in one cell become one, which is the last to arrive with the things of both.
+            let (place, effects) = self.get(at.cell);
+            for avatar in [&mut game, place].map(|game| game.depart(player, at.cell, effects)) {
+                self.put(Body { player, avatar, rules, at });
+            }
+        }
     }
 
     fn bodies_in(&mut self, mut state: State) -> Vec<Body> {

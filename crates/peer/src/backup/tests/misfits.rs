@@ -119,6 +119,20 @@ fn visits_over_days_with_known_cargo_are_all_kept_and_empty_no_cell() {
 }
 
 #[test]
+fn what_she_put_down_in_no_copy_before_such_visits_is_in_her_satchel_again() {
+    let (mut history, [home, abroad, _]) = History::of_one(true);
+    let [carried, item] = [(); 2].map(|()| history.drop_something(home));
+    [carried, item].into_iter().for_each(|item| history.act(home, Action::PickUp { item }));
+    let backup = history.backup();
+    history.act(home, Action::Drop { item });
+    history.act(home, Action::Sail { cell: abroad });
+    history.step += DAY;
+    history.act(abroad, Action::Drop { item: carried });
+    let new = history.refound_with_latest(abroad, backup);
+    assert_eq!(things(new.cells.values()), [(carried, None), (item, Some(history.players[0].id()))]);
+}
+
+#[test]
 fn copies_from_both_sides_of_a_fork_are_reported_and_give_each_item_once() {
     let side = |further: usize| {
         let (mut history, cells) = History::of_one(true);
