@@ -7,7 +7,7 @@ use api::Admission;
 use rustix::process::Signal;
 
 use crate::command_line::assert_fails;
-use crate::losses::refound_as;
+use crate::losses::{refound_as, until_contacts_are_stored};
 use crate::moderation::ok;
 use crate::successors::{news, say, succeed};
 use crate::world::{World, eventually, fresh, save};
@@ -179,6 +179,7 @@ async fn a_guest_who_has_founded_a_successor_with_only_a_key_and_a_backup_is_let
     let mut world = World::of(3).await;
     let backup = file(&world, "backup");
     world.settled(0).await;
+    until_contacts_are_stored(&world, 1).await;
     ok(&world, 1, &["backup", &backup]).await;
     world.stop(1, Signal::TERM).await;
     refound_as(&mut world, 1, &backup).await;

@@ -27,7 +27,13 @@ pub async fn refound_as(world: &mut World, peer: usize, backup: &str) -> String 
     eventually("the report", async || Some(one_line(&world.output(peer))).filter(|it| it.contains("is hosting"))).await
 }
 
-/// The same for the founder.
+/// A backup from before that names nobody whom a successor's founder could ask or tell.
+pub async fn until_contacts_are_stored(world: &World, peer: usize) {
+    let stored = || Some(peer::stored::contacts(&Vec::from_iter(store::read_whole(&world.folder(peer)).ok()?.0)));
+    eventually("a friend's address on the disk", async || stored().filter(|&it| it > 0)).await;
+}
+
+/// [`refound_as`] the founder.
 pub async fn refound_from(world: &mut World, backup: &str) -> String {
     refound_as(world, 0, backup).await
 }
@@ -273,6 +279,7 @@ async fn a_friend_gives_the_inbox_to_a_founder_who_is_of_the_staff_and_to_no_oth
         let (backup, troll) = (file(&world, "backup"), wire::Identity::from_secret([5; 32]).id());
         ok(&world, 1, &["report", &troll.to_string(), "a complaint"]).await;
         world.settled(0).await;
+        until_contacts_are_stored(&world, founder).await;
         ok(&world, founder, &["backup", &backup]).await;
         world.stop(founder, Signal::TERM).await;
         let report = refound_as(&mut world, founder, &backup).await;
