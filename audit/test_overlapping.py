@@ -53,8 +53,14 @@ class Rulings(unittest.TestCase):
             self.assertEqual(verdicts(["follower"] * 3, True, silent, earlier=[dict(note) for note in earlier]), [ruling])
 
     def test_a_reboot_excuses_only_a_bare_majority(self):
-        self.assertEqual(verdicts(["follower", "follower", "unconfirmed"]), [rulings.REBOOT])
-        self.assertEqual(verdicts(["follower", "follower", "unconfirmed", "unconfirmed"]), [None])
+        reboots = [{"k": "disk", "peer": name, "what": "marks lost"} for name in "cd"]
+        self.assertEqual(verdicts(["follower", "follower", "unconfirmed"], earlier=reboots), [rulings.REBOOT])
+        self.assertEqual(verdicts(["follower", "follower", "unconfirmed", "unconfirmed"], earlier=reboots), [None])
+
+    def test_a_peers_own_doubt_is_no_reboot(self):
+        of_c, of_e = ({"k": "disk", "peer": name, "what": "marks lost"} for name in "ce")
+        for earlier in ([], [of_e], [of_c, {"k": "settled"}]):
+            self.assertEqual(verdicts(["follower", "follower", "unconfirmed"], earlier=earlier), [None])
 
 
 class Checks(unittest.TestCase):

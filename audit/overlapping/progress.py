@@ -74,6 +74,12 @@ def last_thaw(h, cell, plateau):
     return named
 
 
+def rebooted_since_all_was_well(h, plateau):
+    """By the audit's own record. A disk that was emptied or put back is as much in doubt."""
+    since = max((note["i"] for note in h.notes["settled"] if note["i"] < plateau["i"]), default=-1)
+    return {n["peer"] for n in h.notes["disk"] if since < n["i"] < plateau["i"] and n["what"].startswith(("marks lost", "wiped", "old backup"))}
+
+
 def majorities_resume(h):
     """A cell answers if a confirmed majority runs, of each group that any of its hosts names, or if the scene says that it must."""
     for note in h.notes["plateau"]:
@@ -85,16 +91,17 @@ def majorities_resume(h):
             rosters = [set(host["voters"]) for host in hosts.values() if host["voters"]]
             thaws = [w["thaw"] for ws_ in note["advice"].values() for w in ws_ if int(cell) in w["cells"] and w["thaw"]]
             roles = {name: f"{host['role']} of {len(host['voters'])}" for name, host in hosts.items()}
-            rebooted = {name for name, host in hosts.items() if host["role"] == "unconfirmed"}
+            unconfirmed = {name for name, host in hosts.items() if host["role"] == "unconfirmed"}
             is_majority = lambda names: rosters and all(2 * len(names & roster) > len(roster) for roster in rosters)
             why = note["why"] if int(cell) in note["must"] else "a majority runs"
             what = f"cell {cell} stays silent although {why}: {roles}"
             if int(cell) in note["must"] or is_majority(able):
                 lacks_custodian = has_thaws(h) and any(thaw["custodian"] in note["silent"] for thaw in thaws or last_thaw(h, cell, note))
                 yield Excused(what, rulings.THAWS) if lacks_custodian else what, note
-            elif is_majority(able | rebooted):
-                is_bare = any(2 * (len((able | rebooted) & roster) - 1) <= len(roster) for roster in rosters)
-                yield Excused(what, rulings.REBOOT) if is_bare else what, note
+            elif is_majority(able | unconfirmed):
+                is_bare = any(2 * (len((able | unconfirmed) & roster) - 1) <= len(roster) for roster in rosters)
+                needs_a_rebooted = not is_majority(able | (unconfirmed - rebooted_since_all_was_well(h, note)))
+                yield Excused(what, rulings.REBOOT) if is_bare and needs_a_rebooted else what, note
 
 
 def nobody_is_left_guessing(h):

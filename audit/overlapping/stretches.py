@@ -8,7 +8,6 @@ from random import Random
 
 from faults import OUTAGE_S, apart, between, others, outage
 
-from .judge import SEAL
 from .peer import Peer
 from .scene import scene
 from .shortcuts import WATCHERS, come_back, cut_power, gather, press, voters_now
@@ -18,6 +17,7 @@ IDLE_S = 25  # Over three leases.
 SCRUB_S = 7  # One round of scrubbing, and time to write the log again.
 SCRUBBED = "the log is damaged or gone"
 SECTOR = 4096
+HEAD = 16  # Of a frame.
 SALT = slice(8, 26)  # The header, after its magic.
 
 
@@ -120,13 +120,21 @@ async def idle_under_loss(world: World, rng: Random) -> None:
         peer.player.playing = True
 
 
+def end_of_commits(log: bytes) -> int:
+    """Where the seal is, which is an empty frame and the header again. While a commit is under way, its watermark says where it began."""
+    if (seal := log.find(log[: SALT.stop], 1)) > 0:
+        return seal - HEAD
+    watermark = (len(log.rstrip(b"\0")) - 1) // SECTOR * SECTOR
+    return min(int.from_bytes(log[watermark : watermark + 8], "little"), len(log))
+
+
 def damage_log(peer: Peer, rng: Random) -> str:
     path = peer.folder / "log"
     data = path.read_bytes()
     used = len(data.rstrip(b"\0"))
     how = rng.choice(("first bit", "bit", "bit", "late bit", "sector", "cut short", "removed", "replaced"))
-    last = used - SECTOR - SEAL  # The last commit is followed by its seal, up to a sector of nothing, and a watermark.
-    at = {"first bit": 0, "late bit": last}.get(how, rng.randrange(used // 10, last))
+    last = end_of_commits(data) - 1
+    at = {"first bit": 0, "late bit": last}.get(how, rng.randrange(last // 10, last))
     peer.note("disk", what=f"running log: {how}", at=at, used=used)
     if how == "removed":
         path.unlink()

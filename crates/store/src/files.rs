@@ -46,6 +46,15 @@ pub fn sync_dir(dir: &Path) -> io::Result<()> {
     os::sync_dir(dir)
 }
 
+/// After an error what was written may be durable or not.
+pub fn sync_data(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    if FAIL_NEXT_DATA_SYNC.take() {
+        return Err(io::ErrorKind::Other.into());
+    }
+    file.sync_data()
+}
+
 /// After an error either file may have the name.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     #[cfg(test)]
@@ -60,6 +69,7 @@ pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
 thread_local! {
     /// With whether it takes effect all the same.
     pub static FAIL_NEXT_RENAME: std::cell::Cell<Option<bool>> = const { std::cell::Cell::new(None) };
+    pub static FAIL_NEXT_DATA_SYNC: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
     pub static FAIL_NEXT_SYNC: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }
 

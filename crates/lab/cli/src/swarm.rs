@@ -93,9 +93,7 @@ impl Swarm {
         };
         let unrecovered = list("Failed to recover", |failure| matches!(failure, Failure::NoRecovery(_)));
         let panicked = list("Panicked", |failure| matches!(failure, Failure::Panic(_)));
-        let broken = list("Broke a promise", |failure| {
-            matches!(failure, Failure::Violation(_) | Failure::Untruth(_) | Failure::Leap(_) | Failure::Successor(_))
-        });
+        let broken = list("Broke a promise", |failure| !matches!(failure, Failure::NoRecovery(_) | Failure::Panic(_)));
         println!(
             "\n{runs} runs in {wall_s:.0} s: {broken} broke a promise, {panicked} panicked, {unrecovered} failed to recover."
         );

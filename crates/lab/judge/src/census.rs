@@ -198,7 +198,12 @@ impl<'a> Census<'a> {
             _ => return,
         };
         let last = format!("{who} was in, or had departed for, this cell");
-        tally.violated(Violation::new(kind, trace.cell, what).given(trace.at, last).given(at, fact));
+        // A source that has taken a forged receipt forgets its traveller, through no fault of the destination.
+        let forgetful =
+            trace.source.filter(|source| found.held.is_empty() && tally.excused_cells.may_be_forged(*source));
+        tally.violated(
+            Violation::new(kind, forgetful.unwrap_or(trace.cell), what).given(trace.at, last).given(at, fact),
+        );
     }
 
     /// `in_transit` has the items that were carried across during the audit, each with its carrier's route.

@@ -226,6 +226,7 @@ pub(crate) enum HostFact {
     Rare(Rare),
     Used(Box<Usage>),
     Lying(bool),
-    Lied(peer::Falsehood),
+    Lied(CellId, peer::Falsehood),
     Convicted(CellId, PeerId),
+    Rebooted { is_set_back: bool },
 }

@@ -348,11 +348,12 @@ impl Judge {
             }
             // What is left of a frozen cell may lack anything.
             Happening::Audited(audit) if self.hosts.is_frozen(audit.cell) => {}
-            // Until it has a coordinator again, none of its disks need know how much of its log is committed.
-            Happening::Audited(audit) if self.hosts.awaits_one_more(audit.cell) => {
-                self.unreadable.push((at, audit.cell))
+            Happening::Audited(audit) => {
+                self.unreadable.extend(self.hosts.awaits_one_more(audit.cell).then_some((at, audit.cell)));
+                if !self.hosts.may_lack_saves(audit.cell) {
+                    news.tell(audit.cell, Who::default(), at, CellNews::Audited(audit));
+                }
             }
-            Happening::Audited(audit) => news.tell(audit.cell, Who::default(), at, CellNews::Audited(audit)),
             Happening::Explained(breakdown) => self.tally.breakdown = breakdown,
             Happening::AuditFailed(cell) => self.unreadable.push((at, cell)),
             Happening::PageRead { cell, hash, intact } => {

@@ -107,7 +107,7 @@ impl Recorder {
             Note::Alarm { cell, trouble } => HostFact::Alarm(cell, trouble),
             Note::KeptVotes { .. } => return,
             Note::Rare { path, .. } => HostFact::Rare(path),
-            Note::Lied { lie, .. } => HostFact::Lied(lie),
+            Note::Lied { cell, lie } => HostFact::Lied(cell, lie),
             Note::Convicted { cell, liar } => HostFact::Convicted(cell, liar),
         };
         self.host(now, fact);
@@ -126,6 +126,11 @@ impl Recorder {
     /// The disk holds nothing, until [`replica`](Self::replica) says otherwise.
     pub fn disk_replaced(&mut self, now: Time) {
         self.host(now, HostFact::DiskReplaced);
+    }
+
+    /// The peer's machine went down, and not only its process. Its disk `is_set_back` if it may have lost what it had synced.
+    pub fn rebooted(&mut self, now: Time, is_set_back: bool) {
+        self.host(now, HostFact::Rebooted { is_set_back });
     }
 
     /// From now on the peer's clock runs at this rate, across restarts too.

@@ -121,7 +121,10 @@ fn after_a_coordinators_death_the_slowest_wait_to_be_sent_to_the_next() {
     run.expect("slowest_percent", "", "distance", 59.99..80.01);
     let ordinary = run.ms("slowest_percent", "", "distance") + 5.0;
     assert!(
-        total > 150.0 && redirect > 0.0 && held + redirect + retry > 0.8 * (total - ordinary),
+        total > 150.0
+            && redirect > 0.0
+            && held + redirect + retry > 0.8 * (total - ordinary)
+            && held + redirect > 0.8 * (total - 85.0),
         "{}",
         run.0.summary()
     );

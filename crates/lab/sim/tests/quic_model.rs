@@ -30,7 +30,7 @@ const BOUNDS: [(&str, f64); 8] = [
     ("packets_per_s.mean", 0.10),
     ("uplink_share.mean", 0.15),
 ];
-/// For the mean repair of all seeds, and of each but the first. A run has some thirty, and a snapshot that is sent
+/// For the mean repair of all seeds, and of each. A run has some thirty, and a snapshot that is sent
 /// again adds 8 s to one.
 const REPAIR_BOUNDS: (f64, f64) = (0.10, 0.20);
 
@@ -58,7 +58,7 @@ fn a_world_on_the_model_gives_the_figures_of_a_world_on_quinn() {
     let (real, model) =
         runs.iter().fold((0.0, 0.0), |sum, (real, model)| (sum.0 + repair(real), sum.1 + repair(model)));
     assert!((model / real - 1.0).abs() <= REPAIR_BOUNDS.0, "repairs: {model}, and {real} with quinn");
-    for (real, model) in &runs[1..] {
-        assert!((repair(model) / repair(real) - 1.0).abs() <= REPAIR_BOUNDS.1);
+    for (real, model) in &runs {
+        assert!((repair(model) / repair(real) - 1.0).abs() <= REPAIR_BOUNDS.1, "{:?}", [real, model].map(repair));
     }
 }

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use api::Role;
+use peer::genesis;
 use peer::stored::{self, Group};
 use sim::Sim;
 use stage::scenario::DiskFate;
@@ -79,6 +80,12 @@ struct Blow {
     acknowledged: BTreeMap<CellId, Voters>,
     /// Who had lost a disk before, in each cell where they had yet to be confirmed since.
     unmended: BTreeSet<(CellId, PeerNo)>,
+    /// After a reboot, the cells that its victim held, each with whether it has been seen confirmed there since.
+    confirmed: BTreeMap<CellId, bool>,
+    /// Whether it is a goodbye that has not been seen to end.
+    is_leaving: bool,
+    /// The cells that such a goodbye left to a majority that ran and was staying.
+    handed_on: Vec<CellId>,
 }
 
 /// One that began with no fault in force.
@@ -118,6 +125,8 @@ impl Blows {
             sim.run_watched(if sim.now() < end { next.min(end) } else { next }, |sim, order| self.note(sim, order));
             self.note_late_votes(sim);
             self.note_mended(sim);
+            self.note_handovers(sim);
+            self.forget_idle_founders(sim);
             self.shut_out.glance(sim);
             glance(sim);
         }
@@ -131,6 +140,7 @@ impl Blows {
 
     /// Takes an order that is about to be carried out.
     pub fn note(&mut self, sim: &Sim, order: &Order) {
+        self.note_handovers(sim);
         self.shut_out.note(sim, order);
         self.hermits.note(sim, order);
         let (trouble, begins) = match *order {
@@ -169,9 +179,11 @@ impl Blows {
         }
         let (started, groups) = (self.started.get(&peer).copied(), self.groups.clone());
         let unborn = (0..sim.population().world().cells).map(CellId).filter(|cell| !groups.contains_key(cell));
-        let is_calm = goodbye.is_some() && self.troubled_at.last().is_none_or(|last| *last + CALM <= at);
+        let is_calm = is_goodbye && self.is_calm(at);
         let founding = unborn.filter(|cell| !is_calm && !sim.shelf(peer, *cell).is_empty()).collect();
         self.note_mended(sim);
+        let doubted = groups.keys().filter(|cell| disk != DiskFate::Kept && !sim.shelf(peer, **cell).is_empty());
+        let confirmed = doubted.map(|cell| (*cell, false)).collect();
         let blow = Blow {
             at,
             peer,
@@ -185,6 +197,9 @@ impl Blows {
             founding,
             acknowledged: BTreeMap::new(),
             unmended: self.unmended.clone(),
+            confirmed,
+            is_leaving: is_goodbye,
+            handed_on: Vec::new(),
         };
         if blow.takes_disk() {
             self.unmended.extend(self.groups.keys().map(|cell| (*cell, peer)));
@@ -194,9 +209,14 @@ impl Blows {
     }
 
     fn note_mended(&mut self, sim: &Sim) {
-        for victim in BTreeSet::from_iter(self.unmended.iter().map(|(_, peer)| *peer)) {
+        let rebooted = self.blows.iter().filter(|it| it.confirmed.values().any(|is_confirmed| !is_confirmed));
+        let victims = rebooted.map(|blow| blow.peer).chain(self.unmended.iter().map(|(_, peer)| *peer));
+        for victim in BTreeSet::from_iter(victims) {
             let hosted = sim.peer(victim).map(|it| it.status().hosted).unwrap_or_default();
             for confirmed in hosted.iter().filter(|it| it.role != Role::Unconfirmed) {
+                for blow in self.blows.iter_mut().filter(|blow| blow.peer == victim) {
+                    blow.confirmed.entry(confirmed.cell).and_modify(|it| *it = true);
+                }
                 if self.unmended.remove(&(confirmed.cell, victim)) {
                     let shelf = sim.shelf(victim, confirmed.cell);
                     let replica = shelf.iter().find_map(|(key, value)| stored::group(*key, value));
@@ -206,11 +226,47 @@ impl Blows {
         }
     }
 
-    /// Whether `peer` was rebooted too late for `wiped` to have confirmed it.
-    pub fn rebooted_around_wipe_of(&self, peer: PeerNo, wiped: PeerNo) -> bool {
+    /// A goodbye that has ended took nothing from a group that it left able to go on.
+    fn note_handovers(&mut self, sim: &Sim) {
+        let has_ended = |blow: &Blow| blow.is_leaving && sim.peer(blow.peer).is_none();
+        if !self.blows.iter().any(has_ended) {
+            return;
+        }
+        self.read(sim);
+        for blow in self.blows.iter_mut().filter(|blow| has_ended(blow)) {
+            let goes_on = |group: &Group| group.voters.iter().all(|(_, id)| *id != blow.id) && can_go_on(sim, group);
+            blow.handed_on =
+                self.groups.values().map(|it| &it.committed).filter(|it| goes_on(it)).map(|it| it.cell).collect();
+            blow.is_leaving = false;
+        }
+    }
+
+    /// A parent that has run undisturbed for a while has finished or given up each birth for which a victim had prepared a seat.
+    fn forget_idle_founders(&mut self, sim: &Sim) {
+        let now = sim.now();
+        let is_due = |blow: &Blow| !blow.founding.is_empty() && blow.at + CALM <= now;
+        if !self.is_calm(now) || self.started.values().any(|at| now < *at + CALM) || !self.blows.iter().any(is_due) {
+            return;
+        }
+        self.read(sim);
+        let runs = |parent| self.groups.get(&parent).is_some_and(|it| can_go_on(sim, &it.committed));
+        let is_prepared = |cell| sim.peers().any(|peer| sim.is_running(peer) && !sim.shelf(peer, cell).is_empty());
+        for blow in self.blows.iter_mut().filter(|blow| is_due(blow)) {
+            blow.founding.retain(|cell| !(genesis::parent(*cell).is_some_and(runs) && is_prepared(*cell)));
+        }
+    }
+
+    fn is_calm(&self, now: Time) -> bool {
+        self.troubles.is_empty() && self.troubled_at.last().is_none_or(|at| *at + CALM <= now)
+    }
+
+    /// Whether `peer` was rebooted too late for `wiped` to have confirmed it, and before that one had been made good.
+    pub fn rebooted_around_wipe_of(&self, cell: CellId, peer: PeerNo, wiped: PeerNo) -> bool {
         let wipes = || self.blows.iter().filter(|it| it.peer == wiped && it.takes_disk());
-        let mut reboots = self.blows.iter().filter(|it| it.peer == peer && it.disk != DiskFate::Kept);
-        reboots.any(|reboot| wipes().any(|wipe| wipe.at - reboot.at < TIME_TO_BE_CONFIRMED))
+        self.blows.iter().filter(|it| it.peer == peer && it.leaves_in_doubt(cell)).any(|reboot| {
+            reboot.unmended.contains(&(cell, wiped))
+                || wipes().any(|wipe| (reboot.at..reboot.at + TIME_TO_BE_CONFIRMED).contains(&wipe.at))
+        })
     }
 
     /// Whether the second of them lost its disk before the first had been made good in this cell.
@@ -224,7 +280,7 @@ impl Blows {
     fn goodbye(&self, sim: &Sim) -> Goodbye {
         let is_settled = |peer: &PeerNo| self.started.get(peer).is_none_or(|since| *since + CALM <= sim.now());
         let is_inside = |peer: &PeerNo| sim.is_in_play(*peer) || sim.population().is_always_on(*peer);
-        let runs = |(_, voter): &Seat| sim.is_running(sim.number(*voter)) && is_settled(&sim.number(*voter));
+        let runs = |(_, voter): &Seat| sim.owner_of(*voter).is_some_and(|it| sim.is_running(it) && is_settled(&it));
         let sound = self.groups.iter().filter(|(_, reading)| reading.voters().iter().all(runs));
         Goodbye {
             sound: sound.map(|(cell, _)| *cell).collect(),
@@ -234,10 +290,9 @@ impl Blows {
 
     /// Those who are staying, if nothing has gone wrong for a while.
     fn surely_known(&self, sim: &Sim, inviter: PeerNo) -> Vec<PeerNo> {
-        let is_calm = self.troubles.is_empty() && self.troubled_at.last().is_none_or(|at| *at + CALM <= sim.now());
         let mut staying = self.goodbye(sim).others;
         staying.retain(|peer| sim.peer(*peer).is_some_and(|it| !it.is_leaving()));
-        if is_calm && staying.contains(&inviter) { staying } else { Vec::new() }
+        if self.is_calm(sim.now()) && staying.contains(&inviter) { staying } else { Vec::new() }
     }
 
     pub fn known_to_inviter_of(&self, newcomer: PeerNo) -> &[PeerNo] {
@@ -296,7 +351,7 @@ impl Blows {
     /// What this cell has lost for good, given the voters that serve it at the end.
     pub fn losses(&self, sim: &Sim, cell: CellId, serving: &[PeerNo]) -> Losses<'_> {
         let mut lost = Vec::new();
-        for blow in self.blows.iter().filter(|blow| blow.ends_process) {
+        for blow in self.blows.iter().filter(|blow| blow.ends_process && !blow.handed_on.contains(&cell)) {
             let mut same_absence = self.blows.iter().filter(|it| (it.peer, it.started) == (blow.peer, blow.started));
             let loses_disk = same_absence.any(Blow::takes_disk);
             let is_last = self.started.get(&blow.peer).copied() == blow.started;
@@ -337,9 +392,23 @@ impl Blows {
     }
 }
 
+/// Whether a majority of its voters run, are staying, and know that they are the group.
+fn can_go_on(sim: &Sim, group: &Group) -> bool {
+    let serves = |voter: &PeerNo| {
+        let known = sim.shelf(*voter, group.cell).iter().find_map(|(key, value)| stored::group(*key, value));
+        sim.peer(*voter).is_some_and(|it| !it.is_leaving()) && known.is_some_and(|(_, it)| it.voters == group.voters)
+    };
+    group.voters.iter().filter_map(|(_, id)| sim.owner_of(*id)).filter(serves).count() > group.voters.len() / 2
+}
+
 impl Blow {
     fn takes_disk(&self) -> bool {
-        matches!(self.disk, DiskFate::Empty | DiskFate::Old | DiskFate::Corrupt)
+        self.disk.sets_back()
+    }
+
+    /// Whether it was a reboot since which its victim has not been confirmed in this cell.
+    fn leaves_in_doubt(&self, cell: CellId) -> bool {
+        self.disk != DiskFate::Kept && self.confirmed.get(&cell) != Some(&true)
     }
 
     /// The cell's voters when it struck, before and after a change that was all but committed, and with its victim if that was about to be one of them.
@@ -363,11 +432,17 @@ impl Losses<'_> {
         self.lost.iter().any(|(_, blow)| self.left(blow, &is_few))
     }
 
-    /// The same, if this voter's disk met such a fate. That may have been the last blow.
+    pub fn include(&self, voter: PeerNo) -> bool {
+        self.lost.iter().any(|(_, blow)| blow.peer == voter)
+    }
+
+    /// As [`ever_left`](Self::ever_left), if this voter's disk met such a fate and has not been confirmed since. That may have been the last blow.
     pub fn ever_left_with(&self, voter: PeerNo, fate: fn(DiskFate) -> bool, is_few: fn(usize, usize) -> bool) -> bool {
         let had_vote = |blow: &Blow| blow.configs(self.cell).flatten().any(|(_, peer)| *peer == blow.id);
-        let mut struck = self.blows.iter().filter(|blow| blow.peer == voter && fate(blow.disk) && had_vote(blow));
-        struck.any(|blow| self.left(blow, is_few) || self.ever_left(is_few))
+        let struck = self.blows.iter().filter(|blow| blow.peer == voter && fate(blow.disk) && had_vote(blow));
+        struck
+            .filter(|blow| blow.leaves_in_doubt(self.cell))
+            .any(|blow| self.left(blow, is_few) || self.ever_left(is_few))
     }
 
     pub fn rebooted_one_of_a_bare_majority(&self, voter: PeerNo) -> bool {

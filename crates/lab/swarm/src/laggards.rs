@@ -20,7 +20,7 @@ fn has_switched(sim: &Sim, voter: PeerNo, cell: CellId) -> bool {
     stored::audit(&rules::Driftmoor, sim.population().world(), &sim.shelf(voter, cell)).is_none()
 }
 
-/// Whether a cell has switched, a blow has taken one of its voters, and the rest are no majority without those who are too old, or a
+/// Whether a cell has switched, blows have taken the voters that it lacks, and the rest are no majority without those who are too old, or a
 /// bare one that has to wait.
 fn are_needed(sim: &Sim, blows: &Blows, cell: CellId) -> bool {
     let (voters, serving) = (sim.voters(cell), serving(sim, cell));
@@ -30,9 +30,10 @@ fn are_needed(sim: &Sim, blows: &Blows, cell: CellId) -> bool {
         hosted.any(|it| it.cell == cell && it.role == Role::Unconfirmed)
     };
     let needed = voters.len() / 2 + 1 + usize::from(able.iter().any(is_unconfirmed));
+    let losses = blows.losses(sim, cell, &serving);
     serving.len() < voters.len()
         && able.iter().any(|voter| has_switched(sim, **voter, cell))
-        && blows.losses(sim, cell, &serving).ever_left(|left, all| left < all)
+        && voters.iter().all(|voter| serving.contains(voter) || losses.include(*voter))
         && (able.len() + 1..=serving.len()).contains(&needed)
 }
 

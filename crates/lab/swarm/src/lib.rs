@@ -7,7 +7,10 @@
 //! Each run leaves out most kinds of fault, so that those it has come thick and fast: a mix of everything spends its
 //! time in a world too broken to do anything interesting.
 
+mod agenda;
 mod blows;
+mod calm;
+mod catching_up;
 mod draw;
 mod hermits;
 mod laggards;
@@ -15,6 +18,7 @@ mod leap;
 mod majority;
 mod moderation;
 mod open_peer;
+mod orders;
 mod shrink;
 mod shut_out;
 mod successor;
@@ -26,7 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-pub use draw::{HABITS, LIARS, MODERATED, PATCHES, SMALL_WORLDS, THAWS, draw};
+pub use draw::{HABITS, LIARS, PATCHES, SMALL_WORLDS, THAWS, Twist, draw};
 use peer::Rare;
 pub use shrink::shrink;
 pub use successor::Verdict;

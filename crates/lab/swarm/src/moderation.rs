@@ -4,9 +4,10 @@ use api::{Admission, InviteOptions, Moderation, Outcome, Reply, Request, Tag};
 use rules::{Action, Erasure, Spot};
 use sim::Sim;
 use stage::scenario::{Kind, Nat};
-use stage::{FOUNDER, PeerNo, Scenario, dice};
-use wire::{Identity, KeyText, Lineage, Rng, Screening, Time};
+use stage::{FOUNDER, PeerNo, Scenario};
+use wire::{Identity, KeyText, Lineage, Rng, Screening};
 
+use crate::agenda::Agenda;
 use crate::trial::welcome;
 
 /// Far from the tags of a player, and of a script.
@@ -59,8 +60,7 @@ struct Deed {
 }
 
 pub(crate) struct Moderators {
-    /// The latest first. Each has dice of its own, so that a scenario can be shrunk.
-    due: Vec<(Time, Rng)>,
+    agenda: Agenda,
     deeds: Vec<Deed>,
     /// Each with the deed that invited it.
     probationers: Vec<(usize, PeerNo)>,
@@ -68,14 +68,11 @@ pub(crate) struct Moderators {
 
 impl Moderators {
     pub fn of(scenario: &Scenario) -> Self {
-        let times = scenario.events.iter().rev().filter(|it| it.kind == Kind::Moderate).map(|it| it.at.0);
-        let dice = |ms| dice::rng(scenario.seed, "swarm deed", &[ms as _]);
-        let due = times.map(|at| (Time(0) + scenario.warmup.0 + at, dice(at.as_millis()))).collect();
-        Self { due, deeds: Vec::new(), probationers: Vec::new() }
+        Self { agenda: Agenda::of(scenario, Kind::Moderate), deeds: Vec::new(), probationers: Vec::new() }
     }
 
     pub fn act(&mut self, sim: &mut Sim) {
-        while let Some((_, mut dice)) = self.due.pop_if(|(at, _)| *at <= sim.now()) {
+        while let Some(mut dice) = self.agenda.due(sim.now()) {
             self.begin(sim, &mut dice);
         }
         for deed in 0..self.deeds.len() {

@@ -60,7 +60,7 @@ impl Waiver {
 }
 
 /// A peer has two ways to its avatar: from the cell that it remembers, and from the avatar's home. Each cell on the way
-/// either has the avatar or says where it went.
+/// either has the avatar or says where it went. So do the survivors of a home that is lost.
 fn dependants(sim: &Sim, lost: &[CellId], players: &[PeerNo]) -> Vec<PeerNo> {
     let world = sim.population().world();
     let leads_of = |cell| {
@@ -83,7 +83,8 @@ fn dependants(sim: &Sim, lost: &[CellId], players: &[PeerNo]) -> Vec<PeerNo> {
         let is_barred = |from| way(from).any(|cell| is_out_of_reach(sim, lost, cell));
         let arrives = |from| !is_barred(from) && way(from).any(|cell| lead(cell) == Some(cell));
         let has_landed = (0..world.cells).map(CellId).any(|cell| !lost.contains(&cell) && lead(cell) == Some(cell));
-        is_barred(Some(genesis::home_of(world, player))) && !arrives(sim.last_played_in(*peer))
+        let home = genesis::home_of(world, player);
+        is_barred(Some(home)) && !arrives(lead(home)) && !arrives(sim.last_played_in(*peer))
             || undelivered.contains(&player) && !has_landed
     };
     players.iter().copied().filter(is_dependant).collect()
@@ -134,7 +135,8 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
     let counts_on_more = |voter: &PeerNo| {
         let is_gone = |peer| !serving.contains(&peer) && (!sim.is_running(peer) || sim.shelf(peer, cell).is_empty());
         stored::logged_group(&sim.shelf(*voter, cell)).is_some_and(|group| {
-            group.voters.len() > serving.len() && group.voters.iter().any(|(_, id)| is_gone(sim.number(*id)))
+            group.voters.len() > serving.len()
+                && group.voters.iter().any(|(_, id)| sim.owner_of(*id).is_some_and(is_gone))
         })
     };
     let is_bare = serving.len() == majority && (majority < voters.len() || serving.iter().all(counts_on_more));
@@ -151,7 +153,8 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
     let is_sound = |third: PeerNo| sim.is_running(third) && !blows.took_disk_of(third);
     let lacks_third = |voter: &PeerNo| {
         let shelf = sim.shelf(*voter, cell);
-        !stored::is_settled_pair(&shelf) && !stored::demoted(&shelf).is_some_and(|third| is_sound(sim.number(third)))
+        !stored::is_settled_pair(&shelf)
+            && !stored::demoted(&shelf).is_some_and(|third| sim.owner_of(third).is_some_and(is_sound))
     };
     let has_no_witness = match voters.len() {
         1 => true,
@@ -164,7 +167,7 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
         if is_bare && losses.rebooted_one_of_a_bare_majority(voter) {
             return Some(Excuse::Rebooted);
         }
-        let set_back = |disk| matches!(disk, DiskFate::Old | DiskFate::Corrupt | DiskFate::Empty);
+        let set_back = DiskFate::sets_back;
         let is_alone = has_no_witness && status.restored.is_some();
         let was_few = losses.ever_left_with(voter, set_back, |_, all| all <= 2)
             || voters.len() == 2 && losses.ever_left_with(voter, set_back, |left, all| all == 3 && left < all);
@@ -177,12 +180,13 @@ fn excuse(sim: &mut Sim, blows: &Blows, cell: CellId) -> Option<Excuse> {
 fn excuse_as_three(sim: &mut Sim, blows: &Blows, cell: CellId, last: PeerNo) -> Option<Excuse> {
     let group_of = |peer| Some(sim.shelf(peer, cell).iter().find_map(|(key, value)| stored::group(*key, value))?.1);
     let three = group_of(last)?;
-    let others = three.voters.iter().map(|(_, id)| sim.number(*id)).filter(|voter| *voter != last);
+    let others = three.voters.iter().filter_map(|(_, id)| sim.owner_of(*id)).filter(|voter| *voter != last);
     let (wiped, kept): (Vec<_>, Vec<_>) = others.partition(|it| group_of(*it).is_none());
     match (&wiped[..], &kept[..]) {
         (&[one, other], []) => blows.took_both_disks(cell, [one, other]).then_some(Excuse::MajorityLost),
         (&[wiped], &[third]) if blows.took_disk_of(wiped) && group_of(third) == Some(three) => {
-            let waits = |voter| blows.rebooted_around_wipe_of(voter, wiped) && unconfirmed(sim, voter, cell).is_some();
+            let waits =
+                |voter| blows.rebooted_around_wipe_of(cell, voter, wiped) && unconfirmed(sim, voter, cell).is_some();
             [last, third].into_iter().any(waits).then_some(Excuse::Rebooted)
         }
         _ => None,
@@ -203,7 +207,7 @@ fn rebooted_ahead(sim: &mut Sim, blows: &Blows, cell: CellId, serving: &[PeerNo]
     let logged = serving.iter().filter_map(|voter| stored::logged_group(&sim.shelf(*voter, cell)));
     let voters = logged.max_by_key(|group| group.index)?.voters;
     let holder = |&(seat, id): &(MemberId, PeerId)| {
-        let peer = sim.number(id);
+        let peer = sim.owner_of(id)?;
         let (member, _) = sim.shelf(peer, cell).iter().find_map(|(key, value)| stored::group(*key, value))?;
         (member == seat && sim.is_running(peer)).then_some(peer)
     };

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-use driftmoor_swarm::{HABITS, MODERATED, PATCHES, SMALL_WORLDS, THAWS, draw, on_all_cores, swarm, trial};
+use driftmoor_swarm::{HABITS, PATCHES, SMALL_WORLDS, THAWS, Twist, draw, on_all_cores, swarm, trial};
 use peer::Rare;
 use stage::{Overrides, Scenario};
 use wire::Planted;
@@ -56,7 +56,7 @@ fn small_worlds_that_are_patched_among_their_faults_keep_their_promises_and_reco
 
 #[test]
 fn worlds_that_are_moderated_among_their_faults_keep_their_promises_and_agree_on_who_is_out() {
-    let seeds = (1..=10).chain(SMALL_WORLDS..SMALL_WORLDS + 30).map(|seed| MODERATED + seed);
+    let seeds = (1..=10).chain(SMALL_WORLDS..SMALL_WORLDS + 30).map(|seed| Twist::Moderation.on(seed));
     let findings = swarm(seeds, Planted::default(), |_| ControlFlow::Continue(()));
     assert!(findings.failures.is_empty(), "{:?}", findings.failures);
 }

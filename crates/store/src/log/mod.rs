@@ -24,6 +24,8 @@
 #[cfg(test)]
 mod faults;
 mod format;
+#[cfg(test)]
+mod random_faults;
 mod read;
 pub(crate) mod salvage;
 #[cfg(test)]
@@ -361,7 +363,7 @@ impl Segment {
             frame.resize((end - self.end) as usize + ROOM_AHEAD, 0);
         }
         self.file.write_all_at(&frame, self.end)?;
-        self.file.sync_data()?;
+        files::sync_data(&self.file)?;
         self.room = self.room.max(self.end + frame.len() as u64);
         self.end = end;
         // The commit is durable whether or not this works.

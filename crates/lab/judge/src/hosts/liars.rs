@@ -1,7 +1,10 @@
 //! Who runs altered code, and which cells are outside the promises because of that.
+//!
+//! That takes a lie which a voter told in the cell, at a time when its group was not one that is promised to survive it.
 
 use std::collections::BTreeMap;
 
+use peer::Falsehood;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Map};
 
@@ -22,29 +25,43 @@ pub(super) struct Liars(Map<Who, bool>);
 pub(crate) enum CellExcuse {
     TwoLiars,
     SmallGroup,
-    /// A liar signed two histories, and was expelled for it.
-    Fork,
 }
 
 impl CellExcuse {
-    pub const ALL: [Self; 3] = [Self::TwoLiars, Self::SmallGroup, Self::Fork];
+    pub const ALL: [Self; 2] = [Self::TwoLiars, Self::SmallGroup];
 }
 
-/// From when on each cell is excused, and its first reason.
+/// Each cell's first reason, and from when on each kind of violation is excused there. What a lie has done lasts.
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ExcusedCells(BTreeMap<CellId, (At, CellExcuse)>);
+pub(crate) struct ExcusedCells(BTreeMap<CellId, (CellExcuse, BTreeMap<Kind, At>)>);
 
 impl ExcusedCells {
-    fn add(&mut self, at: At, cell: CellId, why: CellExcuse) {
-        self.0.entry(cell).and_modify(|(since, _)| *since = at.min(*since)).or_insert((at, why));
+    fn add(&mut self, at: At, cell: CellId, why: CellExcuse, lie: Falsehood) {
+        let (_, since) = self.0.entry(cell).or_insert((why, BTreeMap::new()));
+        harms(lie).iter().for_each(|kind| _ = since.entry(*kind).or_insert(at));
     }
 
     pub fn cover(&self, violation: &Violation) -> bool {
-        self.0.get(&violation.cell).is_some_and(|&(since, _)| since <= violation.proven())
+        let since = self.0.get(&violation.cell).and_then(|(_, since)| since.get(&violation.kind));
+        since.is_some_and(|since| *since <= violation.proven())
+    }
+
+    /// Whether its log may hold a forged entry.
+    pub fn may_be_forged(&self, cell: CellId) -> bool {
+        self.0.get(&cell).is_some_and(|(_, since)| since.contains_key(&Kind::Diverged))
     }
 
     pub fn count(&self, why: CellExcuse) -> usize {
-        self.0.values().filter(|it| it.1 == why).count()
+        self.0.values().filter(|it| it.0 == why).count()
+    }
+}
+
+/// What a lie can do where nothing stops it. One that only holds a cell up makes no answer wrong.
+fn harms(lie: Falsehood) -> &'static [Kind] {
+    use Falsehood::*;
+    match lie {
+        KeepTraveller | StrandTraveller | Censor | Stall | ComplainFalsely | FeignHandover => &[Kind::StuckTransfer],
+        _ => &Kind::ALL,
     }
 }
 
@@ -53,7 +70,7 @@ impl Liars {
         self.0.insert(who, is_lying);
     }
 
-    pub fn is_lying(&self, who: Who) -> bool {
+    fn is_lying(&self, who: Who) -> bool {
         self.0.get(&who) == Some(&true)
     }
 
@@ -61,19 +78,17 @@ impl Liars {
         self.0.contains_key(&who)
     }
 
-    pub fn review(&self, at: At, cell: CellId, group: &Group, tally: &mut Tally) {
+    /// One of the `group`'s voters has told it.
+    pub fn on_lie(&self, at: At, cell: CellId, lie: Falsehood, group: &Group, tally: &mut Tally) {
         match group.voters.iter().filter(|(_, who)| self.is_lying(*who)).count() {
-            1 if group.voters.len() < SAFE_GROUP => tally.excused_cells.add(at, cell, CellExcuse::SmallGroup),
-            2.. => tally.excused_cells.add(at, cell, CellExcuse::TwoLiars),
+            1 if group.voters.len() < SAFE_GROUP => tally.excused_cells.add(at, cell, CellExcuse::SmallGroup, lie),
+            2.. => tally.excused_cells.add(at, cell, CellExcuse::TwoLiars, lie),
             _ => {}
         }
     }
 
-    /// The proof comes after the harm, so it excuses the cell from the start.
     pub fn on_convicted(&self, at: At, cell: CellId, liar: Who, by: Who, tally: &mut Tally) {
-        if self.has_lied(liar) {
-            tally.excused_cells.add(At(0), cell, CellExcuse::Fork);
-        } else if !self.has_lied(by) {
+        if !self.has_lied(liar) && !self.has_lied(by) {
             let violation = Violation::new(Kind::WrongOutcome, cell, "an honest peer was expelled as a liar");
             tally.violated(violation.given(at, format!("{by} convicted {liar}")));
         }

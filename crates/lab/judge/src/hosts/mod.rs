@@ -60,6 +60,9 @@ struct Host {
     since: At,
     started: At,
     has_stopped: bool,
+    has_rebooted: bool,
+    /// Whether its disk may ever have lost what it had synced.
+    was_set_back: bool,
     pace: Pace,
     /// The cells on its disk.
     cells: Vec<CellId>,
@@ -148,15 +151,25 @@ impl Hosts {
             HostFact::ClockRate(rate) => self.host(peer).pace.set(at, rate),
             HostFact::Copied(bytes) => tally.count(at, Count::CopiedBytes, bytes),
             HostFact::Alarm(cell, trouble) => {
+                // A cell that has taken a forged arrival blames its source for the next true one.
+                let is_misled =
+                    |led: &CellId| trouble == api::Trouble::Forked && tally.excused_cells.may_be_forged(*led);
+                let cell = self.coordinated_by(peer.into()).find(is_misled).unwrap_or(cell);
                 let violation = Violation::new(Kind::Diverged, cell, "a peer found that the replicas differ");
                 tally.violated(violation.given(at, format!("{} raised the alarm {trouble:?}", Who::from(peer))));
             }
             HostFact::Rare(path) => tally.reason("rare_paths", &path, 1),
-            HostFact::Lying(is_lying) => {
-                self.liars.set(peer.into(), is_lying);
-                self.host(peer).cells.clone().into_iter().for_each(|cell| self.reassess(at, cell, tally));
+            HostFact::Rebooted { is_set_back } => {
+                let host = self.host(peer);
+                (host.has_rebooted, host.was_set_back) = (true, host.was_set_back || is_set_back);
             }
-            HostFact::Lied(lie) => tally.reason("lies", &lie, 1),
+            HostFact::Lying(is_lying) => self.liars.set(peer.into(), is_lying),
+            HostFact::Lied(cell, lie) => {
+                tally.reason("lies", &lie, 1);
+                if !self.partial && self.seat(cell, peer.into()).is_some() {
+                    self.liars.on_lie(at, cell, lie, &self.groups[&cell], tally);
+                }
+            }
             HostFact::Convicted(cell, liar) => self.liars.on_convicted(at, cell, liar.into(), peer.into(), tally),
             HostFact::Used(ref usage) => {
                 let replicas = self.host(peer).cells.len();
@@ -201,14 +214,19 @@ impl Hosts {
         !self.partial && self.groups.get(&cell).is_some_and(has_majority) && !self.awaits_one_more(cell)
     }
 
-    /// Whether a bare majority runs, has no coordinator, and includes a peer that has restarted. After a reboot it waits
-    /// like that for one more voter, since it cannot know that its disks are current.
+    /// Whether a bare majority runs, has no coordinator, and includes a peer that has rebooted. It waits like that for one
+    /// more voter, since it cannot know that its disks are current.
     pub fn awaits_one_more(&self, cell: CellId) -> bool {
-        let restarted = |holder: &Holder| self.hosts[&holder.who].has_stopped;
-        let in_doubt = |group: &Group| group.spare_voters() == Some(0) && group.working().any(restarted);
+        let rebooted = |holder: &Holder| self.hosts[&holder.who].has_rebooted;
+        let in_doubt = |group: &Group| group.spare_voters() == Some(0) && group.working().any(rebooted);
         !self.partial
             && self.groups.get(&cell).is_some_and(in_doubt)
             && !self.coordinator(cell).is_some_and(|who| self.is_running(who))
+    }
+
+    /// Whether the running voters' disks may all lack something that was saved. It takes such a wait, and a disk that went back.
+    pub fn may_lack_saves(&self, cell: CellId) -> bool {
+        self.awaits_one_more(cell) && self.groups[&cell].working().any(|holder| self.hosts[&holder.who].was_set_back)
     }
 
     pub fn deadline(&self, who: Who, since: At, span: Duration) -> At {
@@ -258,6 +276,8 @@ impl Hosts {
             since: At(0),
             started: At(0),
             has_stopped: false,
+            has_rebooted: false,
+            was_set_back: false,
             pace: Pace::default(),
             cells: Vec::new(),
         };
@@ -339,7 +359,6 @@ impl Hosts {
     /// Draws the consequences of any change to a group or to those who hold its cell.
     fn reassess(&mut self, at: At, cell: CellId, tally: &mut Tally) {
         let Some(group) = self.groups.get_mut(&cell).filter(|_| !self.partial) else { return };
-        self.liars.review(at, cell, group, tally);
         if !group.repairs.is_empty() && group.is_whole(self.running) {
             self.repairing -= 1;
             end_repairs(at, cell, group, tally);

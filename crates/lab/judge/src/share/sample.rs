@@ -120,8 +120,9 @@ impl Sample {
 
     pub fn record(&mut self, at: At, peer: PeerId, fact: &HostFact) {
         let wanted = match fact {
-            HostFact::Lying(_) | HostFact::Lied(_) | HostFact::Convicted(..) => false,
-            HostFact::Life(_) | HostFact::Behind(_) | HostFact::DiskReplaced | HostFact::ClockRate(_) => true,
+            HostFact::Lying(_) | HostFact::Lied(..) | HostFact::Convicted(..) => false,
+            HostFact::Life(_) | HostFact::Rebooted { .. } => true,
+            HostFact::Behind(_) | HostFact::DiskReplaced | HostFact::ClockRate(_) => true,
             HostFact::Holds { group, .. } => self.sieve.keeps(group.cell),
             HostFact::Dropped(cell) | HostFact::Elected { cell, .. } | HostFact::SteppedDown { cell, .. } => {
                 self.sieve.keeps(cell)

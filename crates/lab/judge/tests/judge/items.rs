@@ -299,13 +299,10 @@ fn a_page_reads_back_as_it_was_written() {
 }
 
 #[test]
-fn a_cell_with_a_majority_answers_its_audit_unless_that_is_bare_and_has_a_restarted_member() {
-    fn fail_the_audit(lab: &mut Lab, stopped: u8, restarted: bool) {
+fn a_cell_with_a_majority_answers_its_audit_unless_that_is_bare_and_has_a_rebooted_member() {
+    fn fail_the_audit(lab: &mut Lab, stopped: u8, rebooted: bool) {
         lab.life(0..stopped, Life::Stopped);
-        if restarted {
-            lab.life([5], Life::Stopped);
-            lab.life([5], Life::Started);
-        }
+        lab.restart(5, rebooted.then_some(false));
         lab.observe(Happening::AuditFailed(THERE));
     }
     twins(&[Vanished], |lab, wrong| fail_the_audit(lab, if wrong { 3 } else { 4 }, true));

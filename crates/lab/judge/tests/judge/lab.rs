@@ -180,6 +180,14 @@ impl Lab {
         }
     }
 
+    /// A `reboot` says whether it sets the disk back.
+    pub fn restart(&mut self, peer: u8, reboot: Option<bool>) {
+        self.life([peer], Life::Stopped);
+        let now = self.now;
+        reboot.inspect(|&is_set_back| self.recorder(peer).rebooted(now, is_set_back));
+        self.life([peer], Life::Started);
+    }
+
     pub fn holds(&mut self, peer: u8, group: Group, whole: bool) {
         let now = self.now;
         self.recorder(peer).replica(now, Replica { member: MemberId(peer.into()), group, bytes: CELL_BYTES, whole });

@@ -5,6 +5,7 @@ mod figures;
 mod history;
 mod items;
 mod lab;
+mod liars;
 mod machines;
 mod majority;
 mod random;

@@ -282,22 +282,20 @@ fn voters_that_ran_by_turns_put_off_the_mark_by_one_turn() {
 }
 
 #[test]
-fn the_disks_of_a_bare_majority_are_excused_only_after_a_restart_and_until_it_has_a_coordinator() {
-    fn lose_an_action(lab: &mut Lab, restarted: bool, elected: bool) {
+fn the_disks_of_a_bare_majority_are_excused_only_if_one_was_set_back_and_until_it_has_a_coordinator() {
+    fn lose_an_action(lab: &mut Lab, reboot: Option<bool>, elected: bool) {
         let before = lab.cell(HERE).clone();
         lab.act(ADA, &WALK);
         *lab.cell(HERE) = before;
         lab.life(0..4, Life::Stopped);
-        if restarted {
-            lab.life([4], Life::Stopped);
-            lab.life([4], Life::Started);
-        }
+        lab.restart(4, reboot);
         if elected {
             elect(lab, 8, 1, false);
         }
     }
-    twins(&[LostAck], |lab, wrong| lose_an_action(lab, true, wrong));
-    twins(&[LostAck], |lab, wrong| lose_an_action(lab, !wrong, false));
+    twins(&[LostAck], |lab, wrong| lose_an_action(lab, Some(true), wrong));
+    twins(&[LostAck], |lab, wrong| lose_an_action(lab, Some(!wrong), false));
+    twins(&[LostAck], |lab, wrong| lose_an_action(lab, (!wrong).then_some(true), false));
 }
 
 #[test]

@@ -62,6 +62,8 @@ impl Conductor<'_> {
         }
         let seat = self.seat(peer)?;
         seat.desk.play(|player, _, _| player.recall(recollection));
+        // The whole machine may have gone down with its lab.
+        seat.desk.record(|recorder, now| recorder.rebooted(now, false));
         // The last survey may have seen what was never synced.
         seat.desk.record(|recorder, now| recorder.disk_replaced(now));
         seat.survey()

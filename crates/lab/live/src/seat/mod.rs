@@ -200,6 +200,7 @@ impl Seat {
         self.report(shelves)?;
         self.process.lock().computer.crash(fate, rng).with_context(|| format!("cannot harm {}'s disk", self.no))?;
         if fate != DiskFate::Kept {
+            self.desk.record(|recorder, now| recorder.rebooted(now, fate.sets_back()));
             shelves.look_for_damage()?;
             self.report(shelves)?;
         }

@@ -76,6 +76,9 @@ impl Host {
             self.recorder.life(now, Life::Stopped);
             self.player.disconnected();
         }
+        if fate != DiskFate::Kept {
+            self.recorder.rebooted(now, fate.sets_back());
+        }
         self.inputs.clear();
         self.socket = None;
         self.processor.forget_unread();
@@ -85,6 +88,7 @@ impl Host {
 
     pub fn swap_disks(&mut self, now: Time, guard: peer::Guard) -> peer::Guard {
         let Self { disk, shelves, recorder, .. } = self;
+        recorder.rebooted(now, true);
         disk.swap_with_backup(&mut |change, contents| shelves.note(now, change, contents, recorder));
         std::mem::replace(&mut disk.guard, guard)
     }

@@ -332,6 +332,16 @@ impl Sim {
         self.engine.network.numbers[&id]
     }
 
+    /// `None` for a key that a liar has made up.
+    pub fn owner_of(&self, id: PeerId) -> Option<PeerNo> {
+        self.engine.network.numbers.get(&id).copied()
+    }
+
+    /// Among the cell's voters. [`voters`](Self::voters) leaves them out.
+    pub fn made_up_voters(&self, cell: CellId) -> usize {
+        self.judge.voters(cell).len() - self.voters(cell).len()
+    }
+
     pub fn contact(&self, peer: PeerNo) -> Contact {
         Contact::new(self.id(peer), address::main(self.population.addresses(), peer))
     }
@@ -419,7 +429,7 @@ impl Sim {
 
     /// As of a second ago at most; call [`judge`](Self::judge) first to have them as of now.
     pub fn voters(&self, cell: CellId) -> Vec<PeerNo> {
-        self.judge.voters(cell).into_iter().map(|id| self.number(id)).collect()
+        self.judge.voters(cell).into_iter().filter_map(|id| self.owner_of(id)).collect()
     }
 
     pub fn seat(&self, cell: CellId, voter: PeerNo) -> Option<MemberId> {

@@ -9,8 +9,13 @@ use crate::telling::secs;
 
 /// So many players each write so many bytes, once a second. The last 30 of 50 seconds are judged.
 fn write_at_once(players: u32, bytes: usize, mbit: f32) {
+    write_at_once_with("", players, bytes, mbit);
+}
+
+fn write_at_once_with(keys: &str, players: u32, bytes: usize, mbit: f32) {
     let mut sim = Sim::story(&format!(
-        "peers.online = {players}\npeers.uplink_mbit = [[1.0, {mbit}]]\nworld.cells_per_peer = 0.01\nworld.cell_kb = 20"
+        "peers.online = {players}\npeers.uplink_mbit = [[1.0, {mbit}]]\n\
+         world.cells_per_peer = 0.01\nworld.cell_kb = 20\n{keys}"
     ));
     sim.run_for(secs(20));
     let judged = sim.now() + secs(20);
@@ -65,4 +70,14 @@ fn so_it_does_with_many_short_ones() {
 #[should_panic(expected = "actions ended otherwise")]
 fn so_it_does_with_long_writings_on_the_thinnest_line() {
     write_at_once(5, 16_000, 0.5);
+}
+
+/// Known issue 530.
+#[test]
+#[should_panic(expected = "actions ended otherwise")]
+fn so_it_does_behind_routers() {
+    for seed in 1..=4 {
+        let keys = format!("seed = {seed}\npeers.nat = [[0.5, 'open'], [0.25, 'cone'], [0.25, 'symmetric']]");
+        write_at_once_with(&keys, 14, 1700, 1.0);
+    }
 }

@@ -1,5 +1,6 @@
 //! Seventy players in one cell, on uplinks so thin that they need relays as nine hundred would on ordinary ones.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use stage::PeerNo;
 use stage::scenario::DiskFate;
 use wire::{Bytes, CellId, Lane, Packet, Time};
 
+use crate::forgeries::is_of_kind;
 use crate::telling::{Tape, Telling, busy_world, is_saved, secs};
 
 const SQUARE: CellId = CellId(0);
@@ -67,6 +69,24 @@ fn muffle(sim: &mut Sim, relay: PeerNo) -> Arc<Mutex<Tape>> {
     tape
 }
 
+/// The players whose source changes in so long, other than by an order of the coordinator for which they had not asked.
+fn strays_during(sim: &mut Sim, span: Duration) -> Vec<PeerNo> {
+    let sources = |sim: &Sim| Vec::from_iter(sim.peers().map(|player| sim.peer(player)?.source_of(SQUARE)));
+    let (before, was_ordered) = (sources(sim), Arc::new(Mutex::new(BTreeMap::new())));
+    let first_word = was_ordered.clone();
+    sim.intercept(move |_, from, to, packet| {
+        if is_of_kind(packet, "FeedTalk Assign") {
+            first_word.lock().unwrap().entry(to).or_insert(true);
+        } else if is_of_kind(packet, "CellRequest Starved") || is_of_kind(packet, "CellRequest Enter") {
+            first_word.lock().unwrap().entry(from).or_insert(false);
+        }
+        Verdict::Pass
+    });
+    sim.run_for(span);
+    let (after, was_ordered) = (sources(sim), was_ordered.lock().unwrap());
+    sim.peers().filter(|it| before[it.index()] != after[it.index()] && was_ordered.get(it) != Some(&true)).collect()
+}
+
 #[test]
 fn the_tree_outlives_its_coordinator_and_nobody_needs_a_new_view() {
     let mut sim = crowd();
@@ -78,7 +98,8 @@ fn the_tree_outlives_its_coordinator_and_nobody_needs_a_new_view() {
     // A relay that is recruited into the group is excused from relaying.
     let (inherited, voters) = (relays(&mut sim), sim.voters(SQUARE));
     assert!(before.iter().all(|relay| inherited.contains(relay) || voters.contains(relay)));
-    sim.run_for(secs(3));
+    let strays = strays_during(&mut sim, secs(3));
+    assert_eq!(strays, [], "these lost their relay, and were not moved off it by the coordinator");
     assert!(longest_silence(&sim, since, coordinator) < secs(3));
     let is_view = |reply: &Reply| matches!(reply, Reply::View { .. });
     assert!(sim.peers().all(|player| !sim.was_told(player, since, is_view)));

@@ -460,10 +460,19 @@ fn a_lesser_log_serves_if_the_best_is_lost_and_enough_voters_had_no_more() {
 
 #[test]
 fn a_log_that_only_its_own_voter_holds_does_not_count() {
-    let (mut sim, cell) = world_apart();
-    let mut voters = sim.voters(cell);
-    voters.sort_by_key(|voter| sim.voters(ROOT).contains(voter));
-    let last = voters.pop().unwrap();
+    let (sim, cell) = world_apart();
+    let last = sim.voters(cell).into_iter().max_by_key(|voter| sim.voters(ROOT).contains(voter)).unwrap();
+    promise_alone(sim, cell, last);
+}
+
+#[test]
+fn nor_does_it_if_that_voter_coordinates_the_custodian() {
+    let (sim, cell, custodian) = crate::custody::world_beside_the_custodian();
+    promise_alone(sim, cell, custodian);
+}
+
+fn promise_alone(mut sim: Sim, cell: CellId, last: PeerNo) {
+    let voters = Vec::from_iter(sim.voters(cell).into_iter().filter(|voter| *voter != last));
     sim.intercept(move |_, from, _, packet| match from == last && packet.lane == Lane::Bulk {
         true => Verdict::Drop,
         false => Verdict::Pass,

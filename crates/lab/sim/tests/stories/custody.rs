@@ -41,6 +41,19 @@ pub fn world_apart() -> (Sim, CellId) {
     (sim, cell.expect("the scene is not set: no cell is apart from the root"))
 }
 
+/// A world, and a child in which the root's coordinator votes, but whose other voters the root can do without.
+pub fn world_beside_the_custodian() -> (Sim, CellId, PeerNo) {
+    let scene = |seed| {
+        let (mut sim, _) = world_with(&format!("seed = {seed}"));
+        let custodian = sim.coordinator(ROOT)?;
+        let suits =
+            |&cell: &CellId| cell != MIDDLE && sim.voters(cell).contains(&custodian) && shared(&sim, cell, ROOT) <= 5;
+        let cell = (1..9).map(CellId).find(suits)?;
+        Some((sim, cell, custodian))
+    };
+    (1..20).find_map(scene).expect("the scene is not set")
+}
+
 /// A cell's voters, and the three others nearest its key, who are the first to be recruited.
 fn neighbourhood(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
     let (voters, key) = (sim.voters(cell), Key::of_cell(sim.population().world(), cell));

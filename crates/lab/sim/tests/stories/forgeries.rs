@@ -288,20 +288,8 @@ fn a_fellow_that_a_stranger_has_misled_neither_dismisses_the_others_nor_overwrit
         // Or it and the founder would rightly go on, and change the configuration.
         sim.within(30, "it has lost its vote", |sim| replica(sim, FOUNDER, island).unwrap().1.voters.len() == 2);
         others.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
-        let (own, shelf) = (seat(&sim, FOUNDER, island).unwrap(), sim.shelf(FOUNDER, island));
-        let before = replica(&sim, FOUNDER, island);
-
-        sim.restart(dupe);
-        sim.run_for(secs(3));
-        let to = seat(&sim, dupe, island).unwrap();
-        let mut forgery =
-            Forgery { is_blank: true, entries: 9, ..pair(&sim, (LIAR, liars[0]), (to, dupe), Epoch(5000)) };
-        forgery.voters.remove(0);
-        forgery.voters.extend(is_named.then_some((own, sim.contact(FOUNDER))));
-        tell(&mut sim, liars[0], dupe, island, [Lie::Forgery(shelf, forgery)]);
-        sim.run_for(secs(2));
-        liars.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
-        assert_eq!(replica(&sim, dupe, island).unwrap().1.voters.len(), 3);
+        let (own, before) = (seat(&sim, FOUNDER, island).unwrap(), replica(&sim, FOUNDER, island));
+        mislead(&mut sim, dupe, liars, island, is_named);
 
         sim.restart(FOUNDER);
         sim.run_for(secs(60));
@@ -309,6 +297,43 @@ fn a_fellow_that_a_stranger_has_misled_neither_dismisses_the_others_nor_overwrit
         let is_kept = peer::stored::sleeping(&sim.shelf(FOUNDER, island)).contains(&own);
         assert!(runs || is_kept, "named: {is_named}");
     }
+}
+
+/// It and the founder may rightly go on and change the configuration, so only what was saved is compared.
+#[test]
+fn nor_does_one_that_still_votes_cost_them_anything_that_was_saved() {
+    for is_named in [true, false] {
+        let (mut sim, liars, island) = friends_and_liars();
+        let (dupe, others) = (PeerNo(2), [FOUNDER, PeerNo(1)]);
+        assert!(is_saved(sim.say(FOUNDER, "saved later")));
+        sim.run_for(secs(1));
+        [dupe].into_iter().chain(others).for_each(|it| sim.crash(it, DiskFate::Kept));
+        assert_eq!(replica(&sim, FOUNDER, island).unwrap().1.voters.len(), 3);
+        mislead(&mut sim, dupe, liars, island, is_named);
+        for friend in others {
+            sim.restart(friend);
+            sim.run_for(secs(30));
+        }
+        for friend in others {
+            sim.gets_through(10, friend);
+        }
+        assert!(sim.look(FOUNDER).view.chat.iter().any(|line| line.text == "saved later"), "named: {is_named}");
+    }
+}
+
+/// Starts the `dupe` alone, and shows it a forged cell, which may name the founder as a voter.
+fn mislead(sim: &mut Sim, dupe: PeerNo, liars: [PeerNo; 2], island: CellId, is_named: bool) {
+    let (own, shelf) = (seat(sim, FOUNDER, island).unwrap(), sim.shelf(FOUNDER, island));
+    sim.restart(dupe);
+    sim.run_for(secs(3));
+    let to = seat(sim, dupe, island).unwrap();
+    let mut forgery = Forgery { is_blank: true, entries: 9, ..pair(sim, (LIAR, liars[0]), (to, dupe), Epoch(5000)) };
+    forgery.voters.remove(0);
+    forgery.voters.extend(is_named.then_some((own, sim.contact(FOUNDER))));
+    tell(sim, liars[0], dupe, island, [Lie::Forgery(shelf, forgery)]);
+    sim.run_for(secs(2));
+    liars.into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    assert_eq!(replica(sim, dupe, island).unwrap().1.voters.len(), 3);
 }
 
 fn outlive_and_restart(sim: &mut Sim, liars: [PeerNo; 2], host: PeerNo, cell: CellId) {

@@ -11,8 +11,9 @@ use wire::{CellId, Lane};
 
 use crate::telling::{Telling, secs};
 
-/// The first byte of that frame.
+/// The first bytes of those frames.
 const PING: u8 = 2;
+const PONG: u8 = 3;
 /// No round trip takes longer on the default lines.
 const ROUND_TRIP: Duration = Duration::from_millis(130);
 
@@ -38,11 +39,15 @@ fn lone_guest() -> (Sim, PeerNo, PeerNo) {
 fn overhear(sim: &mut Sim, peer: PeerNo, scene: impl FnOnce(&mut Sim)) -> Vec<(String, Lane, bool)> {
     let heard = Arc::new(Mutex::new(Vec::new()));
     let hearing = heard.clone();
-    let pings = Mutex::new(BTreeMap::new());
+    let probed_until = Mutex::new(BTreeMap::new());
     sim.intercept(move |now, from, to, packet| {
-        let mut pings = pings.lock().unwrap();
-        pings.extend((packet.head.first() == Some(&PING)).then_some(((from, to), now)));
-        let is_probed = pings.get(&(from, to)).is_some_and(|&at| now - at < ROUND_TRIP);
+        let mut probed_until = probed_until.lock().unwrap();
+        match packet.head.first() {
+            Some(&PING) => _ = probed_until.insert((from, to), now + ROUND_TRIP),
+            Some(&PONG) => _ = probed_until.entry((to, from)).and_modify(|it| *it = (now + ROUND_TRIP / 2).min(*it)),
+            _ => {}
+        }
+        let is_probed = probed_until.get(&(from, to)).is_some_and(|&until| now < until);
         let message = packet.head.strip_prefix(&[0]).filter(|_| from == peer || to == peer);
         let kinds = message.and_then(peer::hostile::kinds_of).into_iter().flat_map(|(kinds, _)| kinds);
         hearing.lock().unwrap().extend(kinds.map(|kind| (kind, packet.lane, is_probed)));
@@ -66,11 +71,11 @@ fn ticks_and_renewals_ask_for_no_acknowledgment_and_events_do() {
         |heard: &[(String, Lane, bool)], kind| Vec::from_iter(heard.iter().filter(|it| it.0 == kind).map(|it| it.1));
     let idle = overhear(&mut sim, guest, |sim| sim.run_for(secs(20)));
     // One that goes while its link is being probed is reliable.
-    let idle = Vec::from_iter(idle.into_iter().filter(|&(_, lane, is_probed)| lane == Lane::Probe || !is_probed));
+    let calm = Vec::from_iter(idle.iter().filter(|&&(_, lane, is_probed)| lane == Lane::Probe || !is_probed).cloned());
     for kind in ["FeedTalk Batch", "FeedTalk Renew", "CellRequest Stay"] {
-        let lanes = lanes(&idle, kind);
+        let (all, lanes) = (lanes(&idle, kind), lanes(&calm, kind));
         let spared = lanes.iter().filter(|lane| **lane == Lane::Probe).count();
-        assert!(spared >= 4 && lanes.len() == spared, "{kind}: {lanes:?}");
+        assert!(spared >= 4 && lanes.len() == spared && all.len() - spared <= 2, "{kind}: {all:?}");
     }
     let busy = overhear(&mut sim, guest, |sim| talk(sim, guest, 5));
     assert_eq!(lanes(&busy, "FeedTalk Batch").iter().filter(|lane| **lane == Lane::Prompt).count(), 5);

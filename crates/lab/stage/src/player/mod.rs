@@ -20,7 +20,7 @@ use reshaping::Reshaping;
 use roaming::Roaming;
 use rules::{Action, Spot};
 pub use sight::Sight;
-use wire::{ActionId, PlayerId, Rng, Time};
+use wire::{ActionId, Data, PlayerId, Rng, Time};
 
 use crate::{Crowd, PeerNo, Population, dice};
 
@@ -101,6 +101,7 @@ pub struct Player {
     rng: Rng,
     roaming: Roaming,
     reshaping: Reshaping,
+    paint_bytes: Option<u16>,
     /// The share of saved actions after which it looks, and likewise repeats. A large world needs few such checks
     /// and should not be loaded by them, where a small one needs many.
     nosiness: f64,
@@ -126,6 +127,7 @@ impl Player {
             rng: population.rng("player", peer),
             roaming: Roaming::new(population, peer),
             reshaping: Reshaping::new(population),
+            paint_bytes: population.scenario().players.paint_bytes,
             nosiness: (4.0 / f64::from(population.scenario().peers.online)).clamp(0.002, 0.1),
             connection: Connection::Closed,
             sight: None,
@@ -311,6 +313,12 @@ impl Player {
             let pending: Vec<_> = self.pending.values().map(|pending| pending.action.clone()).collect();
             bot::choose(deed, self.me, &sight.view, &sight.satchel, sight.tick, &pending, rng)
         });
+        let action = match (action, self.paint_bytes) {
+            (Action::Say { .. }, Some(bytes)) => {
+                Action::Paint { data: Data(Vec::from_iter((0..bytes).map(|_| rng.u8(..))).into()) }
+            }
+            (action, _) => action,
+        };
         self.act(due, action, moves);
     }
 

@@ -62,6 +62,7 @@ impl Scenario {
         within("network.last_mile_ms", [network.last_mile_ms.1], AMOUNT)?;
         within("network.last_mile_ms", [network.last_mile_ms.0], 0.0..=network.last_mile_ms.1)?;
         within("players.reshape", [players.reshape], SHARE)?;
+        within("players.paint_bytes", players.paint_bytes.map(f64::from), 0.0..=rules::limits::MAX_DATA as f64)?;
         within("network.jitter_ms", [network.jitter_ms], AMOUNT)?;
         within("network.loss", [network.loss], SHARE)?;
         if matches!(churn.median_session, Session::Median(median) if median.as_millis() == 0) {
@@ -139,6 +140,8 @@ impl Scenario {
             | Kind::Order
             | Kind::Patch
             | Kind::Moderate
+            | Kind::Amend
+            | Kind::Refound
             | Kind::Lie { .. }
             | Kind::Crash { .. }
             | Kind::Pause { .. }

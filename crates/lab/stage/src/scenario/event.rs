@@ -37,6 +37,8 @@ pub enum Kind {
     Order,
     Patch,
     Moderate,
+    Amend,
+    Refound,
 }
 
 /// What a crashed peer finds when it starts again. All but `Kept` are reboots too.
@@ -52,6 +54,13 @@ pub enum DiskFate {
     Old,
     /// Flipped bits.
     Corrupt,
+}
+
+impl DiskFate {
+    /// Whether it may take what had been synced.
+    pub fn sets_back(self) -> bool {
+        matches!(self, Self::Empty | Self::Old | Self::Corrupt)
+    }
 }
 
 /// Which packets a partition stops, as seen by those who are cut off.
@@ -115,7 +124,13 @@ pub enum Amount {
 macro_rules! who_of {
     ($kind:expr) => {
         match $kind {
-            Kind::Login { .. } | Kind::Crowd { .. } | Kind::Order | Kind::Patch | Kind::Moderate => None,
+            Kind::Login { .. }
+            | Kind::Crowd { .. }
+            | Kind::Order
+            | Kind::Patch
+            | Kind::Moderate
+            | Kind::Amend
+            | Kind::Refound => None,
             Kind::Logoff { who, .. }
             | Kind::Scatter { who, .. }
             | Kind::Crash { who, .. }
@@ -155,6 +170,8 @@ impl Kind {
             Self::Order => "order",
             Self::Patch => "patch",
             Self::Moderate => "moderate",
+            Self::Amend => "amend",
+            Self::Refound => "refound",
         }
     }
 

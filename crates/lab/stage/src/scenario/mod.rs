@@ -209,6 +209,9 @@ pub struct Players {
     /// The share of the mix's deeds in whose place a player shapes the ground. With any, a cell's bulk is its ground.
     #[serde(skip_serializing_if = "is_none")]
     pub reshape: f64,
+    /// With this, a player who would say something paints a mural of so many bytes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub paint_bytes: Option<u16>,
 }
 
 fn is_none(share: &f64) -> bool {
@@ -421,6 +424,6 @@ impl Default for Week {
 impl Default for Players {
     fn default() -> Self {
         let mix = Mix { walk: 0.55, gather: 0.20, craft: 0.06, build: 0.04, trade: 0.05, say: 0.07, cross: 0.03 };
-        Self { actions_per_s: 1.0, zipf: 0.7, affinity: 0.0, mix, reshape: 0.0 }
+        Self { actions_per_s: 1.0, zipf: 0.7, affinity: 0.0, mix, reshape: 0.0, paint_bytes: None }
     }
 }

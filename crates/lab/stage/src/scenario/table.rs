@@ -98,6 +98,8 @@ impl EventTable {
             "order" => Kind::Order,
             "patch" => Kind::Patch,
             "moderate" => Kind::Moderate,
+            "amend" => Kind::Amend,
+            "refound" => Kind::Refound,
             "lie" => Kind::Lie { who: who()?, only: self.only.take() },
             other => {
                 return Err(format!(
@@ -142,7 +144,9 @@ impl From<Event> for EventTable {
             | Kind::DiskFull { .. }
             | Kind::Order
             | Kind::Patch
-            | Kind::Moderate => common,
+            | Kind::Moderate
+            | Kind::Amend
+            | Kind::Refound => common,
             Kind::Partition { direction, links, .. } => {
                 Self { direction: Some(direction), links: Some(links), ..common }
             }

@@ -15,9 +15,11 @@
 //! In each of the three ranges, the seeds from [`HABITS`] on also draw what people do that is no fault, and those from [`PATCHES`] on
 //! patches of the catalog too. From [`LIARS`] on, one peer also runs altered code.
 //!
-//! With [`MODERATED`] added to it, a seed has the same faults while players are expelled, banned, put on probation and so on.
+//! Each [`Twist`] has all those ranges again, with something more laid over the same faults.
 //!
 //! Changing a draw here changes what seeds mean, so the failures that the tests keep are scenarios.
+
+mod twists;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -28,11 +30,11 @@ use stage::scenario::{
     Start, Week, Who,
 };
 use stage::{PeerNo, Population, Scenario, dice};
+pub use twists::Twist;
 use wire::Rng;
 
 pub const SMALL_WORLDS: u64 = 1_000_000_000;
 pub const THAWS: u64 = 2_000_000_000;
-pub const MODERATED: u64 = 10_000_000_000;
 /// Counted from the start of a range.
 pub const HABITS: u64 = 1_000;
 pub const PATCHES: u64 = 50_000_000;
@@ -75,10 +77,9 @@ const SORTS: [Sort; 17] = {
 };
 
 pub fn draw(seed: u64) -> Scenario {
-    if seed / MODERATED == 1 {
-        let mut scenario = draw(seed - MODERATED);
-        scenario.about = format!("Drawn by the swarm from seed {seed}");
-        Dice(dice::rng(seed, "swarm moderation", &[])).add_moderation(&mut scenario);
+    if let Some((twist, plain)) = Twist::of(seed) {
+        let mut scenario = Scenario { about: format!("Drawn by the swarm from seed {seed}"), ..draw(plain) };
+        Dice(dice::rng(seed, "swarm moderation", &[])).twist(twist, &mut scenario);
         return scenario;
     }
     let mut dice = Dice(dice::rng(seed, "swarm", &[]));
@@ -302,16 +303,6 @@ impl Dice {
             let at = Span(self.one_of(&others).saturating_sub(self.span(10..=3_000).0));
             scenario.events.push(Event { at, lasts: None, every: None, until: None, kind: Kind::Patch });
         }
-    }
-
-    /// The lab signs its own orders beside the founder's, and they would undo her appointments.
-    fn add_moderation(&mut self, scenario: &mut Scenario) {
-        scenario.events.retain(|it| !matches!(it.kind, Kind::Upgrade { .. } | Kind::Order | Kind::Patch));
-        for _ in 0..self.0.u8(8..=24) {
-            let at = Span(Duration::from_millis(self.0.u64(..50_000)));
-            scenario.events.push(Event { at, lasts: None, every: None, until: None, kind: Kind::Moderate });
-        }
-        scenario.events.sort_by_key(|event| event.at);
     }
 
     /// One peer begins to lie shortly before another event. In a world this small, two would leave no cell to judge.

@@ -1,0 +1,228 @@
+//! What no plain seed draws.
+
+use std::time::Duration;
+
+use stage::Scenario;
+use stage::scenario::{
+    Amount, CellChoice, Degradation, Direction, DiskFate, Event, Kind, Mix, Pool, Session, Span, Start, Who,
+};
+
+use super::{Dice, LONGEST_GOODBYE};
+use crate::calm;
+
+/// How many seeds each twist has.
+const SEEDS: u64 = 10_000_000_000;
+const TALK: Mix = Mix { walk: 0.0, gather: 0.0, craft: 0.0, build: 0.0, trade: 0.0, say: 1.0, cross: 0.0 };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Twist {
+    /// Players are expelled, banned, put on probation and so on.
+    Moderation = 1,
+    /// A few voters sleep while their group is replaced several times over.
+    Sleepers,
+    /// One voter is far off while the others save many megabytes.
+    FarVoter,
+    /// Hundreds of cells on thin lines.
+    ManyCells,
+    /// Too few players for a crowd, who ask more of one cell than a line carries.
+    BusyCell,
+    /// Orders, rulings and logins at the same moment, some from peers that are just back.
+    Races,
+    /// A world under the rules of the last release, which is mostly switched among its faults.
+    EarlierRules,
+    /// Successors that are founded among the faults, without some friends.
+    Successors,
+}
+
+impl Twist {
+    pub const ALL: [Self; 8] = {
+        use Twist::*;
+        [Moderation, Sleepers, FarVoter, ManyCells, BusyCell, Races, EarlierRules, Successors]
+    };
+
+    /// The seed that lays this twist over a `plain` one.
+    pub const fn on(self, plain: u64) -> u64 {
+        self as u64 * SEEDS + plain
+    }
+
+    /// The reverse.
+    pub(super) fn of(seed: u64) -> Option<(Self, u64)> {
+        Self::ALL.into_iter().find(|twist| *twist as u64 == seed / SEEDS).zip(Some(seed % SEEDS))
+    }
+}
+
+impl Dice {
+    pub(super) fn twist(&mut self, twist: Twist, scenario: &mut Scenario) {
+        match twist {
+            Twist::Moderation => self.add_moderation(scenario),
+            Twist::Sleepers => self.add_sleepers(scenario),
+            Twist::FarVoter => self.add_far_voter(scenario),
+            Twist::ManyCells => self.add_many_cells(scenario),
+            Twist::BusyCell => self.add_busy_cell(scenario),
+            Twist::Races => self.add_races(scenario),
+            Twist::EarlierRules => self.add_earlier_rules(scenario),
+            Twist::Successors => self.add_successors(scenario),
+        }
+        scenario.events.sort_by_key(|event| event.at);
+    }
+
+    fn moment(&mut self) -> Duration {
+        Duration::from_millis(self.0.u64(..50_000))
+    }
+
+    fn add_moderation(&mut self, scenario: &mut Scenario) {
+        leave_orders_to_the_founder(scenario);
+        for _ in 0..self.0.u8(8..=24) {
+            scenario.events.push(once(self.moment(), None, Kind::Moderate));
+        }
+    }
+
+    /// Makes room for something that takes so long, among the faults or after them, and gives its start.
+    fn make_room(&mut self, scenario: &mut Scenario, takes: Duration) -> Duration {
+        let faults = scenario.duration;
+        let repeated = scenario.events.iter_mut().filter(|event| event.every.is_some());
+        repeated.for_each(|event| event.until = Some(faults.max(event.at)));
+        let start = if self.0.u8(..3) == 0 { self.moment() } else { faults.0 };
+        scenario.duration.0 = faults.0.max(start + takes);
+        start
+    }
+
+    fn add_sleepers(&mut self, scenario: &mut Scenario) {
+        let (every, away) = (self.span(3_000..=4_500), self.span(2_100..=2_900));
+        let night = every.0 * self.0.u32(25..=50);
+        let dusk = self.make_room(scenario, night + Duration::from_secs(10));
+        (scenario.week, scenario.churn.returning, scenario.churn.min_offline) = (None, 1.0, Span::secs(0));
+        (scenario.churn.grace, scenario.players.actions_per_s) = (Span(stage::GRACE), 0.2);
+        let who = of_the_busiest_cell(Pool::Followers, self.0.u32(1..=2));
+        let sleep = match self.0.u8(..4) {
+            0 => Kind::Crash { who, disk: self.one_of(&[DiskFate::Kept, DiskFate::UnsyncedLost]) },
+            1 => Kind::Partition { who, direction: Direction::Both, links: 1.0 },
+            _ => Kind::Pause { who },
+        };
+        scenario.events.push(once(dusk, Some(Span(night + Duration::from_secs(5))), sleep));
+        let goodbye =
+            Kind::Logoff { who: of_the_busiest_cell(Pool::Coordinators, 1), over: Span::secs(0), silent: Some(0.0) };
+        let first = once(dusk + every.0, Some(away), goodbye);
+        scenario.events.push(Event { every: Some(every), until: Some(Span(dusk + night)), ..first });
+    }
+
+    fn add_far_voter(&mut self, scenario: &mut Scenario) {
+        const MURALS_PER_S: f64 = 30.0;
+        let (gathering, burst) = (Duration::from_secs(1), self.span(25_000..=40_000));
+        let start = self.make_room(scenario, gathering + burst.0);
+        scenario.events.retain(|event| !matches!(event.kind, Kind::Crowd { .. }));
+        (scenario.week, scenario.peers.uplink_mbit) = (None, vec![(1.0, 100.0)]);
+        (scenario.players.actions_per_s, scenario.players.paint_bytes) = (0.2, Some(16_000));
+        scenario.players.mix.say = 10.0;
+        let players = scenario.peers.online - scenario.peers.always_on;
+        let actions_per_s = Some((MURALS_PER_S / f64::from(players)).ceil());
+        let painters = Kind::Crowd { players, over: Span(gathering), actions_per_s, host_uplink_mbit: None };
+        let who = Who { of: Pool::Followers, cell: Some(CellChoice::Crowd), amount: Amount::Count(1) };
+        let to = Degradation { delay_ms: Some(self.one_of(&[50.0, 100.0, 200.0])), ..Degradation::default() };
+        scenario
+            .events
+            .extend([once(start, Some(burst), painters), once(start + gathering, None, Kind::Degrade { who, to })]);
+    }
+
+    fn add_many_cells(&mut self, scenario: &mut Scenario) {
+        let (cells, mbit) = (f64::from(self.0.u32(100..=400)), self.one_of(&[0.5, 1.0, 1.0, 3.0]));
+        (scenario.world.start, scenario.world.cell_kb, scenario.world.view_kb) = (Start::Seeded, 1.0, 0.0);
+        scenario.world.cells_per_peer = cells / f64::from(scenario.peers.online);
+        (scenario.week, scenario.peers.uplink_mbit) = (None, vec![(1.0, mbit)]);
+        scenario.churn.grace = Span(LONGEST_GOODBYE);
+        // Idle cells are mended at about five a second for each Mbit/s.
+        scenario.settle.0 += Duration::from_secs((cells / 5.0 / mbit) as u64);
+        let who = Who { of: Pool::Peers, cell: None, amount: Amount::Share(self.one_of(&[0.5, 1.0, 1.0])) };
+        let reboot = Kind::Crash { who, disk: DiskFate::UnsyncedLost };
+        scenario.events.push(once(self.moment(), Some(self.span(100..=10_000)), reboot));
+    }
+
+    /// The faults wait, so that the load alone is judged first.
+    fn add_busy_cell(&mut self, scenario: &mut Scenario) {
+        let (players, mbit) = (self.0.u32(8..=20), self.one_of(&[1.0, 1.5, 3.0]));
+        (scenario.week, scenario.churn.median_session) = (None, Session::Endless);
+        (scenario.peers.online, scenario.peers.uplink_mbit) = (players, vec![(1.0, mbit)]);
+        (scenario.world.start, scenario.world.cell_kb) = (Start::Seeded, 10.0);
+        scenario.world.cells_per_peer = 1.0 / f64::from(players);
+        // With a copy for each of eight followers, they ask for this share of the coordinator's line.
+        let bytes = self.one_of(&[0.7, 1.0, 1.5]) * mbit * 125_000.0 / 8.0 / f64::from(players);
+        (scenario.players.actions_per_s, scenario.players.mix) = (1.0, TALK);
+        scenario.players.paint_bytes = Some(bytes as u16);
+        scenario.duration.0 += 2 * calm::RUNNING_IN;
+        for event in &mut scenario.events {
+            event.at.0 += 2 * calm::RUNNING_IN;
+            let aim = event.kind.who_mut().and_then(|who| who.cell.as_mut());
+            aim.into_iter().for_each(|aim| *aim = CellChoice::Popular(1));
+        }
+    }
+
+    fn add_races(&mut self, scenario: &mut Scenario) {
+        leave_orders_to_the_founder(scenario);
+        (scenario.week, scenario.world.start, scenario.world.base_rules) = (None, Start::Seeded, self.0.bool());
+        for _ in 0..self.0.u8(2..=4) {
+            let (away, lead) = (self.span(100..=15_000), self.span(10..=1_500));
+            let at = away.0 + lead.0 + self.moment().mul_f64(0.8);
+            let at = Duration::from_millis(at.as_millis() as u64);
+            let who = Who { of: Pool::Peers, cell: None, amount: Amount::Share(self.one_of(&[0.2, 0.35, 0.5])) };
+            let absence = match self.0.bool() {
+                true => Kind::Crash { who, disk: DiskFate::Kept },
+                false => Kind::Partition { who, direction: Direction::Both, links: 1.0 },
+            };
+            let left = at - lead.0 - away.0;
+            // They miss an order.
+            scenario.events.extend([once(left, Some(away), absence), once(left, None, Kind::Amend)]);
+            scenario.events.extend([Kind::Amend, Kind::Amend].map(|kind| once(at, None, kind)));
+            let rulings = (0..self.0.u64(2..=5)).map(|nth| once(at + Duration::from_millis(nth), None, Kind::Moderate));
+            scenario.events.extend(rulings);
+            scenario.events.extend(self.0.bool().then(|| once(at, None, Kind::Login { share: 0.1, over: lead })));
+        }
+    }
+
+    fn add_earlier_rules(&mut self, scenario: &mut Scenario) {
+        (scenario.world.start, scenario.world.base_rules) = (Start::Seeded, true);
+        if self.0.u8(..4) > 0 {
+            leave_orders_to_the_founder(scenario);
+            let faults = Vec::from_iter(scenario.events.iter().map(|event| event.at.0));
+            for _ in 0..3 {
+                let at = self.one_of(&faults).saturating_sub(self.span(10..=3_000).0);
+                scenario.events.push(once(at, None, Kind::Amend));
+            }
+        }
+    }
+
+    fn add_successors(&mut self, scenario: &mut Scenario) {
+        for _ in 0..4 {
+            let at = Duration::from_millis(self.0.u64(5_000..scenario.duration.0.as_millis() as u64));
+            scenario.events.push(once(at, None, Kind::Refound));
+        }
+    }
+}
+
+/// The lab signs its own beside hers, and they would undo her appointments.
+fn leave_orders_to_the_founder(scenario: &mut Scenario) {
+    scenario.events.retain(|it| !matches!(it.kind, Kind::Upgrade { .. } | Kind::Order | Kind::Patch));
+}
+
+fn once(at: Duration, lasts: Option<Span>, kind: Kind) -> Event {
+    Event { at: Span(at), lasts, every: None, until: None, kind }
+}
+
+fn of_the_busiest_cell(of: Pool, count: u32) -> Who {
+    Who { of, cell: Some(CellChoice::Popular(1)), amount: Amount::Count(count) }
+}
+
+#[cfg(test)]
+mod tests {
+    use stage::Overrides;
+
+    use super::*;
+    use crate::{HABITS, SMALL_WORLDS, draw};
+
+    #[test]
+    fn every_twist_is_a_sound_file() {
+        let plain = (HABITS..HABITS + 50).flat_map(|seed| [seed, SMALL_WORLDS + seed]);
+        for scenario in plain.flat_map(|plain| Twist::ALL.map(|twist| draw(twist.on(plain)))) {
+            assert_eq!(Scenario::parse(&scenario.to_toml(), Overrides::default()).as_ref(), Ok(&scenario));
+        }
+    }
+}
