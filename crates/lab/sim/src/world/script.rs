@@ -333,8 +333,13 @@ impl Sim {
     }
 
     /// `None` for a key that a liar has made up.
-    pub fn try_number(&self, id: PeerId) -> Option<PeerNo> {
+    pub fn owner_of(&self, id: PeerId) -> Option<PeerNo> {
         self.engine.network.numbers.get(&id).copied()
+    }
+
+    /// Among the cell's voters. [`voters`](Self::voters) leaves them out.
+    pub fn made_up_voters(&self, cell: CellId) -> usize {
+        self.judge.voters(cell).len() - self.voters(cell).len()
     }
 
     pub fn contact(&self, peer: PeerNo) -> Contact {
@@ -348,7 +353,7 @@ impl Sim {
             .into_iter()
             .flatten()
             .flat_map(|invite| invite.contacts)
-            .filter_map(|it| self.try_number(it.id))
+            .filter_map(|it| self.owner_of(it.id))
             .collect()
     }
 
@@ -429,7 +434,7 @@ impl Sim {
 
     /// As of a second ago at most; call [`judge`](Self::judge) first to have them as of now.
     pub fn voters(&self, cell: CellId) -> Vec<PeerNo> {
-        self.judge.voters(cell).into_iter().filter_map(|id| self.try_number(id)).collect()
+        self.judge.voters(cell).into_iter().filter_map(|id| self.owner_of(id)).collect()
     }
 
     pub fn seat(&self, cell: CellId, voter: PeerNo) -> Option<MemberId> {
