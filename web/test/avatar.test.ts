@@ -45,6 +45,8 @@ test("beside a friend, the old machine leaves by itself, and the new one plays a
   await move(ada, "Skyhaven");
   const invite = await ada.page.getByRole("textbox", { name: "Invite" }).inputValue();
   await ada.card("Skyhaven").getByText("Moved to another machine").waitFor();
+  const listed = await (await ada.page.waitForResponse("**/api/worlds")).json();
+  expect(listed).toMatchObject([{ life: "stopped", hosting: null, about: { is_founder: true } }]);
   await ada.screenshot("move");
   await laptop.fill("Join a world", { "Your name": "Ada" });
   await laptop.page.getByLabel("Invite").focus();
@@ -66,7 +68,6 @@ test("whoever left last is told in the dialog that the world needs this machine,
 test("joining a world that one has already says so, and saves the settings that were chosen beside the others", async () => {
   const [ada, bo] = await twoFriends();
   await ada.fill("Join a world", { Invite: await bo.invite("Ada's"), "World's title": "Ours" });
-  await ada.page.getByLabel("Upload at most").selectOption("2 Mbit/s");
   await ada.page.getByLabel("Disk at most").selectOption("2 GB");
   await button(ada.page, "Join").click();
   await ada.page.getByRole("dialog", { name: "You are in this world already" }).waitFor();

@@ -41,6 +41,9 @@ test("joining again lifts a limit", async () => {
   const [ada, bo] = await twoFriends();
   expect(config(ada)).toContain("max-upload");
   await ada.fill("Join a world", { Invite: await bo.invite("Ada's") });
+  // A person cannot choose what is chosen already.
+  expect(await ada.page.getByLabel("Upload at most").inputValue()).not.toBe("");
+  await ada.screenshot("join-again");
   await ada.page.getByLabel("Upload at most").selectOption("What my line allows");
   await button(ada.page, "Join").click();
   await ada.page.getByText("The settings that you chose are saved").waitFor();

@@ -11,6 +11,11 @@ export interface Settings {
   "always-on": boolean;
 }
 
+type Limit = "max-upload" | "max-disk";
+
+/** A limit that is left out stays as it is. */
+export type Chosen = Omit<Settings, Limit> & Partial<Pick<Settings, Limit>>;
+
 export interface World {
   number: number;
   folder: string;
@@ -41,7 +46,7 @@ export interface NewWorld {
   name: string;
   key: string | null;
   file_name?: string;
-  settings: Settings;
+  settings: Chosen;
 }
 
 export type Question = "invite" | "doctor" | "backup" | "key-for-successor" | "vouch";
@@ -98,7 +103,7 @@ export const moveAway = (number: number) => post<Move | null>(`worlds/${number}/
 export const pack = (number: number) => post<null>(`worlds/${number}/pack`);
 export const stay = (number: number) => post<null>(`worlds/${number}/stay`);
 export const remove = (number: number) => post<null>(`worlds/${number}/remove`);
-export const change = (number: number, settings: Settings) => post<null>(`worlds/${number}/settings`, settings);
+export const change = (number: number, settings: Chosen) => post<null>(`worlds/${number}/settings`, settings);
 export const download = async (number: number) => (await send("POST", `worlds/${number}/download`)).blob();
 export const quit = () => post<null>("quit");
 

@@ -34,6 +34,8 @@ const UPLOADS = {
 };
 const DISKS = { "": "What the world needs", "100MB": "100 MB", "500MB": "500 MB", "2GB": "2 GB", "10GB": "10 GB" };
 const PORTS = { "": "if that is needed", always: "always", never: "never" };
+/** An invite may lead to a world that has its limits already, and the form cannot know which. */
+const AS_BEFORE = "as-before";
 const VISIBLE = /[^\s\p{Cc}\p{Default_Ignorable_Code_Point}]/u;
 const UNSET: api.Settings = {
   title: "",
@@ -51,6 +53,7 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
   const [rejoined, setRejoined] = useState<api.World>();
   const [choice, setChoice] = useState<{ loss: string; follow: api.NewWorld }>();
   const next = useRef(close);
+  const [mayRejoin] = useState(way === "join" && worlds.length > 0);
   async function add(form: FormData) {
     const name = String(form.get("name")).trim();
     if (!VISIBLE.test(name) || new TextEncoder().encode(name).length > limits.MAX_NAME) {
@@ -122,7 +125,7 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
           <input name="key" required autocomplete="off" spellcheck={false} />
         </Field>
       )}
-      <SettingsFields settings={UNSET} />
+      <SettingsFields settings={mayRejoin ? { ...UNSET, "max-upload": AS_BEFORE, "max-disk": AS_BEFORE } : UNSET} />
     </Form>
   );
 }
@@ -255,10 +258,12 @@ function SettingsFields({
 /** A value that was written into `config.toml` by hand is offered too. */
 function Choice({ label, name, choices, first }: { label: string; name: string; choices: object; first: string }) {
   const [value, setValue] = useState(first);
+  const all =
+    first in choices ? choices : { [first]: first === AS_BEFORE ? "As before, or no limit" : first, ...choices };
   return (
     <Field label={label}>
       <select name={name} value={value} onChange={({ currentTarget }) => setValue(currentTarget.value)}>
-        {Object.entries(first in choices ? choices : { ...choices, [first]: first }).map(([value, words]) => (
+        {Object.entries(all).map(([value, words]) => (
           <option value={value}>{words}</option>
         ))}
       </select>
@@ -266,12 +271,13 @@ function Choice({ label, name, choices, first }: { label: string; name: string; 
   );
 }
 
-function settingsIn(form: FormData): api.Settings {
+function settingsIn(form: FormData): api.Chosen {
   const text = (name: string) => String(form.get(name) ?? "");
+  const limit = (name: string) => (text(name) === AS_BEFORE ? undefined : text(name));
   return {
     title: text("title"),
-    "max-upload": text("max-upload"),
-    "max-disk": text("max-disk"),
+    "max-upload": limit("max-upload"),
+    "max-disk": limit("max-disk"),
     advertise: text("advertise"),
     "map-port": text("map-port"),
     listen: text("listen"),
