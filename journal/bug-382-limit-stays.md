@@ -4,6 +4,8 @@ Found by a tester, which is a model. The form said "What my line allows", and th
 
 **Cause.** That choice is an empty text, which counted as no choice.
 
-**Fix.** The two limits are saved as the form shows them. So whoever joins again must choose a limit again to keep it.
+**A fix that failed.** The two limits were saved as the form showed them. So an untouched form erased a limit, and the test that saw this had been changed to choose it again.
 
-**Test.** "joining again lifts a limit", in `web/test/settings.test.ts`. It failed in a browser on the earlier program.
+**Fix.** Where an invite may lead to a world that the player has, each limit begins as "As before, or no limit", and is then not sent.
+
+**Test.** "joining again lifts a limit", in `web/test/settings.test.ts`, and "joining a world that one has already…", in `avatar.test.ts`, which is as it first was. Each failed in a browser without its fix.

@@ -1,8 +1,9 @@
 /** Keeping one's avatar, by doing just what the launcher says. */
 
-import { existsSync, readdirSync, readFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { expect, test } from "vitest";
+import { inFolder } from "@driftmoor/client/node";
+import { expect, onTestFinished, test } from "vitest";
 import { button } from "./browser";
 import { Machine, twoFriends } from "./machine";
 
@@ -23,9 +24,7 @@ async function carryKey(from: Machine, to: Machine): Promise<void> {
   await to.submit();
 }
 
-test("a lone founder moves, and takes her world along", async () => {
-  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
-  const { player } = await ada.say("before");
+async function moveByBackup(ada: Machine, laptop: Machine): Promise<void> {
   await move(ada, "Skyhaven");
   await ada.page.getByRole("dialog").getByText("no friend is here").waitFor();
   await ada.screenshot("move-alone");
@@ -36,6 +35,12 @@ test("a lone founder moves, and takes her world along", async () => {
   await laptop.fill("Found a world from a backup", { "Your name": "Ada" });
   await laptop.page.locator("input[type=file]").setInputFiles(await backup.path());
   await carryKey(ada, laptop);
+}
+
+test("a lone founder moves, and takes her world along", async () => {
+  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
+  const { player } = await ada.say("before");
+  await moveByBackup(ada, laptop);
   expect(await laptop.say("after")).toEqual({ player, chat: ["before", "after"] });
 });
 
@@ -98,4 +103,18 @@ test("a machine that is said to hold another history joins afresh, with its avat
   expect(await bo.say("after")).toEqual({ player, chat: ["before", "after"] });
   const [kept] = readdirSync(bo.folder("-launcher")).filter((name) => name.startsWith("removed-"));
   expect(existsSync(join(bo.folder("-launcher"), kept!, "log"))).toBe(true);
+});
+
+test("a letter that still waits moves too, when the world goes along in a backup", async () => {
+  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
+  const { player } = await ada.say("before");
+  await ada.post("worlds/1/leave", null);
+  const letter = { sent: 1, text: "meet at noon", home: null, festival: null };
+  const posts = [{ to: player, action: { keep_copy: { friend: "2".repeat(64), name: "Bo", letter } } }];
+  writeFileSync(join(ada.folder(), "preferences.json"), JSON.stringify({ "post 1": JSON.stringify({ posts }) }));
+  await moveByBackup(ada, laptop);
+  await laptop.say("after");
+  const client = inFolder(laptop.folder());
+  onTestFinished(() => client.close());
+  await expect.poll(async () => (await client.mailbox()).friends[0]?.sent).toEqual([letter]);
 });

@@ -4,7 +4,7 @@ import { type Breach, type PenFriend, refusals } from "@driftmoor/client";
 import { expect, test } from "vitest";
 import { button } from "./browser";
 import { ME } from "./puppet";
-import { actionsSoFar, BO, click, outcome, page, peer, picture, playWithPuppet, settle } from "./scripted";
+import { actionsSoFar, BO, click, outcome, page, peer, picture, playWithPuppet, reopen, settle } from "./scripted";
 
 playWithPuppet();
 
@@ -253,4 +253,60 @@ test("the words of a refused letter outlast the tab, until they are sent again",
   await click("Send");
   await outcome("saved").waitFor();
   await expect.poll(() => peer.kept("refused ")).toEqual([]);
+});
+
+test("a muted friend is not offered as a stranger", async () => {
+  peer.arrive(BO, "Bo");
+  peer.arrive("3".repeat(64), "Cy");
+  peer.bans.muted = [BO];
+  receive();
+  await reopen();
+  await click("Friends");
+  await page.getByText("A new letter takes a few seconds").waitFor();
+  expect(await page.getByRole("button", { name: "Befriend" }).allTextContents()).toEqual([
+    expect.stringContaining("Cy"),
+  ]);
+});
+
+test("a forgotten friend's change of address, which earlier rules file, is neither shown nor answered", async () => {
+  receive({ sent: [], received: [{ ...card(), festival: 0 }] });
+  await click("Friends");
+  await page.getByText("A new letter takes a few seconds").waitFor();
+  await actionsSoFar();
+  expect([await page.getByLabel("Your letter").count(), peer.posts]).toEqual([0, []]);
+});
+
+test("a double click on Visit sails once", async () => {
+  receive({ received: [card(peer.scene.cell + 1)] });
+  await click("Friends");
+  await button(page, "Visit").dblclick();
+  expect(await actionsSoFar()).toMatchObject([{ sail: {} }]);
+});
+
+test("Forget in one tab gives up the letters that another is sending", async () => {
+  mailboxes({});
+  receive();
+  await click("Friends");
+  for (const text of ["first", "second"]) await write(text);
+  await expect.poll(() => peer.kept("post ")).toHaveLength(2);
+  const other = await page.context().newPage();
+  await other.goto(peer.page);
+  await button(other, "Friends").click();
+  await other.locator(".paper li", { hasText: "second" }).waitFor();
+  for (const name of ["Forget", "With all letters"]) await button(other, name).click();
+  await expect.poll(() => peer.kept("post ")).toEqual([]);
+  await other.close();
+
+  // Its echo comes after the other tab's news, and it is posted after whatever this tab has not given up.
+  await write("third");
+  await page.locator(".paper li", { hasText: /third.*Not delivered yet/ }).waitFor();
+  await actionsSoFar();
+  const before = postsTo(BO).length;
+  mailboxes({ [BO]: null, [ME]: null });
+  const delivered = () =>
+    postsTo(BO)
+      .slice(before)
+      .map((it) => "letter" in it && it.letter.letter.text);
+  await expect.poll(delivered).toContain("third");
+  expect(new Set(delivered())).toEqual(new Set(["third"]));
 });

@@ -55,6 +55,8 @@ export class Puppet {
   disk: Promise<void> = Promise.resolve();
   private readonly sight = new Sight();
   private readonly sockets: WebSocketServer;
+  /** Each tells one tab the preferences. */
+  private readonly tabs = new Set<() => void>();
   private readonly proven = new WeakSet<object>();
 
   /** What is seen from afar, by cell, or the words of an error. Under null is the mailbox. */
@@ -133,8 +135,10 @@ export class Puppet {
       for (const [name, value] of Object.entries<string | null>(changes))
         if (value === null) delete this.preferences[name];
         else this.preferences[name] = value;
-      tell();
+      this.tabs.forEach((tell) => tell());
     });
+    this.tabs.add(tell);
+    tab.on("close", () => this.tabs.delete(tell));
     tell();
   }
 

@@ -26,6 +26,12 @@ export function playWithPuppet(): void {
   });
 }
 
+/** The page asks its peer for everything anew. */
+export async function reopen(): Promise<void> {
+  await page.reload();
+  await page.locator(".tag.mine").waitFor({ state: "attached" });
+}
+
 export const outcome = (state: string, hasText = "") => page.locator(`.outcomes .${state}`, { hasText });
 
 export async function click(...names: string[]): Promise<void> {

@@ -85,6 +85,15 @@ test("a double click on a button that stays as it is counts twice", async () => 
   expect(await actionsSoFar()).toHaveLength(2);
 });
 
+test("two clicks on Accept that come before the page is redrawn accept once", async () => {
+  peer.arrive(BO, "Bo");
+  peer.scene.view.avatars[1]!.offer = { id: 1, to: null, give: [{ id: "3.0", kind: "amber" }], want: [], lapses: 9999 };
+  peer.show(peer.scene);
+  await click("Trade");
+  await button(page, "Accept").evaluate((it: HTMLElement) => (it.click(), it.click()));
+  expect(await actionsSoFar()).toEqual([{ accept: { from: 1, offer: 1 } }]);
+});
+
 test("a refused line of chat comes back, and waits for one that is being typed", async () => {
   const field = page.getByLabel("Say something");
   await field.fill("first");

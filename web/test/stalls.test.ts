@@ -90,3 +90,18 @@ test("stock of the price's kind is no takings, and stays when the price changes"
   await expect.poll(() => peer.actions[0]?.action).toEqual({ price: { stall: 1, price: null } });
   expect(await page.getByText("Takings").count()).toBe(0);
 });
+
+test.each([
+  [390, 664],
+  [320, 568],
+])("at %i by %i pixels, an offer can be made without scrolling", async (width, height) => {
+  await page.setViewportSize({ width, height });
+  peer.arrive(BO, "W".repeat(limits.MAX_NAME));
+  await click("Trade", "Ask for Plank");
+  await picture(`offer-${width}`);
+  const isInSight = (it: HTMLElement) => {
+    const { left, right, top, height } = it.getBoundingClientRect();
+    return [left + 4, right - 4].every((x) => document.elementFromPoint(x, top + height / 2) === it);
+  };
+  expect(await button(page, "Make the offer").evaluate(isInSight)).toBe(true);
+});

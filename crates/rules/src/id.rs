@@ -21,6 +21,8 @@ pub(crate) const SAFE_PATCHES: u16 = 19;
 pub(crate) const TAKINGS: u16 = 19;
 /// From these on, a mailbox knows which letters have been shown.
 pub(crate) const READ_COUNTS: u16 = SECOND_PLATFORM;
+/// From these on, a new name or home brings back no friend who was forgotten.
+pub(crate) const UPDATE_CARDS: u16 = 19;
 
 /// The rules of a world that has had no order. The release of rules 17 talks to no other, so nobody need be waited for.
 pub const BASE: RulesId = RulesId { version: 18, fingerprint: [0x23, 0x3d, 0xe8, 0x4d, 0x05, 0x9e] };

@@ -13,7 +13,7 @@ use ts_rs::TS;
 use wire::{CellId, Hash, PlayerId, encode};
 
 use crate::decide::{nameable, require, sayable};
-use crate::id::READ_COUNTS;
+use crate::id::{READ_COUNTS, UPDATE_CARDS};
 use crate::limits::{MAX_CORRESPONDENTS, MAX_LETTERS, MAX_MAIL};
 use crate::receipts::{Novelty, Receipt, Receipts, Thread, beyond_dates};
 use crate::{Action, Breach};
@@ -27,8 +27,14 @@ pub struct Letter {
     pub text: String,
     /// The writer's homestead.
     pub home: Option<CellId>,
-    /// An island to which the reader is invited.
+    /// An island to which the reader is invited. On a card, any island makes it an update, which befriends nobody.
     pub festival: Option<CellId>,
+}
+
+impl Letter {
+    fn is_update(&self) -> bool {
+        self.text.is_empty() && self.festival.is_some()
+    }
 }
 
 /// Somebody who has written to the player, or been written to.
@@ -166,6 +172,9 @@ impl Mailboxes {
         let known = self.friends.get(&owner).map_or(&[][..], Vec::as_slice);
         let index = known.iter().position(|friend| friend.player == player).unwrap_or(known.len());
         if index == known.len() {
+            if rules >= UPDATE_CARDS && letter.is_update() {
+                return Ok(());
+            }
             let all: usize = self.friends.values().map(Vec::len).sum();
             require(index < MAX_CORRESPONDENTS && all < MAX_MAIL, Breach::MailboxFull)?;
             let (received, sent, ids) = Default::default();

@@ -39,6 +39,8 @@ export interface ActOptions {
   patienceMs?: number;
   onId?: (id: ActionId) => void;
   cell?: CellId;
+  /** Ends the retries. The outcome is then unknown. */
+  signal?: AbortSignal;
 }
 
 interface News {
@@ -111,13 +113,13 @@ export class Client {
    * Acts, at most once, and retries for as long as the outcome is unknown and `patienceMs` lasts. With a `cell`, it is
    * refused if the avatar is in another by then.
    */
-  async act(action: Action, { patienceMs = PATIENCE_MS, onId, cell }: ActOptions = {}): Promise<Outcome> {
+  async act(action: Action, { patienceMs = PATIENCE_MS, onId, cell, signal }: ActOptions = {}): Promise<Outcome> {
     const deadline = performance.now() + patienceMs;
     let request = { type: "act" as const, id: this.nextAction(), action, retry: false, nonce: this.nonce, cell };
     let outcome: Outcome = "unknown";
-    while (!this.closed && performance.now() < deadline) {
+    while (!this.closed && !signal?.aborted && performance.now() < deadline) {
       onId?.(request.id);
-      const reply = await this.ask(`action ${request.id}`, request, deadline - performance.now());
+      const reply = await this.ask(`action ${request.id}`, request, deadline - performance.now(), signal);
       outcome = reply?.type === "outcome" ? reply.outcome : "unknown";
       if (outcome === "unknown") {
         request = { ...request, retry: true };
@@ -170,9 +172,16 @@ export class Client {
   }
 
   /** Sends a letter or the like to a player who may be anywhere, again and again until it is answered or `patienceMs` ends. */
-  async post(to: Api.PeerId, action: Action, { patienceMs = PATIENCE_MS } = {}): Promise<Posted> {
+  async post(
+    to: Api.PeerId,
+    action: Action,
+    { patienceMs = PATIENCE_MS, signal }: Pick<ActOptions, "patienceMs" | "signal"> = {},
+  ): Promise<Posted> {
     const [nonce, firstTag] = [drawNonce(), this.lastTag + 1];
-    for (const deadline = performance.now() + patienceMs; !this.closed && performance.now() < deadline;) {
+    for (
+      const deadline = performance.now() + patienceMs;
+      !this.closed && !signal?.aborted && performance.now() < deadline;
+    ) {
       const tag = ++this.lastTag;
       const request = { type: "post" as const, tag, to, action, nonce };
       const reply = await this.ask(`question ${tag}`, request, Math.min(PATIENCE_MS, deadline - performance.now()));
@@ -307,16 +316,19 @@ export class Client {
     throw new Error(reply?.type === "error" ? reply.message : "the peer did not answer in time. Is it running?");
   }
 
-  private ask(ticket: string, request: Request, patienceMs: number): Promise<Reply | null> {
+  private ask(ticket: string, request: Request, patienceMs: number, signal?: AbortSignal): Promise<Reply | null> {
     const bytes = new TextEncoder().encode(JSON.stringify(request)).length;
     if (bytes > MAX_REQUEST) return Promise.resolve(tooLong(request));
     return new Promise((resolve) => {
       const answer = (reply: Reply | null) => {
         clearTimeout(timer);
+        signal?.removeEventListener("abort", giveUp);
         this.unanswered.delete(ticket);
         resolve(reply);
       };
-      const timer = setTimeout(answer, patienceMs, null);
+      const giveUp = () => answer(null);
+      const timer = Number.isFinite(patienceMs) ? setTimeout(giveUp, patienceMs) : undefined;
+      signal?.addEventListener("abort", giveUp);
       const asked = { request, answer };
       this.unanswered.set(ticket, asked);
       if (this.connected) this.put(asked);

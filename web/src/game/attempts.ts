@@ -22,6 +22,10 @@ import { designInfo, sentence } from "./names";
 
 /** Through an outage an action is retried for this long, and only then is it given up as unknown. */
 export const PATIENCE_MS = 120_000;
+/** Typed words are never given up so, or they could be saved after they had come back to their field. */
+const TYPED = ["say", "write"];
+/** Done twice in a row, these could only fail, so the repeat is the other half of a double click. */
+const ONCE = ["accept", "cancel", "sail", "pick_up"];
 /** More than this are pending only if nothing is being answered, and then more would not help. */
 const MAX_PENDING = 24;
 const MAX_KEPT = MAX_PENDING + 8;
@@ -46,6 +50,9 @@ export class Attempts {
   all: Attempt[] = [];
   onUndone = () => {};
   private count = 0;
+  private last?: { asked: string; attempt: Attempt; isSaved: Promise<boolean> };
+  /** One for each action that is under way. */
+  private readonly retries = new Set<AbortController>();
 
   constructor(
     private readonly client: Client,
@@ -54,6 +61,7 @@ export class Attempts {
   ) {
     client.on("event", ({ action }) => this.stopAwaiting((attempt) => action !== null && attempt.id === action));
     client.on("view", () => this.stopAwaiting((attempt) => attempt.state === "saved"));
+    client.on("change", () => this.whyBarred && this.retries.forEach((it) => it.abort()));
   }
 
   awaited<Type extends Flat<Action>["type"]>(type: Type): Extract<Flat<Action>, { type: Type }>[] {
@@ -69,27 +77,61 @@ export class Attempts {
 
   /** Says whether it was saved. */
   async act(asked: Action): Promise<boolean> {
-    const { hello, sight } = this.client;
-    if (!hello || !sight.scene) return false;
-    const action = flat(asked);
-    const crowded = this.all.filter((it) => it.action && it.state === "pending").length >= MAX_PENDING;
+    const [action, json, { last }] = [flat(asked), JSON.stringify(asked), this];
+    if (ONCE.includes(action.type) && last?.asked === json && this.stands(last.attempt)) return last.isSaved;
     // These come in runs, of which only the latest is worth a line.
     if (action.type === "walk" || action.type === "sculpt")
       this.all = this.all.filter((old) => old.action?.type !== action.type || old.state === "pending");
-    const attempt = this.begin(this.describe(asked));
+    const words = this.describe(asked);
+    const attempt = TYPED.includes(action.type) ? this.persist(words, "The island") : this.begin(words);
     Object.assign(attempt, { action, awaited: true, spends: this.cost(action) });
+    this.last = { asked: json, attempt, isSaved: this.carryOut(asked, attempt) };
+    return this.last.isSaved;
+  }
 
+  private stands(attempt: Attempt): boolean {
+    return this.all.includes(attempt) && (attempt.state === "pending" || attempt.state === "saved");
+  }
+
+  private async carryOut(asked: Action, attempt: Attempt): Promise<boolean> {
     const began = performance.now();
-    // A click on this island must not be done to the next. In a sandbox one crossing may be asked for upon another.
-    const anywhere = ["say", "craft", "rename", "sail", ...(sight.scene.view.sandbox ? ["cross"] : [])];
-    const cell = anywhere.includes(action.type) ? undefined : sight.scene.cell;
-    const options = { patienceMs: PATIENCE_MS, cell, onId: (id: ActionId) => void (attempt.id = id) };
-    const outcome = crowded ? { refused: { why: "overloaded" as const } } : await this.client.act(asked, options);
-    attempt.awaited &&=
-      isSaved(outcome) && outcome.saved.cell === sight.scene.cell && outcome.saved.version > sight.scene.version;
+    const outcome = await this.send(asked, (id) => void (attempt.id = id));
+    const { cell, version } = this.client.sight.scene!;
+    attempt.awaited &&= isSaved(outcome) && outcome.saved.cell === cell && outcome.saved.version > version;
     if (isSaved(outcome)) this.end(attempt, "saved", `${Math.round(performance.now() - began)} ms`);
     else this.fail(attempt, outcome);
     return isSaved(outcome);
+  }
+
+  private async send(asked: Action, onId: (id: ActionId) => void): Promise<Outcome> {
+    if (this.whyBarred) return { refused: { why: "not_in_play" } };
+    if (this.retries.size >= MAX_PENDING) return { refused: { why: "overloaded" } };
+    const [{ type }, scene, retry] = [flat(asked), this.client.sight.scene!, new AbortController()];
+    // A click on this island must not be done to the next. In a sandbox one crossing may be asked for upon another.
+    const anywhere = ["say", "craft", "rename", "sail", ...(scene.view.sandbox ? ["cross"] : [])];
+    const cell = anywhere.includes(type) ? undefined : scene.cell;
+    const patienceMs = TYPED.includes(type) ? Infinity : PATIENCE_MS;
+    this.retries.add(retry);
+    const outcome = await this.client.act(asked, { patienceMs, cell, onId, signal: retry.signal });
+    this.retries.delete(retry);
+    return outcome;
+  }
+
+  private get whyBarred(): string | undefined {
+    const { waiting } = this.client.sight;
+    if (!waiting || typeof waiting === "string" || !("not_admitted" in waiting)) return;
+    const { state } = waiting.not_admitted.admission;
+    if (state === "banned") return "you are banned from this world";
+    if (state === "unapproved") return "a moderator has yet to approve of you";
+    if (state === "expelled" || state === "rejected")
+      return "you have no place in this world. Only another invite lets you in";
+  }
+
+  /** Lists what is tried until `who` answers. That may take days, and the list is for the last few minutes. */
+  persist(words: string, who: string): Attempt {
+    const [attempt, why] = [this.begin(words), `${who} is not answering. This page keeps trying.`];
+    setTimeout(() => attempt.state === "pending" && this.end(attempt, "unknown", why), PATIENCE_MS);
+    return attempt;
   }
 
   /** Lists something as pending. */
@@ -112,16 +154,10 @@ export class Attempts {
   }
 
   fail(attempt: Attempt, outcome: Outcome): void {
-    const { waiting } = this.client.sight;
-    const isBarred = outcome !== "unknown" && waiting && typeof waiting !== "string" && "not_admitted" in waiting;
-    const why = isBarred
-      ? waiting.not_admitted.admission.state === "banned"
-        ? "you are banned from this world"
-        : waiting.not_admitted.admission.state === "unapproved"
-          ? "a moderator has yet to approve of you"
-          : "you have no place in this world. Only another invite lets you in"
-      : explain(outcome);
-    this.end(attempt, outcome === "unknown" ? "unknown" : "undone", sentence(why));
+    const { whyBarred } = this;
+    if (outcome !== "unknown") return this.end(attempt, "undone", sentence(whyBarred ?? explain(outcome)));
+    const why = whyBarred ? `${whyBarred}. This may have been saved before that` : explain(outcome);
+    this.end(attempt, "unknown", sentence(why));
   }
 
   /** Lists something that another player has done to this one. */

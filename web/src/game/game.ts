@@ -7,7 +7,9 @@ import {
   type CellId,
   CENTRE,
   type Client,
+  type Cost,
   type Design,
+  designInfo,
   distance,
   hasFairWinds,
   kindInfo,
@@ -75,8 +77,8 @@ export class Game {
   readonly player: PeerId;
   readonly world: WorldInfo;
   panel: Panel | null = null;
-  /** A building whose site is being chosen: a new one, or one that is `moving`. */
-  siting: { design: Design; inscription: string; moving?: BuildingId } | null = null;
+  /** A building whose site is being chosen: a new one, with the `cost` that was shown, or one that is `moving`. */
+  siting: { design: Design; inscription: string; cost?: Cost; moving?: BuildingId } | null = null;
   /** What tiles are being laid with, and those of the stroke that the hand is making. */
   paving: { surface: Surface | null; stroke: Tile[] } | null = null;
   /** What the ground is being shaped with. */
@@ -222,6 +224,7 @@ export class Game {
 
   /** With no spot, on the nearest clear ground. A spot that is taken is refused, and another can be chosen. */
   async buildAt(spot?: Spot): Promise<void> {
+    this.closeOutdated();
     if (!this.siting) return;
     const [{ design, inscription, moving }, at] = [this.siting, spot ? whole(spot) : null];
     if (!at || isClear(this.scene.view, design, at, moving)) this.siting = null;
@@ -262,8 +265,7 @@ export class Game {
     if (!figure) return;
     if ("name" in event) meet(figure);
     if (event.type === "traded" && event.with === this.me) this.attempts.tell(`${nameOf(figure)} took your offer`);
-    // A card tells them the new name.
-    if (event.type === "renamed" && event.who === this.me) this.mail.friends.forEach((it) => this.mail.write(it));
+    if (event.type === "renamed" && event.who === this.me) this.mail.friends.forEach((it) => this.mail.update(it));
   }
 
   private meetAll(): void {
@@ -278,12 +280,25 @@ export class Game {
       this.ground.forget();
       this.open(null);
     }
+    this.closeOutdated();
     this.ground.follow();
     this.afar.keep(this.scene);
     if (view.avatars[this.me ?? -1]?.player !== this.player) this.me = slotOf(view, this.player);
     this.earlierName = this.lastName;
     this.fetchMural();
     this.changed();
+  }
+
+  /** A building may be removed, or its cost patched, while the player is busy with it. */
+  private closeOutdated(): void {
+    const { panel, siting, scene } = this;
+    const building = panel?.name === "building" ? panel.id : siting?.moving;
+    if (building !== undefined && !scene.view.buildings.some(({ id }) => id === building)) this.open(null);
+    if (!siting?.cost) return;
+    const { name, cost } = designInfo(siting.design);
+    if (cost.any === siting.cost.any && cost.kinds.join() === siting.cost.kinds.join()) return;
+    this.open({ name: "build" });
+    this.attempts.tell(`${name} has a new cost`, "Choose it again to build it.");
   }
 
   /** An event only names a new mural. One read is under way at most, and the next change asks again if it failed. */

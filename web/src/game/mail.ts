@@ -2,7 +2,7 @@
 
 import { type CellId, explain, type Letter, type PeerId, type PenFriend, stalenesses } from "@driftmoor/client";
 import { preferences } from "../tab";
-import { type Attempt, PATIENCE_MS } from "./attempts";
+import { PATIENCE_MS } from "./attempts";
 import type { Game } from "./game";
 import { sentence } from "./names";
 import { MAILBOX_LAG_MS, Outbox, type Outgoing, typed } from "./outbox";
@@ -13,6 +13,13 @@ import { evenWhileHidden } from "./timer";
 const [CHECK_EVERY_MS, WHILE_OPEN_MS] = [12_000, 2000];
 
 export const homeOf = ({ received }: PenFriend): CellId | null => received.at(-1)?.home ?? null;
+
+/** As a card's `festival`, it makes that an update, which befriends nobody. See `Letter` in `crates/rules/src/mail.rs`. */
+const UPDATE = 0;
+
+/** Before rules 19, a mailbox files the update of a friend who was forgotten. */
+const isFriend = ({ sent, received }: PenFriend) =>
+  sent.length > 0 || received.some(({ text, festival }) => text || festival === null);
 
 /** The field of the drafts in which a letter to that friend is written. */
 export const letterTo = (friend: PeerId) => `letter ${friend}`;
@@ -49,7 +56,10 @@ export class Mail {
       if (!known.sent.some(({ sent, text }) => sent === letter.sent && text === letter.text))
         friends.set(friend.player, { ...known, sent: [...known.sent, letter] });
     }
-    return [...friends.values()].filter(this.game.moderation.hears).map((friend) => this.game.asNamedHere(friend));
+    return [...friends.values()]
+      .filter(isFriend)
+      .filter(this.game.moderation.hears)
+      .map((friend) => this.game.asNamedHere(friend));
   }
 
   /** How far a letter has got, and whether what is left to do would outlast this tab. */
@@ -89,9 +99,14 @@ export class Mail {
     void this.send(this.outbox.add(friend, this.game.lastName || "A drifter", letter));
   }
 
+  /** Tells a friend the player's name and home, unless they have forgotten the player. */
+  update(friend: Person): void {
+    this.write(friend, "", UPDATE);
+  }
+
   async forget(friend: PeerId): Promise<void> {
     const { attempts } = this.game;
-    const attempt = this.begin(this.game.describe({ forget: { friend } }));
+    const attempt = attempts.persist(this.game.describe({ forget: { friend } }), "A mailbox");
     const posted = await this.outbox.forget(friend, PATIENCE_MS);
     if (posted !== "posted") return attempts.fail(attempt, posted);
     attempts.end(attempt, "saved");
@@ -103,7 +118,7 @@ export class Mail {
   /** A letter is saved only once the writer's copy is. */
   private async send(outgoing: Outgoing): Promise<void> {
     const [{ attempts }, { friend, name, letter }] = [this.game, outgoing];
-    const attempt = this.begin(this.game.describe({ letter: { name, letter } }));
+    const attempt = attempts.persist(this.game.describe({ letter: { name, letter } }), "A mailbox");
     const delivery = outgoing.stage === "sending" ? await this.outbox.advance(outgoing) : "posted";
     if (delivery !== "posted") {
       this.giveBack(outgoing);
@@ -119,15 +134,6 @@ export class Mail {
 
   private giveBack(outgoing: Outgoing): void {
     this.game.drafts.giveBack(letterTo(outgoing.friend.player), typed(outgoing), () => this.outbox.discard(outgoing));
-  }
-
-  /** A mailbox may be frozen for days, and the list of actions is for the last few minutes. */
-  private begin(words: string): Attempt {
-    const { attempts } = this.game;
-    const attempt = attempts.begin(words);
-    const why = "A mailbox is not answering. This page keeps trying.";
-    setTimeout(() => attempt.state === "pending" && attempts.end(attempt, "unknown", why), PATIENCE_MS);
-    return attempt;
   }
 
   /** A stale scene may be from before the key moved, and friends may have been told of another home since. */
@@ -163,7 +169,8 @@ export class Mail {
       const last = friend.sent.at(-1);
       if (last?.home === home || this.told.get(friend.player) === home) continue;
       if (!last) this.game.attempts.tell(`${nameOf(friend)} has befriended you`, "Open Friends to write to them.");
-      this.write(friend);
+      if (last) this.update(friend);
+      else this.write(friend);
     }
   }
 }

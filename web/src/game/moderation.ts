@@ -2,7 +2,8 @@
 
 import type { BanList, Client, Moderation as Change, PeerId } from "@driftmoor/client";
 
-const ASK_EVERY_MS = 15_000;
+/** With 100,000 bans a list takes the peer tens of milliseconds, so a long one is asked for less often. */
+const [ASK_EVERY_MS, WHILE_LONG_MS, LONG_LIST] = [2000, 15_000, 5000];
 
 export class Moderation {
   list: BanList | null = null;
@@ -12,9 +13,13 @@ export class Moderation {
     private readonly client: Client,
     private readonly changed: () => void,
   ) {
+    this.keepAsking();
+  }
+
+  /** The command line or another tab may change it. */
+  private keepAsking(): void {
     this.refresh();
-    // With 100,000 bans a list takes the peer tens of milliseconds, so only whoever waits for news asks again.
-    setInterval(() => this.list?.screening !== "none" && this.refresh(), ASK_EVERY_MS);
+    setTimeout(() => this.keepAsking(), this.list && this.list.count > LONG_LIST ? WHILE_LONG_MS : ASK_EVERY_MS);
   }
 
   refresh(): void {

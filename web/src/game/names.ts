@@ -140,7 +140,7 @@ export function describe(action: Action, { view, satchel }: Scene, titleOf: (cel
     case "settle":
       return "Shape the ground";
     case "letter":
-      return about.letter.festival !== null
+      return about.letter.text && about.letter.festival !== null
         ? "Send an invitation"
         : about.letter.text
           ? "Send a letter"

@@ -36,12 +36,17 @@ export class Outbox {
   private waiting: Outgoing[] = [];
   /** The last post to each mailbox. The next waits for it, so that they arrive in order. */
   private readonly queues = new Map<PeerId, Promise<unknown>>();
+  private readonly retries = new WeakMap<Outgoing, AbortController>();
 
   constructor(
     private readonly client: Client,
     private readonly player: PeerId,
   ) {
-    const note = () => (this.waiting = this.stored("post"));
+    const note = () => {
+      this.waiting = this.stored("post");
+      const givenUp = preferences.get(`given up ${player}`)?.split(",").map(Number);
+      for (const outgoing of this.letters) if (givenUp?.includes(outgoing.nonce)) this.drop(outgoing);
+    };
     preferences.onNews(note);
     note();
   }
@@ -86,9 +91,11 @@ export class Outbox {
     const { stage } = outgoing;
     const { to, action } = this.postsLeft(outgoing)[0]!;
     const posted = await this.enqueue(to, async () => {
+      const retry = new AbortController();
+      this.retries.set(outgoing, retry);
       let posted: Posted = "unknown";
       while (posted === "unknown" && this.letters.includes(outgoing) && !this.client.trouble)
-        posted = await this.client.post(to, action);
+        posted = await this.client.post(to, action, { signal: retry.signal });
       return posted;
     });
     if (posted === "posted") {
@@ -105,7 +112,10 @@ export class Outbox {
 
   /** Gives up what is on its way to that friend too, since a late copy would bring them back. */
   forget(friend: PeerId, patienceMs: number): Promise<Posted> {
-    for (const outgoing of this.all) if (outgoing.friend.player === friend) this.drop(outgoing);
+    const theirs = this.all.filter((it) => it.friend.player === friend);
+    // Another tab may be sending them, and cannot tell one that was given up from one that was saved.
+    if (theirs.length) preferences.set(`given up ${this.player}`, theirs.map(({ nonce }) => nonce).join());
+    theirs.forEach((outgoing) => this.drop(outgoing));
     for (const outgoing of this.refused()) if (outgoing.friend.player === friend) this.discard(outgoing);
     return this.enqueue(this.player, () => this.client.post(this.player, { forget: { friend } }, { patienceMs }));
   }
@@ -118,6 +128,7 @@ export class Outbox {
 
   private drop(outgoing: Outgoing): void {
     this.letters = this.letters.filter((it) => it !== outgoing);
+    this.retries.get(outgoing)?.abort();
     this.store(outgoing);
   }
 

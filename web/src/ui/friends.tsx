@@ -27,7 +27,9 @@ export function Friends({ game }: Props) {
     friends.find(({ player }) => player === chosen) ?? friends.find((it) => game.mail.unread(it)) ?? friends[0];
   if (friend && friend.player !== chosen) choose(friend.player);
   const strangers = game.scene.view.avatars.flatMap((it) =>
-    it && it.player !== game.player && !friends.some(({ player }) => player === it.player) ? [it] : [],
+    it && it.player !== game.player && game.moderation.hears(it) && !friends.some(({ player }) => player === it.player)
+      ? [it]
+      : [],
   );
   const [listed, search] = useSearch(strangers);
   return (

@@ -17,6 +17,20 @@ const CONTROLS = [
 ] as const;
 
 export function Name({ game }: Props) {
+  const { list } = game.moderation;
+  return (
+    <Window game={game} title={game.name === null ? "Welcome, drifter" : "Your name"}>
+      <img src={portrait(game.player)} alt="" />
+      {list?.screening === "probation" ? (
+        <p>You are on probation. Once a moderator has approved of you, choose a name under Help.</p>
+      ) : (
+        list && <NameForm game={game} />
+      )}
+    </Window>
+  );
+}
+
+function NameForm({ game }: Props) {
   const [[name, setName], input] = [useState(game.name ?? ""), useRef<HTMLInputElement>(null)];
   useEffect(() => input.current?.focus(), []);
   const submit = async (event: SubmitEvent) => {
@@ -25,8 +39,7 @@ export function Name({ game }: Props) {
     if ((await game.act({ rename: { name: name.trim() } })) && game.panel?.name === "name") game.open(null);
   };
   return (
-    <Window game={game} title={game.name === null ? "Welcome, drifter" : "Your name"}>
-      <img src={portrait(game.player)} alt="" />
+    <>
       <p>What shall the others call you?</p>
       <form onSubmit={submit}>
         <input
@@ -39,7 +52,7 @@ export function Name({ game }: Props) {
           That is me
         </button>
       </form>
-    </Window>
+    </>
   );
 }
 

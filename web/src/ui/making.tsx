@@ -28,7 +28,7 @@ function sources({ kinds }: Cost): string {
     const { creature } = kindInfo(kind);
     if (creature) return `${kindInfo(kind).name} (a ${creature.name}, by ${creature.hours})`;
     const made = seed ? `planted ${seed.name}` : recipeFor(kind) ? "crafted" : maker?.name;
-    return `${kindInfo(kind).name} (${made || where})`;
+    return `${kindInfo(kind).name} (${made || where || "not made or found any more"})`;
   };
   return kinds.length ? `Takes ${[...new Set(kinds)].map(source).join(", ")}.` : "Takes whatever you have most of.";
 }
@@ -111,7 +111,7 @@ export function Build({ game }: Props) {
       if (hastens) about += " At home it makes everything grow twice as fast.";
       const make = () => {
         game.open(null);
-        game.siting = { design, inscription: input.value };
+        game.siting = { design, inscription: input.value, cost };
       };
       return { name, about, picture: designPicture(design), cost, make };
     });

@@ -171,3 +171,28 @@ fn a_letter_stays_until_it_is_shown_and_a_writer_is_refused_only_for_eight_that_
         assert_eq!(cell.letters_to(BOB).len(), MAX_LETTERS);
     }
 }
+
+fn friends_after_the_update_of_one_who_was_forgotten() -> usize {
+    let (mut cell, update) = (Island::at(6).cell, |sent| Letter { festival: Some(CellId(0)), ..letter(sent, "") });
+    cell.receive(ADA, BOB, &from("Ada", letter(1, ""))).unwrap();
+    cell.receive(ADA, BOB, &from("Adele", update(2))).unwrap();
+    assert_eq!(cell.friends_of(BOB)[0].name, "Adele");
+    cell.receive(BOB, BOB, &Action::Forget { friend: ADA }).unwrap();
+    cell.receive(ADA, BOB, &from("Addie", update(3))).unwrap();
+    let friends = cell.friends_of(BOB).len();
+    cell.receive(ADA, BOB, &from("Ada", letter(4, ""))).unwrap();
+    assert_eq!(cell.friends_of(BOB)[0].name, "Ada");
+    friends
+}
+
+#[test]
+fn an_update_renames_a_friend_and_brings_back_none_who_was_forgotten() {
+    assert_eq!(friends_after_the_update_of_one_who_was_forgotten(), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue 392: a forgotten friend is back")]
+fn nor_does_it_under_rules_18() {
+    let is_forgotten = || friends_after_the_update_of_one_who_was_forgotten() == 0;
+    under(18, || assert!(is_forgotten(), "known issue 392: a forgotten friend is back"));
+}
