@@ -1,13 +1,6 @@
 """What other commands take and say."""
 
-import signal
-import time
-from asyncio import sleep
-
-from trials.stage import until
-from world import RECOVERY_S
-
-from . import issue, must, need
+from . import issue, must
 
 
 @issue
@@ -17,21 +10,3 @@ async def backup_has_what_was_erased(stage):
     await must(ada, "erase", "chat", ada.key)
     await must(ada, "backup", file)
     return b"a rude word" in file.read_bytes() and "a backup from after the erasure has the words"
-
-
-@issue
-async def woken_peer_saw_its_friends_just_now(stage):
-    ada, bo, cy = await stage.world(3)
-    await sleep(5)
-    bo.process.send_signal(signal.SIGSTOP)
-    for friend in ada, cy:
-        friend.process.kill()
-    gone = time.time()
-    await sleep(60)
-    bo.process.send_signal(signal.SIGCONT)
-
-    async def last_seen():
-        return [friend["last_seen"] for wait in (await bo.status())["waiting"] for friend in wait["absent"]]
-
-    late = max(need(await until(RECOVERY_S, last_seen), "Bo waits for his friends")) - gone
-    return late > 30 and f"a friend was last seen {late:.0f} s after it had gone"

@@ -143,6 +143,11 @@ pub trait Game: Send + Sync {
     fn letters(&self, _private: &[u8]) -> Vec<Letter> {
         Vec::new()
     }
+
+    /// The cell that the avatar with this private part has made its own, if the game has such a thing.
+    fn homestead(&self, _private: &[u8]) -> Option<CellId> {
+        None
+    }
 }
 
 impl dyn Game + '_ {

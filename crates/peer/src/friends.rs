@@ -86,7 +86,9 @@ impl Friends {
     }
 
     /// A round of chores. `name` is that of this peer's avatar, if it is in sight.
-    pub fn tend(&mut self, env: &mut Env, name: Option<String>) {
+    ///
+    /// After a sleep all still count as online, so nobody is seen who has not been heard since `caught_up_at`.
+    pub fn tend(&mut self, env: &mut Env, name: Option<String>, caught_up_at: Time) {
         let is_renamed = name.is_some_and(|name| self.rename(env.net.me.id, &name));
         if is_renamed {
             self.save(env);
@@ -102,7 +104,7 @@ impl Friends {
         online.retain(|contact| is_online(net, contact.id));
         let before = std::mem::replace(&mut self.online, online.iter().map(|contact| contact.id).collect());
         let wall_time = self.wall_time(net.now);
-        for contact in online.iter().chain([&net.me]) {
+        for contact in online.iter().filter(|it| net.links.heard_at(it.id) >= Some(caught_up_at)).chain([&net.me]) {
             self.entry(contact.id).last_seen = wall_time;
         }
         self.make_room(net.me.id);

@@ -69,6 +69,12 @@ pub struct Status {
     /// Two other peers run at this address, and a cell seats only two of one address.
     #[serde(default)]
     pub home_is_full: bool,
+    /// The player's, if `knows_homestead`.
+    #[serde(default)]
+    pub homestead: Option<CellId>,
+    /// The avatar is in play, or this peer has seen it set out on the crossing that it is on.
+    #[serde(default)]
+    pub knows_homestead: bool,
 }
 
 /// Cells in which most voters came by one invite, or by invites of those who did. They freeze if those all leave.

@@ -155,6 +155,10 @@ impl Game for Driftmoor {
     fn letters(&self, private: &[u8]) -> Vec<game::Letter> {
         decode::<Private>(private).unwrap_or_default().friends.iter().flat_map(PenFriend::letters).collect()
     }
+
+    fn homestead(&self, private: &[u8]) -> Option<CellId> {
+        decode::<Private>(private).ok()?.satchel.home
+    }
 }
 
 impl game::Cell for Cell {

@@ -84,6 +84,10 @@ impl Game for Next {
         Driftmoor.letters(private)
     }
 
+    fn homestead(&self, private: &[u8]) -> Option<CellId> {
+        Driftmoor.homestead(private)
+    }
+
     fn write_tables(&self, tables: &[u8]) -> String {
         Driftmoor.write_tables(tables)
     }

@@ -57,8 +57,8 @@ async fn a_player_whose_friends_vanish_is_told_their_names_even_after_a_reboot_a
 
     world.kill(&[1, 2]).await;
     let both = vec!["Bo the Bold".to_owned(), "P2".into()];
-    eventually("one of two to be awaited", async || (awaited(&world, 0).await? == (1, both.clone())).then_some(()))
-        .await;
+    // It looks just like a lost network, during which either of them may have left last.
+    eventually("both to be awaited", async || (awaited(&world, 0).await? == (2, both.clone())).then_some(())).await;
     assert_told(&world, 0, &["Bo the Bold", "P2"]).await;
 
     world.kill(&[0]).await;

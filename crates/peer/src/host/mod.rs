@@ -338,7 +338,7 @@ impl Host {
             env.routes.note_era(&mut env.net, cell, replica.group.era());
             let fate = if self.turns.admits(&env.net, replica, hosted) {
                 let fate = replica.drive(env, &mut self.outputs);
-                replica.take_pulse(env.net.now);
+                replica.take_pulse(&env.net);
                 let is_at_leisure = !self.turns.is_behind() && !env.net.links.is_starved(env.net.now);
                 if is_at_leisure || replica.pacing.is_wanted(env.net.now) {
                     replica.ask_why(&mut env.net);

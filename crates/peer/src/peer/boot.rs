@@ -182,6 +182,7 @@ impl Peer {
             habit,
             chores_at,
             caught_up_at: now,
+            status_askers: Vec::new(),
             rounds: rng.u32(..ROUNDS_A_SAVE),
             saved_contacts: 0,
             saved_addresses: 0,

@@ -81,7 +81,7 @@ impl Peer {
         self.save_reach();
         self.remember((self.rounds + 1).is_multiple_of(5));
         let name = self.player.name(&self.env);
-        self.friends.tend(&mut self.env, name);
+        self.friends.tend(&mut self.env, name, self.caught_up_at);
         self.successors.tend(&mut self.env, &self.host);
         self.env.net.ask_for_providers();
         self.host.do_chores(&mut self.env);

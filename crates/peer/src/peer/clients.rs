@@ -109,12 +109,7 @@ impl Peer {
             Request::Read { tag, cell, hash } => {
                 self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Chunk(hash))
             }
-            Request::Status { tag } => {
-                self.host.ask_why_stalled(&mut env.net);
-                self.watch_awaited();
-                let status = Box::new(self.status());
-                self.env.net.reply(client, Reply::Status { tag, status });
-            }
+            Request::Status { tag } => self.on_status(client, tag),
             Request::Invite { tag, options: InviteOptions { uses, seconds, label, long, screening } } => {
                 let expires = seconds.map(|seconds| env.net.date().as_secs() + u64::from(seconds));
                 let (me, terms) = (env.net.me.id, Terms { uses, expires, label: label.unwrap_or_default() });
@@ -245,6 +240,8 @@ impl Peer {
                 .iter()
                 .map(|it| it.addr)
                 .collect(),
+            homestead: self.player.private().and_then(|private| self.env.game.homestead(private)),
+            knows_homestead: self.player.private().is_some(),
             home_is_full: !net
                 .world
                 .admission

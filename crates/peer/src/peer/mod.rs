@@ -70,6 +70,7 @@ pub struct Peer {
     player: Player,
     inquiries: Inquiries,
     friends: Friends,
+    status_askers: Vec<waiting::StatusAsker>,
     host_names: HostNames,
     announcer: Option<Box<Announcer>>,
     successors: Heard,
@@ -112,7 +113,11 @@ enum Course {
 impl Peer {
     /// The time since 1970. The shell tells it at every turn, since that clock may be set at any moment.
     pub fn set_wall_clock(&mut self, now: Time, date: Duration) {
-        self.env.net.wall_clock = (now, date);
+        let (then, earlier) = std::mem::replace(&mut self.env.net.wall_clock, (now, date));
+        // On some systems, only this clock runs during a sleep.
+        if date > earlier + (now - then) + SLEPT {
+            self.caught_up_at = now.max(self.env.net.now) + CATCHING_UP;
+        }
         self.friends.set_wall_clock(now, date.as_secs());
     }
 
@@ -259,6 +264,7 @@ impl Peer {
             .chain([self.overviews.wake(), self.signer.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
+            .chain(self.status_askers.iter().map(|asker| asker.due))
             .fold(self.chores_at, Time::min)
     }
 
@@ -310,6 +316,7 @@ impl Peer {
         if now >= self.overviews.wake() {
             self.overviews.tend(net);
         }
+        self.tend_status_askers();
         self.tend_application();
         // After a crash, a friend's new address may be the only way back into a small world.
         if self.env.net.overlay.take_news_of_a_move() {

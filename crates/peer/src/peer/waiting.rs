@@ -2,19 +2,49 @@
 
 use std::cmp::Reverse;
 
-use protocol::{Cause, Thaw, Waiting};
-use wire::{CellId, Index, PeerId};
+use protocol::{Cause, Reply, Tag, Thaw, Waiting};
+use wire::{CellId, Index, PeerId, Time};
 
-use crate::Peer;
 use crate::cell::{Progress, tree};
 use crate::friends::is_online;
 use crate::message::Stall;
 use crate::player::Hold;
+use crate::{ClientId, Peer};
 
 /// A person can act on no more. The player's own comes first.
 const MAX_TOLD: usize = 8;
+/// Beyond this, a `status` is answered with what is known already.
+const MAX_STATUS_ASKERS: usize = 64;
+
+/// A client whose `status` waits for other members to say why a cell has stalled.
+pub(super) struct StatusAsker {
+    client: ClientId,
+    tag: Tag,
+    pub due: Time,
+}
 
 impl Peer {
+    pub(super) fn on_status(&mut self, client: ClientId, tag: Tag) {
+        let due = self.host.ask_why_stalled(&mut self.env.net);
+        self.watch_awaited();
+        match due.filter(|_| self.status_askers.len() < MAX_STATUS_ASKERS) {
+            Some(due) => self.status_askers.push(StatusAsker { client, tag, due }),
+            None => self.tell_status(client, tag),
+        }
+    }
+
+    pub(super) fn tend_status_askers(&mut self) {
+        let now = self.env.net.now;
+        for StatusAsker { client, tag, .. } in Vec::from_iter(self.status_askers.extract_if(.., |it| now >= it.due)) {
+            self.tell_status(client, tag);
+        }
+    }
+
+    fn tell_status(&mut self, client: ClientId, tag: Tag) {
+        let status = Box::new(self.status());
+        self.env.net.reply(client, Reply::Status { tag, status });
+    }
+
     /// Cells that wait for the same peers are told of together.
     pub(super) fn waiting(&self) -> Vec<Waiting> {
         let (net, own) = (&self.env.net, self.stall_of_player());

@@ -74,6 +74,8 @@ struct Open {
     action: Bytes,
     /// If it is a crossing.
     way: Option<Way>,
+    /// While it waited its turn, another from this cell to its destination has found that silent.
+    futile_from: Option<CellId>,
     is_local: bool,
     /// The only cell in which it may be applied.
     meant_for: Option<CellId>,
@@ -234,6 +236,7 @@ impl Actions {
                     is_local,
                     action: asked.action,
                     way: intent.way,
+                    futile_from: None,
                     meant_for,
                     askers: vec![client],
                     number: self.taken,
@@ -283,11 +286,13 @@ impl Actions {
         }
     }
 
-    /// If it leads the same way, it would only wait for the same silence, and most likely beyond its deadline.
+    /// If it leads the way of one that was refused meanwhile, it would only wait for the same silence, and most likely beyond its deadline.
     fn refuse_next_crossing(&mut self, net: &mut Net, from: CellId, to: CellId) {
+        let leads_there = |open: &&mut Open| open.way.and_then(|way| way.end(Grid::of(&net.world), from)) == Some(to);
+        self.open.values_mut().filter(leads_there).for_each(|open| open.futile_from = Some(from));
         if let Some((&key, open)) = self.open.iter_mut().find(|(_, open)| open.way.is_some())
             && open.can_be_refused()
-            && open.way.and_then(|way| way.end(Grid::of(&net.world), from)) == Some(to)
+            && open.futile_from == Some(from)
         {
             open.put_to[0] = Some(from);
             self.conclude(net, key, Outcome::Refused { why: Refusal::DestinationUnavailable });

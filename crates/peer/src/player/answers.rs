@@ -170,6 +170,7 @@ impl Player {
         self.actions.islands.on_moved(lead.cell);
         self.other_lead = None;
         self.clearances.source = self.cell();
+        self.cargo = if let Place::In(visit) = &self.place { Some(visit.private.clone()) } else { None };
         self.interrupt(env.net.now, self.cell().is_some_and(|cell| cell != lead.cell));
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, stale_read: None });
         self.session_reply.take_if(|(_, reply, _)| reply.crossings < lead.crossings);

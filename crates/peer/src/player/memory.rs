@@ -111,6 +111,15 @@ impl Player {
         self.viewers.shown.hold(net, asker, Reply::Audit { tag, audit }, Vec::new());
     }
 
+    /// The avatar's private part, if it is in play or still on its way from where it was.
+    pub fn private(&self) -> Option<&Bytes> {
+        match &self.place {
+            Place::In(visit) if visit.stale.is_none() => Some(&visit.private),
+            Place::Seeking { .. } => self.cargo.as_ref(),
+            _ => None,
+        }
+    }
+
     /// What others see the avatar as, while it is in sight.
     pub fn name(&self, env: &Env) -> Option<String> {
         env.feeds.replicated_view(self.cell()?)?.view.name(env.net.me.id)

@@ -23,7 +23,7 @@ pub(super) struct Visit {
     present: bool,
     /// The avatar last left or returned at this version, perhaps for another login, and no session reply has reached it yet.
     pub doubt: Option<Version>,
-    private: Bytes,
+    pub private: Bytes,
     /// The last session request whose reply we have caught up with.
     pub fresh: u32,
     /// When the cell last moved on, or a session reply came.

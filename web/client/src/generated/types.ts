@@ -534,7 +534,7 @@ text: string,
  */
 home: CellId | null,
 /**
- * An island to which the reader is invited.
+ * An island to which the reader is invited. On a card, any island makes it an update, which befriends nobody.
  */
 festival: CellId | null, };
 
@@ -996,7 +996,15 @@ successors: Array<Successor>, in_force: InForce,
 /**
  * Two other peers run at this address, and a cell seats only two of one address.
  */
-home_is_full: boolean, };
+home_is_full: boolean,
+/**
+ * The player's, if `knows_homestead`.
+ */
+homestead: CellId | null,
+/**
+ * The avatar is in play, or this peer has seen it set out on the crossing that it is on.
+ */
+knows_homestead: boolean, };
 
 export type Successor = { world: Hash,
 /**

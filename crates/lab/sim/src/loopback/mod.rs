@@ -66,11 +66,20 @@ struct Machine {
     wake: Time,
     replies: Vec<Reply>,
     is_online: bool,
+    deaf_to: Option<usize>,
 }
 
 impl Machine {
     fn new(folder: Folder) -> Self {
-        Self { folder, process: None, is_always_on: false, wake: Time::NEVER, replies: Vec::new(), is_online: true }
+        Self {
+            folder,
+            process: None,
+            is_always_on: false,
+            wake: Time::NEVER,
+            replies: Vec::new(),
+            is_online: true,
+            deaf_to: None,
+        }
     }
 
     /// Gives what the disk answers.
@@ -194,6 +203,21 @@ impl Loopback {
         self.machines[peer].is_online = is_online;
     }
 
+    /// From now on, all datagrams from the one to the other are lost.
+    pub fn block(&mut self, from: usize, to: usize) {
+        self.machines[to].deaf_to = Some(from);
+    }
+
+    /// The datagrams that this peer has under way arrive only after `meanwhile`.
+    pub fn delay_datagrams_of(&mut self, peer: usize, meanwhile: impl FnOnce(&mut Self)) {
+        let addr = self.folder(peer).addr;
+        let is_held = |(.., delivery): &(_, _, _)| matches!(delivery, Delivery::Datagram(from, _) if *from == addr);
+        let held;
+        (held, self.under_way) = std::mem::take(&mut self.under_way).into_iter().partition(is_held);
+        meanwhile(self);
+        self.under_way.extend(held.into_iter().map(|(_, to, datagram)| (self.now + DELAY, to, datagram)));
+    }
+
     /// Gives a stopped peer an address that nobody knows.
     pub fn move_house(&mut self, peer: usize) {
         self.machines[peer].folder.addr.set_port(1);
@@ -248,6 +272,7 @@ impl Loopback {
                     .machines
                     .iter()
                     .position(|it| it.folder.addr == to && it.is_online && self.machines[peer].is_online)
+                    .filter(|&to| self.machines[to].deaf_to != Some(peer))
                     .zip(Some(Delivery::Datagram(from, datagram))),
                 effect => self.machines[peer].carry_out(effect).map(|input| (peer, Delivery::Input(input))),
             };

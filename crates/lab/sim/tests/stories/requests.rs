@@ -190,23 +190,37 @@ fn each_of_many_crossings_into_a_frozen_cell_is_refused_with_the_reason() {
     assert_eq!(outcomes, [Some(SILENT_DESTINATION); 20], "not all are refused for that reason");
 }
 
-#[test]
-#[should_panic(expected = "known issue K78: not all are refused for that reason")]
-fn so_is_each_of_many_into_two_frozen_cells() {
+/// Whether twenty sails at once, by turns to each of so many frozen cells, are all refused with the reason. Each of
+/// those cells shares at most `shared` voters with the player's.
+fn are_refused_on_the_way_to_frozen_cells(count: usize, shared: usize) -> bool {
     let mut sim = Sim::story("peers.online = 60\nworld.cells_per_peer = 0.5\nworld.cell_kb = 1");
     sim.judge();
     let spared = [sim.voters(sim.cell_of(PLAYER).unwrap()), vec![PLAYER]].concat();
-    let is_afar = |cell: &CellId| sim.voters(*cell).iter().all(|voter| !spared.contains(voter));
-    let frozen = Vec::from_iter((0..30).map(CellId).filter(is_afar).take(2));
+    let is_afar = |cell: &CellId| {
+        sim.voters(*cell).iter().filter(|voter| spared.contains(voter)).count() <= shared
+            && sim.coordinator(*cell).is_none_or(|it| !spared.contains(&it))
+    };
+    let frozen = Vec::from_iter((0..30).map(CellId).filter(is_afar).take(count));
+    assert_eq!(frozen.len(), count);
     for host in Vec::from_iter(frozen.iter().flat_map(|cell| sim.majority_of(*cell, &spared))) {
         sim.crash(host, DiskFate::Kept);
     }
     sim.run_for(secs(10));
     frozen.iter().for_each(|&cell| assert_eq!(sim.act(PLAYER, Action::Sail { cell }), SILENT_DESTINATION));
-    let sails = Vec::from_iter((0..20).map(|nth| sim.send(PLAYER, Action::Sail { cell: frozen[nth % 2] })));
+    let sails = Vec::from_iter((0..20).map(|nth| sim.send(PLAYER, Action::Sail { cell: frozen[nth % count] })));
     sim.run_for(secs(11));
-    let are_refused = sails.into_iter().all(|id| sim.outcome(PLAYER, id) == Some(SILENT_DESTINATION));
-    assert!(are_refused, "known issue K78: not all are refused for that reason");
+    sails.into_iter().all(|id| sim.outcome(PLAYER, id) == Some(SILENT_DESTINATION))
+}
+
+#[test]
+fn so_is_each_of_many_into_two_frozen_cells() {
+    assert!(are_refused_on_the_way_to_frozen_cells(2, 0), "not all are refused for that reason");
+}
+
+#[test]
+#[should_panic(expected = "known issue K78: not all are refused for that reason")]
+fn so_is_each_of_many_into_six_frozen_cells() {
+    assert!(are_refused_on_the_way_to_frozen_cells(6, 1), "known issue K78: not all are refused for that reason");
 }
 
 /// Each request has the same id and action, no nonce, and a connection of its own. Returns the last one's outcome.

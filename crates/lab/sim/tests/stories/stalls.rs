@@ -5,8 +5,9 @@ use driftmoor_sim::{Sim, Verdict};
 use rules::Action;
 use stage::PeerNo;
 use stage::scenario::{Direction, DiskFate};
-use wire::CellId;
+use wire::{CellId, Time};
 
+use crate::old_invites::{gets_to_play, quit};
 use crate::small_worlds::world_of;
 use crate::telling::{Telling, is_saved, secs};
 
@@ -147,9 +148,16 @@ fn those_who_are_asked_for_suffice_though_the_votes_have_gone_to_strangers() {
 #[test]
 #[should_panic(expected = "known issue 56: those who were asked for have come, and the cell waits")]
 fn those_who_are_asked_for_suffice_though_one_of_them_has_rebooted() {
+    let mut sim = world_of(5);
+    sim.all_but(&[ANN, BO]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::UnsyncedLost));
+    assert!(advice_suffices(&mut sim, ANN), "known issue 56: those who were asked for have come, and the cell waits");
+}
+
+#[test]
+fn they_do_suffice_after_reboots_if_she_has_lost_all_her_friends() {
     let mut sim = world_of(3);
     sim.all_but(&[ANN]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::UnsyncedLost));
-    assert!(advice_suffices(&mut sim, ANN), "known issue 56: those who were asked for have come, and the cell waits");
+    assert!(advice_suffices(&mut sim, ANN));
 }
 
 #[test]
@@ -164,8 +172,8 @@ fn they_do_suffice_once_a_peer_in_reach_knows_of_the_strangers_or_of_the_reboot(
     assert!(advice_suffices(&mut sim, ANN));
 }
 
-#[test]
-fn a_voter_who_was_shed_unawares_is_told_whom_the_others_wait_for() {
+/// With the first coordinator, the voter who heard late of a change, the one who was shed by it, and the one who is away.
+fn shed_unawares() -> (Sim, [PeerNo; 4]) {
     let mut sim = world_of(5);
     let first = sim.coordinator(CellId(0)).unwrap();
     let [late, shed, away, rebooted] = sim.all_but(&[first])[..] else { unreachable!() };
@@ -176,6 +184,12 @@ fn a_voter_who_was_shed_unawares_is_told_whom_the_others_wait_for() {
     sim.pause(away);
     sim.resume(late);
     [shed, rebooted].into_iter().for_each(|peer| sim.restart(peer));
+    (sim, [first, late, shed, away])
+}
+
+#[test]
+fn a_voter_who_was_shed_unawares_is_told_whom_the_others_wait_for() {
+    let (mut sim, [first, late, shed, away]) = shed_unawares();
     sim.run_for(secs(40));
     let [known, told] = [first, shed].map(|peer| sim.status(peer).waiting);
     assert!(!known.is_empty() && known.iter().all(|it| it.cause == Cause::Voters), "{known:?}");
@@ -185,4 +199,60 @@ fn a_voter_who_was_shed_unawares_is_told_whom_the_others_wait_for() {
     }
     sim.resume(away);
     sim.within(20, "nothing waits", |sim| sim.status(shed).waiting.is_empty());
+}
+
+#[test]
+fn so_it_is_by_its_first_status() {
+    for stalled_for in 8..16 {
+        let (mut sim, [_, late, shed, _]) = shed_unawares();
+        sim.run_for(secs(stalled_for));
+        for told in [late, shed].map(|peer| sim.status(peer).waiting).concat() {
+            assert_ne!(told.cause, Cause::Unknown, "after {stalled_for} s");
+        }
+    }
+}
+
+#[test]
+fn the_friends_who_are_asked_for_after_a_lost_network_or_a_pause_suffice() {
+    for is_paused in [false, true] {
+        let (mut sim, first_to_quit) = (world_of(3), PeerNo(2));
+        sim.gets_through(5, BO);
+        let cut = (!is_paused).then(|| sim.partition(&[BO], Direction::Both));
+        is_paused.then(|| sim.pause(BO));
+        sim.run_for(secs(5));
+        for friend in [first_to_quit, ANN] {
+            sim.gets_through(20, friend);
+            quit(&mut sim, friend);
+            sim.run_for(secs(10));
+        }
+        match cut {
+            Some(cut) => sim.mend(cut),
+            None => sim.resume(BO),
+        }
+        sim.run_for(secs(12));
+        let mut told = told(&mut sim, BO);
+        told.absent.sort_by_key(|friend| friend.peer != sim.id(first_to_quit));
+        told.absent[..told.needed as usize].iter().for_each(|friend| sim.restart(sim.number(friend.peer)));
+        assert!(gets_to_play(&mut sim, BO), "those who were asked for have come, and the cell waits: {told:?}");
+    }
+}
+
+#[test]
+fn a_peer_that_wakes_has_not_just_seen_the_friends_who_left_while_it_slept() {
+    // On some systems a sleep stops all clocks but the wall's.
+    for uncounted in [0, 7200] {
+        let (mut sim, date) = (world_of(3), 1_800_000_000);
+        sim.tamper(BO, |peer| peer.set_wall_clock(Time(0), secs(date)));
+        sim.run_for(secs(5));
+        let fell_asleep = date + (sim.now() - Time(0)).as_secs();
+        sim.pause(BO);
+        sim.run_for(secs(1));
+        sim.all_but(&[BO]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+        sim.run_for(secs(if uncounted == 0 { 150 } else { 0 }));
+        sim.resume(BO);
+        sim.tamper(BO, |peer| peer.set_wall_clock(Time(0), secs(date + uncounted)));
+        sim.run_for(secs(12));
+        let seen = Vec::from_iter(told(&mut sim, BO).absent.iter().filter_map(|it| it.last_seen));
+        assert!(seen.len() == 2 && seen.iter().all(|&it| it <= fell_asleep + 1), "{seen:?} for {fell_asleep}");
+    }
 }

@@ -139,6 +139,7 @@ fn a_player_whose_destination_fails_after_the_departure_is_told_why_and_lands_wh
     assert_eq!(sim.say(traveller, "am I there yet?"), Outcome::Refused { why: Refusal::NotInPlay });
     sim.run_for(secs(60));
     assert_eq!(sim.audit_of(traveller, journey.from).outbound.len(), 1);
+    sim.tamper(traveller, |peer| assert!(peer.status().knows_homestead));
 
     hosts.iter().for_each(|host| sim.restart(*host));
     sim.within(10, "the landing", |sim| sim.cell_of(traveller) == Some(journey.to));

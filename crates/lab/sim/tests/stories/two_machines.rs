@@ -126,6 +126,72 @@ fn nor_does_a_post_that_was_on_its_way_when_its_line_dropped() {
     }
 }
 
+/// The others have the votes. Both machines have played, and the old one plays now, in a cell whose coordinator is
+/// not that of its mailbox. Returns the latter too.
+fn world_of_many_hosts(peers: usize) -> (Loopback, usize) {
+    let keys = format!("world.start = 'founded'\npeers.online = {peers}\nworld.cells_per_peer = 2");
+    let mut sim = driftmoor_sim::Sim::of_game(&rules::Driftmoor, &keys);
+    sim.run_for(secs(20));
+    sim.leave(PeerNo(1));
+    let first = sim.copy_to_loopback(&Vec::from_iter((0..peers as u32).map(PeerNo)));
+    let mut folders = Vec::from_iter((0..peers).map(|peer| first.folder(peer).clone()));
+    let (records, chunks, guard) = Default::default();
+    folders.insert(NEW, Folder { records, chunks, guard, ..first.folder(OLD).clone() });
+    let (mut world, hosts) = (Loopback::new(first.date(), folders), Vec::from_iter((NEW + 1..=peers).chain([FRIEND])));
+    world.move_house(NEW);
+    world.start(&hosts);
+    world.run_for(secs(10));
+    let leads = |world: &Loopback, host| {
+        world.status(host).hosted.iter().any(|it| it.cell == home(world) && it.coordinator == Some(world.id(host)))
+    };
+    let keeper = hosts.into_iter().find(|&host| leads(&world, host)).unwrap();
+    world.start(&[NEW]);
+    let mut cells = (0..2 * peers as u32).map(CellId);
+    while world.look(NEW).unwrap().coordinator == Some(world.id(keeper)) {
+        let cell = cells.next().expect("another host coordinates a cell");
+        if world.look(NEW).unwrap().cell != cell {
+            world.save(NEW, Action::Sail { cell }).unwrap();
+        }
+    }
+    world.leave(&[NEW]);
+    world.run_for(secs(30));
+    world.start(&[OLD]);
+    world.look(OLD).unwrap();
+    (world, keeper)
+}
+
+#[test]
+#[should_panic(expected = "known issue 319: a post from before the new login has erased a letter from after it")]
+fn nor_does_one_that_is_held_up_on_its_way_to_a_coordinator_who_never_meets_the_new_machine() {
+    let mut cases = [14, 20].into_iter().flat_map(|peers| [50, 40, 60, 30, 70].map(|online_ms| (peers, online_ms)));
+    let is_kept = cases.all(|(peers, online_ms)| {
+        let (mut world, keeper) = world_of_many_hosts(peers);
+        let (to, friend) = (world.id(OLD), world.id(keeper));
+        let mailbox = |world: &mut Loopback| {
+            let friends = |reply| if let Reply::Peek { scene, .. } = reply { Some(scene.friends) } else { None };
+            world.ask(OLD, |tag| Request::Mailbox { tag, shown: Vec::new() }, friends).unwrap()
+        };
+        assert_eq!(mailbox(&mut world), []);
+        world.request(OLD, Request::Post { tag: 0, to, action: Action::Forget { friend }, nonce: None });
+        world.run_for(Duration::from_millis(online_ms));
+        world.delay_datagrams_of(OLD, |world| {
+            world.set_online(OLD, false);
+            world.block(NEW, keeper);
+            world.start(&[NEW]);
+            world.look(NEW).unwrap();
+            world.kill(&[NEW]);
+            let letter = Letter { sent: 1, text: "welcome".into(), home: None, festival: None };
+            let action = Action::Letter { name: "Ann".into(), letter, nonce: None };
+            let is_posted = |reply| matches!(reply, Reply::Posted { breach: None, .. }).then_some(());
+            world.ask(keeper, |tag| Request::Post { tag, to, action: action.clone(), nonce: None }, is_posted).unwrap();
+        });
+        world.set_online(OLD, true);
+        world.run_for(secs(13));
+        !mailbox(&mut world).is_empty()
+    });
+    assert!(is_kept, "known issue 319: a post from before the new login has erased a letter from after it");
+}
+
 #[test]
 fn the_old_machines_goodbye_does_not_log_the_new_one_out() {
     // By the last it has heard that it is fenced.

@@ -303,6 +303,8 @@ mod tests {
             restored: None,
             at_limit: None,
             home_is_full: false,
+            homestead: None,
+            knows_homestead: false,
             chunk_bytes: 0,
             uplink: protocol::Uplink { kbit: Some(10_000), is_shared: false, sent: Default::default() },
             hosted: Vec::new(),

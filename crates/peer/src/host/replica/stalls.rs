@@ -2,6 +2,7 @@
 //!
 //! A cell is judged by its log. So one that stalls for a reason that nobody has foreseen is still reported.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use group::{Lack, Presence, Role, Standing};
@@ -18,6 +19,8 @@ use crate::sizes::{ORPHANED, OVERDUE};
 
 /// A member that sees no cause asks the others at most so often.
 const ASK_EVERY: Duration = Duration::from_secs(4);
+/// A round trip to another continent. A `status` waits so long for the answer.
+const ANSWER_WITHIN: Duration = Duration::from_millis(400);
 /// It asks only when something else wakes it, and its campaigns are up to eight seconds apart.
 const ANSWER_LASTS: Duration = Duration::from_secs(20);
 
@@ -29,23 +32,32 @@ pub(in crate::host) struct Pulse {
     /// When it last had none.
     adrift_at: Time,
     asked_at: Time,
+    answer_due: Time,
     /// When it last looked whether a group that seems lost has gone on.
     looked_at: Option<Time>,
     /// Another member's account of the stall, and when that came.
     told: Option<Box<(Stall, Time)>>,
     /// It has heard from a working group since this peer last was away, so its configuration is the latest.
     pub is_in_touch: bool,
+    /// Since it last had a coordinator, there was a time when it heard no member. They may have gone on without it.
+    was_alone: bool,
 }
 
 impl Replica {
-    pub fn take_pulse(&mut self, now: Time) {
-        let is_adrift = self.group.adrift_since().is_some();
+    pub fn take_pulse(&mut self, net: &Net) {
+        let (now, is_adrift) = (net.now, self.group.adrift_since().is_some());
+        self.pulse.was_alone = self.may_have_been_cut_off(net);
         if is_adrift {
             self.pulse.adrift_at = now;
         }
         let is_waiting = is_adrift || self.group.backlog() > 0;
         self.pulse.stopped = is_waiting.then(|| self.pulse.stopped.unwrap_or(now).max(self.changed));
         self.pulse.told.take_if(|_| !is_waiting);
+    }
+
+    fn may_have_been_cut_off(&self, net: &Net) -> bool {
+        self.group.adrift_since().is_some()
+            && (self.pulse.was_alone || self.members().all(|it| it.id == net.me.id || !is_online(net, it.id)))
     }
 
     pub fn has_stalled_for(&self, net: &Net, span: Duration) -> bool {
@@ -61,6 +73,7 @@ impl Replica {
             if self.stall(net).is_some_and(|stall| stall.cause == Cause::Unknown) {
                 for member in Vec::from_iter(self.members().filter(|it| it.id != net.me.id && is_online(net, it.id))) {
                     net.send(&member, Message::Route(self.cell, RouteTalk::WhyStalled));
+                    self.pulse.answer_due = net.now + ANSWER_WITHIN;
                 }
             }
         }
@@ -89,7 +102,11 @@ impl Replica {
     fn best_account(&self, net: &Net) -> Option<Stall> {
         let own = self.stall(net)?;
         let told = self.told(net).filter(|_| own.cause == Cause::Unknown);
-        Some(told.map(|told| Stall { config: own.config, ..told.clone() }).unwrap_or(own))
+        // Until the others have had time to answer, it is too early to say that the cause is unknown.
+        let asking = OVERDUE..OVERDUE + ANSWER_WITHIN;
+        let is_early =
+            own.cause == Cause::Unknown && self.pulse.stopped.is_some_and(|it| asking.contains(&(net.now - it)));
+        told.map(|told| Stall { config: own.config, ..told.clone() }).or((!is_early).then_some(own))
     }
 
     fn stall(&self, net: &Net) -> Option<Stall> {
@@ -121,13 +138,14 @@ impl Replica {
             Role::Learner => self.pulse.is_in_touch && online == 0,
             _ => self.pulse.is_in_touch || online >= config.majority(),
         };
+        let learners = config.members.iter().filter(|it| !it.voter).map(|it| it.contact.id);
+        let former = BTreeSet::from_iter(learners.filter(|&it| presence(it) == Presence::Absent).chain(absent.clone()));
+        let asks_for_some = matches!(lack, Some(Lack::Voters(needed)) if needed < former.len());
+        let is_sure = is_sure && !(asks_for_some && online < config.majority() && self.may_have_been_cut_off(net));
         let (cause, needed) = match lack {
             Some(Lack::Voters(needed)) if is_sure => (Cause::Voters, needed),
             Some(Lack::Voters(_) | Lack::Replicas) if !is_sure && !absent.is_empty() => {
-                let learners = config.members.iter().filter(|it| !it.voter).map(|it| it.contact.id);
-                absent.extend(learners.filter(|&it| presence(it) == Presence::Absent));
-                absent.sort();
-                absent.dedup();
+                absent = Vec::from_iter(former);
                 (Cause::FormerVoters, absent.len())
             }
             Some(Lack::Word) => (Cause::Unconfirmed, 0),
@@ -149,8 +167,11 @@ impl Host {
         self.replicas.values().filter_map(|replica| Some((replica.cell, replica.best_account(net)?)))
     }
 
-    pub fn ask_why_stalled(&mut self, net: &mut Net) {
+    /// Returns by when the answers should be here, if any are on their way.
+    pub fn ask_why_stalled(&mut self, net: &mut Net) -> Option<Time> {
         self.replicas.values_mut().for_each(|replica| replica.ask_why(net));
+        let untold = self.replicas.values().filter(|replica| replica.told(net).is_none());
+        untold.map(|replica| replica.pulse.answer_due).max().filter(|&due| net.now < due)
     }
 
     pub fn on_stalled(&mut self, net: &Net, teller: PeerId, cell: CellId, stall: &Stall) {
