@@ -12,4 +12,6 @@
 
 **Test.** On processes, `moderation::the_digits_that_bans_shows_…`. The tester's script holds.
 
-**Left.** No invite lists a public link's later guests, so for those only `ban` and `unban` take the digits.
+**A public link's later guests** are in no invite's list. So `ban` keeps the last thousand whole keys in the folder's `banned-keys`. `the_digits_of_a_banned_key_that_no_invite_lists_are_taken_too` failed before.
+
+**Left.** Such a guest whom the page or another moderator has banned: `so_are_those_of_one_that_this_command_line_has_not_banned`. A home cell follows from the hash of the whole key, so the digits lead to no cell that could be asked.

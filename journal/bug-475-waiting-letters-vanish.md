@@ -6,10 +6,11 @@
 
 **Cause.** The export did not look at them. A file that could not be read was taken for an empty one.
 
-**Fix.** There is a second copy with a checksum, and either repairs the other at the start. If both fail, the remains are set aside and `doctor` says so. `key export` counts the letters that would stay. The launcher, which retires the folder, refuses the move.
+**Fix.** There is a second copy with a checksum, and either repairs the other at the start. If both fail, the remains are set aside and `doctor` says so.
 
-**Cost.** Each change of a preference is written twice.
+At first `key export` only counted the letters that would stay, and the launcher refused the move. Now they are a second word after the key (`http/luggage.rs`), which `key import` and the launcher put into the new folder.
+They are sent only in a world with the same seed, and their nonces make it harmless if the old machine sends them too.
 
-**Test.** `letters::waiting_letters_…` and `letters::an_export_tells_…`.
+**Cost.** Each change of a preference is written twice. An exported key grows with each waiting letter.
 
-**What is left.** Letters do not travel with a key. The command only tells of them.
+**Test.** `letters::waiting_letters_…` and `letters::a_waiting_letter_moves_with_its_writers_key`, which failed before.

@@ -12,4 +12,6 @@
 
 **Test.** `letters::a_letter_that_a_page_has_left_is_delivered_and_its_copy_kept_with_no_page_open`.
 
-**What is left.** Only a page writes the card that answers a new friend. An open atlas counts as a tab. `act letter` says if its copy was not kept, and does not try again.
+**`act letter`** tried its own copy once. It now leaves one that was not answered in the same outbox (`own_copy.rs`). `letters::the_peer_keeps_the_copy_of_a_letter_that_the_command_could_not` failed before.
+
+**What is left.** A letter of `act letter` that ends unknown gets no copy. Only a page writes the card that answers a new friend. An open atlas counts as a tab.

@@ -120,6 +120,8 @@ async def three_friends_update_on_different_evenings(stage: Stage) -> None:
     stage.expect("O5", "two of three are too few for an order", (said := await ada.run(*release))[0], said)
     stage.expect("O5", "it can be given anyway", not (said := await ada.run(*release, "--anyway"))[0], said)
     stage.expect("O5", "the old program is told so", await until(30, is_told))
+    said = await cy.run("backup", stage.root / "too-old.backup")
+    stage.expect("O5", "if its backup fails, it gives that reason", not said[0] or "later release" in said[1], said)
     await play([ada, bo])
     await evening(cy)
     for friend in friends:

@@ -29,6 +29,11 @@ impl Address {
     pub async fn page(&self) -> Result<String, Error> {
         tokio::time::timeout(PAGE_WITHIN, crate::connection::page(self)).await.unwrap_or(Err(Error::TimedOut))
     }
+
+    /// Sets one of the page's preferences, and waits without a limit until the peer has it on its disk.
+    pub async fn prefer(&self, name: &str, value: &str) -> Result<(), Error> {
+        crate::connection::prefer(self, name, value).await
+    }
 }
 
 impl fmt::Display for Address {

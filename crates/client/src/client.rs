@@ -250,7 +250,7 @@ impl<D: Dialect> Client<D> {
     /// Returns `false` if the peer is too old for this, and has done nothing.
     pub async fn withdraw_long(&self, invite: &wire::Invite) -> Result<bool, Error> {
         match self.question(|tag| Request::WithdrawLong { tag, invite: invite.to_string() }).await {
-            Err(Error::Declined(why)) if why.contains(crate::session::NO_WITHDRAW_LONG) => Ok(false),
+            Err(Error::Declined(why)) if why == crate::connection::OTHER_RELEASE => Ok(false),
             reply => reply.map(|_| true),
         }
     }

@@ -17,6 +17,8 @@ use crate::{Address, Error};
 
 /// The library clears this much before every read, and most replies are a few hundred bytes.
 const READ_BUFFER: usize = 8 << 10;
+/// The answer to a request that the peer cannot read, or whose reply cannot be read.
+pub(crate) const OTHER_RELEASE: &str = "the running peer is of another release, which cannot do that for this one. Quit it, and start it with this program";
 
 type Socket = WebSocketStream<TcpStream>;
 
@@ -64,12 +66,28 @@ impl<D: Dialect> Replies<D> {
     pub async fn recv(&mut self) -> Result<ReplyIn<D>, Error> {
         loop {
             match self.0.next().await.transpose().map_err(lost)? {
-                Some(Message::Text(json)) => return serde_json::from_str(&json).map_err(lost),
+                Some(Message::Text(json)) => {
+                    return serde_json::from_str(&json).or_else(|why| unreadable::<D>(&json, why));
+                }
                 Some(Message::Close(_)) | None => return Err(lost("the peer closed it")),
                 Some(_) => {}
             }
         }
     }
+}
+
+/// Asking again would bring the same answer, so whoever asked is told.
+fn unreadable<D: Dialect>(json: &str, why: serde_json::Error) -> Result<ReplyIn<D>, Error> {
+    let reply: serde_json::Value = serde_json::from_str(json).unwrap_or_default();
+    let tag = serde_json::from_value(reply["tag"].clone()).map_err(|_| lost(&why))?;
+    Ok(Reply::Error { tag: Some(tag), message: OTHER_RELEASE.into() })
+}
+
+pub(crate) async fn prefer(address: &Address, name: &str, value: &str) -> Result<(), Error> {
+    let mut tab = dial(address, "/api/tab", &mut None).await?;
+    tab.send(Message::text(serde_json::json!({ name: value }).to_string())).await.map_err(lost)?;
+    while next_json(&mut tab).await?["preferences"][name] != value {}
+    Ok(())
 }
 
 pub(crate) async fn page(address: &Address) -> Result<String, Error> {

@@ -9,10 +9,9 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wire::ActionId;
 
+use crate::connection::OTHER_RELEASE;
 use crate::{Address, Connection, Error, Sight};
 
-/// In the error of a peer of protocol 22.
-pub(crate) const NO_WITHDRAW_LONG: &str = "unknown variant `withdraw_long`";
 /// A peer on the same machine that takes longer than this to say hello is paused or stuck.
 const HELLO_WITHIN: Duration = Duration::from_secs(10);
 /// A little longer than the peer takes to answer anything.
@@ -179,17 +178,17 @@ impl<D: Dialect> Session<D> {
         })
     }
 
-    /// Nor can it read `withdraw_long`. That error goes to whoever asked.
-    fn with_tag(&self, mut reply: ReplyIn<D>) -> ReplyIn<D> {
-        if let Reply::Error { tag: tag @ None, message } = &mut reply
-            && message.contains(NO_WITHDRAW_LONG)
-        {
-            *tag = self.unanswered.values().find_map(|(request, _)| match request {
-                Request::WithdrawLong { tag, .. } => Some(*tag),
-                _ => None,
-            });
+    /// Any other kind of request that the peer does not know fails, for whoever asked.
+    fn with_tag(&self, reply: ReplyIn<D>) -> ReplyIn<D> {
+        let Reply::Error { tag: None, message } = &reply else { return reply };
+        let is_named = |request| {
+            let request = serde_json::to_value(request).unwrap_or_default();
+            request["type"].as_str().is_some_and(|kind| message.contains(&format!("unknown variant `{kind}`")))
+        };
+        match self.unanswered.iter().find(|(_, (request, _))| is_named(request)) {
+            Some((&Ticket::Question(tag), _)) => Reply::Error { tag: Some(tag), message: OTHER_RELEASE.into() },
+            _ => reply,
         }
-        reply
     }
 
     fn deliver(&mut self, player: wire::PlayerId, reply: ReplyIn<D>) -> Result<(), Error> {

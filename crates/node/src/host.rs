@@ -124,6 +124,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     let secret = [identity.secret(), profile.world.id().0];
     let token = format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", secret.as_flattened())));
     let tabs = Tabs::new(folder.clone(), authority, token.clone());
+    tabs.unpack_luggage(profile.world.seed);
     let address = Address { http, token };
 
     let (mail, mailbox) = mail::mailbox();

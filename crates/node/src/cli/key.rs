@@ -1,4 +1,4 @@
-//! `driftmoor key`. The world holds the avatar, so the key is all that has to move. The folder's votes do not go with it.
+//! `driftmoor key`. The world holds the avatar, so only the key and unsent letters have to move. The folder's votes do not.
 
 use std::fs::File;
 use std::io::{Read, Write, stdin};
@@ -9,6 +9,7 @@ use store::Folder;
 use wire::{BadKey, Identity, KeyText, MAX_PASTED};
 
 use super::reader::{Reader, command};
+use crate::http::luggage::{self, Luggage};
 
 const QUIT_FIRST: &str = "quit this peer while your friends are online, and only then join on the other machine. Two \
                           peers with one key stall each other";
@@ -33,22 +34,24 @@ pub enum Command {
 
 impl Command {
     /// Returns what to print.
-    pub async fn run(self, dir: &Path) -> Result<String> {
+    pub async fn run(self, dir: &Path, game: &dyn game::Game) -> Result<String> {
         match self {
             Self::Export { anyway } => {
                 let identity = store::read_identity(dir)?.with_context(|| crate::host::no_world(dir))?;
                 if !anyway {
                     check_move(dir).await?;
                 }
-                if let Some(letters) = crate::http::outbox::left_behind(dir) {
-                    _ = writeln!(
-                        std::io::stderr(),
-                        "note: {letters}. Run this peer until they have arrived, before you join elsewhere"
-                    );
-                }
-                Ok(spell(&identity))
+                let profile = store::read_profile(dir, game).ok().flatten();
+                let luggage = profile.map(|it| Luggage::pack(dir, it.world.seed)).filter(|it| it.count() > 0);
+                let Some(luggage) = luggage else { return Ok(spell(&identity)) };
+                _ = writeln!(
+                    std::io::stderr(),
+                    "note: this machine is still sending {} of your letters or cards. They go with the key, so copy the whole line",
+                    luggage.count()
+                );
+                Ok(format!("{} {}", spell(&identity), luggage.spell()))
             }
-            Self::Import { file } => import(dir, &parse(&read(file)?)?),
+            Self::Import { file } => import(dir, &read_up_to(luggage::MAX_TEXT, file)?.parse()?),
         }
     }
 }
@@ -66,13 +69,17 @@ pub(super) fn write(path: &Path, key: &KeyText) -> std::io::Result<()> {
 
 /// The text of a file that should hold a key, or else of standard input.
 pub(super) fn read(file: Option<PathBuf>) -> Result<String> {
+    read_up_to(MAX_PASTED, file)
+}
+
+fn read_up_to(limit: usize, file: Option<PathBuf>) -> Result<String> {
     let source: Box<dyn Read> = match file {
         Some(file) => Box::new(File::open(&file).with_context(|| format!("cannot read {}", file.display()))?),
         None => Box::new(stdin()),
     };
     let mut text = Vec::new();
-    source.take(MAX_PASTED as u64 + 1).read_to_end(&mut text).context("cannot read the key")?;
-    ensure!(text.len() <= MAX_PASTED, "this is not a key: it is over {} KiB", MAX_PASTED >> 10);
+    source.take(limit as u64 + 1).read_to_end(&mut text).context("cannot read the key")?;
+    ensure!(text.len() <= limit, BadKey::TooLong);
     Ok(crate::text_file::decode(&text))
 }
 
@@ -118,12 +125,37 @@ pub(crate) fn has_company(status: &protocol::Status) -> bool {
         && status.hosted.iter().filter(|it| it.voters.contains(&status.peer)).all(runs)
 }
 
-fn import(dir: &Path, identity: &Identity) -> Result<String> {
+/// What `key export` has printed.
+pub struct Exported {
+    pub identity: Identity,
+    pub luggage: Luggage,
+}
+
+impl std::str::FromStr for Exported {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let luggage = Luggage::find(text)?;
+        // The key comes first, and only letters can make the text longer than a key's may be.
+        let end = if luggage.count() > 0 { text.floor_char_boundary(MAX_PASTED) } else { text.len() };
+        Ok(Self { identity: parse(&text[..end])?, luggage })
+    }
+}
+
+impl Exported {
+    /// The key comes last, since a folder that has one takes no other.
+    pub fn save(&self, folder: &Folder) -> Result<(), store::Error> {
+        self.luggage.put_down(folder)?;
+        folder.save_identity(&self.identity)
+    }
+}
+
+fn import(dir: &Path, key: &Exported) -> Result<String> {
     let folder = Folder::lock(dir)?;
     let used = [store::KEY_FILE, store::PROFILE_FILE, store::LOG_FILE].iter().any(|name| dir.join(name).exists());
     ensure!(!used, "{} already belongs to a player, whose key would be lost. Choose another --dir", dir.display());
-    folder.save_identity(identity)?;
-    Ok(format!("Player {:.8} is ready. Carry on with: {}", identity.id(), command("join INVITE", dir)))
+    key.save(&folder)?;
+    Ok(format!("Player {:.8} is ready. Carry on with: {}", key.identity.id(), command("join INVITE", dir)))
 }
 
 pub fn spell(identity: &Identity) -> String {

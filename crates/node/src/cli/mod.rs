@@ -266,9 +266,9 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         Command::Play(command) => return command.run(&dir).await,
         Command::Doctor => return Ok(doctor::doctor(&dir, app.game).await),
         Command::Vouch { wants_rollback } => print(&vouch::vouch(&dir, wants_rollback).await?),
-        Command::Backup { file } => return save(app.game, &dir, &file).await,
+        Command::Backup { file } => return waiting::blame_age(&dir, save(app.game, &dir, &file).await).await,
         Command::Key(command) => {
-            print(&command.run(&dir).await?);
+            print(&command.run(&dir, app.game).await?);
             // Its owner may now give up the only other copy.
             output::note(os::sync_output());
         }

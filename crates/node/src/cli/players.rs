@@ -1,6 +1,7 @@
 //! From a key as somebody typed or pasted it, to the player who is meant.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
@@ -15,6 +16,10 @@ use super::{Client, Play};
 const FEWEST_DIGITS: usize = 8;
 /// For the cells that may show a key. One that is frozen must not hold up a ban.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// The whole keys of the latest bans that were given here, since a ban keeps only a key's beginning.
+const BANNED_FILE: &str = "banned-keys";
+/// Several times what `bans` lists.
+const MAX_REMEMBERED: usize = 1000;
 
 /// A whole key, or its beginning.
 #[derive(Clone)]
@@ -69,12 +74,25 @@ pub async fn shown<P: Play>(dir: &Path, sought: &[Digits]) -> Result<Vec<PeerId>
     let waiting =
         inbox.reports.iter().flat_map(|it| [it.by, it.player]).chain(inbox.newcomers.iter().map(|it| it.player));
     let named = names.into_iter().map(|(key, _)| key);
-    let mut known = Vec::from_iter(named.chain(list.moderators).chain(list.muted).chain(waiting));
+    let mut known =
+        Vec::from_iter(named.chain(list.moderators).chain(list.muted).chain(waiting).chain(banned_here(dir)));
     // A ban keeps only the beginning of its key.
     if sought.iter().any(|it| it.among(known.iter().copied()).is_err() && it.among_banned(&list.latest).is_ok()) {
         known.extend(super::invitations::members(&client).await?);
     }
     Ok(known)
+}
+
+fn banned_here(dir: &Path) -> Vec<PeerId> {
+    let text = std::fs::read_to_string(dir.join(BANNED_FILE)).unwrap_or_default();
+    text.lines().filter_map(|key| key.parse().ok()).collect()
+}
+
+/// A ban goes ahead even if this fails.
+pub(super) fn remember_banned(dir: &Path, keys: impl Iterator<Item = PeerId>) {
+    let text = String::from_iter(keys.chain(banned_here(dir)).take(MAX_REMEMBERED).map(|key| format!("{key}\n")));
+    _ = std::fs::remove_file(dir.join(BANNED_FILE));
+    _ = os::create_private(&dir.join(BANNED_FILE)).and_then(|mut file| file.write_all(text.as_bytes()));
 }
 
 #[test]

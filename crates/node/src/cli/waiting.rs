@@ -1,5 +1,6 @@
 //! Why cells wait, and for whom, in words.
 
+use std::path::Path;
 use std::time::SystemTime;
 
 use protocol::{Cause, Friend, Status, Thaw, Waiting};
@@ -23,6 +24,19 @@ pub fn sentences(status: &Status, silence: Option<Silence>, reader: &Reader) -> 
         first.extend([" ", &silence.advice(reader)]);
     }
     sentences
+}
+
+/// A cell that has taken up later rules cannot be read by this program, though nothing is wrong with it.
+pub async fn blame_age<T>(dir: &Path, ended: anyhow::Result<T>) -> anyhow::Result<T> {
+    if ended.as_ref().is_err_and(|error| error.is::<peer::backup::UnreadableCell>())
+        && let Ok(client) = super::Client::in_folder(dir).await
+        && let Ok(status) = client.status().await
+        && status.waiting.iter().any(|it| it.cause == Cause::TooOld)
+        && let Some(why) = explain(Cause::TooOld, &status, &Reader::of(dir))
+    {
+        anyhow::bail!("nothing was done: {why}");
+    }
+    ended
 }
 
 fn sentence(waiting: &Waiting, why: Option<String>, now: u64) -> String {

@@ -3,7 +3,6 @@
 //! They are among the [preferences](super::tabs). `web/src/game/outbox.ts` is the other end.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -14,7 +13,7 @@ use wire::PlayerId;
 use super::clients::Clients;
 use super::tabs::Tabs;
 
-const PREFIX: &str = "post ";
+pub(super) const PREFIX: &str = "post ";
 const ROUND: Duration = Duration::from_secs(2);
 
 /// Each is to be saved before the next is sent. Any of them may have been saved already.
@@ -27,14 +26,6 @@ struct Unfinished {
 struct Post {
     to: PlayerId,
     action: Value,
-}
-
-/// Words for the letters that only this folder has, if there are any.
-pub fn left_behind(dir: &Path) -> Option<String> {
-    let count = super::preferences::read(dir)?.keys().filter(|name| name.starts_with(PREFIX)).count();
-    (count > 0).then(|| {
-        format!("this machine is still sending {count} of your letters or cards, which do not move with your key")
-    })
 }
 
 pub async fn keep_posting(tabs: Weak<Tabs>, clients: Arc<Clients>) {

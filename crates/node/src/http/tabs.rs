@@ -54,6 +54,12 @@ impl Tabs {
         }
     }
 
+    /// Has the letters sent that came with the key, if they are for a world with this seed.
+    pub fn unpack_luggage(&self, seed: u64) {
+        let changed = super::luggage::unpack(&self.preferences.borrow(), seed);
+        self.prefer(changed);
+    }
+
     /// The game's address. A browser sends no server what follows the `#`.
     pub fn page(&self) -> String {
         format!("http://{}/#token={}", self.authority, self.run_token)

@@ -7,7 +7,7 @@ use std::io::{Read, Write};
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{ConnectInfo, Path, Request, State};
+use axum::extract::{ConnectInfo, DefaultBodyLimit, Path, Request, State};
 use axum::http::{StatusCode, Uri, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
@@ -23,7 +23,7 @@ use super::successors::{Step, WouldFollow};
 use super::worlds::{Listing, NewWorld};
 use super::{Launcher, PAGE};
 use crate::http::listener::Caller;
-use crate::http::{guard, page};
+use crate::http::{guard, luggage, page};
 
 type Shared = State<Arc<Launcher>>;
 type Answer<T> = Result<Json<T>, Failure>;
@@ -46,7 +46,7 @@ impl IntoResponse for Failure {
 
 pub fn router(launcher: Arc<Launcher>) -> Router {
     Router::new()
-        .route("/api/worlds", get(list).post(add))
+        .route("/api/worlds", get(list).post(add).layer(DefaultBodyLimit::max(luggage::MAX_TEXT)))
         .route("/api/worlds/{number}/play", post(play))
         .route("/api/worlds/{number}/leave", post(leave))
         .route("/api/worlds/{number}/settings", post(change))

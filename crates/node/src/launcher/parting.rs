@@ -41,9 +41,6 @@ impl Launcher {
         if !status.is_some_and(|it| key::has_company(&it)) && is_needed(&dir) {
             return Ok(None);
         }
-        if let Some(letters) = crate::http::outbox::left_behind(&dir) {
-            anyhow::bail!("{letters}. Play until they have arrived, or give them up with “Forget” under “Friends”");
-        }
         let invite = self.peers.ask(&dir, &["invite", "--uses", "1", "--for", "my other machine"]).await?;
         self.stop_for_good(number).await?;
         // A friend who had only just gone still counted as company.

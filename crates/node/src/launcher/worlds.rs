@@ -11,17 +11,18 @@ use serde::{Deserialize, Serialize};
 use store::{Folder, Source};
 use tokio::process::Command;
 use tokio::time::timeout;
-use wire::{Identity, Invite};
+use wire::Invite;
 
 use super::Launcher;
 use super::folders::{Number, Settings};
 use super::parting;
 use super::peers::{Life, becomes_free};
 use crate::backup::refound::losses_in;
+use crate::cli::key::Exported;
 use crate::cli::reader::{Reader, Setting};
 use crate::cli::silence::Silence;
 use crate::cli::status::{alarms, stalled};
-use crate::cli::{Client, key, successors, waiting};
+use crate::cli::{Client, successors, waiting};
 use crate::founder::VERDICT;
 use crate::sockets;
 
@@ -171,7 +172,7 @@ impl Launcher {
     /// unless it comes with another key.
     pub async fn add(&self, new: NewWorld) -> Result<Number> {
         let (_turn, game) = (self.turn.lock().await, self.app.game);
-        let mut identity = new.key.as_deref().map(key::parse).transpose()?;
+        let mut key = new.key.as_deref().map(str::parse::<Exported>).transpose()?;
         let (mut command, name) = (self.peers.command(), format!("--name={}", new.name.trim()));
         match &new.origin {
             Origin::Found => _ = command.arg("new"),
@@ -179,7 +180,7 @@ impl Launcher {
                 let invite: Invite = pasted.parse()?;
                 // Other users of the machine can read a command's arguments, but not its environment.
                 command.arg("join").env("DRIFTMOOR_INVITE", invite.to_string());
-                let player = identity.as_ref().map(Identity::id);
+                let player = key.as_ref().map(|key| key.identity.id());
                 let known = self.folders.find(invite.world, game, player);
                 let is_its_maker = player.or_else(|| self.folders.player(known?)) == invite.maker();
                 ensure!(is_its_maker || !parting::is_for_a_move(pasted), parting::NEEDS_ITS_KEY);
@@ -197,15 +198,16 @@ impl Launcher {
             Origin::Backup => {
                 command.args(["refound", "--from"]).arg(self.upload());
                 let old = self.folders.find(Source::open(&self.upload(), game)?.world, game, None);
-                identity = identity.or(old.and_then(|old| store::read_identity(&self.folders.path(old)).ok()?));
-                ensure!(identity.is_some(), super::successors::NO_KEY);
+                let own = old.and_then(|old| store::read_identity(&self.folders.path(old)).ok()?);
+                key = key.or(own.map(|identity| Exported { identity, luggage: Default::default() }));
+                ensure!(key.is_some(), super::successors::NO_KEY);
             }
         }
         command.arg(name);
         command.args(self.listen.map(|addr| format!("--listen={addr}")));
 
         let number = self.folders.unused();
-        let started = self.start_new(number, &new.settings, identity, &mut command).await;
+        let started = self.start_new(number, &new.settings, key, &mut command).await;
         let _ = std::fs::remove_file(self.upload());
         if started.is_err() && self.peers.life(number) != Life::Running && !self.folders.holds_a_world(number) {
             let _ = std::fs::remove_dir_all(self.folders.path(number));
@@ -271,13 +273,13 @@ impl Launcher {
         &self,
         number: Number,
         settings: &Settings,
-        key: Option<Identity>,
+        key: Option<Exported>,
         command: &mut Command,
     ) -> Result<()> {
         let dir = self.folders.path(number);
         let folder = Folder::lock(&dir)?;
         settings.write(&folder, self.app.game)?;
-        key.map_or(Ok(()), |key| folder.save_identity(&key))?;
+        key.map_or(Ok(()), |key| key.save(&folder))?;
         drop(folder);
         self.peers.start(number, &dir, command).await
     }

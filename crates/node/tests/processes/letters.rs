@@ -7,11 +7,12 @@ use rules::{Action, Letter};
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
+use wire::{CellId, PlayerId};
 
 use crate::Client;
 use crate::command_line::assert_fails;
 use crate::proxy::cli_through;
-use crate::world::{World, eventually, save};
+use crate::world::{World, eventually, fresh, save};
 
 #[tokio::test]
 async fn a_friend_fits_by_the_name_on_the_island_and_by_that_in_the_mailbox_and_a_name_that_fits_two_is_refused() {
@@ -38,18 +39,23 @@ async fn a_ninth_letter_is_refused_until_the_reader_has_printed_the_others() {
     eventually("room in the mailbox", async || (write().await == 0).then_some(())).await;
 }
 
-#[tokio::test]
-async fn a_letter_that_a_page_has_left_is_delivered_and_its_copy_kept_with_no_page_open() {
-    let mut world = World::of(2).await;
-    let [writer, friend] = [0, 1].map(|peer| world.client(peer).player());
+/// Preferences in which a page has left a letter.
+fn with_a_letter(writer: PlayerId, friend: PlayerId) -> String {
     let (letter, nonce) = (Letter { sent: 1, text: "hello".into(), home: None, festival: None }, Some(1));
     let posts = json!([
         { "to": friend, "action": Action::Letter { name: "P0".into(), letter: letter.clone(), nonce } },
         { "to": writer, "action": Action::KeepCopy { friend, name: "P1".into(), letter, nonce } },
     ]);
+    json!({ "post 1": json!({ "posts": posts }).to_string() }).to_string()
+}
+
+#[tokio::test]
+async fn a_letter_that_a_page_has_left_is_delivered_and_its_copy_kept_with_no_page_open() {
+    let mut world = World::of(2).await;
+    let [writer, friend] = [0, 1].map(|peer| world.client(peer).player());
     let file = world.folder(0).join("preferences.json");
     world.kill(&[0]).await;
-    std::fs::write(&file, json!({ "post 1": json!({ "posts": posts }).to_string() }).to_string()).unwrap();
+    std::fs::write(&file, with_a_letter(writer, friend)).unwrap();
     world.start(0, &["run"]);
     for peer in [0, 1] {
         eventually("the letter", async || world.client(peer).peek(None).await.ok()?.friends.pop()).await;
@@ -91,12 +97,6 @@ async fn with_a_waiting_post() -> (World, Vec<u8>) {
 }
 
 #[tokio::test]
-async fn an_export_tells_of_letters_that_would_stay_behind() {
-    let (world, _) = with_a_waiting_post().await;
-    assert!(world.cli(0, &["key", "export"]).await.err.contains("still sending 1 of your letters"));
-}
-
-#[tokio::test]
 async fn waiting_letters_outlast_a_flipped_bit() {
     let (mut world, json) = with_a_waiting_post().await;
     let [file, spare] = ["preferences.json", "preferences.spare"].map(|name| world.folder(0).join(name));
@@ -124,15 +124,60 @@ async fn waiting_letters_that_are_beyond_repair_are_set_aside_and_told_of() {
     assert_eq!(fs::read(world.folder(0).join("preferences.damaged")).unwrap(), b"meet at no");
 }
 
+async fn at_sea(request: serde_json::Value) -> Option<String> {
+    let error = json!({ "type": "error", "tag": request["tag"], "message": "your avatar is on its way" });
+    (request["type"] == "look").then(|| error.to_string())
+}
+
 #[tokio::test]
 async fn a_friend_is_written_to_though_there_is_no_island_to_see() {
     let world = World::of(2).await;
     assert_eq!(world.cli(0, &["act", "letter", "P1", "hello"]).await.code, 0);
-    let at_sea = async |request: serde_json::Value| {
-        let error = json!({ "type": "error", "tag": request["tag"], "message": "your avatar is on its way" });
-        (request["type"] == "look").then(|| error.to_string())
-    };
     let ran = cli_through(&world, &["act", "letter", "P1", "at sea"], at_sea).await;
     assert_eq!(ran.code, 0, "{ran:?}");
     assert_fails(cli_through(&world, &["act", "letter", "P2", "at sea"], at_sea).await, 3, "on its way");
+}
+
+#[tokio::test]
+async fn such_a_letter_names_its_writers_homestead() {
+    let world = World::of(2).await;
+    assert_eq!(world.cli(0, &["act", "letter", "P1", "hello"]).await.code, 0);
+    save(world.client(0), Action::Sail { cell: CellId(1) }).await;
+    save(world.client(0), Action::Claim { title: "Haven".into() }).await;
+    let home = fresh(world.client(0)).await.satchel.home;
+    assert_eq!(cli_through(&world, &["act", "letter", "P1", "at sea"], at_sea).await.code, 0);
+    let latest = async || world.client(1).peek(None).await.ok()?.friends.pop()?.received.pop();
+    let letter = eventually("the letter", async || latest().await.filter(|it| it.text == "at sea")).await;
+    assert_eq!([letter.home, home], [Some(CellId(1)); 2]);
+}
+
+#[tokio::test]
+async fn a_waiting_letter_moves_with_its_writers_key() {
+    let mut world = World::founded_with(&["--always-on"], 2).await;
+    let [friend, writer] = [0, 1].map(|peer| world.client(peer).player());
+    for peer in [0, 1] {
+        save(world.client(peer), Action::Say { text: "here".into() }).await;
+    }
+    world.stop(1, Signal::TERM).await;
+    fs::write(world.folder(1).join("preferences.json"), with_a_letter(writer, friend)).unwrap();
+    let file = world.folder(1).join("exported");
+    fs::write(&file, world.cli(1, &["key", "export", "--anyway"]).await.out).unwrap();
+    assert_eq!(world.cli(2, &["key", "import", file.to_str().unwrap()]).await.code, 0);
+    assert_eq!(world.join(0).await, 2);
+    for peer in [0, 2] {
+        let kept = eventually("the letter", async || world.client(peer).peek(None).await.ok()?.friends.pop()).await;
+        assert_eq!([kept.received, kept.sent].concat()[0].text, "hello");
+    }
+}
+
+#[tokio::test]
+async fn the_peer_keeps_the_copy_of_a_letter_that_the_command_could_not() {
+    let world = World::of(2).await;
+    let own_mailbox_is_frozen = async |request: serde_json::Value| {
+        let error = json!({ "type": "error", "tag": request["tag"], "message": "its hosts did not answer" });
+        request["action"].get("keep_copy").map(|_| error.to_string())
+    };
+    assert_eq!(cli_through(&world, &["act", "letter", "P1", "hello"], own_mailbox_is_frozen).await.code, 0);
+    let kept = eventually("the copy", async || world.client(0).peek(None).await.ok()?.friends.pop()).await;
+    assert_eq!(kept.sent[0].text, "hello");
 }

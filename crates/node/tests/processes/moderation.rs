@@ -172,10 +172,21 @@ async fn a_name_is_erased_though_its_avatar_moves_on_just_after_it_was_found() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no key that you are shown begins with")]
 async fn the_digits_of_a_banned_key_that_no_invite_lists_are_taken_too() {
     let (world, stranger) = (World::of(1).await, "ab".repeat(32));
-    ok(&world, 0, &["ban", &stranger]).await;
+    ok(&world, 0, &["ban", &stranger, "--for", "1d"]).await;
+    ok(&world, 0, &["ban", &stranger[..16]]).await;
+    ok(&world, 0, &["mute", &stranger[..16]]).await;
+    assert_eq!(world.client(0).moderate(None).await.unwrap().muted, [stranger.parse().unwrap()]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "no key that you are shown begins with")]
+async fn so_are_those_of_one_that_this_command_line_has_not_banned() {
+    let (world, stranger) = (World::of(1).await, "ab".repeat(32));
+    ok(&world, 0, &["ban", &"cd".repeat(32)]).await;
+    let ban = protocol::Moderation::Ban { players: vec![stranger.parse().unwrap()], seconds: None };
+    world.client(0).moderate(Some(ban)).await.unwrap();
     let muted = world.cli(0, &["mute", &stranger[..16]]).await;
     drop(world);
     assert_eq!(muted.code, 0, "{}", muted.err);

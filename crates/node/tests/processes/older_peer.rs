@@ -3,6 +3,7 @@
 use client::Address;
 use tokio::net::TcpListener;
 
+use crate::command_line::assert_fails;
 use crate::proxy::{cli_through, stand_before};
 use crate::world::{World, eventually};
 
@@ -42,4 +43,17 @@ async fn a_long_invite_is_withdrawn_through_a_peer_that_does_not_know_that_reque
     let ran = cli_through(&world, &["withdraw", &long], as_protocol_22).await;
     assert_eq!(ran.code, 0, "{ran:?}");
     assert_eq!(listed().await.unwrap().closed, Some(protocol::Rejection::Withdrawn));
+}
+
+#[tokio::test]
+async fn a_command_that_an_earlier_release_cannot_serve_says_so() {
+    let world = World::of(1).await;
+    let as_aef3d4e = async |request: serde_json::Value| match request["type"].as_str()? {
+        "status" => Some(serde_json::json!({ "type": "status", "tag": request["tag"], "status": {} }).to_string()),
+        unknown @ ("moderate" | "overview") => Some(UNKNOWN.replace("mailbox", unknown)),
+        _ => None,
+    };
+    for (words, code) in [(&["status"][..], 1), (&["bans"], 1), (&["overview"], 1), (&["act", "say", "hi"], 3)] {
+        assert_fails(cli_through(&world, words, as_aef3d4e).await, code, "of another release");
+    }
 }

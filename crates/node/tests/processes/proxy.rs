@@ -1,5 +1,7 @@
 //! Something between a client and its peer, for what a peer will not do on cue.
 
+use std::net::SocketAddr;
+
 use client::Address;
 use futures_util::{SinkExt, StreamExt};
 use serde_json::Value;
@@ -21,11 +23,12 @@ pub async fn stand_before(listener: TcpListener, peer: &Address, mut answer: imp
     };
     let mut client = tokio_tungstenite::accept_hdr_async(listener.accept().await.unwrap().0, agree).await.unwrap();
     let call = ClientRequestBuilder::new(format!("ws://{}/api", peer.http).parse().unwrap());
-    let stream = TcpStream::connect(peer.http).await.unwrap();
+    let (http, stream) = (peer.http, TcpStream::connect(peer.http).await.unwrap());
     let (mut peer, _) = tokio_tungstenite::client_async(call.with_sub_protocol(challenge), stream).await.unwrap();
     let json = |request: &Message| request.to_string().parse().unwrap_or_default();
     loop {
         tokio::select! {
+            Ok((caller, _)) = listener.accept() => drop(tokio::spawn(pass_a_tab_on(caller, http))),
             Some(Ok(reply)) = peer.next() => drop(client.send(reply).await),
             Some(Ok(request)) = client.next() => if let Some(reply) = answer(json(&request)).await {
                 client.send(Message::text(reply)).await.unwrap()
@@ -34,6 +37,15 @@ pub async fn stand_before(listener: TcpListener, peer: &Address, mut answer: imp
             },
         }
     }
+}
+
+async fn pass_a_tab_on(mut caller: TcpStream, peer: SocketAddr) -> std::io::Result<()> {
+    let mut beginning = [0; 12];
+    caller.peek(&mut beginning).await?;
+    if beginning == *b"GET /api/tab" {
+        tokio::io::copy_bidirectional(&mut caller, &mut TcpStream::connect(peer).await?).await?;
+    }
+    Ok(())
 }
 
 /// Runs a command against the first peer, through such a proxy.

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wire::{CellId, Data, PlayerId, Tick};
 
 use crate::Client;
+use crate::own_copy::OwnCopy;
 
 pub const EXIT_CODES: &str = "A THING is a kind, like `plank`, or an item's id from `driftmoor look`, like 12.345.\n\n\
     Answers within 15 s, beside the time that it takes to walk and to work, and exits with\n  \
@@ -241,7 +242,7 @@ async fn attempt(dir: &Path, verb: Verb) -> Result<Option<Outcome>, Unsent> {
     }
     // Until the avatar is in play, the peer only guesses where it is.
     let asked_in = status.cell.filter(|_| !status.unsettled && !verb.means_the_same_anywhere());
-    let ended = carry_out(&client, deadline, asked_in, verb).await;
+    let ended = carry_out(dir, &client, deadline, asked_in, verb).await;
     // A peer that has just started may have heard only meanwhile.
     if matches!(
         ended,
@@ -258,13 +259,14 @@ fn ensure_let_in(admission: Admission) -> Result<(), Unsent> {
 }
 
 async fn carry_out(
+    dir: &Path,
     client: &Client,
     mut deadline: Instant,
     asked_in: Option<CellId>,
     verb: Verb,
 ) -> Result<Option<Outcome>, Unsent> {
     if let Verb::Letter { player, text } = verb {
-        return write(client, deadline, &player, text.join(" ")).await;
+        return write(dir, client, deadline, &player, text.join(" ")).await;
     }
     let looked_at = asked_in.map(OnceLock::from).unwrap_or_default();
     let action = by(deadline, async { Ok(verb.resolve(client, &looked_at).await) }).await??;
@@ -296,14 +298,21 @@ async fn by<T>(deadline: Instant, answer: impl Future<Output = Result<T, client:
     timeout_at(deadline, answer).await.unwrap_or(Err(client::Error::TimedOut)).map_err(Unsent::Unreachable)
 }
 
-async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Result<Option<Outcome>, Unsent> {
+async fn write(
+    dir: &Path,
+    client: &Client,
+    deadline: Instant,
+    to: &str,
+    text: String,
+) -> Result<Option<Outcome>, Unsent> {
     let (scene, mailbox) = look_for_friend(client, deadline, to).await?;
     let names = || pen_friends(&mailbox).chain(scene.iter().flat_map(present));
     let mut known: BTreeMap<_, _> = names().collect();
+    let mut status = by(deadline, client.status()).await?;
     let name = match known.remove(&client.player()) {
         Some(name) => name.to_owned(),
         // Between islands no scene has the writer, who is the last of its lineage.
-        None => by(deadline, client.status()).await?.lineage.pop().and_then(|me| me.name).unwrap_or("A drifter".into()),
+        None => status.lineage.pop().and_then(|me| me.name).unwrap_or("A drifter".into()),
     };
     // A mailbox is always marked, since it comes from afar. Without a majority it may be far behind.
     let stale =
@@ -311,9 +320,11 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
     let others = names().filter(|(player, _)| *player != client.player());
     let friend = player_called(others, to).map_err(|unsent| stale.map_or(unsent, Unsent::Stale))?;
     let sent = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-    let letter = Letter { sent, text, home: home_to_tell(scene.as_ref(), &mailbox), festival: None };
-    let nonce = Some(RandomState::new().hash_one(sent));
-    match by(deadline, client.post(friend, Action::Letter { name, letter: letter.clone(), nonce })).await {
+    let home = if status.knows_homestead { status.homestead } else { home_to_tell(scene.as_ref(), &mailbox) };
+    let letter = Letter { sent, text, home, festival: None };
+    // A page may take the copy over, and its numbers have 53 bits.
+    let nonce = RandomState::new().hash_one(sent) >> 11;
+    match by(deadline, client.post(friend, Action::Letter { name, letter: letter.clone(), nonce: Some(nonce) })).await {
         Ok(None) => {}
         Ok(Some(why)) => return Err(Unsent::Breach(why)),
         Err(Unsent::Unreachable(client::Error::Declined(words))) if words == Refusal::OnProbation.to_string() => {
@@ -321,8 +332,7 @@ async fn write(client: &Client, deadline: Instant, to: &str, text: String) -> Re
         }
         Err(_) => return Ok(Some(Outcome::Unknown)),
     }
-    let copy = Action::KeepCopy { friend, name: known[&friend].into(), letter, nonce };
-    if !matches!(by(deadline, client.post(client.player(), copy)).await, Ok(None)) {
+    if !(OwnCopy { friend, name: known[&friend], letter, nonce }).keep(dir, client, deadline + LAST_QUESTION).await {
         complain("your own copy may not have been kept");
     }
     Ok(None)

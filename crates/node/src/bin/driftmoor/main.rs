@@ -3,6 +3,7 @@
 mod act;
 mod erase;
 mod look;
+mod own_copy;
 
 use std::path::Path;
 use std::process::ExitCode;
