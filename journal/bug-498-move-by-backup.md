@@ -10,4 +10,4 @@
 
 **Cost.** None more.
 
-**Test.** "a letter that still waits moves too", in `web/test/avatar.test.ts`.
+**Test.** "a letter that still waits moves too", in `web/test/avatar.test.ts`, failed before. The next test has a machine with the world already, where our first fix dropped the letters.

@@ -202,7 +202,7 @@ The test has 300 cells of nominally 1 KB, and its line carries 3.75 MB in 30 s. 
 Both are open, unless the bytes are measured and reach the bound.
 
 **K103, whom `status` asks for: holds for strangers, and fails for a reboot.** That half needs "as few as will do", which is no promise of the brief.
-`status` could say "Bo, and Cy too if Bo's machine has rebooted". In the test's world of three, that would suffice.
+`status` could say "Bo, and Cy too if Bo's machine has rebooted". In a world of three that would suffice, and since [370](bug-370-the-wrong-friend.md) it asks for both there.
 
 **K104, a long goodbye: holds** for a copy that the line cannot carry in two seconds, and for round trips that alone take that long.
 It does not show that a friend who has caught up needs [seven round trips](bug-103-a-far-goodbye.md), so that 260 ms is already far. Twenty seconds is a chosen limit, and GUARANTEES.md allows more.

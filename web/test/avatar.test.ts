@@ -105,16 +105,40 @@ test("a machine that is said to hold another history joins afresh, with its avat
   expect(existsSync(join(bo.folder("-launcher"), kept!, "log"))).toBe(true);
 });
 
-test("a letter that still waits moves too, when the world goes along in a backup", async () => {
-  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
-  const { player } = await ada.say("before");
-  await ada.post("worlds/1/leave", null);
-  const letter = { sent: 1, text: "meet at noon", home: null, festival: null };
+const letter = { sent: 1, text: "meet at noon", home: null, festival: null };
+
+/** Stops the peer, and leaves the copy of that letter in its outbox. */
+async function leaveWithALetter(machine: Machine): Promise<void> {
+  const { player } = await machine.say("before");
+  await machine.post("worlds/1/leave", null);
   const posts = [{ to: player, action: { keep_copy: { friend: "2".repeat(64), name: "Bo", letter } } }];
-  writeFileSync(join(ada.folder(), "preferences.json"), JSON.stringify({ "post 1": JSON.stringify({ posts }) }));
-  await moveByBackup(ada, laptop);
-  await laptop.say("after");
-  const client = inFolder(laptop.folder());
+  writeFileSync(join(machine.folder(), "preferences.json"), JSON.stringify({ "post 1": JSON.stringify({ posts }) }));
+}
+
+async function expectTheLetter(machine: Machine): Promise<void> {
+  await machine.say("after");
+  const client = inFolder(machine.folder());
   onTestFinished(() => client.close());
   await expect.poll(async () => (await client.mailbox()).friends[0]?.sent).toEqual([letter]);
+}
+
+test("a letter that still waits moves too, when the world goes along in a backup", async () => {
+  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
+  await leaveWithALetter(ada);
+  await moveByBackup(ada, laptop);
+  await expectTheLetter(laptop);
+});
+
+test("so it does to a machine that has the world already", async () => {
+  const [ada, bo] = await twoFriends();
+  await leaveWithALetter(bo);
+  const key = (await bo.post("worlds/1/ask", "key-for-successor")).out;
+  // From here on only the key has it.
+  writeFileSync(join(bo.folder(), "preferences.json"), "{}");
+  await bo.fill("Join a world", { Invite: await ada.invite("Skyhaven") });
+  await bo.page.getByLabel("Avatar").selectOption("One from another machine");
+  await bo.page.getByLabel("Secret key").fill(key);
+  await button(bo.page, "Join").click();
+  await bo.page.getByRole("dialog", { name: "You are in this world already" }).waitFor();
+  await expectTheLetter(bo);
 });

@@ -53,7 +53,7 @@ test("a forgotten friend who takes a new name stays forgotten, until he writes",
 test("a mute on the command line reaches an open page, and so does its end", async () => {
   const { world, ada, bo, page } = await neighbours();
   const { cell } = await bo.look();
-  await expect.poll(async () => ada.scene?.cell === cell || void (await ada.act({ sail: { cell } }))).toBe(true);
+  while ((await ada.look()).cell !== cell) await ada.act({ sail: { cell } });
   await expect.poll(() => ada.act({ say: { text: "buy gold" } })).toSatisfy(isSaved);
   const line = page.getByText("buy gold").first();
   const run = (verb: string) => execFileSync(built("driftmoor"), ["--dir", world.folder(1), verb, ada.hello!.player]);

@@ -54,9 +54,11 @@ impl Luggage {
             .context("the letters that go with this key are damaged or cut short. Copy the whole of it again")
     }
 
-    /// Into a new folder.
     pub fn put_down(&self, folder: &Folder) -> Result<(), store::Error> {
-        if self.0.is_empty() { Ok(()) } else { preferences::save(folder, &self.0) }
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        preferences::save(folder, &self.0.clone().into_iter().chain(preferences::open(folder)).collect())
     }
 }
 

@@ -189,7 +189,7 @@ impl Launcher {
                         bail!(self.cost_of_following(number, &invite.world).await);
                     }
                     if !matches!(new.origin, Origin::Afresh(_)) {
-                        return self.join_again(number, new.settings, command.arg(name)).await.map(|()| number);
+                        return self.join_again(number, new.settings, key, command.arg(name)).await.map(|()| number);
                     }
                     self.set_aside(number).await?;
                 }
@@ -216,10 +216,22 @@ impl Launcher {
     }
 
     /// What the form has left blank stays as it was.
-    async fn join_again(&self, number: Number, chosen: Settings, command: &mut Command) -> Result<()> {
+    async fn join_again(
+        &self,
+        number: Number,
+        chosen: Settings,
+        key: Option<Exported>,
+        command: &mut Command,
+    ) -> Result<()> {
         let dir = self.folders.path(number);
         let settings = chosen.or(Settings::read(&dir)?);
-        self.restart_with(number, &settings, self.peers.start(number, &dir, command)).await?;
+        let start = async {
+            if let Some(key) = key {
+                key.luggage.put_down(&Folder::lock(&dir)?)?;
+            }
+            self.peers.start(number, &dir, command).await
+        };
+        self.restart_with(number, &settings, start).await?;
         Ok(parting::take_the_move_back(&dir)?)
     }
 
