@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use game::Game;
 use peer::backup::{Age, InboxCopy, Snapshot};
 use peer::succession::{Collector, Part, Sharing, as_offered};
@@ -94,6 +94,9 @@ fn answer(game: &'static dyn Game, dir: &Path, offers: &mut VecDeque<Offer>, que
 impl Offer {
     fn of(game: &'static dyn Game, dir: &Path, made_for: Collector) -> Result<Self> {
         let (mut folder, mut contents) = (open_folder(game, dir)?, BTreeMap::new());
+        // The peer has it all in memory, and writes it again within seconds. If it cannot, the friend asks for its replicas.
+        let log = dir.join(store::LOG_FILE);
+        ensure!(folder.damage.iter().all(|it| it.log != log), "its log is damaged, and has yet to be mended");
         let mut add = |bytes: Bytes| {
             let name = Blob::Bytes(bytes.clone()).name();
             contents.insert(name.hash, bytes);

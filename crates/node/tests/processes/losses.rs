@@ -1,6 +1,7 @@
 //! What a source has is kept in a backup and in a successor, and what is lost is said.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use peer::succession::Inheritance;
@@ -100,8 +101,8 @@ async fn a_backup_of_a_log_whose_end_is_gone_says_so_and_so_does_its_successor()
     assert!(report.contains("Damaged") && !report.contains("nothing that the copies show"), "{report}");
 }
 
-/// The peer saves ten lines and stops. Then a bit flips in the sixth.
-async fn damage_the_log(world: &mut World, peer: usize) {
+/// The peer saves ten lines. Returns a place in its log that is in the sixth.
+async fn say_ten_lines(world: &World, peer: usize) -> usize {
     let (log, mut at) = (world.folder(peer).join(store::LOG_FILE), 0);
     for line in 0..10 {
         if line == 5 {
@@ -110,10 +111,32 @@ async fn damage_the_log(world: &mut World, peer: usize) {
         }
         say(world, peer, &format!("line {line}")).await;
     }
+    at
+}
+
+fn flip_a_bit(world: &World, peer: usize, at: usize) {
+    let log = world.folder(peer).join(store::LOG_FILE);
+    let flipped = fs::read(&log).unwrap()[at] ^ 1;
+    fs::File::options().write(true).open(log).unwrap().write_all_at(&[flipped], at as u64).unwrap();
+}
+
+/// The peer saves ten lines and stops. Then a bit flips in the sixth.
+async fn damage_the_log(world: &mut World, peer: usize) {
+    let at = say_ten_lines(world, peer).await;
     world.stop(peer, Signal::TERM).await;
-    let mut bytes = fs::read(&log).unwrap();
-    bytes[at] ^= 1;
-    fs::write(&log, bytes).unwrap();
+    flip_a_bit(world, peer, at);
+}
+
+#[tokio::test]
+async fn a_friend_whose_log_is_damaged_while_he_runs_gives_all_that_he_has_saved() {
+    let mut world = World::of(2).await;
+    let backup = file(&world, "backup");
+    world.settled(0).await;
+    world.stop(0, Signal::TERM).await;
+    ok(&world, 0, &["backup", &backup]).await;
+    flip_a_bit(&world, 1, say_ten_lines(&world, 1).await);
+    let report = refound_from(&mut world, &backup).await;
+    assert!(chat(&world, 0).await.contains(&"line 9".into()), "{report}");
 }
 
 #[tokio::test]
