@@ -26,6 +26,7 @@ mod queue;
 mod rationing;
 mod reservations;
 mod sessions;
+mod snapshots;
 mod standby;
 mod switch;
 mod thaw;
@@ -139,6 +140,8 @@ pub(crate) struct Coordinator {
     births: Map<CellId, Birth>,
     pub custodian: Custodian,
     questions: Vec<(Contact, Question, Awaited)>,
+    /// The latest, to know a repeat by.
+    snapshot_requests: Vec<(PeerId, Tag)>,
     neighbours: Neighbours,
     committed_at: Option<Time>,
     /// When an entry last made a chunk.
@@ -178,6 +181,7 @@ impl Coordinator {
             births: Map::default(),
             custodian: Custodian::left_in(desk),
             questions: Vec::new(),
+            snapshot_requests: Vec::new(),
             neighbours: Neighbours::new(now),
             committed_at: None,
             sealed_at: None,
@@ -280,7 +284,7 @@ impl Coordinator {
                     .count()
                     >= MAX_AUDITS => {}
             CellRequest::Audit(tag) => self.ask(now, from, Question::Audit(tag)),
-            CellRequest::Snapshot(tag) => self.ask(now, from, Question::Snapshot(tag)),
+            CellRequest::Snapshot(tag) => self.on_snapshot_request(&desk.env.net, from, tag),
             CellRequest::Mail(serial, mail, login) => self.on_mail(desk, from, serial, mail, login.0),
             CellRequest::Thaw(ward, ThawTalk::Ask) if ward == self.cell => {
                 if desk.group.config().on_peer(from.id).is_some() {
