@@ -6,8 +6,10 @@ Found by a tester, which is a model.
 
 **Cause.** A signer copies its unfinished page into each new one, and a follower brought only pages that were wholly from before the founding.
 
-**Fix.** One rule, in `lineages/bans/inherited.rs`: only what dates from before the founding is brought, and what cannot be brought as signed is signed anew by its own signer. The rulings keep their dates. `follow` tells anybody else whose they could not bring.
+**Failed attempt.** Only the signer brought such a page's earlier rulings, by signing them anew. A bystander still lost them.
 
-**Left.** Those on that page wait for their signer. Bringing the page whole would not do: the successor could not tell its later rulings from the signer's rulings there. A ruling that its signer has since replaced is gone.
+**Fix.** [The page is brought whole](bug-469-old-worlds-expulsion.md), unless the successor is known to have all that its signer had signed. It counts once the follower has caught up with the successor's bans.
 
-**Tests.** `followers::a_moderator_who_has_ruled_again_…`, which failed before, and `succession::tests::earlier_rulings_on_a_page_…`.
+**Left.** A page that would lift or undo a ban made in the successor is held back. Its earlier rulings then wait for their signer, since one signature covers all.
+
+**Tests.** `followers::a_moderator_who_has_ruled_again_…` and `standings::a_bystander_brings_a_ban_that_shares_its_page_…`, which failed before.

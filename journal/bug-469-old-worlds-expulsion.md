@@ -6,10 +6,12 @@ Found by a tester, which is a model.
 
 **Cause.** A follower brought all expulsions.
 
-**Fix.** The rule for [bans](bug-468-later-ruling-drops-earlier-bans.md) holds for expulsions too, by their stamps. One who follows by an invite, without the news, keeps both aside and asks the successor's peers for its date. So that one brings bans now, too.
+**Failed attempt.** A follower left behind whatever was dated after the founding. That lost earlier expulsions ([506](bug-506-later-expulsion-drops-an-earlier.md), [507](bug-507-wrong-clock-drops-expulsions.md)) and bans ([468](bug-468-later-ruling-drops-earlier-bans.md)), which is worse: nobody sees what is missing, while one that is brought wrongly can be undone.
 
-**Cost.** Two more kinds of message, and two more fields in a follower's record. If no peer in reach knows the date, as among earlier releases, a follower without the news brings no expulsion yet.
+**Fix.** A follower brings everything, but for what is dated later *and* signed by a friend whose folder `refound` had collected. The successor has all that such a signer held, so a wrong date loses nothing. The news names those friends. The two messages that asked for the date are gone.
 
-**Left.** An expulsion that an earlier release signed has no stamp, and is brought. The two dates are by two machines' clocks.
+**Left.** What a signer who was away signs later is brought. Nothing that he has seen follows from the founding, so only clocks could tell that from what he had signed before. So it is for a follower without the news, and in a world too large for an inventory. With right clocks, the failed attempt kept those out. An expulsion by an earlier release has no stamp, and is brought. A ban that is brought wrongly can be lifted only once one of the staff has followed.
 
-**Tests.** `followers::a_follower_brings_only_the_expulsions_…` and `followers::one_who_follows_by_an_invite_…`, which failed before.
+A loss is still possible if a signer had lost its own expulsion or ban when its folder was collected, and that is also dated wrongly.
+
+**Tests.** `followers::one_who_gave_her_folder_…` and `standings::what_a_giver_has_signed_since_stays_behind`. `followers::one_who_was_away_…` and `followers::one_who_follows_by_an_invite_…` are expected failures.

@@ -63,13 +63,6 @@ pub async fn follow(app: App, dir: &Path, chosen: Option<&str>, options: Options
     let (world, successor) = found.context("that successor's founder has been expelled. Nothing was changed")?;
     let mut sheet = Sheet::default();
     sheet.section("Followed", wrap(&successors::describe(successor)));
-    for signer in inheritance.signers_needed(successor) {
-        let words = format!(
-            "Peer {signer:.8} has ruled in the old world since the founding, so you cannot bring its last bans and approvals \
-             from before that. Any that the successor lacks come when that peer follows."
-        );
-        sheet.section("Note", wrap(&words));
-    }
     old.enter(&folder, &inheritance, moved_to(world, profile), &mut sheet)?;
     drop((folder, loan));
     old.go_on(&sheet.0).await

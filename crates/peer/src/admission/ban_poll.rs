@@ -16,12 +16,16 @@ const SILENCE: Duration = Duration::from_secs(4);
 const ASK_AGAIN: Duration = Duration::from_secs(1);
 /// A backup that has not looked at its poll for so long has ended.
 const ABANDONED: Duration = Duration::from_secs(15);
+/// One who had more, and has been offline for so long, is no longer in reach. A restart takes less.
+const GONE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Asker {
     Signer,
     /// It needs the expulsions too. Each has a poll of its own, since no answer from before it began will do.
     Backup(u64),
+    /// It has pages of an old world that must not end a ban of this one.
+    Follower,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,11 +50,19 @@ struct Asked {
     peer: Contact,
     has_more_rulings: Option<bool>,
     has_more_expulsions: Option<bool>,
+    offline_since: Option<Time>,
 }
 
 impl Asked {
     fn new(peer: Contact) -> Self {
-        Self { peer, has_more_rulings: None, has_more_expulsions: None }
+        Self { peer, has_more_rulings: None, has_more_expulsions: None, offline_since: None }
+    }
+
+    fn forget_if_gone(&mut self, net: &Net) {
+        self.offline_since = self.offline_since.or(Some(net.now)).filter(|_| !net.is_responsive(self.peer.id));
+        if self.offline_since.is_some_and(|since| net.now - since >= GONE) {
+            *self = Self::new(self.peer);
+        }
     }
 
     fn has_more(&self, asker: Asker) -> Option<bool> {
@@ -81,6 +93,9 @@ impl BanPoll {
         // This peer may have heard only now that one is out, and has then stopped listening to it.
         let is_out = |it: &Asked| net.lineage(it.peer.id).is_some_and(|it| net.lineages.is_out(it));
         self.asked.retain(|it| self.asker == Asker::Signer || !is_out(it));
+        // An order would end what such a one holds, so the signer gives up instead.
+        let is_awaited = |it: &&mut Asked| self.asker != Asker::Signer && it.has_more(self.asker) == Some(true);
+        self.asked.iter_mut().filter(is_awaited).for_each(|it| it.forget_if_gone(net));
         self.asked.iter().filter(|it| it.has_more(self.asker) != Some(false)).map(|it| it.peer).collect()
     }
 

@@ -88,9 +88,19 @@ fn signed_form(world: &World, founder: PeerId, contents: impl Serialize) -> Opti
     Some(encode(&(Lineage::of_founder(world, founder)?.root(), contents)))
 }
 
+fn is_genuine(world: &World, founder: PeerId, page: &BanPage) -> bool {
+    let text = signed_form(world, founder, (page.serial, &page.rulings));
+    text.is_some_and(|text| page.by.signed(SIGNED_PAGE, &text, &page.signature))
+}
+
 impl Bans {
     pub fn is_record_of_pages(key: Key) -> bool {
-        (record_key(0)..record_key(BUCKETS)).contains(&key)
+        (record_key(0)..record_key(BUCKETS)).contains(&key) || key == record_key(OUTGOING)
+    }
+
+    /// The key under which a friend's record is read. It cannot say who was of the staff, so its pages are checked like any.
+    pub fn key_of_a_friends(key: Key) -> Key {
+        if key == record_key(OUTGOING) { record_key(0) } else { key }
     }
 
     pub fn is_record_of_muted(key: Key) -> bool {
@@ -106,9 +116,17 @@ impl Bans {
         let mut bans =
             Self { muted: each(MUTED).find_map(|it| decode(it).ok()).unwrap_or_default(), ..Self::default() };
         bans.prepared = each(PREPARED).find_map(|it| decode(it).ok()).unwrap_or_default();
-        each(STAFF).filter_map(|it| decode(it).ok()).for_each(|it| bans.set_staff(it));
-        (0..BUCKETS).flat_map(each).filter_map(|it| decode(it).ok()).for_each(|pages| _ = bans.merge(world, pages));
+        let staffs: Vec<Staff> = each(STAFF).filter_map(|it| decode(it).ok()).collect();
+        staffs.iter().for_each(|it| bans.set_staff(it.clone()));
+        let mut refused = Vec::new();
+        for pages in (0..BUCKETS).flat_map(each).filter_map(|it| decode::<Vec<BanPage>>(it).ok()) {
+            refused.extend(pages.iter().filter(|page| bans.authority_of(world, page.by).is_none()).cloned());
+            bans.merge(world, pages);
+        }
         each(OUTGOING).filter_map(|it| decode(it).ok()).for_each(|pages| bans.restore_outgoing(pages));
+        // Of several folders, some may be from before a dismissal.
+        refused.retain(|page| bans.outgoing.contains(&page.by) || staffs.iter().any(|it| it.includes(page.by)));
+        bans.heed_until_copied(world, refused);
         bans.inherited = each(INHERITED).find_map(|it| decode(it).ok()).unwrap_or_default();
         bans.merge_inherited(world);
         bans
@@ -121,8 +139,7 @@ impl Bans {
         let staff = self.record_of_staff().filter(|_| is_staff_due);
         let prepared =
             std::mem::take(&mut self.is_prepared_unstored).then(|| (record_key(PREPARED), encode(&self.prepared)));
-        let outgoing = std::mem::take(&mut self.is_outgoing_unstored)
-            .then(|| (record_key(OUTGOING), encode(&self.outgoing_pages())));
+        let outgoing = std::mem::take(&mut self.is_outgoing_unstored).then(|| self.record_of_outgoing());
         let buckets = (0..BUCKETS).filter(|bucket| unstored >> bucket & 1 == 1).map(|it| self.record_of_bucket(it));
         buckets.chain(staff).chain(prepared).chain(outgoing).collect()
     }
@@ -130,7 +147,8 @@ impl Bans {
     /// Those of the pages and the staff, whether or not they have changed.
     pub fn all_records(&self) -> Vec<(Key, Bytes)> {
         let used = (0..BUCKETS).filter(|&it| self.bucket(it).next().is_some());
-        used.map(|it| self.record_of_bucket(it)).chain(self.record_of_staff()).collect()
+        let outgoing = self.lacks_copies().then(|| self.record_of_outgoing());
+        used.map(|it| self.record_of_bucket(it)).chain(self.record_of_staff()).chain(outgoing).collect()
     }
 
     fn record_of_bucket(&self, bucket: u8) -> (Key, Bytes) {
@@ -225,8 +243,7 @@ impl Bans {
             let has_room = page.rulings.len() <= PAGE && self.pages_by.get(&page.by).is_none_or(|&it| it <= MAX_PAGES);
             let is_wanted = has_room && !self.pages.contains_key(&place(id));
             let Some(founder) = self.authority_of(world, page.by).filter(|_| is_wanted) else { continue };
-            let text = signed_form(world, founder, (page.serial, &page.rulings));
-            if !text.is_some_and(|text| page.by.signed(SIGNED_PAGE, &text, &page.signature)) {
+            if !is_genuine(world, founder, &page) {
                 break;
             }
             news.extend(self.insert(id, page.clone()).then_some(page));

@@ -95,7 +95,8 @@ pub(crate) struct Expulsions {
     digest: Option<Hash>,
     /// A key that has been stolen, and whose expulsions no longer count.
     disowned: Option<PeerId>,
-    /// Those that say nothing more than one of the world's first key. They are stored, and count again if that is disowned.
+    /// Those that say nothing more than one of a higher signer. They are stored, and count again if that signer is disowned,
+    /// or its expulsion stays behind in an old world.
     covered: BTreeMap<Key, Verified>,
 }
 
@@ -220,6 +221,19 @@ impl Expulsions {
 
     /// Returns whether the set may have changed.
     fn add(&mut self, expulsions: impl IntoIterator<Item = (Key, Verified)>) -> bool {
+        let (has_changed, mut spare) = self.absorb(expulsions);
+        spare.retain(|(_, it)| self.is_covered(it));
+        if !spare.is_empty() {
+            // They are kept as they would be by themselves, and within the same bounds.
+            let mut covered = Self { all: std::mem::take(&mut self.covered), ..Self::default() };
+            covered.absorb(spare);
+            self.covered = covered.all;
+        }
+        has_changed
+    }
+
+    /// The same, and those that say nothing more.
+    fn absorb(&mut self, expulsions: impl IntoIterator<Item = (Key, Verified)>) -> (bool, Vec<(Key, Verified)>) {
         let (disowned, mut has_changed, mut spare) = (self.disowned, false, Vec::new());
         for (key, verified) in expulsions.into_iter().filter(|(_, it)| Some(it.signed.by) != disowned) {
             if self.all.get(&key).is_none_or(|known| verified.depth < known.depth) {
@@ -236,19 +250,12 @@ impl Expulsions {
             }
             self.index();
         }
-        spare.retain(|(_, it)| it.depth > 0 && self.is_covered_by_first_key(it));
-        if !spare.is_empty() {
-            // They are kept as they would be without that key, and within the same bounds.
-            let mut covered = Self { all: std::mem::take(&mut self.covered), ..Self::default() };
-            covered.add(spare);
-            self.covered = covered.all;
-        }
-        has_changed
+        (has_changed, spare)
     }
 
-    fn is_covered_by_first_key(&self, it: &Verified) -> bool {
+    fn is_covered(&self, it: &Verified) -> bool {
         let targets = targets_of(&it.signed.maker).chain([(it.named.0, None), it.named]);
-        targets.flat_map(|target| self.taking(target)).any(|other| other.depth == 0)
+        targets.flat_map(|target| self.taking(target)).any(|other| other.depth < it.depth)
     }
 
     pub fn disown(&mut self, signer: PeerId) {

@@ -48,7 +48,7 @@ pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
 pub(crate) use self::route::{Footing, Hint, MarksRead, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
 pub(crate) use self::signing::{SigningRequest, SigningTalk};
-pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
+pub(crate) use self::successor::{Detail, Inventory, News, Notice, Parting, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 pub(crate) use self::vetting::VettingTalk;
 
@@ -117,7 +117,6 @@ impl Message {
     #[deny(clippy::wildcard_enum_match_arm)]
     pub fn needs(&self) -> Needs {
         match self {
-            Self::Successor(SuccessorTalk::WhenFounded | SuccessorTalk::Founded(_)) => Needs::Admission,
             Self::Overlay(_) | Self::Providers(Some(_)) | Self::Successor(_) | Self::Order(_) => Needs::Nothing,
             // Silence would tell an old folder that it is current, and the answer is only a number.
             Self::Poll(_, PollTalk::Ask(_)) => Needs::Nothing,

@@ -167,7 +167,7 @@ impl Peer {
                 self.host_names.tell(&mut env.net, &from);
                 elsewhere.inspect(|&cell| self.direct_newcomer(from, cell));
             }
-            Message::Successor(talk) => self.on_successor_talk(from, talk),
+            Message::Successor(talk) => self.successors.on_talk(&mut self.env, &self.host, from, talk),
             Message::Bans(talk) => self.on_ban_talk(from, talk),
             Message::Admission(talk) => self.on_admission_talk(from, talk),
             Message::Answer(cell, Answer::Queued(ticket)) => self.on_queued(cell, *ticket),

@@ -1,18 +1,15 @@
-//! A follower brings into its successor the rulings and expulsions from before the founding.
+//! A follower brings into its successor the rulings that had to wait for the successor's own.
 
-use wire::Contact;
-
-use crate::lineages::Expulsions;
-use crate::message::{Message, SuccessorTalk};
+use crate::admission::{Asker, Completeness};
 use crate::{Edit, Peer};
 
 impl Peer {
     /// A round of chores.
     pub(super) fn bring_inherited(&mut self) {
-        let net = &mut self.env.net;
-        if net.lineages.bans.inherited.awaits_date() {
-            net.any_warm_acquaintance().inspect(|it| net.send_once(it, Message::Successor(SuccessorTalk::WhenFounded)));
+        if self.env.net.lineages.bans.inherited.must_catch_up {
+            self.catch_up_with_rulings();
         }
+        let net = &mut self.env.net;
         let renewed = net.lineages.bans.renew_inherited(&net.world, &net.identity);
         if !renewed.is_empty() {
             self.ban_sync.spread(renewed);
@@ -20,29 +17,18 @@ impl Peer {
         }
     }
 
-    pub(super) fn on_successor_talk(&mut self, from: Contact, talk: SuccessorTalk) {
+    fn catch_up_with_rulings(&mut self) {
         let net = &mut self.env.net;
-        let inherited = &net.lineages.bans.inherited;
-        match talk {
-            SuccessorTalk::WhenFounded => {
-                let date = self.announcer.as_ref().and_then(|it| it.founded()).or(inherited.founded);
-                date.inspect(|&it| net.send_once(&from, Message::Successor(SuccessorTalk::Founded(it))));
-            }
-            SuccessorTalk::Founded(date) if inherited.awaits_date() => self.on_founding_date(date),
-            _ => self.successors.on_talk(&mut self.env, &self.host, from, talk),
+        let anybody = net.any_warm_acquaintance();
+        self.ban_sync.poll(net, Asker::Follower, anybody);
+        if self.ban_sync.completeness(net, Asker::Follower) == Completeness::Whole {
+            self.ban_sync.end_poll(Asker::Follower);
+            let bans = &mut net.lineages.bans;
+            bans.inherited.must_catch_up = false;
+            bans.merge_inherited(&net.world);
+            let (key, record) = bans.inherited.record();
+            self.on_rulings_changed();
+            self.env.disk.edit(Edit::Put(key, record));
         }
-    }
-
-    fn on_founding_date(&mut self, date: u64) {
-        let (me, world) = (self.env.net.me, self.env.net.world);
-        if let Some(stored) = self.env.net.lineages.bans.inherited.expulsions.take() {
-            self.on_expulsions(me, &Expulsions::load(&world, *stored).until(date), true);
-        }
-        let bans = &mut self.env.net.lineages.bans;
-        bans.inherited.founded = Some(date);
-        bans.merge_inherited(&world);
-        let (key, record) = bans.inherited.record();
-        self.env.disk.edit(Edit::Put(key, record));
-        self.on_rulings_changed();
     }
 }

@@ -105,11 +105,6 @@ impl Announcer {
         Some(self.ancestors.first()?.announcement.notice.news.founder.peer())
     }
 
-    /// In seconds since 1970.
-    pub fn founded(&self) -> Option<u64> {
-        Some(self.ancestors.first()?.announcement.notice.news.date)
-    }
-
     /// The world whose peers the shell should look for too.
     pub fn sought(&self, net: &Net) -> Option<World> {
         self.ancestors.first().filter(|it| it.still_calls(net)).map(|it| it.announcement.ancestor)

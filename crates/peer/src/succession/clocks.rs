@@ -9,6 +9,7 @@ use crate::Key;
 use crate::backup::NewWorld;
 use crate::cell::Clocks;
 use crate::disk::Record;
+use crate::lineages::Bans;
 
 /// The record that says what these cells' clocks read at `date`.
 pub fn clocks_record(date: Duration, ticks: impl IntoIterator<Item = (CellId, Tick)>) -> (Key, Bytes) {
@@ -38,7 +39,7 @@ pub fn as_offered(record: (Key, Bytes), date: Duration) -> (Key, Bytes) {
 
 /// A record that a friend has just [offered](as_offered), by this machine's `date`.
 pub fn as_received(record: (Key, Bytes), date: Duration) -> (Key, Bytes) {
-    read(&record).map_or(record, |clocks| clocks_record(date, clocks.ticks))
+    read(&record).map_or((Bans::key_of_a_friends(record.0), record.1), |clocks| clocks_record(date, clocks.ticks))
 }
 
 /// The furthest that each cell's clock has got at `date`, by any of the records.

@@ -83,7 +83,7 @@ impl Heard {
             SuccessorTalk::Heard if env.net.lineages.is_admitted(from.id) && self.told.len() < 2 * SMALL_WORLD => {
                 self.told.insert(from.id);
             }
-            SuccessorTalk::Heard | SuccessorTalk::WhenFounded | SuccessorTalk::Founded(_) => {}
+            SuccessorTalk::Heard => {}
             SuccessorTalk::Notice(notice) => {
                 env.net.send(&from, Message::Successor(SuccessorTalk::Heard));
                 if self.learn(&env.net, from, *notice) {

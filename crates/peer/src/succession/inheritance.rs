@@ -15,7 +15,7 @@ use crate::backup::{MAX_COPIED_CELLS, NewWorld};
 use crate::cell::tree;
 use crate::disk::Record;
 use crate::lineages::{Expulsions, Lineages};
-use crate::message::{Inventory, News, Notice};
+use crate::message::{Inventory, News, Notice, Parting};
 use crate::net::Orders;
 
 /// A friend who has missed more successions than this needs an invite.
@@ -33,6 +33,7 @@ pub struct Inheritance {
     authority: Authority,
     /// The bans, as they are stored.
     bans: Records,
+    givers: Vec<PeerId>,
 }
 
 impl Inheritance {
@@ -40,13 +41,19 @@ impl Inheritance {
     pub fn of(world: World, me: PeerId, records: Records, date: Duration) -> Self {
         let mut authority = Authority::load(&world, me, &records);
         authority.lineages.bans.set_date(date);
-        Self { world, me, records, bans: authority.lineages.bans.take_records(), authority }
+        Self { world, me, records, bans: authority.lineages.bans.take_records(), authority, givers: Vec::new() }
     }
 
     /// Adds the records of backups and of other folders.
     pub fn with<'a>(self, others: impl IntoIterator<Item = &'a (Key, Bytes)>) -> Self {
         let date = Duration::from_secs(self.authority.lineages.bans.date.into());
-        Self::of(self.world, self.me, [self.records, Sharing::BackedUp.select(others)].concat(), date)
+        let records = [self.records, Sharing::BackedUp.select(others)].concat();
+        Self::of(self.world, self.me, records, date).given_by(self.givers)
+    }
+
+    /// These friends have just given all their records, and so all that they have signed.
+    pub fn given_by(self, givers: Vec<PeerId>) -> Self {
+        Self { givers, ..self }
     }
 
     fn lineage(&self) -> Option<&Lineage> {
@@ -93,7 +100,7 @@ impl Inheritance {
             name: self.name().unwrap_or(name.into()),
             date: date.as_secs(),
             last_played: age_of(new, &self.records, date).map(|age| date.saturating_sub(age).as_secs()),
-            inventory: inventory_of(new),
+            inventory: inventory_of(new).map(|it| it.with_parting(Parting::new(date.as_secs(), &self.givers))),
         };
         // Whoever is still in an earlier world comes straight here, and loses what the first successor of that lacked.
         let earlier = self.announcements().into_iter().map(|earlier| {
@@ -117,7 +124,7 @@ impl Inheritance {
 
     /// This key's own records in a world that it [leads to](Self::leads_to).
     pub fn follow(&self, world: &World) -> Records {
-        let (founded, mut records) = match self.notices().into_iter().find(|it| it.notice.news.successor == *world) {
+        let (parting, mut records) = match self.notices().into_iter().find(|it| it.notice.news.successor == *world) {
             // Of earlier worlds' news, only a founder can sign what is true now.
             Some(Verified { notice, shared, .. }) => {
                 let earlier = shared.map(|ancestor| Announcement {
@@ -125,26 +132,18 @@ impl Inheritance {
                     notice: notice.clone(),
                     to_call: self.contacts(&[]),
                 });
-                (Some(notice.news.date), self.records_with(notice, earlier))
+                (notice.news.parting(), self.records_with(notice, earlier))
             }
-            None if self.is_member_of(world) => (None, self.own_records(&[])),
+            None if self.is_member_of(world) => (Parting::UNKNOWN, self.own_records(&[])),
             None => return Vec::new(),
         };
         let takeover = self.authority.orders.latest().filter(|it| it.takeovers() > 0 && it.staff().founder == self.me);
         let Lineages { bans, expulsions, .. } = &self.authority.lineages;
-        let (mut inherited, mut earlier) = (bans.bequeath(takeover, founded), Expulsions::default());
-        match founded {
-            Some(date) => _ = earlier.merge(&self.world, &expulsions.until(date)),
-            None => inherited.expulsions = expulsions.digest().map(|_| Box::new(expulsions.stored())),
-        }
-        records.extend([inherited.record(), (Record::Expulsions.key(), encode(&earlier.stored()))]);
+        let mut brought = Expulsions::default();
+        brought.merge(&self.world, &expulsions.bequeath(&parting));
+        records.push(bans.bequeath(takeover, &parting).record());
+        records.push((Record::Expulsions.key(), encode(&brought.stored())));
         records
-    }
-
-    /// The others who have rulings from before that successor's founding which this key cannot bring along.
-    pub fn signers_needed(&self, successor: &Successor) -> Vec<PeerId> {
-        let inherited = self.authority.lineages.bans.bequeath(None, Some(successor.founded));
-        inherited.signers_needed().into_iter().filter(|&it| it != self.me).collect()
     }
 
     /// The order, the bans and the expulsions.

@@ -74,6 +74,7 @@ pub fn merge_backed_up(world: &World, folder: &[(Key, Bytes)], earlier: &[(Key, 
         let is_new = |record: &&(Key, Bytes)| match Record::of(record.0) {
             Some(Record::Lineage) => !merged.contains(record),
             Some(Record::NewClocks) => false,
+            None if Bans::is_record_of_pages(record.0) => false,
             _ => merged.iter().all(|(key, _)| *key != record.0),
         };
         merged.extend(Vec::from_iter(records.iter().filter(is_new).cloned()));

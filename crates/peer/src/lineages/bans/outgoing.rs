@@ -7,9 +7,10 @@
 //! however long she is away. A founder of protocol 22 signs none, and no undo either. So the pages go when their signer is
 //! appointed again, unless copies are known to be missing.
 
-use wire::{PeerId, Staff};
+use wire::{Bytes, PeerId, Staff, World, encode};
 
-use super::{Bans, id_of, place, prefix};
+use super::{Bans, OUTGOING, id_of, is_genuine, place, prefix, record_key};
+use crate::Key;
 use crate::message::{BanPage, KeyPrefix, Ruling};
 
 /// The name of a ruling that bans nobody, and has the count in place of a date.
@@ -88,11 +89,20 @@ impl Bans {
         void.into_iter().for_each(|(_, (.., id))| self.discount(id));
     }
 
-    pub(super) fn outgoing_pages(&self) -> Vec<&BanPage> {
-        self.pages.values().map(|(page, _)| page).filter(|page| self.outgoing.contains(&page.by)).collect()
+    pub(super) fn record_of_outgoing(&self) -> (Key, Bytes) {
+        let pages = self.pages.values().map(|(page, _)| page).filter(|page| self.outgoing.contains(&page.by));
+        (record_key(OUTGOING), encode(&Vec::from_iter(pages)))
     }
 
-    /// They are from this peer's own disk.
+    /// Their signers are known to have been of the staff.
+    pub(super) fn heed_until_copied(&mut self, world: &World, mut pages: Vec<BanPage>) {
+        if let Some(staff) = self.staff.as_ref().filter(|_| !pages.is_empty() && self.lacks_copies()) {
+            pages.retain(|page| !staff.includes(page.by) && is_genuine(world, staff.first_key, page));
+            self.restore_outgoing(pages);
+        }
+    }
+
+    /// They are from this peer's own disk, or a backup or folder that its player has named.
     pub(super) fn restore_outgoing(&mut self, mut pages: Vec<BanPage>) {
         self.is_outgoing_unstored |= !pages.is_empty();
         let mut void = wire::Set::from_iter(pages.iter().map(|page| page.by));

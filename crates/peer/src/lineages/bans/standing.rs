@@ -20,7 +20,7 @@ use crate::message::{BanPage, KeyPrefix, Ruling};
 /// In seconds. An undo covers the rulings of a clock that is this far ahead.
 const MAX_SKEW: u32 = 366 * 86_400;
 
-fn undo_name(signer: PeerId) -> KeyPrefix {
+pub(super) fn undo_name(signer: PeerId) -> KeyPrefix {
     signer.0.as_chunks().0[2]
 }
 
@@ -53,7 +53,7 @@ impl Bans {
     }
 
     /// Each signer's ruling, unless it has been undone.
-    fn valid_on(&self, key: KeyPrefix) -> impl Iterator<Item = (Ruling, &BanPage)> {
+    pub(super) fn valid_on(&self, key: KeyPrefix) -> impl Iterator<Item = (Ruling, &BanPage)> {
         let all = self.rulings.range((key, [0; 8])..=(key, [255; 8]));
         let all = all.map(|(_, &(ruling, _, id))| (ruling, &self.pages[&place(id)].0));
         all.filter(|(ruling, page)| ruling.date >= self.void_before(page.by))
@@ -124,7 +124,7 @@ impl Bans {
         adopted.into_iter().filter(|&(name, ruling)| self.signed_by(heir, name) < Some(ruling)).collect()
     }
 
-    fn rulings_of(&self, signer: PeerId) -> impl Iterator<Item = (KeyPrefix, Ruling)> {
+    pub(super) fn rulings_of(&self, signer: PeerId) -> impl Iterator<Item = (KeyPrefix, Ruling)> {
         let void_before = self.void_before(signer);
         let own =
             self.rulings.iter().filter(move |((_, by), (it, ..))| *by == prefix(signer) && it.date >= void_before);

@@ -10,7 +10,7 @@
 use wire::{Branch, Hash, Identity, Lineage, PeerId, encode};
 
 use super::{Expulsions, Target, Verified, targets_of};
-use crate::message::Expulsion;
+use crate::message::{Expulsion, Parting};
 
 const STAMP: [u8; 8] = *b"dated at";
 /// An undated filter pardons only if the chance of a false hit is less.
@@ -77,12 +77,12 @@ impl Expulsions {
         self.all.values().filter_map(|it| it.dates(signer, target)).max()
     }
 
-    /// All but those that are stamped with a later date.
-    pub fn until(&self, date: u64) -> Vec<Expulsion> {
-        let kept = self.all.values().chain(self.covered.values());
-        let (later, mut rest): (Vec<_>, Vec<_>) = kept.partition(|it| it.stamped().map(u64::from) > Some(date));
+    /// All but those that are known to be later. One that is covered may have replaced an earlier one, and so is brought.
+    pub fn bequeath(&self, parting: &Parting) -> Vec<Expulsion> {
+        let is_later = |it: &&Verified| it.stamped().is_some_and(|date| parting.precedes(it.signed.by, date));
+        let (later, mut rest): (Vec<_>, Vec<_>) = self.all.values().partition(is_later);
         rest.retain(|it| later.iter().all(|stamp| stamp.dates(it.signed.by, it.named).is_none()));
-        rest.iter().map(|it| it.signed.with(it.signed.maker.chain())).collect()
+        rest.into_iter().chain(self.covered.values()).map(|it| it.signed.with(it.signed.maker.chain())).collect()
     }
 
     /// An expulsion that keeps a key from coming in by an invite: one of that key or of an invite that it came by, which is
