@@ -2,9 +2,13 @@
 //!
 //! To add a lie, name it in [`Falsehood`](crate::Falsehood), and tell it only if `Env::tells` says so.
 
+mod births;
 mod consensus;
 mod entries;
 mod exports;
+mod guests;
+mod thaws;
+mod reports;
 mod travellers;
 mod unguarded;
 
@@ -13,9 +17,12 @@ use crate::{Falsehoods, Peer};
 
 fn families() -> Vec<Box<dyn Altered>> {
     vec![
+        Box::new(births::Births),
         Box::new(consensus::Consensus::default()),
         Box::new(entries::Entries::default()),
         Box::new(exports::Exports::default()),
+        Box::new(guests::Guests),
+        Box::new(reports::Reports::default()),
         Box::new(travellers::Travellers),
         Box::new(unguarded::Unguarded),
     ]

@@ -10,8 +10,8 @@ use wire::{Map, PeerId, Time};
 
 use crate::io::Part;
 use crate::message::{
-    AdmissionTalk, BanTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, OverviewTalk, PollTalk,
-    RouteTalk, SeatTalk, ThawTalk, VettingTalk,
+    AdmissionTalk, Assertion, BanTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, OverviewTalk,
+    PollTalk, RouteTalk, SeatTalk, ThawTalk, VettingTalk,
 };
 
 /// Enough for a peer that begins every lookup that it may at once.
@@ -101,6 +101,7 @@ fn chunks_named(message: &Message) -> usize {
         Message::Deposit { talk, .. } => match &**talk {
             DepositTalk::Hold { contents, .. } => contents.all().len() + contents.gaps.len(),
             DepositTalk::Wake { founding, .. } => founding.contents.all().len() + founding.contents.gaps.len(),
+            DepositTalk::WhoVotes => 0,
         },
         _ => 0,
     }
@@ -114,7 +115,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Request(
             _,
             CellRequest::Thaw(_, ThawTalk::Copying | ThawTalk::Held { .. } | ThawTalk::Running | ThawTalk::Woken),
-        ) => return None,
+        )
+        | Message::Request(_, CellRequest::Thaw(_, ThawTalk::Voters(_))) => return None,
         // A voter may have hundreds of frozen cells with one custodian, and half a minute for all.
         Message::Request(_, CellRequest::Thaw(_, ThawTalk::Ask)) => 5,
         Message::Request(
@@ -144,6 +146,9 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Bans(_) => 100,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek | RouteTalk::InTransit) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
+        // The newest entries to apply, or a whole log to replay.
+        Message::Route(_, RouteTalk::Check(it)) if matches!(**it, Assertion::Decided(..)) => 5,
+        Message::Route(_, RouteTalk::Check(_)) => 100,
         // A look at every cell that it names.
         Message::Poll(_, PollTalk::Ask(_)) => 250,
         // Signatures to check, or a chain to look through.

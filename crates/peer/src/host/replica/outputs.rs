@@ -55,7 +55,7 @@ impl Replica {
         for output in outputs.drain(..) {
             if let Output::Send(to, message) = &output {
                 message.receipt().inspect(|&receipt| self.sign_logged(env, receipt));
-                self.accompany(&mut env.net, to, message);
+                self.accompany(env, to, message);
             }
             match output {
                 // A member that is catching up would take all of a busy uplink from the events. Its later appends must not
@@ -98,6 +98,7 @@ impl Replica {
                     self.mend(env);
                 }
                 Output::ConfigurationChanged => {
+                    tracing::debug!(%cell, voters = self.group.config().voters().count(), "reconfigured");
                     env.net.goodbye.iter_mut().for_each(|goodbye| goodbye.changed_at = env.net.now);
                     self.hold_partners(env)
                 }
