@@ -82,6 +82,35 @@ fn nor_does_one_that_was_given_the_logs_while_the_first_was_down() {
 }
 
 #[test]
+fn a_second_machine_gets_into_a_cell_that_the_first_coordinates() {
+    for (online, seed) in [3, 4, 5, 9].into_iter().flat_map(|online| (1..=3).map(move |seed| (online, seed))) {
+        let mut sim = Sim::story(&format!(
+            "seed = {seed}\npeers.online = {online}\nworld.cells_per_peer = 2\nworld.cell_kb = 10"
+        ));
+        sim.run_for(secs(10));
+        let mut peers = sim.copy_to_loopback(&Vec::from_iter(sim.peers()));
+        peers.start(&peers.everybody());
+        peers.run_for(secs(25));
+        let api::Scene { cell, coordinator, .. } = peers.look(0).unwrap();
+        let first = peers.everybody().into_iter().find(|&it| Some(peers.id(it)) == coordinator).unwrap();
+        if peers.look(first).unwrap().cell != cell {
+            peers.save(first, Action::Sail { cell }).unwrap();
+        }
+        let (records, chunks, guard) = Default::default();
+        let (addr, invite) = (([192, 0, 2, 1], 7470).into(), Some(sim.invite(PeerNo(u32::from(first == 0)))));
+        peers.add(Folder { addr, invite, records, chunks, guard, ..peers.folder(first).clone() });
+        peers.start(&[online]);
+        let began = peers.date();
+        for _ in 0..10 {
+            peers.save(online, Action::Say { text: "from the second".into() }).unwrap();
+            peers.run_for(secs(3));
+        }
+        let waited = peers.date() - began - secs(30);
+        assert!(waited < secs(20), "among {online}, with seed {seed}, it waited {waited:?} in all");
+    }
+}
+
+#[test]
 #[should_panic(
     expected = "known issue 433: a seat that the second machine has used puts the first's whole disk in doubt"
 )]

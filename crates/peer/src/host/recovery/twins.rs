@@ -5,6 +5,7 @@
 
 use wire::{CellId, PeerId};
 
+use crate::env::Env;
 use crate::host::Host;
 use crate::net::Net;
 
@@ -26,5 +27,13 @@ impl Host {
     pub(in crate::host) fn greet_former_twins(&mut self, net: &Net) {
         let single = self.ignored_twins.extract_if(.., |&peer| !net.links.may_have_a_twin(net.now, peer));
         Vec::from_iter(single).into_iter().for_each(|peer| self.on_peer(peer, true));
+    }
+
+    /// No peer can send to its own key. So if the coordinator's key asks us the way, another voter must take the lead.
+    pub(in crate::host) fn make_way_for_a_twin(&mut self, env: &mut Env, asker: PeerId, cell: CellId) {
+        let coordinator = self.replicas.get(&cell).and_then(|replica| replica.group.coordinator());
+        if coordinator.is_some_and(|it| it.id == asker) && env.net.links.may_have_a_twin(env.net.now, asker) {
+            self.touch(cell).into_iter().for_each(|replica| replica.on_twin_shut_out(env, asker));
+        }
     }
 }

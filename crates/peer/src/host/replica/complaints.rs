@@ -52,6 +52,13 @@ impl Replica {
         self.complaints().open.push(Open { player, complaint, since, heard: env.net.now, due });
     }
 
+    /// A second machine of this key is looking for the cell, and cannot send to the first.
+    pub fn on_twin_shut_out(&mut self, env: &mut Env, twin: PeerId) {
+        if self.group.role() == Role::Follower && !self.depends_on(env, twin) {
+            self.stop_backing(env, twin);
+        }
+    }
+
     fn complaints(&mut self) -> &mut Complaints {
         let epoch = self.group.epoch();
         self.complaints.take_if(|it| it.epoch != epoch);
