@@ -85,7 +85,7 @@ impl Coordinator {
         let copies = self.cascade.copies(desk.group);
         if self.audience.len() > 1 && self.forecast() < CROWD {
             let delay = self.budget.delay(net, || self.queue.iter().map(wire::encoded_len).sum::<usize>() * copies);
-            let is_owed = waited >= INSISTENT && undecided.len() <= 1;
+            let is_owed = waited >= INSISTENT && undecided.len() <= 1 && delay < super::rationing::STANDING;
             if !is_owed && !self.rationing.admits(net.now, action.len(), delay, undecided.len()) {
                 return net.answer(&player, cell, Answer::Overloaded(key));
             }

@@ -51,6 +51,8 @@ pub(super) struct Budget {
     spaced_until: Time,
     /// When the cell's share will have carried all that it has sent.
     sent_by: Time,
+    /// The same, but that no debt is forgiven which is still in the queue. One long entry can take a thin line for seconds.
+    drained_by: Time,
     /// The same for calling the roll.
     called_by: Time,
     /// The same for the offers that have been told when to come again.
@@ -68,6 +70,7 @@ impl Budget {
             max_spacing: MAX_SPACING,
             spaced_until: now,
             sent_by: now,
+            drained_by: now,
             called_by: now,
             turns_end: now,
             bulky: Map::default(),
@@ -80,7 +83,9 @@ impl Budget {
     }
 
     pub fn charge(&mut self, net: &Net, bytes: usize) {
-        self.sent_by = (self.sent_by.max(net.now) + time_to_send(net, bytes, SHARE)).min(net.now + LONGEST_DEBT);
+        let time = time_to_send(net, bytes, SHARE);
+        self.sent_by = (self.sent_by.max(net.now) + time).min(net.now + LONGEST_DEBT);
+        self.drained_by = (self.drained_by.max(net.now) + time).min(net.now + LONGEST_DEBT.max(net.wait() + time));
         self.traffic_kbit = (self.traffic_kbit(net.now) + bytes as f32 * 8.0 / LATELY.as_millis() as f32, net.now);
     }
 
@@ -90,7 +95,11 @@ impl Budget {
 
     /// How long an action would wait behind so many `queued` bytes. Zero unless this very cell fills the uplink.
     pub fn delay(&self, net: &Net, queued: impl FnOnce() -> usize) -> Duration {
-        if self.sent_by - net.now > SWAMPED { net.wait() + time_to_send(net, queued(), SHARE) } else { Duration::ZERO }
+        if self.drained_by - net.now > SWAMPED {
+            net.wait() + time_to_send(net, queued(), SHARE)
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// When the next player may be called.

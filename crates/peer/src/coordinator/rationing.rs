@@ -13,7 +13,7 @@ use crate::net::Net;
 /// Well under the second after which a player repeats an action.
 const LONGEST_QUEUE: Duration = Duration::from_millis(250);
 /// What piles up in a failover has gone sooner.
-const STANDING: Duration = Duration::from_secs(1);
+pub(super) const STANDING: Duration = Duration::from_secs(1);
 /// The rationing ends once all has fitted for this long.
 const RELIEVED: Duration = Duration::from_secs(3);
 /// The log's share of the uplink meanwhile, in percent. Headers, events and checkpoints take much of the rest.
@@ -25,7 +25,7 @@ const SHORT: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Rationing {
-    /// When an action first and last did not fit, with no long break in between.
+    /// When an action first did not fit, and until when none will, with no long break in between.
     excess: Option<(Time, Time)>,
     /// When the share will have carried all that was taken.
     carried_by: Time,
@@ -41,7 +41,8 @@ impl Rationing {
         let fits = delay.max(self.carried_by - now) <= LONGEST_QUEUE;
         if !fits {
             let first = self.excess.filter(|&(_, last)| now - last < RELIEVED).map_or(now, |(first, _)| first);
-            self.excess = Some((first, now));
+            let until = self.excess.map_or(now, |(_, last)| last).max(now + delay.saturating_sub(LONGEST_QUEUE));
+            self.excess = Some((first, until));
         }
         fits || !self.is_on(now) || bytes <= SHORT && waiting == 0
     }

@@ -60,9 +60,26 @@ fn so_it_does_with_many_short_ones() {
     write_at_once(28, 450, 1.0);
 }
 
-/// Known issue 474.
 #[test]
-#[should_panic(expected = "actions ended otherwise")]
+fn a_long_writing_now_and_then_does_not_send_the_cell_from_voter_to_voter() {
+    let mut sim = Sim::story(
+        "peers.online = 7\npeers.uplink_mbit = [[1.0, 2.5]]\npeers.queue_ms = 60\nworld.cells_per_peer = 0.01\nworld.cell_kb = 20",
+    );
+    sim.run_for(secs(20));
+    let (began, mut rng) = (sim.now(), wire::Rng::with_seed(1));
+    for _ in 0..120 {
+        for player in sim.peers() {
+            let bytes = if rng.u8(..50) == 0 { 15_000 } else { 300 };
+            sim.send(player, Action::Write { data: wire::Data(vec![rng.u8(..); bytes].into()) });
+            sim.run_for(secs(1) / 14);
+        }
+    }
+    let epochs = sim.notes().iter().filter(|(at, _, it)| *at >= began && matches!(it, Note::Elected { .. })).count();
+    assert!(epochs <= 9, "the cell changed hands {epochs} times");
+    sim.assert_promises_kept();
+}
+
+#[test]
 fn so_it_does_with_long_writings_on_the_thinnest_line() {
     write_at_once(5, 16_000, 0.5);
 }

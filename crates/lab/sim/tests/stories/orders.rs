@@ -154,6 +154,20 @@ fn an_action_of_the_next_release_is_refused_before_the_order_and_halts_nobody() 
 }
 
 #[test]
+fn a_goodbye_does_not_wait_for_a_friend_who_is_too_old_to_host() {
+    let (mut sim, [ann, bo, cy]) = (Sim::story("peers.online = 3"), [0, 1, 2].map(PeerNo));
+    [ann, bo].into_iter().for_each(|friend| update(&mut sim, friend));
+    sim.obey(Order::Switch(ann));
+    sim.run_for(secs(40));
+    assert_told_too_old(&mut sim, cy);
+    for friend in [ann, bo] {
+        sim.obey(Order::Terminate(friend));
+        sim.run_for(secs(1) / 2);
+    }
+    sim.within(4, "both have gone", |sim| !sim.is_running(ann) && !sim.is_running(bo));
+}
+
+#[test]
 fn three_friends_update_on_different_evenings() {
     let (mut sim, [ann, bo, cy]) = (Sim::story("peers.online = 3"), [0, 1, 2].map(PeerNo));
     let evening = |sim: &mut Sim, updater| {

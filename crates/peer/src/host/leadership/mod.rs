@@ -2,4 +2,5 @@
 
 pub(super) mod held;
 pub(super) mod ousting;
+pub(super) mod reigns;
 pub(super) mod standby;

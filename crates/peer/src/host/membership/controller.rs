@@ -83,6 +83,8 @@ const HOLD_FOR_REPAIR: Range<Duration> = Duration::from_secs(45)..Duration::from
 const THIN_KBIT: u32 = 1000;
 /// Where every voter's line is strained, each keeps a cell for this long.
 const TERM_AMONG_THE_STRAINED: Duration = Duration::from_secs(30);
+/// And one that has been going from voter to voter, for this long.
+const TERM_OF_A_RESTLESS_CELL: Duration = Duration::from_secs(20);
 
 pub(in crate::host) struct MembershipController {
     cell: CellId,
@@ -109,6 +111,7 @@ pub(in crate::host) struct MembershipController {
     watchers: usize,
     /// When we first handed the cell over for want of uplink while it was short of voters. It outlasts the epoch.
     pub overrun_at: Option<Time>,
+    pub follows_a_short_reign: bool,
 }
 
 impl MembershipController {
@@ -132,6 +135,7 @@ impl MembershipController {
             traffic_kbit: 0,
             watchers: orphans,
             overrun_at,
+            follows_a_short_reign: false,
         }
     }
 
@@ -437,9 +441,20 @@ impl MembershipController {
         is_the_load && !group.config().voters().any(has_room)
     }
 
+    /// Whether the last handover has been no relief for long, and the next promises none.
+    fn is_going_round(&self, net: &Net, group: &Group) -> bool {
+        self.follows_a_short_reign
+            && net.links.own_vitals().is_strained()
+            && group.reigning_since().is_some_and(|since| net.now - since < TERM_OF_A_RESTLESS_CELL)
+            && !group.config().voters().any(|voter| is_much_stronger(net, voter.contact.id))
+    }
+
     /// Hands over if somebody's cost is well under `to_beat`.
     fn seek_relief(&mut self, net: &mut Net, group: &mut Group, (watchers, crowd): (usize, usize), to_beat: u32) {
         if crowd < CROWD && (self.would_strain_any(net, group) || would_go_round(net, group, watchers)) {
+            return;
+        }
+        if crowd < CROWD && watchers > SMALL_CELL && self.is_going_round(net, group) {
             return;
         }
         // Nobody would gain, and the next coordinator would begin the copies again with other recruits.

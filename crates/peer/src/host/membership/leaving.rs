@@ -59,7 +59,9 @@ fn strands_a_pair(net: &Net, group: &Group) -> bool {
 
 /// The peers that could be recruited, as far as this one knows.
 fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
-    peers_at_hand(net, cell, GROUP_SIZE).into_iter().filter(|it| net.standing(it.id) == Standing::Up)
+    peers_at_hand(net, cell, GROUP_SIZE)
+        .into_iter()
+        .filter(|it| net.standing(it.id) == Standing::Up && !net.is_unfit(it.id))
 }
 
 /// Whether somebody is copying the cell, or has done so and is not yet a member.

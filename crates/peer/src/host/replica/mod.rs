@@ -25,6 +25,7 @@ use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 use self::stalls::Pulse;
 use super::leadership::held::HeldRequests;
 use super::leadership::ousting::Ousting;
+use super::leadership::reigns::Reigns;
 use super::leadership::standby::{Standby, mind_silence};
 use super::membership::controller::MembershipController;
 use super::storage::new_chunks::NewChunks;
@@ -65,6 +66,7 @@ pub(super) struct Replica {
     pub controller: Option<Box<MembershipController>>,
     /// Kept from one membership controller for the next.
     overrun_at: Option<Time>,
+    reigns: Reigns,
     /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
     pub wanted_by: Option<Box<Contact>>,
     /// The last to say that its group has gone on without it.
@@ -141,6 +143,7 @@ impl Replica {
             deferring: None,
             controller: None,
             overrun_at: None,
+            reigns: Reigns::default(),
             repairing_since: None,
             wanted_by: None,
             superseded_by: None,

@@ -37,6 +37,7 @@ impl Replica {
     /// Returns false if the member has been removed.
     pub(super) fn carry_out(&mut self, env: &mut Env, outputs: &mut Vec<Output>) -> bool {
         let (cell, mut committed, mut elected, mut removed) = (self.cell, Vec::new(), false, false);
+        self.reigns.note(env.net.now, self.group.epoch());
         env.alter(|lie, env| lie.carries_out(env, cell, &self.group, outputs));
         for output in outputs.iter() {
             if let Output::Send(to, _) = output {
@@ -104,8 +105,9 @@ impl Replica {
                 Output::Elected { epoch, handover } => {
                     self.drop_controller(env);
                     let orphans = if handover { 0 } else { self.crowd() };
-                    self.controller =
-                        Some(Box::new(MembershipController::new(env.net.now, cell, epoch, orphans, self.overrun_at)));
+                    let mut controller = MembershipController::new(env.net.now, cell, epoch, orphans, self.overrun_at);
+                    controller.follows_a_short_reign = self.reigns.last_was_short();
+                    self.controller = Some(Box::new(controller));
                     env.net.note(Note::Elected { cell, epoch, handover });
                     elected = true;
                 }
