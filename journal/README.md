@@ -487,12 +487,15 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 367: [367. A backup handed on its maker's mutes](bug-367-backup-has-mutes.md)
 - 368: [368. `erase name` missed a traveller](bug-368-erased-name.md)
 - 369: [369. A friend who returned to a sound world was told that its cells were lost](bug-369-returner-told-lost.md)
+- 370: [370. After a lost network, `status` named a friend who did not suffice](bug-370-the-wrong-friend.md)
 - 371: [371. `key export` was allowed, and the world then waited for the old folder](bug-371-export-among-three-voters.md)
 - 372: [372. `key export` was allowed in a peer's first seconds](bug-372-export-just-after-a-start.md)
+- 373: [373. After a sleep, friends were "last seen just now"](bug-373-last-seen-after-a-sleep.md)
 - 374: [374. Of many crossings into a frozen cell, the later ones ended `unknown`](bug-374-hopeless-crossings.md)
 - 375: [375. A `peek` on a full disk took up to 22 s](bug-375-late-peek.md)
 - 376: [376. In another game, an overlong action ended as unknown](bug-376-overlong-action.md)
 - 377: [377. After any patch, an island sent avatars home from 4,400 on](bug-377-lodging-after-a-patch.md)
+- 378: [378. After `refound`, a folder stayed over its `--max-disk`](bug-378-successor-doubles-max-disk.md)
 - 379: [379. A successor did not say that it took entries which may never have been saved](bug-379-unsaved-entries.md)
 - 380: [380. The digits that `bans` shows were refused](bug-380-key-from-bans.md)
 - 381: [Two friends played on in rival successors](bug-381-rival-successors.md)
@@ -506,9 +509,18 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 389: [Five slips of the launcher](bug-389-launcher-slips.md)
 - 390: [390. Stock passed for takings](bug-390-stock-passed-for-takings.md)
 - 391: [391. A letter on probation ended as unknown](bug-391-letter-on-probation.md)
+- 392: [392. A forgotten friend came back with a new name](bug-392-forgotten-friend-returns.md)
+- 393: [393. A line was both saved and given back](bug-393-saved-and-given-back.md)
+- 394: [394. The page mishandled mutes](bug-394-mutes-in-the-page.md)
+- 395: [395. The keys were dead once an open stall was removed](bug-395-dead-keys.md)
+- 396: [396. A double click was saved, and then called undone](bug-396-double-click-undone.md)
+- 397: [397. A building took a cost that was never shown](bug-397-unseen-cost.md)
 - 398: [398. A banned reader was told of silent hosts](bug-398-banned-reader.md)
+- 399: [399. Three slips of the page](bug-399-three-slips.md)
 - 400: [A ban for no time said "Banned", and lifted a ban for good](bug-400-ban-for-no-time.md)
 - 401: [A catalog in Windows-1252 lost its accents](bug-401-catalog-encoding.md)
+- 401: [401. A backup had erased text, and replaced an earlier release's file](bug-401-erased-text-in-backups.md)
+- 402: [402. Commands blamed the wrong thing beside another release](bug-402-other-releases.md)
 - 403: [A damaged log took a frozen cell's sound pages with it](bug-403-damaged-log-erases-pages.md)
 - 404: [After a rename that failed but took effect, commits went where no start could read them](bug-404-failed-rename.md)
 - 405: [A torn write took the saved actions that shared its sector](bug-405-torn-sector.md)
@@ -601,6 +613,18 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 494: [Bug 494: a group stops waiting for a busy peer too soon, and goes over a quota](bug-494-refusal-lapses-during-a-poll.md)
 - 495: [495. A leaver left the votes to a pair of whom one was dead](bug-495-leaver-strands-a-pair.md)
 - 496: [496. A second machine never gets into a cell that its twin coordinates](bug-496-second-machine-cannot-reach-its-twin.md)
+- 498: [498. A move by backup left waiting letters behind](bug-498-move-by-backup.md)
+- 501: [501. Forget in a second tab gave up no letter](bug-501-forget-in-another-tab.md)
+- 502: [502. `act letter` during a crossing said "no homestead"](bug-502-letter-without-a-home.md)
+- 503: [`refound` left out writings that a running friend still served](bug-503-running-friends-damaged-log.md)
+- 504: [Backups and successors dropped a dismissed moderator's bans](bug-504-dismissed-moderators-bans.md)
+- 505: [The old world's later expulsion reached a second successor](bug-505-second-successor.md)
+- 506: [A later expulsion made a follower drop an earlier one](bug-506-later-expulsion-drops-an-earlier.md)
+- 507: [One wrong clock made followers drop everybody's expulsions](bug-507-wrong-clock-drops-expulsions.md)
+- 508: [`backup` still failed at 400 kbit/s](bug-508-backup-on-the-thinnest-line.md)
+- 509: [`backup` waited 90 s for a friend who had quit](bug-509-backup-waits-for-a-friend-who-quit.md)
+- 510: [510. A busy cell was still handed round on equal lines](bug-510-busy-cell-still-goes-round.md)
+- 511: [511. A goodbye waited for a peer that could not host](bug-511-goodbye-waits-for-a-too-old-peer.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)
@@ -610,6 +634,8 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - K39: [K39. A recruit's late lineage had an honest coordinator deposed](bug-k39-late-lineage-deposes-the-coordinator.md)
 - K5: [`vouch` opened a disk that a friend in reach showed to be old](bug-k5-vouch-opens-an-old-disk.md)
 - K7: [A successor lost more than it had to](bug-k07-copies-that-do-not-fit.md)
+- K8: [K8. A successor after a rollback, or of two histories](bug-k08-rollbacks-and-forks.md)
+- K9: [K9. Entries that were never saved, and a damaged log's end](bug-k09-unsaved-entries.md)
 - K10: [K10. A thaw leaves out a chunk that an absent voter has](bug-k10-a-thaw-leaves-out-a-chunk.md)
 - K12: [K12. A dismissed moderator's rulings lapsed until their copies had spread](bug-k12-rulings-lapsed.md)
 - K13: [K13. A slow clock showed an old view as current](bug-k13-slow-clocks.md)
@@ -623,7 +649,35 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - K30: [K30. Near 200 online, some cells thaw and others do not](bug-k30-thaws-near-the-threshold.md)
 - K31: [K31, K32. Starved worlds, and the return of calmer storms](bug-k31-starved-worlds.md)
 - K41: [K41. On FAT each reboot made a copy](bug-k41-fat.md)
+- K48: [K48. A lying coordinator forks its cell](bug-k48-two-histories.md)
+- K49: [K49. A player took one voter's word (mended in part)](bug-k49-one-voters-word.md)
+- K50: [K50. A false count of crossings locked a player out](bug-k50-false-crossings.md)
+- K51: [K51. One voter forges a thaw](bug-k51-forged-thaws.md)
+- K52: [K52. A coordinator names false founders for an unborn cell](bug-k52-false-founders.md)
+- K53: [K53. A lying winner drops a saved entry](bug-k53-a-winner-drops-an-entry.md)
+- K54: [K54. A voter gives a rebooted member a false log](bug-k54-false-logs.md)
+- K55: [K55. With under five voters, or two liars, nothing holds](bug-k55-small-groups.md)
+- K56: [K56. Worlds with one liar that do not recover (open, traced in part)](bug-k56-worlds-with-a-liar.md)
+- K57: [K57. A coordinator fills its group with its own guests](bug-k57-a-coordinators-own-guests.md)
+- K58: [K58. False witnesses (open)](bug-k58-false-witnesses.md)
+- K59: [K59. Former voters sign for a false group (open)](bug-k59-former-voters.md)
+- K60: [K60. A coordinator halts its cell, censors, and acts for others in a crowd](bug-k60-a-coordinators-powers.md)
+- K61: [K61. A needed coordinator jumps the clock](bug-k61-a-jumped-clock.md)
+- K62: [K62. Tales of later disks cost a write each (mended), and routes can be diverted (open)](bug-k62-tales-and-routes.md)
+- K63: [K63. A false copy replaced a good one for good (mended in part)](bug-k63-false-copies.md)
+- K64: [K64. Key shares ignored incarnations](bug-k64-key-shares.md)
+- K65: [K65. What any invited peer can do by hearsay and cheap keys](bug-k65-hearsay.md)
+- K66: [K66. Any invited peer reads everything](bug-k66-everybody-reads.md)
+- K67: [K67 and K108. The expelled come back](bug-k67-the-expelled-come-back.md)
+- K68: [K68. Expulsions were pushed out (mended in part)](bug-k68-expulsions-pushed-out.md)
+- K69: [K69. The world's secret never changes](bug-k69-the-lasting-secret.md)
+- K70: [K70. Floods](bug-k70-floods.md)
+- K71: [K71. A thief of the founder's key, and the limits of moderation](bug-k71-thieves-and-moderators.md)
+- K72: [K72. Another user of the machine gets the token](bug-k72-a-foreseeable-origin.md)
+- K73: [K73. One liar alters the overview (open)](bug-k73-false-overview.md)
+- K78: [K78. Crossings into two frozen cells were not refused with the reason](bug-k78-two-frozen-cells.md)
 - K81: [K81. Under load an action stayed `unknown`](bug-k81-unknown-under-load.md)
+- K82: [K82. A first `status` gave no cause](bug-k82-first-status.md)
 - K84: [K84. The platform's part of a cell had no version of its own](bug-k84-platform-version.md)
 - K92: [K92. The swarm drew no moderation](bug-k92-swarm-moderation.md)
 - K101: [K101. A majority waited for an arrival's source, or took the arrival unchecked](bug-k101-an-arrival-carries-its-proof.md)

@@ -56,12 +56,9 @@ fn each_known_issue_names_a_test_that_is_expected_to_fail() {
         let names = text.split("#[should_panic").skip(1).filter_map(|rest| rest.split_once("fn ")?.1.split_once('('));
         expected_failures.extend(names.map(|(name, _)| format!("`{}::{name}`", module.display())));
     }
-    for (folder, before, after) in [("audit/known", "@issue\nasync def ", '('), ("web/test", "knownIssue(\"", '"')] {
-        let texts = files_under(&root().join(folder)).into_iter().filter_map(|path| fs::read_to_string(path).ok());
-        for text in texts {
-            let names = text.split(before).skip(1).filter_map(|rest| rest.split_once(after));
-            expected_failures.extend(names.map(|(name, _)| format!("`{name}`")));
-        }
+    for text in files_under(&root().join("web/test")).into_iter().filter_map(|path| fs::read_to_string(path).ok()) {
+        let names = text.split("knownIssue(\"").skip(1).filter_map(|rest| rest.split_once('"'));
+        expected_failures.extend(names.map(|(name, _)| format!("`{name}`")));
     }
     let page = read(&root().join("docs/KNOWN-ISSUES.md"));
     let last_cells = page.lines().filter_map(|row| row.strip_suffix(" |")?.rsplit("| ").next());

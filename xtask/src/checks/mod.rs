@@ -56,7 +56,7 @@ fn with_needs(chosen: &[Stage]) -> BTreeSet<Stage> {
 fn schedule<T: Send + Sync>(stages: &BTreeSet<Stage>, side_by_side: bool, run: impl Fn(Stage) -> T + Sync) -> Vec<T> {
     let outcomes: BTreeMap<_, _> = stages.iter().map(|stage| (*stage, OnceLock::new())).collect();
     let in_its_turn = &|stage: Stage| {
-        stages.iter().filter(|other| stage.waits_for(**other)).for_each(|other| _ = outcomes[other].wait());
+        stages.iter().filter(|other| stage.needs().contains(other)).for_each(|other| _ = outcomes[other].wait());
         outcomes[&stage].get_or_init(|| run(stage));
     };
     thread::scope(|scope| {

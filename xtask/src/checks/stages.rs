@@ -49,8 +49,6 @@ pub enum Stage {
     Web,
     /// Tests under Wine
     Windows,
-    /// The known issues that take real peers, each of which must still show
-    KnownIssues,
 }
 
 impl Stage {
@@ -61,14 +59,9 @@ impl Stage {
             // The page is part of the program.
             WebLint | Build | WindowsBuild => &[Page],
             // Clippy would otherwise take Cargo's lock first, and hold up every test.
-            Clippy | DocTests | VirtualTime | RealTime | Web | KnownIssues => &[Build],
+            Clippy | DocTests | VirtualTime | RealTime | Web => &[Build],
             Windows => &[Build, WindowsBuild],
         }
-    }
-
-    /// The known issues all run at once, so they wait until they have the machine to themselves.
-    pub fn waits_for(self, other: Self) -> bool {
-        self.needs().contains(&other) || self == Self::KnownIssues && other < self
     }
 
     pub fn is_for_this_machine(self) -> bool {
@@ -78,7 +71,7 @@ impl Stage {
     /// Whatever can time out goes first, then the builds that others wait for, and then what only computes.
     fn niceness(self) -> i32 {
         match self {
-            Self::RealTime | Self::Web | Self::Windows | Self::KnownIssues => 0,
+            Self::RealTime | Self::Web | Self::Windows => 0,
             Self::Page | Self::Build => 5,
             Self::WindowsBuild => 10,
             _ => 19,
@@ -91,7 +84,7 @@ impl Stage {
             Self::Format => cargo_with("rustfmt", "fmt --all --check"),
             Self::Licences => tools::cargo_deny("licenses bans sources"),
             Self::PythonLint => lint_python(),
-            Self::Audit => run(&mut audit_module("unittest")?),
+            Self::Audit => test_the_audit(),
             Self::Page => web::install().and_then(|()| web::build()),
             Self::WebLint => web::lint(),
             Self::Build => build(),
@@ -102,7 +95,6 @@ impl Stage {
             Self::RealTime => test_in_real_time(),
             Self::Web => web::test((cores() / CORES_A_BROWSER).max(1)),
             Self::Windows => wine::test(),
-            Self::KnownIssues => show_known_issues(),
         }
     }
 }
@@ -138,15 +130,9 @@ fn test_in_real_time() -> Result<()> {
     test("group(real-time)")
 }
 
-fn show_known_issues() -> Result<()> {
-    run(audit_module("known")?.arg(target_dir().join("debug/driftmoor")))
-}
-
-fn audit_module(name: &str) -> Result<Command> {
+fn test_the_audit() -> Result<()> {
     need("Python", "python3", || on_path("python3").is_some())?;
-    let mut python = Command::new("python3");
-    python.args(["-B", "-m", name]).current_dir(root().join("audit"));
-    Ok(python)
+    run(Command::new("python3").args(["-B", "-m", "unittest"]).current_dir(root().join("audit")))
 }
 
 fn lint_python() -> Result<()> {
@@ -160,8 +146,6 @@ fn lint_python() -> Result<()> {
     let listed = tool("ruff").args(["check", "--show-files"]).output()?;
     ensure!(listed.status.success(), "Ruff could not list its files");
     let files = String::from_utf8(listed.stdout)?;
-    // The known issues are short tests on a stage that has no types.
-    let is_typed = |file: &&str| file.ends_with(".py") && !file.contains("/audit/known/");
-    let files: Vec<_> = files.lines().filter(is_typed).collect();
+    let files: Vec<_> = files.lines().filter(|file| file.ends_with(".py")).collect();
     if files.is_empty() { linted } else { linted.and(run(tool("mypy").args(files))) }
 }
