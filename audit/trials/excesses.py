@@ -1,15 +1,24 @@
 """Trials of what is done once too often, too much, or at too great a length."""
 
 import asyncio
+import base64
 import json
 import time
 from pathlib import Path
+from typing import TypeVar
 
-from known import must, need
-from known.limits import founder_who_refuses_writings
-from world import RECOVERY_S
+from world import RECOVERY_S, Stuck
 
 from .stage import Friend, Stage, trial, until
+
+Result = TypeVar("Result")
+
+
+def need(result: Result, what: str) -> Result:
+    """A part of the scene, without which the trial shows nothing either way."""
+    if not result:
+        raise Stuck(f"it is not so that {what}")
+    return result
 
 
 async def verdict_on(stage: Stage, invite: str) -> str:
@@ -31,7 +40,8 @@ async def second_expel_spares_the_public_link(stage: Stage) -> None:
     link = await ada.invite(label="the public", screening="approval")
     for _ in range(40):
         need(await verdict_on(stage, link) == "unapproved", "enough have come to make it a public link")
-    await must(ada, "expel", bo.key, "--yes")
+    code, said = await ada.run("expel", bo.key, "--yes")
+    need(code == 0, f"Ada can expel: {said}")
     need(await verdict_on(stage, link) == "unapproved", "the link outlasts the first expulsion")
     await ada.run("expel", bo.key, "--yes")
     state = await verdict_on(stage, link)
@@ -46,7 +56,12 @@ async def is_saved(friend: Friend, **action: object) -> bool:
 
 @trial
 async def chat_goes_on_at_max_disk(stage: Stage) -> None:
-    ada = await founder_who_refuses_writings(stage, 16_000_000)
+    ada = Friend(stage, "Ada")
+    ada.options = ["--max-disk=16MB"]
+    need(await ada.start("new", "--local", "--sandbox").plays(), "Ada plays")
+    while (await ada.act({"write": {"data": base64.b64encode(stage.rng.randbytes(15_000)).decode()}}, 5))[0] == "saved":
+        pass
+    need(await ada.plays(), "chat goes on")
     for cell in stage.rng.sample(range(200_000), 3000):
         sailed = await is_saved(ada, sail={"cell": cell})
         said = await asyncio.gather(*(is_saved(ada, say={"text": "x" * 200}) for _ in range(20)))

@@ -10,7 +10,7 @@ use clap::ValueEnum;
 
 use super::{cores, output_dir};
 use crate::tools::{self, cargo_with, need, nextest, on_path};
-use crate::{cargo, root, run, target_dir, web, wine};
+use crate::{cargo, root, run, web, wine};
 
 /// A browser that draws without a GPU, and a world of up to twelve peers.
 const CORES_A_BROWSER: usize = 8;
