@@ -5,18 +5,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
 use client::Address;
 use game::Game;
 use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey, Tip};
-use peer::succession::Holdings;
+use peer::succession::{Collect, Holdings, clocks_record, ticks_in};
+use peer::{Key, stored};
 use store::{Copies, Folder, Source};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
-use wire::{CellId, World};
+use wire::{Bytes, CellId, Tick, World};
 
+use super::collect::ask_own;
 use super::{Gathering, Purpose, from_anywhere, newest};
 use crate::cli::Client;
 use crate::mail::{self, Mail};
@@ -27,6 +29,9 @@ const ROUND: Duration = Duration::from_secs(10);
 const MAX_AVATARS: usize = 200;
 /// Chunks are fetched no faster than this, which is a fifth of a slow uplink.
 const BYTES_A_SECOND: u32 = 25_000;
+/// A friend of an earlier release never answers. The next round begins with another.
+const ASK_FOR_CLOCKS: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_secs(24 * 3600);
 
 enum Size {
     Small,
@@ -40,6 +45,27 @@ fn is_small(survey: &Survey) -> bool {
     survey.avatars() <= MAX_AVATARS && survey.born() <= MAX_COPIED_CELLS
 }
 
+/// The replicas among a starting peer's records, if it keeps copies. Their groups may have removed it meanwhile, and a peer
+/// that is too old for the world's rules then has nowhere to copy them from.
+pub fn replicas_at_start(records: &[(Key, Bytes)]) -> Vec<Snapshot> {
+    if stored::contacts(records) < peer::SMALL_WORLD { stored::copies(records).collect() } else { Vec::new() }
+}
+
+fn keep_the_uncopied(
+    game: &'static dyn Game,
+    world: World,
+    copies: &Copies,
+    mut replicas: Vec<Snapshot>,
+) -> Result<()> {
+    let kept = newest(copies.snapshots()?);
+    if replicas.iter().all(|it| kept.contains_key(&it.cell)) || !is_small(&Survey::of(game, world, &replicas)?) {
+        return Ok(());
+    }
+    replicas.retain(|it| !kept.contains_key(&it.cell));
+    replicas.iter().try_for_each(|it| copies.keep(it))?;
+    Ok(replicas.iter().flat_map(Snapshot::chunks).try_for_each(|it| copies.link_chunk(it).map(drop))?)
+}
+
 pub struct Keeping {
     pub game: &'static dyn Game,
     pub world: World,
@@ -51,15 +77,18 @@ pub struct Keeping {
 
 impl Keeping {
     /// On a thread of its own, since it reads the disk and replays logs. It ends with the peer.
-    pub fn start(self) -> std::io::Result<()> {
+    pub fn start(self, replicas: Vec<Snapshot>) -> std::io::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let work = async move || {
-            tokio::select! { () = self.run() => {}, () = self.count_events() => {}, () = self.mail.closed() => {} }
+            tokio::select! { () = self.run(replicas) => {}, () = self.count_events() => {}, () = self.mail.closed() => {} }
         };
         std::thread::Builder::new().name("copies".into()).spawn(move || runtime.block_on(work())).map(drop)
     }
 
-    async fn run(&self) {
+    async fn run(&self, replicas: Vec<Snapshot>) {
+        if let Err(error) = keep_the_uncopied(self.game, self.world, &self.copies, replicas) {
+            tracing::debug!(%error, "some replicas have no copy");
+        }
         sleep(ROUND / 2).await;
         loop {
             let began = Instant::now();
@@ -129,7 +158,33 @@ impl Keeping {
                 return Ok(Size::Large);
             }
         }
-        self.keep(client, &kept, &gathering.newest).await.map(|()| Size::Small)
+        let clocks = self.keep_clocks(client, &BTreeSet::from_iter(gathering.newest.keys().copied()) - &hosted).await;
+        self.keep(client, &kept, &gathering.newest).await.and(clocks).map(|()| Size::Small)
+    }
+
+    /// Asks friends for the time in each of these cells, until it is known. It then runs on by the date.
+    async fn keep_clocks(&self, client: &Client, mut unknown: BTreeSet<CellId>) -> Result<()> {
+        let (record, date) = (self.copies.clocks(), UNIX_EPOCH.elapsed().unwrap_or_default());
+        let [mut ticks, lately, before] =
+            [0, 1, 2].map(|days| ticks_in(record.as_slice(), date.saturating_sub(DAY * days)));
+        let (known, is_a_day_old) = (ticks.len(), lately != before);
+        unknown.retain(|cell| !ticks.contains_key(cell));
+        let friends = if unknown.is_empty() { Vec::new() } else { ask_own(client, Collect::Friends).await? };
+        let asking = async {
+            for friend in from_anywhere(friends) {
+                let told: Vec<(CellId, Tick)> = ask_own(client, Collect::Clocks(friend)).await.unwrap_or_default();
+                ticks.extend(told.into_iter().filter(|(cell, _)| unknown.remove(cell)));
+                if unknown.is_empty() {
+                    break;
+                }
+            }
+        };
+        let _ = tokio::time::timeout(ASK_FOR_CLOCKS, asking).await;
+        // A record runs on for only a month.
+        if ticks.len() > known || is_a_day_old {
+            self.copies.keep_clocks(&clocks_record(date, ticks))?;
+        }
+        Ok(())
     }
 
     async fn keep(
