@@ -19,6 +19,8 @@ test("two friends who have each founded a successor are told of the other's, unt
   await expect.poll(() => ada.card("Skyhaven").innerText()).toMatch(/--Bo.* founded another successor/);
   await expect.poll(() => bo.card("Ada's").innerText()).toMatch(/Ada.* founded another successor/);
   expect([await state(ada, "Skyhaven"), await state(bo, "Ada's")]).toEqual(["state waiting", "state waiting"]);
+  expect(await button(ada.page, "Follow").count()).toBe(0);
+  await ada.screenshot("rival-gives-way");
   await bo.screenshot("rival");
   await bo.press("Ada's", "Follow");
   await bo.page.getByRole("dialog", { name: "You are in the successor" }).waitFor();

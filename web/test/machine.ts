@@ -33,7 +33,10 @@ export class Machine {
   program!: ChildProcess;
   page!: Page;
 
-  constructor(private readonly number: number) {
+  constructor(
+    private readonly number: number,
+    private readonly port = 0,
+  ) {
     this.home = join(root, `machine-${number}`);
     mkdirSync(this.home);
     writeFileSync(join(this.home, "browser"), `#!/bin/sh\necho "$1" > ~/opening && mv ~/opening ~/opened`, {
@@ -50,7 +53,7 @@ export class Machine {
       HOME: this.home,
       BROWSER: join(this.home, "browser"),
       DRIFTMOOR_MARKS: join(this.home, "marks"),
-      DRIFTMOOR_LISTEN: `127.0.${this.number}.1:0`,
+      DRIFTMOOR_LISTEN: `127.0.${this.number}.1:${this.port}`,
     };
     const program = spawn(built("driftmoor"), { env, stdio: ["ignore", "ignore", "inherit"] });
     programs.push(program);

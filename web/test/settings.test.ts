@@ -2,17 +2,18 @@
 
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
+import { inFolder } from "@driftmoor/client/node";
 import { button } from "./browser";
 import { Machine, twoFriends } from "./machine";
 
 const founder = async () => (await new Machine(1).start()).found("Skyhaven");
 const config = (machine: Machine) => readFileSync(join(machine.folder(), "config.toml"), "utf8");
 
-async function takePort(port: number): Promise<number> {
-  const socket = createSocket("udp4").bind(port, "127.0.1.1");
+async function takePort(port: number, host = "127.0.1.1"): Promise<number> {
+  const socket = createSocket("udp4").bind(port, host);
   onTestFinished(() => void socket.close());
   await once(socket, "listening");
   return socket.address().port;
@@ -57,6 +58,33 @@ test("Play finds another port if one that nobody chose is taken", async () => {
   await takePort(Number(address!.split(":")[1]));
   await ada.post("worlds/1/play", null);
   await ada.say("elsewhere");
+});
+
+test("Play keeps a port that was chosen, and says that it is taken", async () => {
+  const port = 20_000 + (process.pid % 12_000); // One that a peer might have picked too.
+  const ada = await (await new Machine(77, port).start()).found("Skyhaven");
+  await ada.post("worlds/1/leave", null);
+  await takePort(port, "127.0.77.1");
+  await expect(ada.post("worlds/1/play", null)).rejects.toThrow(`${port} is in use`);
+});
+
+test("refused settings leave the remembered public address and the file as they were", async () => {
+  const ada = await founder();
+  for (const text of ['advertise = "127.0.1.9:7470"', "# the peer remembers its address"]) {
+    await ada.post("worlds/1/leave", null);
+    writeFileSync(join(ada.folder(), "config.toml"), text);
+    await ada.post("worlds/1/play", null);
+  }
+  const refused = {
+    title: "",
+    "always-on": false,
+    advertise: "127.0.1.8:7470",
+    listen: `127.0.1.1:${await takePort(0)}`,
+  };
+  await expect(ada.post("worlds/1/settings", refused)).rejects.toThrow("is in use");
+  const client = inFolder(ada.folder());
+  onTestFinished(() => client.close());
+  expect([(await client.status()).addr, config(ada)]).toEqual(["127.0.1.9:7470", "# the peer remembers its address"]);
 });
 
 test("port 0 is no public address", async () => {

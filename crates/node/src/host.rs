@@ -17,7 +17,7 @@ use wire::{Admission, Contact, Hash, Identity, Invite, PeerId, Planted, Provider
 
 use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
-use crate::cli::reader::{self, Reader};
+use crate::cli::reader::{self, Reader, Setting};
 use crate::clock::Clock;
 use crate::event_loop::EventLoop;
 use crate::founder::WayIn;
@@ -27,6 +27,7 @@ use crate::http::tabs::Tabs;
 use crate::mail::{self, Mail};
 use crate::new_invite::{self, NewInvite};
 use crate::options::{Advertised, Options, Switch};
+use crate::picked_ports::PickedPorts;
 use crate::port_mapping::MapPort;
 use crate::udp::Udp;
 use crate::{App, discovery, http, port_mapping, random, sockets};
@@ -91,6 +92,11 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     (profile.listen, profile.http) = (sockets::with_scope(profile.listen), sockets::with_scope(profile.http));
     let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
     let Site { listener, addr: http, authority } = Site::bind(options.http.unwrap_or(profile.http))?;
+    let mut picked = PickedPorts::read(dir);
+    if hosting.is_first_run() {
+        picked.note(Setting::LISTEN, options.listen, profile.listen, udp.addr);
+        picked.note(Setting::HTTP, options.http, profile.http, http);
+    }
     (profile.advertise, profile.discovery.host_name) = match options.advertise {
         Some(Advertised::Addr(addr)) => (Some(addr), None),
         Some(Advertised::Name(name)) => (None, Some(name)),
@@ -152,6 +158,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         if !is_founding {
             folder.save_profile(&profile)?;
         }
+        picked.save(&folder)?;
         folder.save(URL_FILE, format!("{address}\n").as_bytes())?;
         // The disk's threads may write on after the peer has left, so they keep the folder locked.
         let (mail, founded, held) = (mail.clone(), founded.clone(), folder.clone());

@@ -81,6 +81,11 @@ impl Hosting {
         ended.await?
     }
 
+    /// A later one is given the ports of the first, whoever chose them.
+    pub fn is_first_run(&self) -> bool {
+        self.state() == State::Starting
+    }
+
     pub async fn has_started(&self) {
         self.reaches(State::Running).await
     }

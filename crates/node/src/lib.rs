@@ -27,6 +27,7 @@ mod mail;
 mod new_invite;
 mod options;
 mod panics;
+mod picked_ports;
 mod port_mapping;
 mod providers;
 mod quantities;

@@ -11,7 +11,7 @@ use crate::cli::reader::Setting;
 
 /// Ports chosen for the player are remembered, so they come from below the range that the kernel hands out to any
 /// program that happens to want one while the peer is away.
-pub const CHOSEN_PORTS: Range<u16> = 20_000..32_000;
+const CHOSEN_PORTS: Range<u16> = 20_000..32_000;
 /// These addresses are reserved for examples, and find the default routes.
 const INTERNET: [SocketAddr; 2] = [
     SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 9),

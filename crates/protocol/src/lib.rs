@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use status::{
     Alarm, Cause, Dominated, Friend, Hosted, Limit, NO_ROLLBACK, Restored, Role, Status, Thaw, Trouble, Uplink, Waiting,
 };
-pub use successor::{AvatarFate, Successor, SuccessorLoss};
+pub use successor::{AvatarFate, Obstacle, Successor, SuccessorLoss};
 use ts_rs::TS;
 use wire::{ActionId, Branch, Bytes, CellId, Data, Epoch, Hash, PeerId, PlayerId, Tick, Version};
 

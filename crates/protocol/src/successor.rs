@@ -21,6 +21,17 @@ pub struct Successor {
     /// It was made from a world that this one succeeds too, so it has nothing that was played here.
     #[serde(default)]
     pub is_rival: bool,
+    /// Why it cannot be followed.
+    pub obstacle: Option<Obstacle>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum Obstacle {
+    /// It is a rival whose players are told to come here.
+    GivesWay,
+    /// All who are known to have played there have gone on to another successor.
+    Deserted,
 }
 
 /// It counts only what this peer has, or has seen.

@@ -10,7 +10,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use wire::{Bytes, World};
+use wire::{Bytes, Hash, World};
 
 use crate::error::{At, Error};
 use crate::{ANCESTORS_DIR, CHUNKS_DIR, COPIES_DIR, DAMAGED_DIR, DAMAGED_LOG_FILE, KEY_FILE, LOG_FILE, PROFILE_FILE};
@@ -55,7 +55,7 @@ impl Folder {
             if Some(old) != world_in(folder)? {
                 self.save(PROFILE_FILE, &fs::read(folder.join(PROFILE_FILE)).at(folder)?)?;
                 os::sync_dir(folder).at(folder)?;
-                let kept = places_of(folder, &old).find(|it| !it.exists()).expect("names do not run out");
+                let kept = places_of(folder, old.id()).find(|it| !it.exists()).expect("names do not run out");
                 os::rename(&moving, &kept).and_then(|()| os::sync_dir(&folder.join(ANCESTORS_DIR))).at(&kept)?;
                 return Ok(Some(kept));
             }
@@ -73,8 +73,13 @@ pub(crate) fn is_changing_worlds(folder: &Path) -> bool {
 /// Whether the folder has left this world for a successor.
 pub fn has_left(folder: &Path, world: &World) -> bool {
     let is_listed = fs::read_to_string(folder.join(LEFT_FILE)).is_ok_and(|it| it.contains(&world.id().to_string()));
-    (is_listed || places_of(folder, world).next().is_some_and(|kept| kept.exists()))
+    (is_listed || places_of(folder, world.id()).next().is_some_and(|kept| kept.exists()))
         && world_in(folder).is_ok_and(|now| now != Some(*world))
+}
+
+/// Where the folder keeps a world as it last left it.
+pub fn kept_world(folder: &Path, world: Hash) -> Option<PathBuf> {
+    places_of(folder, world).take_while(|it| it.exists()).last()
 }
 
 /// The record of the anchor that the old world needs if its replacement is undone.
@@ -100,8 +105,8 @@ fn moving(folder: &Path) -> PathBuf {
 }
 
 /// An old backup may be put over a folder that has left the same world before.
-fn places_of(folder: &Path, world: &World) -> impl Iterator<Item = PathBuf> {
-    let (ancestors, id) = (folder.join(ANCESTORS_DIR), world.id());
+fn places_of(folder: &Path, id: Hash) -> impl Iterator<Item = PathBuf> {
+    let ancestors = folder.join(ANCESTORS_DIR);
     (1..).map(move |nth| ancestors.join(if nth == 1 { format!("{id:.8}") } else { format!("{id:.8}-{nth}") }))
 }
 

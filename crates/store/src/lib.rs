@@ -43,7 +43,7 @@ mod quota;
 mod records;
 mod seed;
 
-pub use ancestors::has_left;
+pub use ancestors::{has_left, kept_world};
 pub use backup::{Damage, Draft, Source};
 pub use chunks::Chunks;
 pub use copies::Copies;

@@ -37,7 +37,7 @@ export interface World {
     problems: string[];
     unconfirmed: boolean;
     restored: "copied" | "outdated" | "contested" | null;
-    successors: [id: string, words: string, isRival: boolean][];
+    successors: [id: string, words: string, isRival: boolean, canFollow: boolean][];
   } | null;
 }
 

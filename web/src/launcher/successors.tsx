@@ -8,7 +8,7 @@ const ABOUT = `A successor is a new world with this one’s islands, avatars and
   friends who are online. Friends are told, and can follow. Nothing is erased.`;
 
 const AGREE = `Agree with your friends on who founds it, and ask them to be online. It will lack whatever only an absent
-  friend has. If one of them founds another, you play in separate worlds until one of you gives theirs up.`;
+  friend has. If one of them founds another, you play in separate worlds until the later one is given up.`;
 
 const WHY = {
   copied: `This folder has been moved, copied or restored, so it waits for friends to confirm it. If you were the last
@@ -46,10 +46,10 @@ export function Successors({ world, refresh }: { world: api.World; refresh: () =
   if (busy) return <p class="note">Moving to the successor…</p>;
   return (
     <>
-      {successors.map(([id, words]) => (
+      {successors.map(([id, words, , canFollow]) => (
         <div key={id} class="note successor">
           <p>{words}</p>
-          {button("Follow", { follow: id })}
+          {canFollow && button("Follow", { follow: id })}
         </div>
       ))}
       {mayFound && why && (

@@ -10,6 +10,8 @@ const FATES: Record<AvatarFate, string> = {
   empty_handed: "Your avatar is there, but has lost all that it carried.",
   missing: "Your avatar is not there, so you would begin again.",
 };
+const FOLLOW = "To go on there, press Follow in the launcher, or run “driftmoor follow”.";
+const STAY = "Yours is the one that goes on, so its players are told to follow you.";
 const islands = (count: number) => (count === 1 ? "1 island" : `${count} islands`);
 
 function describe({ founder, founder_name, last_played, loss, is_rival }: Successor): string {
@@ -33,11 +35,12 @@ function describe({ founder, founder_name, last_played, loss, is_rival }: Succes
 
 export function SuccessorNotice({ status }: { status: Status | undefined }) {
   const [dismissed, setDismissed] = useState<string[]>([]);
-  const successor = status?.successors.find(({ world }) => !dismissed.includes(world));
+  const successor = status?.successors.find(
+    ({ world, obstacle }) => obstacle !== "deserted" && !dismissed.includes(world),
+  );
   return successor ? (
     <p class="glass warning alarm">
-      <strong>A successor.</strong> {describe(successor)} To go on there, press Follow in the launcher, or run
-      “driftmoor follow”.{" "}
+      <strong>A successor.</strong> {describe(successor)} {successor.obstacle ? STAY : FOLLOW}{" "}
       <button class="plain" onClick={() => setDismissed([...dismissed, successor.world])}>
         Later
       </button>

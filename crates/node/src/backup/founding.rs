@@ -78,8 +78,8 @@ pub async fn refound(app: App, dir: &Path, from: &[PathBuf], consent: Consent, o
     }
     let old = Old::open(app, dir, options)?;
     let founding = Founding { game, dir, identity: old.identity.clone(), consent, from, holds_the_world: true };
-    let report = founding.in_place_of(&old).await?;
-    old.go_on(&report).await
+    let report = founding.in_place_of(&old).await;
+    old.go_on(report).await
 }
 
 /// Whether `refound` is still asking friends, in a folder that has only a key.
@@ -199,7 +199,8 @@ impl Founding<'_> {
         );
         let inheritance = inheritance.with(others.iter().flat_map(|it| &it.own_records));
         ensure!(!inheritance.is_out(), SHUT_OUT);
-        let first = inheritance.successors(&Default::default()).iter().position(|it| !it.is_rival);
+        let first =
+            inheritance.successors(&Default::default()).iter().position(|it| !it.is_rival && it.obstacle.is_none());
         if let Some(first) = first.filter(|_| !self.consent.anyway) {
             let survey = Survey::of(self.game, world, sources.iter().flat_map(|it| &it.snapshots))?;
             let holdings = Holdings::of(&survey, &sources[0].witnessed, self.identity.id());

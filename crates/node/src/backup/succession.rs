@@ -3,15 +3,16 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use peer::backup::Survey;
 use peer::succession::{Holdings, Inheritance};
 use protocol::Successor;
 use store::{Folder, Loan, Marks, Profile, Source};
 use tokio::time::{Instant, sleep, timeout};
-use wire::{Identity, Invite, World};
+use wire::{Hash, Identity, Invite, World};
 
 use super::refound::write_log;
+use crate::cli::reader::{self, Reader};
 use crate::cli::text::{Sheet, wrap};
 use crate::cli::{Client, print, successors};
 use crate::host::{Start, no_key, no_world};
@@ -45,10 +46,17 @@ pub async fn follow(app: App, dir: &Path, chosen: Option<&str>, options: Options
     if !known.iter().any(is_chosen) {
         let listen = async |client| news(&client, is_chosen).await;
         known = old.ask_its_peer(Start::Visit { hosts: true }, listen).await?;
+    } else if old.was_running {
+        // Its disk may be some seconds behind what it has shown its player.
+        let shown = old.client().await?.status().await?.successors;
+        known.retain(|stored| shown.iter().all(|it| it.world != stored.world));
+        known.extend(shown);
     }
     let all = Vec::from_iter(known.iter().map(successors::describe)).join(" ");
-    let id = match Vec::from_iter(known.iter().filter(|it| is_chosen(it)))[..] {
-        [only] => only.world,
+    let (open, closed): (Vec<_>, Vec<_>) =
+        known.iter().filter(|it| is_chosen(it)).partition(|it| it.obstacle.is_none());
+    let id = match (&open[..], &closed[..]) {
+        ([only], _) | ([], [only, ..]) => old.check_way_to(only).map(|()| only.world)?,
         _ if known.is_empty() => bail!(
             "this peer has heard of no successor. Try again while a friend plays in it, or ask for an invite and give that to \
              `driftmoor join`, which keeps your avatar too"
@@ -56,11 +64,21 @@ pub async fn follow(app: App, dir: &Path, chosen: Option<&str>, options: Options
         _ => bail!("name the world to follow, as in `driftmoor follow {:.8}`. {all}", known[0].world),
     };
 
-    let (loan, folder, profile) = old.borrow().await?;
-    // The goodbye may have added to the copies, or brought an expulsion.
+    let report = move_to(&old, id).await;
+    old.go_on(report).await
+}
+
+/// Returns the report.
+async fn move_to(old: &Old<'_>, id: Hash) -> Result<String> {
+    let (_loan, folder, profile) = old.borrow().await?;
+    // The goodbye may have added to the copies, or brought an expulsion or a rival's last player.
     let (inheritance, known) = old.successors()?;
     let found = inheritance.successor(id).zip(known.iter().find(|it| it.world == id));
-    let (world, successor) = found.context("that successor's founder has been expelled. Nothing was changed")?;
+    let (world, successor) = found.context(match inheritance.has_heard_of(id) {
+        true => "nothing was changed, since that successor's founder has been expelled or banned",
+        false => "nothing was changed, since that successor's players have just left it. `driftmoor status` says what is left",
+    })?;
+    old.check_way_to(successor)?;
     let mut sheet = Sheet::default();
     sheet.section("Followed", wrap(&successors::describe(successor)));
     for signer in inheritance.signers_needed(successor) {
@@ -71,8 +89,7 @@ pub async fn follow(app: App, dir: &Path, chosen: Option<&str>, options: Options
         sheet.section("Note", wrap(&words));
     }
     old.enter(&folder, &inheritance, moved_to(world, profile), &mut sheet)?;
-    drop((folder, loan));
-    old.go_on(&sheet.0).await
+    Ok(sheet.0)
 }
 
 /// The successors that a running peer knows of, once it has had time to hear of the one that `is_awaited`.
@@ -172,6 +189,22 @@ impl<'a> Old<'a> {
         Ok((inheritance, known))
     }
 
+    fn check_way_to(&self, successor: &Successor) -> Result<()> {
+        let reader = Reader::of(self.dir);
+        ensure!(successor.obstacle.is_none(), "nothing was changed. {}", successors::with_advice(successor, &reader));
+        // Its founder would come back without the log, which may be the only one.
+        if let Some(kept) =
+            store::kept_world(self.dir, successor.world).filter(|_| successor.founder == self.identity.id())
+        {
+            bail!(
+                "nothing was changed, since you founded that successor and left it, and following brings no cell back. To go \
+                 on from what you had there, quit this peer and run `{}`",
+                reader::command("refound --anyway", &kept)
+            );
+        }
+        Ok(())
+    }
+
     /// If none is running, one is started, which runs until the folder is [borrowed](Self::borrow).
     pub async fn ask_its_peer<T>(&self, start: Start, ask: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
         if self.was_running {
@@ -224,8 +257,12 @@ impl<'a> Old<'a> {
     }
 
     /// A peer that was running comes back by itself. Otherwise this process is the peer.
-    pub async fn go_on(self, report: &str) -> Result<()> {
-        print(report);
+    pub async fn go_on(self, report: Result<String>) -> Result<()> {
+        if report.is_err() && self.was_running && !Folder::is_in_use(self.dir) {
+            // Until it is back, the next command would take it for stopped, and host in its place.
+            let _ = self.client().await;
+        }
+        print(&report?);
         print("");
         if !self.was_running {
             return self.hosting.run(Start::Run).await;

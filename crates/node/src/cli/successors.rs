@@ -1,6 +1,6 @@
 //! What a player is told of a successor, in the same words wherever it is shown.
 
-use protocol::{AvatarFate, Successor, SuccessorLoss};
+use protocol::{AvatarFate, Obstacle, Successor, SuccessorLoss};
 
 use super::invitations::player;
 use super::reader::Reader;
@@ -9,15 +9,26 @@ use crate::backup::some_of;
 
 /// Who founded it, from what, and what following would lose.
 pub fn describe(successor: &Successor) -> String {
-    let Successor { world, founder, founder_name, founded, last_played, loss, is_rival } = successor;
+    let Successor { world, founder, founder_name, founded, last_played, loss, is_rival, obstacle } = successor;
     let founder = player(*founder, Some(founder_name.as_str()).filter(|name| !name.is_empty()));
     let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
     let when = |then: u64| ago(now.saturating_sub(then));
     let copies = last_played.map(|then| format!(", last played {}", when(then))).unwrap_or_default();
+    if *obstacle == Some(Obstacle::Deserted) {
+        return format!(
+            "{founder} founded world {world:.8} {}, but all who are known to have played there have left it for another \
+             successor.",
+            when(*founded)
+        );
+    }
     if *is_rival {
+        let outcome = match obstacle {
+            Some(_) => "Yours is the one that goes on, so they are told to follow you.",
+            None => "Theirs is the one that goes on, so they wait for you.",
+        };
         return format!(
             "{founder} founded another successor of the same world {}: world {world:.8}, from its copies{copies}. Friends \
-             who play there do not meet you here, and neither world has what is played in the other. Agree on one.",
+             who play there do not meet you here, and neither world has what is played in the other. {outcome}",
             when(*founded)
         );
     }
@@ -30,7 +41,12 @@ pub fn describe(successor: &Successor) -> String {
 
 pub fn with_advice(successor: &Successor, reader: &Reader) -> String {
     let follow = reader.run(&format!("follow {:.8}", successor.world), "press “Follow”");
-    format!("{} To go on there, {follow}.", describe(successor))
+    let advice = match successor.obstacle {
+        None => format!(" To go on there, {follow}."),
+        Some(Obstacle::GivesWay) => " If you all prefer theirs, have them stay there, and join by their invite.".into(),
+        Some(Obstacle::Deserted) => String::new(),
+    };
+    describe(successor) + &advice
 }
 
 fn describe_loss(loss: &SuccessorLoss) -> String {

@@ -143,6 +143,33 @@ impl Settings {
     }
 }
 
+/// All that [`Settings::write`] changes, as it was before.
+pub struct Undo {
+    files: Vec<(&'static str, Vec<u8>)>,
+    profile: Option<Profile>,
+}
+
+impl Undo {
+    pub fn prepare(dir: &Path, game: &dyn Game) -> Result<Self> {
+        let read = |name| match fs::read(dir.join(name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok((name, Vec::new())),
+            read => read.map(|bytes| (name, bytes)),
+        };
+        let files = [CONFIG_FILE, TITLE_FILE].into_iter().map(read).collect::<Result<_, _>>()?;
+        Ok(Self { files, profile: store::read_profile(dir, game)? })
+    }
+
+    pub fn apply(self, dir: &Path, game: &dyn Game) -> Result<()> {
+        let folder = Folder::lock(dir)?;
+        // The rest of the profile goes with the log, which an invite may have replaced by a successor's.
+        if let Some((old, mut profile)) = self.profile.zip(store::read_profile(dir, game)?) {
+            (profile.advertise, profile.discovery.host_name) = (old.advertise, old.discovery.host_name);
+            folder.save_profile(&profile)?;
+        }
+        Ok(self.files.iter().try_for_each(|(name, bytes)| folder.save(name, bytes))?)
+    }
+}
+
 fn read_config(dir: &Path) -> Result<Table> {
     let path = dir.join(CONFIG_FILE);
     match crate::text_file::read(&path) {

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use wire::Invite;
 
 use super::Launcher;
-use super::folders::{Number, Settings};
+use super::folders::{Number, Settings, Undo};
 use super::parting;
 use super::peers::{Life, becomes_free};
 use crate::backup::refound::losses_in;
@@ -24,6 +24,7 @@ use crate::cli::silence::Silence;
 use crate::cli::status::{alarms, stalled};
 use crate::cli::{Client, successors, waiting};
 use crate::founder::VERDICT;
+use crate::picked_ports::PickedPorts;
 use crate::sockets;
 
 /// The page asks again soon.
@@ -70,8 +71,8 @@ struct Hosting {
     problems: Vec<String>,
     unconfirmed: bool,
     restored: Option<Restored>,
-    /// The id of each, what following would mean, and whether it is a rival.
-    successors: Vec<(wire::Hash, String, bool)>,
+    /// The id of each, what following would mean, whether it is a rival, and whether it can be followed.
+    successors: Vec<(wire::Hash, String, bool, bool)>,
 }
 
 #[derive(Deserialize)]
@@ -164,7 +165,11 @@ impl Launcher {
                 .collect(),
             unconfirmed: status.hosted.iter().any(|cell| cell.role == Role::Unconfirmed),
             restored: status.restored,
-            successors: status.successors.iter().map(|it| (it.world, successors::describe(it), it.is_rival)).collect(),
+            successors: status
+                .successors
+                .iter()
+                .map(|it| (it.world, successors::describe(it), it.is_rival, it.obstacle.is_none()))
+                .collect(),
         })
     }
 
@@ -232,15 +237,15 @@ impl Launcher {
     ) -> Result<()> {
         let dir = self.folders.path(number);
         new.config(&dir)?;
-        let (old, was_running) = (Settings::read(&dir)?, self.peers.life(number) == Life::Running);
+        let (undo, was_running) = (Undo::prepare(&dir, self.app.game)?, self.peers.life(number) == Life::Running);
         self.peers.stop(number).await;
-        let write = |settings: &Settings| settings.write(&Folder::lock(&dir)?, self.app.game);
-        let started = match write(new) {
+        let write = || new.write(&Folder::lock(&dir)?, self.app.game);
+        let started = match write() {
             Ok(()) => start.await,
             unwritten => unwritten,
         };
         if started.is_err() && self.peers.life(number) != Life::Running {
-            let restored = write(&old);
+            let restored = undo.apply(&dir, self.app.game);
             if was_running {
                 self.run(number).await?;
             }
@@ -256,7 +261,7 @@ impl Launcher {
         if let (Ok(Some(last)), Ok(settings)) = (store::read_profile(&dir, self.app.game), Settings::read(&dir)) {
             let is_forwarded = last.advertise.is_some() || last.discovery.host_name.is_some();
             let any_port = |setting: Setting, addr: SocketAddr| {
-                let is_ours = sockets::CHOSEN_PORTS.contains(&addr.port()) && !settings.has(setting);
+                let is_ours = PickedPorts::read(&dir).has(setting, addr) && !settings.has(setting);
                 is_ours.then(|| format!("--{}={}", setting.name, SocketAddr::new(addr.ip(), 0)))
             };
             if !is_forwarded && !settings.has(Setting::ADVERTISE) && sockets::bind_for_peers(last.listen).is_err() {

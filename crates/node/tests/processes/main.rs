@@ -35,6 +35,7 @@ mod players;
 mod proxy;
 mod releases;
 mod restores;
+mod rivals;
 mod scribe;
 mod successors;
 mod survival;

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use link::Class;
-use protocol::Successor;
+use protocol::{Obstacle, Successor};
 use wire::{Blob, Bytes, CellId, Contact, Lineage, PeerId, Set, Time, Version, World, decode, encode};
 
 use super::Holdings;
@@ -231,12 +231,12 @@ impl Heard {
         };
         let knows_the_loss = self.has_read_all && !self.awaits_copies;
         let is_shown = |it: &&Verified| (knows_the_loss || it.shared.is_some()) && net.lineages.is_admitted(net.me.id);
-        let shown = self.notices(&net.lineages).filter(is_shown);
-        shown.map(|it| describe(it, net.me.id, &holdings())).collect()
+        let shown = Vec::from_iter(self.notices(&net.lineages).filter(is_shown));
+        shown.iter().map(|it| describe(it, self.ancestors.obstacle(it, &shown), net.me.id, &holdings())).collect()
     }
 }
 
-pub(super) fn describe(heard: &Verified, player: PeerId, holdings: &Holdings) -> Successor {
+pub(super) fn describe(heard: &Verified, obstacle: Option<Obstacle>, player: PeerId, holdings: &Holdings) -> Successor {
     let (news, is_rival) = (&heard.notice.news, heard.shared.is_some());
     Successor {
         world: news.successor.id(),
@@ -246,5 +246,6 @@ pub(super) fn describe(heard: &Verified, player: PeerId, holdings: &Holdings) ->
         last_played: news.last_played,
         loss: news.inventory.as_ref().filter(|_| !is_rival).map(|it| holdings.loss(player, it)),
         is_rival,
+        obstacle,
     }
 }

@@ -8,6 +8,7 @@ use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, Order, PeerId, Set, 
 
 use super::announcer::{Announcement, MAX_PEERS};
 use super::heard::{Heard, Verified, describe};
+use super::rivals::Ancestors;
 use super::{Holdings, Sharing, age_of};
 use crate::Key;
 use crate::authority::Authority;
@@ -107,10 +108,17 @@ impl Inheritance {
 
     /// Those that this key's peer has heard of.
     pub fn successors(&self, holdings: &Holdings) -> Vec<Successor> {
-        self.notices().iter().map(|it| describe(it, self.me, holdings)).collect()
+        let (notices, ancestors) = (self.notices(), Ancestors::load(self.each(Record::Announcements).next()));
+        let all = Vec::from_iter(&notices);
+        all.iter().map(|it| describe(it, ancestors.obstacle(it, &all), self.me, holdings)).collect()
     }
 
-    /// One of those, by its id.
+    /// Even if its founder has been shut out since.
+    pub fn has_heard_of(&self, successor: Hash) -> bool {
+        self.decoded::<Vec<Notice>>(Record::Successors).iter().flatten().any(|it| it.news.successor.id() == successor)
+    }
+
+    /// One of the [successors](Self::successors), by its id.
     pub fn successor(&self, id: Hash) -> Option<World> {
         self.notices().iter().map(|it| it.notice.news.successor).find(|it| it.id() == id)
     }

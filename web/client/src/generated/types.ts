@@ -583,6 +583,8 @@ full_at: number, };
  */
 export type NodeId = number;
 
+export type Obstacle = "gives_way" | "deserted";
+
 /**
  * The items stay with the offerer until the swap. Parting with one of them withdraws the offer.
  */
@@ -1026,7 +1028,11 @@ loss: SuccessorLoss | null,
 /**
  * It was made from a world that this one succeeds too, so it has nothing that was played here.
  */
-is_rival: boolean, };
+is_rival: boolean,
+/**
+ * Why it cannot be followed.
+ */
+obstacle: Obstacle | null, };
 
 /**
  * It counts only what this peer has, or has seen.

@@ -1,0 +1,21 @@
+# 497. Two rivals followed each other, and both successors stopped
+
+**Found by** a tester (a model), on real processes.
+
+**How it showed.** Each founder was told to follow the other, and both did. Each was then alone, without a cell, in the other's world. `status` advised Ada to follow herself.
+A `follow` just after the rival had arrived said that its founder had been expelled.
+
+**Cause.** The advice was symmetric, and a follower brings no cell. Any notice that had gone during the goodbye was put down to an expulsion.
+
+**Fix.** Successors have a rank that both sides read from the signed news: the later generation, then the earlier date, then the id. Between rivals, players follow only upwards, so no order of `follow`s empties the top one.
+A successor is also refused once all its known players have told of a higher one. A founder who would follow herself is refused, and given the command that goes on from `ancestors/ID`. A notice that has gone is told from an expulsion.
+
+The new tests found two more faults. `follow` chose by the disk, which can be ten seconds behind `status`, and now asks a running peer too. A command that was refused after it had borrowed the folder ended before the peer was back, so the next command hosted in that peer's place. `follow` and `refound` now wait for the peer.
+
+**Not taken.** Asking whether anybody is still there does not stop two who follow at once.
+
+**Cost.** The first founder can no longer follow the second, and needs an invite. That takes away the scene of the tester's control, in which only she follows: it passes, but each plays on in their own world. The status has a new field, `obstacle`.
+
+**What is left.** An invite overrules the rank, and carries no date. Two founders who give each other invites, and both use them, still empty both worlds. `follow` then names the way back, which the third test takes.
+
+**Tests.** `rivals::` in `crates/node/tests/processes`, and the card's in `web/test/cards.test.ts`.
