@@ -20,7 +20,9 @@ pub const CONFIG_FILE: &str = "config.toml";
 
 /// Addresses, the ways to be found and the name are remembered, and need be given only to change them.
 #[derive(Clone, Default, clap::Args, Deserialize)]
-#[command(after_help = "Any of these can be kept in config.toml in the data folder, as in: listen = \"0.0.0.0:7470\"")]
+#[command(
+    after_help = "Any option of `run` but --dir and --leave-with-input can be kept in config.toml in the data folder, as in: listen = \"0.0.0.0:7470\""
+)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 pub struct Options {
     /// Where to listen for other peers (UDP). Port 0 picks a free one [default: as last time, or [::]:0, which takes IPv4 too]
@@ -46,7 +48,7 @@ pub struct Options {
     #[arg(long, value_name = "ADDR", value_parser = loopback)]
     #[serde(deserialize_with = "configured_loopback")]
     pub http: Option<SocketAddr>,
-    /// What others see you as. It is fixed when your avatar is born
+    /// What others see you as. It counts only when your avatar is born: after that, rename it in the game
     #[arg(long)]
     pub name: Option<String>,
     // Gains a small world that is always open: with one such peer all 1,764 simulated visits played, and without, 40%

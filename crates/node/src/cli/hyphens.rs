@@ -16,7 +16,10 @@ pub fn parse(grammar: Command, words: impl Iterator<Item = OsString>) -> Result<
     {
         return Ok(matches);
     }
-    match words.iter().map(|word| word.to_string_lossy()).find(|word| word.starts_with("-h") && word != "-h") {
+    let rest = grammar.try_get_matches_from_mut(words.iter().filter(|word| *word != "--help"));
+    let is_whole_report = rest.is_ok_and(|it| it.subcommand_name() == Some("report"));
+    let is_text = |word: &str| word.starts_with("-h") && word != "-h" || word == "--help" && is_whole_report;
+    match words.iter().map(|word| word.to_string_lossy()).find(|word| is_text(word)) {
         Some(word) if error.kind() == ErrorKind::DisplayHelp => {
             let advice = "To give it as it is, put it last, after ` -- `, or join it to its option with `=`";
             Err(grammar.error(ErrorKind::UnknownArgument, format!("nothing was done: {word:?} is no option. {advice}")))

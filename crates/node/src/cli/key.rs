@@ -25,7 +25,7 @@ pub enum Command {
         #[arg(long)]
         anyway: bool,
     },
-    /// Put an exported key into a new data folder. Then `driftmoor join` its world with any invite, or use `new --from`
+    /// Put an exported key into a new data folder. Then `driftmoor join` its world with any invite, or `refound --from` a backup
     Import {
         /// The file that holds it [default: standard input]
         file: Option<PathBuf>,
@@ -74,6 +74,9 @@ pub(super) fn read(file: Option<PathBuf>) -> Result<String> {
 
 fn read_up_to(limit: usize, file: Option<PathBuf>) -> Result<String> {
     let source: Box<dyn Read> = match file {
+        Some(file) if parse(&file.to_string_lossy()).is_ok() && !file.exists() => {
+            anyhow::bail!("that is the key itself. Give the name of a file that holds it")
+        }
         Some(file) => Box::new(File::open(&file).with_context(|| format!("cannot read {}", file.display()))?),
         None => Box::new(stdin()),
     };
@@ -92,7 +95,7 @@ async fn check_move(dir: &Path) -> Result<()> {
         QUIT_FIRST
     } else if peer::stored::is_only_copy(&records) {
         "this world is only on this machine, and no invite brings it to another with the same key. Take a `backup` along, \
-         and after `key import` use `new --from` there"
+         and after `key import` use `refound --from` there"
     } else {
         let cells = peer::stored::cells_that_depend_on(&records);
         let advice = Reader::of(dir).either(

@@ -153,7 +153,7 @@ enum Command<P: Play> {
     /// After a reboot, give your word that this folder is no old copy, so that its cells need not wait for one more voter
     ///
     /// If it has in fact been restored from a snapshot of the whole disk, or a clone of it has run elsewhere, other players may
-    /// lose saved actions for good. Waiting for one more voter is always safe.
+    /// lose saved actions for good. Waiting for one more voter is safe, unless a second disk of the group has gone back too.
     Vouch {
         /// Withdrawn. It only says what to do instead
         #[arg(long = "not-a-copy", alias = "accept-loss", hide = true)]

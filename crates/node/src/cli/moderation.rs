@@ -98,7 +98,7 @@ pub enum Recovery {
     New { file: PathBuf },
     /// Or name one that was made on another machine, by its 64 public digits
     Name { key: String },
-    /// Make this folder's player the founder. Whoever was that loses all its powers
+    /// Make this folder's player the founder. Whoever was that can no longer give orders or name moderators. Its invites stay
     Use {
         /// The file that holds the recovery key [default: standard input]
         file: Option<PathBuf>,

@@ -15,7 +15,7 @@ use super::text::plain;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// As the founder, change the world's tables or rules while everybody plays
+    /// As the founder, change the world's tables or rules while everybody plays. A deputy can change the tables
     Patch(Patch),
     /// Print the game's tables as this world has them. Edit that, and give it to `patch`
     Tables,

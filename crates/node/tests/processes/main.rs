@@ -23,6 +23,7 @@ mod limits;
 mod locks;
 mod long_requests;
 mod losses;
+mod manual;
 mod moderation;
 mod namesakes;
 mod older_peer;

@@ -207,18 +207,9 @@ async fn act_and_tell(dir: &Path, verb: Verb, json: bool) -> ExitCode {
             return 2.into();
         }
         Err(Unsent::TurnedAway(_)) if json => Outcome::Refused { why: Refusal::NotInPlay },
-        Err(Unsent::TurnedAway(why)) => {
-            complain(&format!("nothing was done: {why}"));
-            return 3.into();
-        }
-        Err(Unsent::Stale(why)) => {
-            complain(&format!("nothing was done: {why}"));
-            return 3.into();
-        }
-        Err(Unsent::Unreachable(why)) => {
-            complain(&format!("nothing was done: {}", driftmoor::cli::reader::explain(&why.into(), dir)));
-            return 3.into();
-        }
+        Err(Unsent::TurnedAway(why)) => return refuse(&why.to_string(), json),
+        Err(Unsent::Stale(why)) => return refuse(&why.to_string(), json),
+        Err(Unsent::Unreachable(why)) => return refuse(&driftmoor::cli::reader::explain(&why.into(), dir), json),
     };
     let (code, words) = match outcome {
         Outcome::Saved { cell, version } => (0, format!("Saved, as version {version} of cell {cell}.")),
@@ -228,6 +219,15 @@ async fn act_and_tell(dir: &Path, verb: Verb, json: bool) -> ExitCode {
     };
     print(&if json { serde_json::json!({ "outcome": outcome }).to_string() } else { words });
     code.into()
+}
+
+/// For an action that was never sent.
+fn refuse(why: &str, json: bool) -> ExitCode {
+    complain(&format!("nothing was done: {why}"));
+    if json {
+        print(&serde_json::json!({ "outcome": Outcome::Refused { why: Refusal::NotInPlay } }).to_string());
+    }
+    3.into()
 }
 
 /// `None` is a letter that has arrived.
