@@ -12,7 +12,7 @@ no harm, since the others know the copy's later life. A lone voter has no others
 stays a member meanwhile, and votes: a fellow voter who stands has polled, or was never away. If anybody knows of a later entry, the mark counts for nothing, and the
 replica catches up as any old disk does. `vouch --not-a-copy` now says to delete the original, for the case that [nothing can catch](unavoidable.md).
 
-**Tests.** `old_folders::the_original_of_a_moved_folder_asks_its_friends_though_its_machine_has_not_rebooted`, and
+**Tests.** `old_folders::the_original_of_a_cloned_disk_asks_its_friends_though_its_machine_has_not_rebooted`, and
 `the_originals_of_both_of_two_voters_ask_their_friends_too`.
 
 **Cost.** After a crash or a plain restart, a lone voter opens a round trip later, or five to six seconds later if a remembered friend is offline. So do two

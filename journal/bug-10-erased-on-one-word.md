@@ -18,7 +18,7 @@ member ids that it still knew.
 No proof was to be had instead: a genuine group can consist of one voter of whom the replica has never heard.
 
 **Tests.** In `outsiders::`, `an_expelled_peer_cannot_have_replicas_given_up_by_passing_for_their_group`, the two after it, and
-`a_replica_that_gives_way_on_one_peers_word_is_set_aside_and_not_erased`.
+`a_replica_that_gives_way_on_one_peers_word_is_set_aside_and_not_erased` (gone since `4d398a33`).
 
 **Cost.** A new record, and the disk for up to four old replicas of a cell, for as long as the peer has a seat there. A peer's old replica does not
 follow a group that has only expelled members whom it never knew, so such a group cannot hand the cell to that peer.

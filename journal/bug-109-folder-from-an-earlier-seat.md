@@ -11,6 +11,6 @@ If he was the only voter in the backup too, `--accept-loss` was taken after 20 s
 The caller must be one of its members, unless the disk is already known to be a copy.
 
 **Tests.** `old_folders::one_of_one_or_two_voters_gets_its_seats_back_with_a_folder_from_before_it_was_given_them` and
-`a_lone_voters_folder_from_an_earlier_seat_gives_up_nothing_that_a_friend_online_has`.
+`a_lone_voters_folder_from_an_earlier_seat_gives_up_nothing_that_a_friend_online_has` (gone since `ef464858`).
 
 **Cost.** The old replica takes room beside the new one.

@@ -13,4 +13,4 @@
 **Cost.** None. An audit does not wait for the record to be written.
 
 **Attacked.** A second tester found it again where a loss had once been accepted, since an audit named no era. Its answer now carries the epoch
-(`views::nor_in_a_cell_in_which_a_loss_was_once_accepted`).
+(`views::nor_in_a_cell_in_which_a_loss_was_once_accepted` (gone since `ef464858`)).

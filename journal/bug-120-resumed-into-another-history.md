@@ -9,6 +9,6 @@ not exist.
 
 **Fix.** In a cell in which a loss was ever accepted, nobody is resumed: they get a view.
 
-**Test.** `views::after_a_loss_is_accepted_nobody_is_resumed_into_the_new_history`.
+**Test.** `views::after_a_loss_is_accepted_nobody_is_resumed_into_the_new_history` (gone since `ef464858`).
 
 **Cost.** A view in place of a few events, in those cells.

@@ -9,6 +9,6 @@ her current folder was called `outdated`, and every cell waited.
 
 **Fix.** The question names the era of each log's last entry. What a replica, the note of a former one or a player knows of an earlier era is left out of the answer.
 
-**Test.** `given_up::a_history_that_was_given_up_does_not_outdate_the_folder_that_went_on`.
+**Test.** `given_up::a_history_that_was_given_up_does_not_outdate_the_folder_that_went_on` (gone since `ef464858`).
 
 **Cost.** The question and the record of former cells have an era for each cell: one byte, or five after a loss.

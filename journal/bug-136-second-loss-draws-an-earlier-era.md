@@ -13,8 +13,8 @@ Bo's position then passed for one further on in her own history, so his epochs a
 anything else has seen. The rollback counter, which is outside the folder, keeps up with the eras that its machine has taken part in. And whoever answers the poll names
 the latest era that it knows. If the date is not beyond all those, or is absurd, the era is drawn at random above them.
 
-**Tests.** `given_up::each_loss_from_one_backup_begins_a_later_era_than_the_last`, `a_second_loss_begins_a_later_era_though_the_clock_has_been_put_back` and
-`a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_knows`.
+**Tests.** `given_up::each_loss_from_one_backup_begins_a_later_era_than_the_last` (gone since `ef464858`), `a_second_loss_begins_a_later_era_though_the_clock_has_been_put_back` (gone since `ef464858`) and
+`a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_knows` (gone since `ef464858`).
 
 **Cost.** Epochs have 16 digits after a loss. The poll has one more kind of answer.
 

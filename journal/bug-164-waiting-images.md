@@ -10,7 +10,7 @@ The victim's memory went from 17 to 629 MB in a minute.
 **Fix.** All waiting images share the room of two messages (then 32 MB), in which each image and each missing chunk also counts for something. Beyond that, whoever has sent most loses its latest.
 That holds however the image came: for a lost seat, an offered one or a replica.
 
-**Test.** `impositions::only_so_many_images_wait_for_their_chunks_and_one_sender_crowds_out_no_other`.
+**Test.** `impositions::only_so_many_snapshots_wait_for_their_chunks_and_one_sender_crowds_out_no_other`.
 
 **Cost.** An image that was dropped must be sent again.
 

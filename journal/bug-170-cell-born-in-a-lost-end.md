@@ -13,8 +13,8 @@ back from him, and ended up carrying one item twice. If she had entered the cell
   taken back in such a cell, and no copy of it goes into a new world. Before a loss is accepted no ancestor is of a later era, so a restored folder still gets the cells that were born since.
 - Among a few friends, who all host the ancestors, no route leads to such a cell, nobody is recruited into it, and its replicas are set aside. It is born anew when it is needed.
 
-**Tests.** `given_up::a_cell_that_was_born_in_the_lost_end_is_not_taken_back_from_a_friend`, `a_cell_that_is_born_again_is_not_outdated_by_its_first_birth`,
-`two_voters_who_give_up_an_end_together_give_up_its_births`, `a_friend_who_runs_the_lost_end_alone_…` and `backup::tests::a_cell_whose_birth_was_given_up_is_in_no_new_world`.
+**Tests.** `given_up::a_cell_that_was_born_in_the_lost_end_is_not_taken_back_from_a_friend` (gone since `ef464858`), `a_cell_that_is_born_again_is_not_outdated_by_its_first_birth` (gone since `ef464858`),
+`two_voters_who_give_up_an_end_together_give_up_its_births` (gone since `ef464858`), `a_friend_who_runs_the_lost_end_alone_…` and `backup::tests::a_cell_whose_birth_was_given_up_is_in_no_new_world`.
 
 **Cost.** A byte for each child in its parent's state and in the message that wakes a founder, or five after a loss.
 

@@ -13,7 +13,7 @@ been given up too, and took every true answer for an old one. And only the playe
 - The avatar's place is remembered with its era. An answer from a later era replaces it at a start, and stops a running player whom it contradicts, with `two_histories`.
 - A stalled cell that has a `forked` alarm and no other cause waits with `two_histories`. The advice says what to do if a restart does not help.
 
-**Tests.** `given_up::a_friend_who_stayed_up_is_told_of_two_histories_and_plays_after_a_restart`, `a_friend_who_may_yet_go_on_with_a_third_…`, and those of
+**Tests.** `given_up::a_friend_who_stayed_up_is_told_of_two_histories_and_plays_after_a_restart` (gone since `ef464858`), `a_friend_who_may_yet_go_on_with_a_third_…`, and those of
 [bug 170](bug-170-cell-born-in-a-lost-end.md), which end with Bo hosting and playing.
 
 **Cost.** One more kind of message, and an era in the record of the avatar's place. The replicas that are set aside take room beside the new ones. A voter of a group of one or

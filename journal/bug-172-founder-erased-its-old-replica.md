@@ -11,7 +11,7 @@ founder of a successor. Each erased its replica, and nothing was set aside.
 Among friends a replica that has not promised neither keeps a founder's seat nor gives way.
 
 **Tests.** `outsiders::nor_by_passing_for_a_custodian_that_has_thawed_a_cell`, and
-`wards::a_founder_sets_its_old_replica_aside_and_is_still_bound_if_it_takes_that_up_again`.
+`wards::a_founder_sets_its_old_replica_aside_and_is_still_bound_if_it_takes_that_up_again` (gone since `4d398a33`).
 
 **Cost.** A founder keeps its old replica on disk for as long as it has its seat. Most chunks are shared. If fewer than ten peers are left just after a thaw was decided,
 a founder with an old replica that never promised waits for more.

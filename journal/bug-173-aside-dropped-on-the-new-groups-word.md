@@ -11,6 +11,6 @@ were set aside beneath it.
 **Fix.** Only a coordinator that has the very seat that it had in the old replica's roster bears the first word out, and only for that replica. Two words erase the
 replica that they were about, and the one beneath it is taken up.
 
-**Test.** `outsiders::a_whole_group_of_new_members_does_not_bear_out_the_word_on_which_a_replica_was_set_aside`.
+**Test.** `outsiders::a_whole_group_of_new_members_does_not_bear_out_the_word_on_which_a_replica_was_set_aside` (gone since `4d398a33`).
 
 **Cost.** Up to four old replicas of a cell mostly stay on disk for as long as the peer has a seat there.

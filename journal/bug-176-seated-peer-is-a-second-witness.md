@@ -11,7 +11,7 @@ A host came back. The honest peer said `Compatible` as the liar did, and the hos
 Only a fellow in the very seat that it had in the replica's roster has it erased. Otherwise the peer's next start takes the replica up, as if nothing had been said.
 
 **Tests.** `outsiders::an_honest_peer_that_a_liar_has_seated_is_not_the_second_word_that_erases_a_replica`, `outsiders::nor_is_it_erased_if_the_liar_passes_for_the_cells_custodian_too`, and for honest worlds
-`outsiders::orphans_leave_the_disk_if_their_fellows_have_gone_on_and_stay_aside_if_only_strangers_have`.
+`outsiders::orphans_leave_the_disk_if_their_fellows_have_gone_on_and_stay_aside_if_only_strangers_have` (gone since `4d398a33`).
 
 **Cost.** A field on the wire and a variant on disk. A peer that was away until none of its fellows was left keeps its old replicas, which count against `--max-disk`, and runs them as orphans
 for a while after each start. A host that was misled does not serve the cell until it starts again. A lone voter's log, or one that is known to be old, stays on disk: bug 240 says when it runs again.
@@ -21,6 +21,6 @@ for a while after each start. A host that was misled does not serve the cell unt
 - A host kept the last four replicas of a cell, so a liar could push one out by misleading it four times more. A log that strangers have stopped is now *held*, and a burst of later ones pushes out none that stood for longer (bug 223).
 - A thaw leaves no fellow in its seat, so at first the word of the cell's first custodian erased a stopped replica too. In a story the liar passed for that custodian, whose hosts were offline as well,
   and the replica was gone. Now that word erases nothing. So after a true thaw the old replicas stay, at the cost named above.
-  By reading, a false custodian could also draw a promise and then push the log out, since one that had promised was not held. The oldest such log now stays: `aside::tests::the_first_that_gave_way_to_a_custodian_is_not_pushed_out`.
+  By reading, a false custodian could also draw a promise and then push the log out, since one that had promised was not held. The oldest such log now stays: `aside::tests::the_first_that_gave_way_to_a_custodian_is_not_pushed_out` (gone since `4d398a33`).
 
 **Limit.** Disks must not fill, so a host that already holds three older logs of a cell can still lose the true one. That is what is left of bug 223, and has its expected failure there.

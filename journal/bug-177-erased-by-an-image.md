@@ -11,7 +11,7 @@ Entries that add her would have done the same.
 fellows, who has set nothing aside, finds the new log in its history. If the member is removed first, the copy is taken up as an outdated disk. It cannot just go
 on: had the stranger been genuine, a majority of such copies would have forgotten what they acknowledged to it.
 
-**Test.** In `pretenders::`, `a_former_member_erases_nothing_by_an_image_that_names_it_and_a_dismissal` and the two after it.
+**Test.** In `pretenders::`, `a_former_member_erases_nothing_by_a_snapshot_that_names_it_and_a_dismissal` and the two after it.
 
 **Cost.** Two messages and a changed record. A member that catches up from a newcomer writes its log once more, and keeps that copy for as long as no old fellow is in the group.
 If it is removed meanwhile, `status` shows an outdated replica until the group is found.

@@ -9,6 +9,6 @@
 
 **Fix.** Any member is heard by a replica that is outdated, and that nobody can confirm. Such a replica saves nothing in any case. It is set aside, not erased.
 
-**Test.** `given_up::he_is_recruited_into_the_history_that_has_outgrown_his`.
+**Test.** `given_up::he_is_recruited_into_the_history_that_has_outgrown_his` (gone since `ef464858`).
 
 **Cost.** A member that lies could already have a starting lone voter wait as outdated. It can now have its replicas set aside too.

@@ -14,7 +14,7 @@ election of an era is among the same voters, and Raft lets only one log go on.
 - A voter that was away fetches a candidate's log before it votes in the candidate's era.
 - A member between eras names its log's epoch in hints, and gives no promise for a thaw.
 
-**Tests.** The group's `eras::`. `each_era_has_one_history_whoever_accepts_a_loss_and_whoever_returns` draws losses, votes and returns at random among two to seven peers.
+**Tests.** The group's `eras::`. `each_era_has_one_history_whoever_accepts_a_loss_and_whoever_returns` (gone since `ef464858`) draws losses, votes and returns at random among two to seven peers.
 
 **Cost.** If too few have accepted a loss to elect, and the lost end then turns up with other voters than theirs and cannot do without them, their word is void. They wait as any
 old disks do: for a majority of the other voters, and perhaps for the word once more.

@@ -8,6 +8,6 @@
 
 **Fix.** The leap is no longer than the clock is behind.
 
-**Test.** The group's `eras::owners_who_accept_a_loss_in_the_same_second_begin_an_era_of_about_that_date`.
+**Test.** The group's `eras::owners_who_accept_a_loss_in_the_same_second_begin_an_era_of_about_that_date` (gone since `ef464858`).
 
 **Cost.** Two losses on machines whose clocks are both a few seconds behind one known era are likelier to draw the same.

@@ -8,6 +8,6 @@
 
 **Fix.** Among a few friends, a cell does not take the word if an ancestor that does take it lacks the birth. It is set aside once that goes on, and is born anew.
 
-**Test.** `given_up::a_cell_that_is_handed_back_without_its_birth_is_given_up_with_that`.
+**Test.** `given_up::a_cell_that_is_handed_back_without_its_birth_is_given_up_with_that` (gone since `ef464858`).
 
 **Cost.** What was saved in that cell is given up with the rest, though a copy had turned up.

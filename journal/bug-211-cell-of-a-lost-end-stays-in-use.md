@@ -8,10 +8,10 @@
 
 **What followed from it.** The parent did not have the child as born. If somebody needed the child while none of its hosts could be found, it was born a second time, and the two forked.
 Now, for an hour after a loss, each coordinator of the parent looks once for every child that it lacks, and adopts those of which it finds [two hosts](bug-251-false-adoption.md) and [a coordinator](bug-269-adoption-of-a-child-that-cannot-run.md) (`coordinator/adoption.rs`,
-`partial_losses::a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again`). That costs up to 512 lookups, five a second, each time that the parent wakes in that hour.
+`partial_losses::a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again` (gone since `ef464858`)). That costs up to 512 lookups, five a second, each time that the parent wakes in that hour.
 A child that no such search finds can still be born twice: nothing tells it from one that was never born.
 
-**Tests.** `given_up::beyond_a_few_friends_a_cell_that_was_born_in_the_lost_end_is_born_anew_too` is expected to fail. So is
-`partial_losses::a_child_whose_hosts_are_away_when_its_birth_is_given_up_is_not_born_again`, which shows the second birth.
+**Tests.** `given_up::beyond_a_few_friends_a_cell_that_was_born_in_the_lost_end_is_born_anew_too` (gone since `ef464858`) is expected to fail. So is
+`partial_losses::a_child_whose_hosts_are_away_when_its_birth_is_given_up_is_not_born_again` (gone since `ef464858`), which shows the second birth.
 
 **Since then.** It went with `vouch --accept-loss`, as did its tests: see [successor worlds](successor-worlds.md).

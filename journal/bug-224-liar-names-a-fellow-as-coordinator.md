@@ -8,6 +8,6 @@
 
 **Fix.** A message is refused if its own image or entries put its sender's id on another peer. And nothing is inferred from who coordinates: the fellow is asked, as for a precaution.
 
-**Test.** `forgeries::an_image_in_the_name_of_an_old_fellow_is_not_that_fellows_word`.
+**Test.** `forgeries::a_snapshot_in_the_name_of_an_old_fellow_is_not_that_fellows_word`.
 
 **Cost.** Two messages. A displaced log is now dropped among friends too, once it is borne out.

@@ -8,6 +8,6 @@
 
 **Fix.** The fellow answers with a hash of its roster and its state at that place, which must be the asker's. The place must lie beyond all that the stranger has appended.
 
-**Test.** `forgeries::a_fellow_does_not_bear_out_its_own_chain_with_another_state_or_roster`.
+**Test.** `forgeries::a_fellow_does_not_bear_out_its_own_chain_with_another_state_or_roster` (gone since `685fd169`).
 
 **Cost.** 32 bytes, and both replay the log from their checkpoints.

@@ -12,8 +12,8 @@ and his key never played again. `doctor` called it a bug.
 - The player is led to the copy with the most crossings. If all have answered and none has one, the home makes a new, empty avatar.
 - No timer decides that. A home now hears of a crossing only once it has been delivered, so an avatar that is long on its way is never taken for lost.
 
-**Tests.** `partial_losses::a_player_whose_arrival_was_given_up_gets_a_new_avatar`, `he_gets_the_old_one_if_a_cell_on_his_way_has_it_again`, `an_avatar_is_found_though_its_home_and_its_player_have_forgotten_where_it_went`,
-`among_many_peers_too_…` and `after_a_loss_an_avatar_that_is_long_on_its_way_is_waited_for`.
+**Tests.** `partial_losses::a_player_whose_arrival_was_given_up_gets_a_new_avatar` (gone since `ef464858`), `he_gets_the_old_one_if_a_cell_on_his_way_has_it_again` (gone since `ef464858`), `an_avatar_is_found_though_its_home_and_its_player_have_forgotten_where_it_went` (gone since `ef464858`),
+`among_many_peers_too_…` and `after_a_loss_an_avatar_that_is_long_on_its_way_is_waited_for` (gone since `ef464858`).
 
 **Cost.** Up to 2.3 kB in a cell's state, and up to 80 bytes at its home for each avatar. Three more kinds of message. The search waits for every cell that it asks.
 

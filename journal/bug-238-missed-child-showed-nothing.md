@@ -8,6 +8,6 @@
 
 **Fix.** It also tells of the cell that the last crossing could not reach, if a hosted parent that has been through a loss has it as born. It waits for `former_voters`: the friends who are away.
 
-**Test.** `partial_losses::a_child_that_was_not_handed_back_with_its_parent_says_whom_it_waits_for`.
+**Test.** `partial_losses::a_child_that_was_not_handed_back_with_its_parent_says_whom_it_waits_for` (gone since `ef464858`).
 
 **Cost.** None. The peer cannot tell which friend has the cell, so it names all who are away.

@@ -9,6 +9,6 @@ A word that was repeated just after the parent had gone on reached the child too
 
 **Fix.** It also looks at one that is fetching a log, and at one that is in a later era than the child already.
 
-**Test.** `partial_losses::a_child_does_not_take_the_word_while_its_parent_waits_for_a_log`.
+**Test.** `partial_losses::a_child_does_not_take_the_word_while_its_parent_waits_for_a_log` (gone since `ef464858`).
 
 **Cost.** If the parent's log does come, with the birth, the child needs the word once more.

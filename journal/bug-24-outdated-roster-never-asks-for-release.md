@@ -9,6 +9,6 @@
 **Fix.** Only a member with a majority in reach canvasses or sends heartbeats. So either of those, from a later roster, now counts for ten seconds as proof that the group can
 resume. A roster that is logged and may be gone ahead by counts too. Asking for a release is always safe.
 
-**Test.** `custodians::a_voter_with_an_outdated_roster_is_released_for_the_majority_that_needs_it`.
+**Test.** `custodians::a_voter_with_an_outdated_configuration_is_released_for_the_majority_that_needs_it`.
 
 **Cost.** None.

@@ -16,13 +16,13 @@ A disowned log marks its members while another log runs in its very seat. An hon
 
 **Second fix.** A peer that has lost its log has nothing by which to tell a false one. Once that was confirmed, by its owner's `vouch --accept-loss` or by the liar as the other voter,
 it spoke at first hand, and the true log was erased. Now the peer notes on disk that the seat was returned. Such a seat never bears anything out, and for a week all that it says is secondhand, except to later recruits.
-Test: `forgeries::nor_once_it_has_been_confirmed_in_a_false_log`. After an honest return the fellows keep a copy that nobody may bear out, and a member whom only that seat dismisses stays an orphan until it finds its group.
+Test: `forgeries::nor_once_it_has_been_confirmed_in_a_false_log` (gone since `4d398a33`). After an honest return the fellows keep a copy that nobody may bear out, and a member whom only that seat dismisses stays an orphan until it finds its group.
 
 **A third fix was undone.** Where the two others keep the true log, the island stays stopped: both are outdated disks, the third voter has no replica, and `vouch --accept-loss` waits for all three.
 We let that word count once a majority had answered and every other voter had said that it had no replica. That forked honest worlds ([275](bug-275-a-word-forks-a-working-cell.md)).
-`refutations::two_outdated_voters_go_on_without_a_third_that_has_no_replica` is expected to fail.
+`refutations::two_outdated_voters_go_on_without_a_third_that_has_no_replica` (gone since `ef464858`) is expected to fail.
 
 **Open.** A host that first meets such a seat after that week takes its word at first hand. A mark for the life of the seat would leave an honest peer unable to dismiss anybody for good.
-`forgeries::nor_does_it_speak_at_first_hand_a_week_later` is expected to fail.
+`forgeries::nor_does_it_speak_at_first_hand_a_week_later` (gone since `4d398a33`) is expected to fail.
 
 **Since then.** Certificates have mended both: `forgeries::nor_does_it_a_week_later` and `two_voters_who_were_lied_to_go_on_…` pass.

@@ -11,7 +11,7 @@ He was elected, and the others took his image without a second copy. The action 
 A further copy is held like any other, but does not make the member's own word secondhand for another week. Otherwise friends who cannot bear each other out would do that to each other for ever.
 Her first, harmless entry now also raises the alarm of bug 243.
 
-**Test.** `forgeries::an_old_copy_does_not_keep_a_member_from_copying_its_log_before_a_misled_fellow_replaces_it`.
+**Test.** `forgeries::an_old_copy_does_not_keep_a_member_from_copying_its_log_before_a_misled_fellow_replaces_it` (gone since `4d398a33`).
 
 **Cost.** A variant on disk. In the week after a newcomer whom nobody bears out, each image between such friends costs a copy, up to the four that a host keeps. Those count towards the limit of bug 223.
 

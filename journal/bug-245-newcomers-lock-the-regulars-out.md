@@ -12,4 +12,4 @@ stood for the shortest time. So a burst of false logs pushes out only its own.
 **Tests.** In `newcomers::`, `one_regular_follows_…` and `two_regulars_follow_…`, and `aside::tests`.
 
 **Cost.** Part of bug 223 is open again. If a host has an old copy that nobody bears out, and two more of that week that stood for longer than the true log, two false logs push the true one out.
-No bounded list can tell a run of newcomers from a run of liars, and honest play comes first. `aside::tests::nor_one_that_is_later_than_those` is expected to fail.
+No bounded list can tell a run of newcomers from a run of liars, and honest play comes first. `aside::tests::nor_one_that_is_later_than_those` (gone since `4d398a33`) is expected to fail.

@@ -8,7 +8,7 @@
 
 **Fix.** The finding is compared with where this run was last welcomed. And a search that finds nothing asks every cell again before it makes an avatar.
 
-**Tests.** In `partial_losses::`, `a_home_that_is_ahead_of_the_avatar_does_not_stop_its_player` and `a_crossing_that_ends_between_two_answers_to_a_search_makes_no_second_avatar`.
+**Tests.** In `partial_losses::`, `a_home_that_is_ahead_of_the_avatar_does_not_stop_its_player` (gone since `ef464858`) and `a_crossing_that_ends_between_two_answers_to_a_search_makes_no_second_avatar` (gone since `ef464858`).
 
 **Cost.** A new avatar takes one more round of questions.
 

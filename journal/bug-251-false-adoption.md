@@ -10,11 +10,11 @@ After the loss the parent adopted that cell. The stranger left, and the cell had
 **Fix.** The parent asks the hosts itself, and adopts only if two other peers, at two addresses and near the key, bear each other out (`env/routes/parents.rs`).
 Neither the route nor the coordinator's own replica counts.
 
-**Test.** `partial_losses::a_stranger_who_passes_for_an_unborn_child_after_a_loss_does_not_keep_it_from_being_born`.
+**Test.** `partial_losses::a_stranger_who_passes_for_an_unborn_child_after_a_loss_does_not_keep_it_from_being_born` (gone since `ef464858`).
 
 **Cost.** One more question to each voter of a child that is found. A child of which only one other host can be found is not adopted, and may be born a second time.
 
 **What is left.** Two keys still do it, as would one with a peer that it has seated in a cell of its own making. [No design can mend that](unavoidable.md#two-witnesses-of-a-child-that-was-never-born) without
-giving honest cells a second birth. `partial_losses::nor_do_two_who_bear_each_other_out` is expected to fail.
+giving honest cells a second birth. `partial_losses::nor_do_two_who_bear_each_other_out` (gone since `ef464858`) is expected to fail.
 
 **Since then.** It went with `vouch --accept-loss`, as did its tests: see [successor worlds](successor-worlds.md).

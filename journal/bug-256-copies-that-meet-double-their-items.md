@@ -8,6 +8,6 @@
 
 **Fix.** It is given those that it lacks, and the claim (see also [274](bug-274-old-copy-undid-abandon-and-rename.md)).
 
-**Tests.** In `partial_losses::`, `he_then_has_once_what_both_of_them_carried` and `and_keeps_a_homestead_…`.
+**Tests.** In `partial_losses::`, `he_then_has_once_what_both_of_them_carried` (gone since `ef464858`) and `and_keeps_a_homestead_…`.
 
 **Cost.** The rules have a new version. An item that only the old copy has is kept, since it may be the only one: see [unavoidable.md](unavoidable.md#an-item-whose-departure-was-given-up).

@@ -8,6 +8,6 @@
 
 **Fix.** It says that after an accepted loss a restart clears it.
 
-**Test.** `newcomers::the_alarm_about_a_loss_that_is_settled_says_to_restart_and_is_gone_after_that`.
+**Test.** `newcomers::the_alarm_about_a_loss_that_is_settled_says_to_restart_and_is_gone_after_that` (gone since `ef464858`).
 
 **Cost.** None.

@@ -12,14 +12,14 @@ or was told `playing_elsewhere`. A player with one copy, who had sailed by way o
 - Such a knock also says how many crossings the player knows of. A copy with fewer, at the home or where the avatar is bound, is not entered or dated, and fences nobody.
 - Only the player's own knock dates an avatar. Where nobody has heard of a loss, no packet and no entry differs by a byte.
 
-**Tests.** `partial_losses::played_since::`, all but those of backups, and `partial_losses::undated::a_player_who_has_not_heard_of_the_loss_plays_on_after_a_stall`.
+**Tests.** `partial_losses::played_since::`, all but those of backups, and `partial_losses::undated::a_player_who_has_not_heard_of_the_loss_plays_on_after_a_stall` (gone since `ef464858`).
 
 **Cost.** After a loss: one entry and one word to the home for each player, about 15 bytes in a knock, and 8 more in each count. One more kind of command.
 
 **What is left.** In three cases a player can still be put in the old copy, and then does not see what he has saved since. Nothing is erased: he has it again when he sails to where he left it.
 Each is an expected failure in `partial_losses::undated::`.
 - **He has not heard of the loss.** His home went back, his own cell did not, and his peer hosts none that did. He is dated once his peer hears from his home, as in a stall. Until then the home names the old copy
-  (`so_he_does_if_his_key_is_moved`, `so_he_does_if_his_cell_stalls_as_he_restarts`). A home cannot tell him, since it has forgotten where he went, so every player in every world would have to ask from time to time.
+  (`so_he_does_if_his_key_is_moved` (gone since `ef464858`), `so_he_does_if_his_cell_stalls_as_he_restarts` (gone since `ef464858`)). A home cannot tell him, since it has forgotten where he went, so every player in every world would have to ask from time to time.
   A restart could insist on the cell that it remembers, but that may have been given up, and never answer.
 - **Two folders with one key** each remember another copy. Each enters and dates its own, and the one that has sailed further then counts (`a_second_folder_…`).
   To rule that out, a start would have to wait for the home.

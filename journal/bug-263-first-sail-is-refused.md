@@ -17,7 +17,7 @@ A tester of that fix was still refused at times, since up to three peers look in
 then no longer set their scenes. (One of them proved to rest on a race.) We did not trace the other, and kept to what is known to be safe: the refusal is true, and a second try gets through. `small_worlds::nor_is_it_among_a_dozen` is expected to fail.
 
 **Tried again,** in that story's scene. Today one first sail in eight gets through among 10 to 18 friends, three among 20, and six among 24 or 32. Seeking founders only among those at hand changes next to nothing. Leaving the silent out of the
-search for hosts as well brings it to six among 12 and three among 18, and `forgeries::so_does_that_of_one_of_a_pair_on_its_owners_word` can no longer set its scene. So neither was kept.
+search for hosts as well brings it to six among 12 and three among 18, and `forgeries::so_does_that_of_one_of_a_pair_on_its_owners_word` (gone since `4d398a33`) can no longer set its scene. So neither was kept.
 
 **Mended** without touching whom a peer believes. The parent is now asked while the search for hosts runs, so no birth waits for that to miss. The search for founders still waited 1.5 s for an absent friend
 whom the others named, once for the cell and once for its parent. It now waits only if most are silent. All eight sails get through among a dozen.

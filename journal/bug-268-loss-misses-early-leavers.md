@@ -9,6 +9,6 @@ so nothing was handed to them, and they had no majority once those three had lef
 
 **Fix.** A replica that has no coordinator notes which of its voters have said that its history was given up, and asks the rest. It is set aside once those who have not said so are no majority.
 
-**Test.** `given_up::a_loss_reaches_the_friends_who_had_left_the_lost_end_early`.
+**Test.** `given_up::a_loss_reaches_the_friends_who_had_left_the_lost_end_early` (gone since `ef464858`).
 
 **Cost.** Half of a roster's voters can together have a replica without a coordinator set aside. They could stop its cell for good in any case.

@@ -8,6 +8,6 @@
 
 **Fix.** A home leads a new login past a resident that a dated copy outranks (`State::sought_passport`).
 
-**Test.** `partial_losses::played_since::so_it_does_if_the_other_copy_lies_at_its_home`.
+**Test.** `partial_losses::played_since::so_it_does_if_the_other_copy_lies_at_its_home` (gone since `ef464858`).
 
 **Cost.** A cell's coordinator that lies to a home about a dated copy can now mislead a new login whose avatar is at that home, as it could any other.

@@ -9,9 +9,9 @@
 **Fix.** If any cell has accepted a loss, each id is kept once (`game::Cell::drop_doubles`), and the report counts the rest. No two honest items share an id [since bug 270](bug-270-item-ids-after-a-loss.md).
 What is carried comes first. Eras do not tell which place is the later, since a cell that lost nothing may have begun one too.
 
-**Test.** `partial_losses::doubles::a_new_world_has_an_item_once`.
+**Test.** `partial_losses::doubles::a_new_world_has_an_item_once` (gone since `ef464858`).
 
 **Cost.** If two players each had a copy of an item, one of them loses it. A game whose things have no names, like the marbles, keeps both.
 
-**What is left.** If one copy of an item has been used up, the other stays, beside what was made of the first (`and_not_beside_what_was_made_of_it`, an expected failure). A cell keeps no record of what it has used up,
+**What is left.** If one copy of an item has been used up, the other stays, beside what was made of the first (`and_not_beside_what_was_made_of_it` (gone since `ef464858`), an expected failure). A cell keeps no record of what it has used up,
 and emptying every cell that went back would lose all that has been saved there since. The report warns of it after any accepted loss.

@@ -12,7 +12,7 @@ A count of changes would lose one too: a copy that has claimed and abandoned out
 - A claim that is still on an island that went back gets a new id, so an abandon that was given up does not end it.
 - The waiting copy's name wins only if it has followed the other's. If both have renamed, the one that is being played keeps its own.
 
-**Tests.** `copies::` in the rules, in both orders of arrival. In `partial_losses::doubles::`, `nor_an_abandon` and `and_its_name` were expected to fail, and now pass.
+**Tests.** `copies::` in the rules, in both orders of arrival. In `partial_losses::doubles::`, `nor_an_abandon` (gone since `ef464858`) and `and_its_name` (gone since `ef464858`) were expected to fail, and now pass.
 
 **Cost.** Nothing for an avatar that has never claimed or renamed, about 10 bytes for one that has, and 120 at most. So that the fullest cell still fits a message, a cell is home to at most 4,400 avatars, not 5,000.
 The event `abandoned` has one more field.

@@ -8,6 +8,6 @@
 
 **Fix.** That fix is undone, since the cell that it reopened had taken a liar to stop. A peer that hosts a later log now voids the word whatever the number of voters (`host/poll.rs`).
 
-**Test.** In `newcomers::`, `a_loss_is_not_accepted_because_a_voter_who_was_removed_has_no_replica` and `nor_by_three_old_disks_…`. Both fail without the fix.
+**Test.** In `newcomers::`, `a_loss_is_not_accepted_because_a_voter_who_was_removed_has_no_replica` (gone since `ef464858`) and `nor_by_three_old_disks_…`. Both fail without the fix.
 
 **Cost.** A part of bug 241 is open again. Several old disks beside a friend who has a later copy may have to give the word twice.

@@ -9,7 +9,7 @@ The other takes its seat back from a learner who remembers a time when those two
 
 **Why two sound voters of four may not confirm them.** Two of four meet every majority of those four, but not every majority of the voters before.
 Say that A to E shed D. C, D and E may go on to commit under the old roster, while A and B know only the new one. If C and E then lose their disks, only D has that entry,
-and A and B see just what the two see here. `restarts::in_an_even_roster_half_of_the_voters_are_too_few_to_vouch` plays that with one old disk, and the model check fails without
+and A and B see just what the two see here. `restarts::in_an_even_configuration_half_of_the_voters_are_too_few_to_vouch` plays that with one old disk, and the model check fails without
 `Guard::FullMajority`. A record that the four have committed an entry by themselves could tell the cases apart. That would be a new part of the restart rule, for a loss that no promise covers, so it was not tried.
 
 **The way on.** The owner of the old disk gives `driftmoor vouch --accept-loss`. In this seed all three cells then run again, and the judge finds nothing lost.

@@ -8,6 +8,6 @@
 
 **Fix.** A player who is still sought by a cell that works here is told of a hosted cell that is stalled. That is a guess, since only the home knows whom it asks. A cell that works is not said to wait for a fork (`waiting.rs`).
 
-**Test.** `partial_losses::a_player_whose_avatar_is_sought_in_such_a_child_is_told_what_that_waits_for`. Its cell has raised no alarm, so the second half of the fix has only the check's scene.
+**Test.** `partial_losses::a_player_whose_avatar_is_sought_in_such_a_child_is_told_what_that_waits_for` (gone since `ef464858`). Its cell has raised no alarm, so the second half of the fix has only the check's scene.
 
 **Cost.** None.

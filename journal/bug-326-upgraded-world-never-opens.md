@@ -14,6 +14,6 @@ One that has caught up on trust lacks the certificates made meanwhile, which a t
 No model was changed: the guard only drops messages, and the models already allow both their loss and their delivery.
 
 **Test.** `group/tests/stories/stored_logs.rs`. One story there stops 150 groups at random moments.
-`among_five_a_stored_voter_that_is_behind_waits_for_the_others_to_sign` demanded the freeze. `once_it_has_a_certified_checkpoint_a_stored_voter_takes_no_state_and_no_voters_on_trust` replaces it.
+`among_five_a_stored_voter_that_is_behind_waits_for_the_others_to_sign` (gone since `5c883cf9`) demanded the freeze. `once_it_has_a_certified_checkpoint_a_stored_voter_takes_no_state_and_no_voters_on_trust` replaces it.
 
 **Cost.** Until those certificates reach it, a stored log can be given a false one by a lying member or former member, as in the release that stored it.

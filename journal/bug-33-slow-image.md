@@ -9,6 +9,6 @@
 **Fix.** What is committed in an image holds in every later epoch, so a member that lacks it takes that part (`salvage` in `group/src/replication.rs`). The next coordinator finds
 it caught up. More patience would only have moved the limit to a slower line.
 
-**Test.** `a_majority_resumes_though_an_image_takes_longer_than_an_epoch_lasts`.
+**Test.** `a_majority_resumes_though_a_snapshot_takes_longer_than_an_epoch_lasts`.
 
 **Cost.** None new. The elections go on until the first image has arrived, and each queues another.

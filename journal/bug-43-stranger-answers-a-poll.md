@@ -13,6 +13,6 @@ each further answer voided `--accept-loss`. Once the stranger had gone and the w
   round while the route is hearsay.
 
 **Tests.** In `old_folders`: `a_peer_that_was_never_admitted_cannot_have_the_only_copy_taken_for_an_old_one`,
-`a_guest_who_only_claims_a_later_log_cannot_void_an_owners_word_for_good`, `hearsay_from_before_a_lone_voter_opened_does_not_keep_its_own_player_out`.
+`a_guest_who_only_claims_a_later_log_cannot_void_an_owners_word_for_good` (gone since `ef464858`), `hearsay_from_before_a_lone_voter_opened_does_not_keep_its_own_player_out`.
 
 **Cost.** An expelled friend, or one that has lost its lineage, no longer warns an old copy. An admitted liar can still make an owner give their word twice.

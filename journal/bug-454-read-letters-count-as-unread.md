@@ -9,7 +9,7 @@
 **Why it is open.** To take a missing mark for "read" would lose unread letters again, whereas a refusal loses nothing and is told to the writer. A mark under a key that all coordinators know could be signed by the writer too.
 The mend is a read count in each thread of the mailbox, which takes later rules.
 
-**Test.** `post::letters_that_were_read_make_room_though_the_cell_has_no_mark_of_it` is expected to fail. It loses the mark by 1,100 later posts, and not in one of the tester's three ways.
+**Test.** `post::letters_that_were_read_make_room_though_the_cell_has_no_mark_of_it` (gone since `a9a2e5e3`) is expected to fail. It loses the mark by 1,100 later posts, and not in one of the tester's three ways.
 
 ## Under rules 19
 

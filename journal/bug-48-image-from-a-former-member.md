@@ -10,7 +10,7 @@ minutes over a list of half a million.
 **Fix.** An image is dropped unless the group may listen to its sender, and one that claims a later roster must come from an admitted peer. No
 image, invitation or deposit may name more than `game::MAX_CHUNKS`, whoever sends it.
 
-**Tests.** `outsiders::a_former_member_cannot_fill_a_fellows_disk_with_the_chunks_of_an_image` and
-`an_image_of_more_chunks_than_a_cell_can_have_is_not_looked_at_whoever_sends_it`.
+**Tests.** `outsiders::a_former_member_cannot_fill_a_fellows_disk_with_the_chunks_of_a_snapshot` and
+`a_snapshot_of_more_chunks_than_a_cell_can_have_is_not_looked_at_whoever_sends_it`.
 
 **Cost.** A game's cell may keep 16,384 chunks. Driftmoor's keep under 1,000.

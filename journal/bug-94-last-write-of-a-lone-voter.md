@@ -9,6 +9,6 @@ opened without it, and gave its version out again.
 
 **The fix.** A lone voter asks its learners after any reboot. A learner whose log is longer says so in the poll (`Known::Logged`), which then stays open until that log has been taken, or for its five rounds.
 
-**The test.** `old_folders::a_lone_voter_whose_last_write_was_lost_in_a_power_cut_takes_it_from_a_friend_without_a_vote`.
+**The test.** `old_folders::a_lone_voter_whose_last_write_was_lost_in_a_power_cut_takes_it_from_a_friend_without_a_vote` (gone since `7ff7859c`).
 
 **The cost.** A new kind of answer. A rebooted lone voter opens a second later if a learner has a longer log, and five if that is of an earlier epoch. It now believes a learner's log, as an old disk's voter already did.

@@ -9,6 +9,6 @@ itself the only voter in it, and opened. The five lines were gone.
 
 **Fix.** A disk that lacks a committed entry which could not have been committed without it is old, by whichever roster (`Roster::has_needed`).
 
-**Test.** `old_folders::the_original_of_a_folder_that_was_moved_before_it_voted_alone_waits_too`.
+**Test.** `old_folders::the_original_of_a_disk_that_was_cloned_before_it_voted_alone_waits_too`.
 
 **Cost.** None.

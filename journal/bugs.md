@@ -108,7 +108,7 @@ traced them to a cause.
 
 | what was wrong | what it could have caused | what found it | the fix |
 | --- | --- | --- | --- |
-| A new coordinator took proposals before it had applied a change of roster that it inherited, so Raft committed them by a majority of the roster before. | No second history, but **actions saved on half of the group, not a majority**, and a view shown as current behind a partition. | Seed 610563; `a_coordinator_that_inherits_a_change_saves_nothing_under_the_roster_before_it`. | It waits for the change. Other failovers cost no more. |
+| A new coordinator took proposals before it had applied a change of roster that it inherited, so Raft committed them by a majority of the roster before. | No second history, but **actions saved on half of the group, not a majority**, and a view shown as current behind a partition. | Seed 610563; `a_coordinator_that_inherits_a_change_saves_nothing_under_the_configuration_before_it`. | It waits for the change. Other failovers cost no more. |
 | So did a coordinator whose own disk was stalled, after the others had committed its change. | The same. | Draws with full disks and partitions, once in 15,000; `a_coordinator_whose_disk_lags_behind_a_change_…`. | It proposes nothing between a change's commit and its application. |
 | The player dated its cell's last commit by ticks that it could not trust: those that a welcome had overtaken were counted twice, and a leap of the coordinator's clock passed for time gone by. | A view shown as current for up to 5.9 s without a majority, where links were slow. | Draws that lose majorities among slow links and clocks: 3 in 1,500. The tests in `player/proof.rs`. | A welcome says its tick, and after a leap only a knock counts. |
 | Ticks were also trusted across a lapse, in which the player's own clock had run slow. | A view that had been stale for 8 s shown as current again, by a welcome that came 6 s late. | The same draws, once in the next 5,000. | After a lapse, only the ticks since a welcome count. |

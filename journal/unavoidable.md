@@ -1,6 +1,6 @@
 # Cases that no design can mend
 
-In all but the last three, two pasts leave the running peers with exactly the same disks, memory and messages. The peers must do the same in both, and that is wrong in one.
+In all but [three](#three-that-time-or-a-line-forbids), two pasts leave the running peers with exactly the same disks, memory and messages. The peers must do the same in both, and that is wrong in one.
 
 ## A bare majority with a rebooted member waits
 
@@ -22,10 +22,10 @@ A is the only voter, and no friend answers.
 - In the other, its folder was copied to another machine and played in there, or its whole disk went back. Opening begins a second history.
 
 Copying a folder leaves no trace on the original, and the other machine has no way to write to it. Waiting for the owner at every start would be safe only
-until owners learnt to give their word unread. So A opens after its poll, unless something on its machine shows it to be a copy, and `vouch --not-a-copy` on the
-new machine says to delete the original. The fork raises an alarm as soon as the two histories meet.
+until owners learnt to give their word unread. So A opens after its poll, unless something on its machine shows it to be a copy.
+The fork raises an alarm as soon as the two histories meet.
 
-`old_folders::the_original_of_a_moved_folder_saves_nothing_while_nobody_who_knows_better_is_in_reach` shows the fork, and is expected to fail.
+`old_folders::the_original_of_a_cloned_disk_saves_nothing_while_nobody_who_knows_better_is_in_reach` shows the fork, and is expected to fail.
 `a_lone_voter_that_is_known_to_be_a_copy_waits_while_nobody_is_in_reach` shows the wait where there is a trace.
 
 ## Two old disks that seem to have rebooted
@@ -63,32 +63,6 @@ more where one will do, and no list can cover the third. So A asks for those who
 `stalls::those_who_are_asked_for_suffice_though_one_of_them_has_rebooted` and `…_though_the_votes_have_gone_to_strangers` show the wait, and are expected to fail.
 `they_do_suffice_once_a_peer_in_reach_knows_of_the_strangers_or_of_the_reboot` shows the second asking.
 
-## A second loss with no witness of the first
-
-A, the only voter, puts a backup on a new machine whose clock says Monday, and accepts the loss while nobody is in reach. Later B comes, with a history that began from the
-same backup, by a loss that was accepted on a Tuesday.
-
-- In one past, Tuesday's loss came first, and the new machine's clock was behind. B's history was given up, and A's must go on.
-- In the other, the clock was right. A later gave Monday's history up on Tuesday, on a third machine, and this folder is an old one that must save nothing.
-
-Nothing on the new machine or at B differs. A saved action comes first, so the folder counts as outdated. Its owner knows which past it was, and can accept the loss once more while B is online,
-which begins an era after B's.
-
-`given_up::so_it_does_on_another_machine_with_nobody_in_reach` shows the earlier era, and is expected to fail.
-`a_loss_that_is_accepted_beside_a_friend_begins_a_later_era_than_the_friend_knows` shows the way on.
-
-## A cell whose birth was given up elsewhere
-
-A cell has a majority of its own, and is out of touch with its parent's voters. A player acts in it.
-
-- In one past, those voters are merely away. Promise 4 wants the action saved, and promise 1 wants it kept.
-- In the other, they have put back folders from before the cell's birth, and accepted the loss. The cell is of an end that was given up.
-
-So the action is saved in both. It came after the word, from somebody who never gave one, and a second birth would take it back, with every avatar that has come since. A saved action comes first, so the cell stays in use,
-like any older cell whose voters did not go back. Among a few friends everybody hosts the parent, and those who have gone on know not to enter it.
-
-`given_up::beyond_a_few_friends_a_cell_that_was_born_in_the_lost_end_is_born_anew_too` shows that it stays, and is expected to fail.
-
 ## With thaws, a majority that needs a promiser waits
 
 Five of nine voters are online, and the custodian is out of reach. One of the five has promised. The other four never have, and would refuse for good.
@@ -102,28 +76,6 @@ So the founder chooses, and a world without thaws has no such wait.
 
 `custodians::with_thaws_a_bare_majority_resumes_without_the_custodian_that_some_of_it_promised_to` shows the wait, and is expected to fail.
 
-## Two witnesses of a child that was never born
-
-A parent has accepted a loss. Two admitted peers say that they host a child that it lacks, and name each other. Then they go offline, and a player needs the child.
-
-- In one past, the child was born in the lost end, and has saved actions. It must wait for its voters, since a second birth would give it two histories.
-- In the other, the two lied. The child must be born, or it never is.
-
-Only the lost end knew. A saved action comes first, so the parent takes the child for born. It listens for an hour after the loss and no longer, and never to one witness alone.
-
-`partial_losses::nor_do_two_who_bear_each_other_out` shows the lie, and is expected to fail. `a_parent_adopts_a_child_whose_birth_it_gave_up_and_does_not_bear_it_again` shows the other past.
-
-## A later era on one peer's word
-
-B is online alone. A, whom B's replica does not name, shows B's player the cell in a later era, and goes offline. Then B's fellows return, with a majority in the earlier era.
-
-- In one past, A was the only voter before B's time, has gone on from a backup, and has saved B's actions. To follow the fellows would take those back.
-- In the other, A made it all up. Promise 4 wants B to play with its fellows.
-
-A liar can send all that the honest A sent. A saved action comes first, so B waits and raises `forked`. Its owner can ask A which past it was, and end the wait with `vouch --accept-loss`.
-
-`false_eras::nor_is_it_shut_out_by_one_who_has_made_an_era_up` shows the wait, and is expected to fail. `a_player_is_not_led_back_from_an_era_that_one_stranger_to_its_replica_has_shown` shows the other past.
-
 ## A replica from before the annals
 
 A replica returns whose last entry is older than all the elections that its group remembers.
@@ -133,7 +85,7 @@ A replica returns whose last entry is older than all the elections that its grou
 
 Any election may begin a second history, so the group would have to remember each, and an image must fit a message. A saved action comes first, so the replica is kept, and never catches up.
 
-It used to raise `forked` too. Now its group replaces the member without an alarm, as `forks::one_from_before_the_epoch_history_…` shows.
+It used to raise `forked` too. Now only its own peer raises `uncompared`, and its group replaces the member, as `forks::one_from_before_the_epoch_history_…` shows.
 
 ## A new key or a fellow guest
 
@@ -146,7 +98,61 @@ The two lineages are alike, and only the cell knows. So until it answers, the ke
 
 `expulsions::so_does_that_of_an_open_one` shows the new key. `a_fellow_guest_who_came_while_the_signer_was_away_is_not_expelled_with_one_who_seems_the_only_one` shows the other past.
 
-## An item whose departure was given up
+## Three that time or a line forbids
+
+These need no second past.
+
+- **A goodbye cannot always hand over in two seconds** ([103](bug-103-a-far-goodbye.md), [206](bug-206-only-copy-leaves-without-a-word.md)). A friend who is still copying needs the whole cell first, and 3 MB take 12 s at 2 Mbit/s.
+  A far friend needs some round trips, each of which may take most of a second. So the leaver either stays longer, or closes the world. It stays. `votes::that_takes_two_seconds_at_most` is expected to fail.
+- **Not each of those who quit at the same moment can open the world** ([17](bug-17-goodbyes-together.md)). If each could, two of them could do so apart, and there would be two histories. One of them could be given all votes, but the
+  others would then wait for that one, where now any majority will do. `votes::so_does_any_of_those_who_quit_at_the_same_moment` is expected to fail.
+- **Half a minute does not do for a thaw on every line** ([175](bug-175-many-wards-outlasted-a-visit.md)). A log that only one voter has must cross that voter's uplink, and hundreds of them take longer on a thin one. `wards::so_it_will_on_thin_lines` is expected to fail.
+
+## Five that went with rollbacks
+
+These held only while `vouch --accept-loss` could roll a cell back in place. [Successor worlds](successor-worlds.md) replaced that, so a design did mend them, and their tests were deleted.
+What remains is [an item that an earlier rollback doubled](bug-273-item-twice-in-a-new-world.md).
+
+### A second loss with no witness of the first
+
+A, the only voter, puts a backup on a new machine whose clock says Monday, and accepts the loss while nobody is in reach. Later B comes, with a history that began from the
+same backup, by a loss that was accepted on a Tuesday.
+
+- In one past, Tuesday's loss came first, and the new machine's clock was behind. B's history was given up, and A's must go on.
+- In the other, the clock was right. A later gave Monday's history up on Tuesday, on a third machine, and this folder is an old one that must save nothing.
+
+Nothing on the new machine or at B differs. A saved action comes first, so the folder counts as outdated. Its owner knows which past it was, and can accept the loss once more while B is online,
+which begins an era after B's.
+
+### A cell whose birth was given up elsewhere
+
+A cell has a majority of its own, and is out of touch with its parent's voters. A player acts in it.
+
+- In one past, those voters are merely away. Promise 4 wants the action saved, and promise 1 wants it kept.
+- In the other, they have put back folders from before the cell's birth, and accepted the loss. The cell is of an end that was given up.
+
+So the action is saved in both. It came after the word, from somebody who never gave one, and a second birth would take it back, with every avatar that has come since. A saved action comes first, so the cell stays in use,
+like any older cell whose voters did not go back. Among a few friends everybody hosts the parent, and those who have gone on know not to enter it.
+
+### Two witnesses of a child that was never born
+
+A parent has accepted a loss. Two admitted peers say that they host a child that it lacks, and name each other. Then they go offline, and a player needs the child.
+
+- In one past, the child was born in the lost end, and has saved actions. It must wait for its voters, since a second birth would give it two histories.
+- In the other, the two lied. The child must be born, or it never is.
+
+Only the lost end knew. A saved action comes first, so the parent takes the child for born. It listens for an hour after the loss and no longer, and never to one witness alone.
+
+### A later era on one peer's word
+
+B is online alone. A, whom B's replica does not name, shows B's player the cell in a later era, and goes offline. Then B's fellows return, with a majority in the earlier era.
+
+- In one past, A was the only voter before B's time, has gone on from a backup, and has saved B's actions. To follow the fellows would take those back.
+- In the other, A made it all up. Promise 4 wants B to play with its fellows.
+
+A liar can send all that the honest A sent. A saved action comes first, so B waits and raises `forked`. Its owner can ask A which past it was, and end the wait with `vouch --accept-loss`.
+
+### An item whose departure was given up
 
 A puts back a backup in which B's avatar is in a cell, with an item, and accepts the loss. B and the hosts of the other cells are out of reach.
 
@@ -157,18 +163,6 @@ Nothing at A differs, so B has the item in both. Nor does anything differ at C's
 The same holds for an item that lay on the ground or in a chest. A search of the whole world could find some such items afterwards, but only to take back somebody's saved action, and not once they have been spent.
 So `vouch --accept-loss` says that items may be duplicated. [A new world from the copies](../docs/BACKUPS.md), which sees all cells at once, has each at most once,
 but [may have one beside what was made of it](bug-273-item-twice-in-a-new-world.md).
-
-`partial_losses::what_he_has_parted_with_meanwhile_does_not_come_back` shows the second item, and is expected to fail.
-
-## Three that time or a line forbids
-
-These need no second past.
-
-- **A goodbye cannot always hand over in two seconds** ([103](bug-103-a-far-goodbye.md), [206](bug-206-only-copy-leaves-without-a-word.md)). A friend who is still copying needs the whole cell first, and 3 MB take 12 s at 2 Mbit/s.
-  A far friend needs some round trips, each of which may take most of a second. So the leaver either stays longer, or closes the world. It stays. `votes::that_takes_two_seconds_at_most` is expected to fail.
-- **Not each of those who quit at the same moment can open the world** ([17](bug-17-goodbyes-together.md)). If each could, two of them could do so apart, and there would be two histories. One of them could be given all votes, but the
-  others would then wait for that one, where now any majority will do. `votes::so_does_any_of_those_who_quit_at_the_same_moment` is expected to fail.
-- **Half a minute does not do for a thaw on every line** ([175](bug-175-many-wards-outlasted-a-visit.md)). A log that only one voter has must cross that voter's uplink, and hundreds of them take longer on a thin one. `wards::so_it_will_on_thin_lines` is expected to fail.
 
 ## The arguments, read again
 
@@ -213,6 +207,3 @@ The row should say so. Its test asks only one of the three, which a design could
 **K106, without the DHT: holds for the newcomer,** given an invite that goes one way and no meeting place outside. It excuses short groups only for lack of such newcomers.
 **For the symmetric peer it fails** wherever a peer that it knows is still at its address behind a port-restricted router. That rests on not guessing ports, which is a choice.
 Both arguments are in [235](bug-235-no-open-peer-left-to-call.md) and [279](bug-279-four-voters-among-thirty.md), and not in unavoidable.md, where the table's heading sends the reader.
-
-**unavoidable.md is also out of date.** Five sections (K109) argue from `--accept-loss` and cite deleted tests. The lone voter's section cites a test by a name that is gone.
-"A replica from before the annals" says that there is no alarm, and there now is `uncompared`.
