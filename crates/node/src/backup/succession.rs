@@ -81,13 +81,6 @@ async fn move_to(old: &Old<'_>, id: Hash) -> Result<String> {
     old.check_way_to(successor)?;
     let mut sheet = Sheet::default();
     sheet.section("Followed", wrap(&successors::describe(successor)));
-    for signer in inheritance.signers_needed(successor) {
-        let words = format!(
-            "Peer {signer:.8} has ruled in the old world since the founding, so you cannot bring its last bans and approvals \
-             from before that. Any that the successor lacks come when that peer follows."
-        );
-        sheet.section("Note", wrap(&words));
-    }
     old.enter(&folder, &inheritance, moved_to(world, profile), &mut sheet)?;
     Ok(sheet.0)
 }

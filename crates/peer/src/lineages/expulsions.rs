@@ -16,7 +16,8 @@ use crate::message::{Expulsion, ExpulsionId};
 
 /// Every peer keeps them all. Beyond this, the branch that has signed the most loses one. Their stamps are counted apart.
 const MAX_EXPULSIONS: usize = 1024;
-/// In the lineages of their makers, each counted once. With this many the set fills 1 MB.
+/// In the lineages of their makers, each counted once. With this many the set fills 1 MB. It limits what guests can make every
+/// peer keep, so the founder's expulsions do not count.
 const MAX_LINKS: usize = 4500;
 /// In bytes. One that is longer takes the turns of as many as it fills.
 const SHARE: usize = 1000;
@@ -95,7 +96,8 @@ pub(crate) struct Expulsions {
     digest: Option<Hash>,
     /// A key that has been stolen, and whose expulsions no longer count.
     disowned: Option<PeerId>,
-    /// Those that say nothing more than one of the world's first key. They are stored, and count again if that is disowned.
+    /// Those that say nothing more than one of a higher signer. They are stored, and count again if that signer is disowned,
+    /// or its expulsion stays behind in an old world.
     covered: BTreeMap<Key, Verified>,
 }
 
@@ -220,6 +222,19 @@ impl Expulsions {
 
     /// Returns whether the set may have changed.
     fn add(&mut self, expulsions: impl IntoIterator<Item = (Key, Verified)>) -> bool {
+        let (has_changed, mut spare) = self.absorb(expulsions);
+        spare.retain(|(_, it)| self.is_covered(it));
+        if !spare.is_empty() {
+            // They are kept as they would be by themselves, and within the same bounds.
+            let mut covered = Self { all: std::mem::take(&mut self.covered), ..Self::default() };
+            covered.absorb(spare);
+            self.covered = covered.all;
+        }
+        has_changed
+    }
+
+    /// The same, and those that say nothing more.
+    fn absorb(&mut self, expulsions: impl IntoIterator<Item = (Key, Verified)>) -> (bool, Vec<(Key, Verified)>) {
         let (disowned, mut has_changed, mut spare) = (self.disowned, false, Vec::new());
         for (key, verified) in expulsions.into_iter().filter(|(_, it)| Some(it.signed.by) != disowned) {
             if self.all.get(&key).is_none_or(|known| verified.depth < known.depth) {
@@ -236,19 +251,12 @@ impl Expulsions {
             }
             self.index();
         }
-        spare.retain(|(_, it)| it.depth > 0 && self.is_covered_by_first_key(it));
-        if !spare.is_empty() {
-            // They are kept as they would be without that key, and within the same bounds.
-            let mut covered = Self { all: std::mem::take(&mut self.covered), ..Self::default() };
-            covered.add(spare);
-            self.covered = covered.all;
-        }
-        has_changed
+        (has_changed, spare)
     }
 
-    fn is_covered_by_first_key(&self, it: &Verified) -> bool {
+    fn is_covered(&self, it: &Verified) -> bool {
         let targets = targets_of(&it.signed.maker).chain([(it.named.0, None), it.named]);
-        targets.flat_map(|target| self.taking(target)).any(|other| other.depth == 0)
+        targets.flat_map(|target| self.taking(target)).any(|other| other.depth < it.depth)
     }
 
     pub fn disown(&mut self, signer: PeerId) {
@@ -300,14 +308,17 @@ impl Expulsions {
                 return self.ranked(weights).into_iter().rfind(|key| counts(&self.all[key]));
             }
         }
-        let (tree, places) = Some(self.makers()).filter(|(tree, _)| tree.links() > MAX_LINKS)?;
-        let users = tree.totals(places.iter().map(|&place| (place, 1)));
-        let share_of_links = |&place: &usize| tree.path(place).map(|place| MAX_EXPULSIONS / users[place]).sum();
-        self.ranked(places.iter().map(share_of_links).collect()).pop()
+        let mut tree = Tree::default();
+        let places = Vec::from_iter(self.all.values().map(|it| (it.depth > 0).then(|| tree.add(&it.signed.maker))));
+        (tree.links() > MAX_LINKS).then_some(())?;
+        let users = tree.totals(places.iter().flatten().map(|&place| (place, 1)));
+        let share_of_links = |place| tree.path(place).map(|place| MAX_EXPULSIONS / users[place]).sum();
+        let weights = places.iter().map(|place| place.map_or(0, share_of_links)).collect();
+        self.ranked(weights).into_iter().rfind(|key| self.all[key].depth > 0)
     }
 
-    /// By the weight of all that has been signed in each branch that the signer is in, from the founder down, and then by
-    /// the signer. So a peer that signs without end, with any number of keys, comes last with its own alone.
+    /// By the weight of all that has been signed under each invite and each peer above the signer, from the founder down, and
+    /// then by the signer. So a peer that signs without end, with any number of keys, comes last with its own alone.
     fn ranked(&self, weights: Vec<usize>) -> Vec<Key> {
         let mut tree = Tree::default();
         let places = Vec::from_iter(self.all.values().map(|it| tree.add(&it.signer)));
@@ -315,12 +326,14 @@ impl Expulsions {
         for (it, weight) in self.all.values().zip(&weights) {
             *of_signer.entry(it.signed.by).or_default() += weight;
         }
-        for (lineage, total) in tree.lineages().zip(tree.totals(places.iter().copied().zip(weights))) {
+        let under_peer = tree.totals(places.iter().copied().zip(weights));
+        for (lineage, total) in tree.lineages().zip(&under_peer) {
             *of_branch.entry(lineage.branch()).or_default() += total;
         }
         let of_place = Vec::from_iter(tree.lineages().map(|it| of_branch[&it.branch()]));
         let rank = |((&key, it), place): ((&Key, &Verified), usize)| {
-            let upwards = [of_signer[&it.signed.by]].into_iter().chain(tree.path(place).map(|place| of_place[place]));
+            let above = tree.path(place).flat_map(|place| [under_peer[place], of_place[place]]);
+            let upwards = [of_signer[&it.signed.by]].into_iter().chain(above);
             let mut rank = Vec::from_iter(upwards);
             rank.reverse();
             (rank, key)

@@ -4,10 +4,12 @@ mod callers;
 mod changes;
 mod checkpoints;
 mod complaints;
+mod decisions;
 mod imports;
 mod outputs;
 mod probes;
 mod receipts;
+mod second_opinion;
 mod signing;
 mod sleep;
 mod stale_read;
@@ -25,6 +27,7 @@ use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 use self::stalls::Pulse;
 use super::leadership::held::HeldRequests;
 use super::leadership::ousting::Ousting;
+use super::leadership::reigns::Reigns;
 use super::leadership::standby::{Standby, mind_silence};
 use super::membership::controller::MembershipController;
 use super::storage::new_chunks::NewChunks;
@@ -65,6 +68,7 @@ pub(super) struct Replica {
     pub controller: Option<Box<MembershipController>>,
     /// Kept from one membership controller for the next.
     overrun_at: Option<Time>,
+    reigns: Reigns,
     /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
     pub wanted_by: Option<Box<Contact>>,
     /// The last to say that its group has gone on without it.
@@ -79,6 +83,7 @@ pub(super) struct Replica {
     unanswered_since: Option<Time>,
     /// Who is to be sent a receipt for which entry.
     owed: Option<Box<receipts::Owed>>,
+    decisions: Option<Box<decisions::Decisions>>,
     callers: Option<Box<callers::Callers>>,
     /// The last epoch in which the players were called ahead of an election.
     called_in: Epoch,
@@ -141,6 +146,7 @@ impl Replica {
             deferring: None,
             controller: None,
             overrun_at: None,
+            reigns: Reigns::default(),
             repairing_since: None,
             wanted_by: None,
             superseded_by: None,
@@ -159,6 +165,7 @@ impl Replica {
             called_in: Epoch(0),
             signing: None,
             owed: None,
+            decisions: None,
             callers: None,
             wake: Time::NEVER,
             dirty: false,
@@ -293,7 +300,7 @@ impl Replica {
     pub fn look_in(&mut self, env: &mut Env, is_behind: bool) {
         let now = env.net.now;
         if !self.is_awake() {
-            self.owed = None;
+            (self.owed, self.decisions) = (None, None);
         }
         if now >= self.probe_at {
             self.probe_at = now + PROBE_EVERY;

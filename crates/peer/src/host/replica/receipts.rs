@@ -3,15 +3,17 @@
 
 use std::time::Duration;
 
-use group::Role;
+use group::{Receipt, Role};
 use link::Condition;
-use wire::{ActionId, CellId, Contact, Epoch, Index, PeerId, PlayerId};
+use protocol::Outcome;
+use wire::{ActionId, CellId, Contact, Epoch, Index, PeerId, PlayerId, Version};
 
 use super::Replica;
+use super::decisions::Decision;
+use crate::cell::RequestKey;
 use crate::coordinator::say_fit;
 use crate::env::Env;
-use crate::message::{FeedTalk, KeyShare, Message};
-use crate::net::Net;
+use crate::message::{Appended, FeedTalk, KeyShare, Message};
 use crate::sizes::CROWD;
 
 /// More than a coordinator names, and than it has entries with drafts under way.
@@ -25,7 +27,29 @@ const BURST: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(super) struct Owed {
     watchers: Vec<Contact>,
-    entries: Vec<(Epoch, Index, Option<KeyShare>)>,
+    entries: Vec<Notice>,
+}
+
+struct Notice {
+    epoch: Epoch,
+    index: Index,
+    share: Option<KeyShare>,
+    incarnations: Option<[u8; 8]>,
+}
+
+impl Notice {
+    /// Receipts count together only if they name the same incarnations. A lying relay would not mind that, so the voters do.
+    fn share_with(&self, receipt: &Receipt) -> Option<(Index, KeyShare)> {
+        Some((self.index, self.share.filter(|_| self.incarnations == receipt.incarnations)?))
+    }
+}
+
+fn saved_of(watcher: PlayerId, decided: &[Decision]) -> Appended<Vec<(RequestKey, Version)>> {
+    let saved = Vec::from_iter(decided.iter().filter_map(|&(player, key, outcome)| match outcome {
+        Outcome::Saved { version, .. } if player == watcher => Some((key, version)),
+        _ => None,
+    }));
+    Appended((!saved.is_empty()).then_some(saved))
 }
 
 impl Replica {
@@ -40,9 +64,9 @@ impl Replica {
             {
                 owed.watchers = watchers
             }
-            FeedTalk::Notify(epoch, index, share) => {
+            FeedTalk::Notify(epoch, index, share, incarnations) => {
                 owed.entries.drain(..(owed.entries.len() + 1).saturating_sub(MAX_OWED));
-                owed.entries.push((epoch, index, share));
+                owed.entries.push(Notice { epoch, index, share, incarnations: incarnations.0 });
             }
             _ => {}
         }
@@ -63,23 +87,40 @@ impl Replica {
     }
 
     /// Sends what goes beside a message of the group that is leaving now.
-    pub(super) fn accompany(&mut self, net: &mut Net, to: &Contact, message: &group::Message) {
+    pub(super) fn accompany(&mut self, env: &mut Env, to: &Contact, message: &group::Message) {
+        let net = &mut env.net;
         if let Some(owed) = &mut self.owed
             && let Some(receipt) = message.receipt()
         {
-            let due = Vec::from_iter(owed.entries.extract_if(.., |it| it.0 == receipt.epoch && it.1 <= receipt.index));
+            let due = Vec::from_iter(
+                owed.entries.extract_if(.., |it| it.epoch == receipt.epoch && it.index <= receipt.index),
+            );
             let has_room = net.receipts_sent_by - net.now <= BURST && !net.is_backed_up();
             if !due.is_empty() && has_room {
                 let cost = net.time_to_send(RECEIPT_BYTES * owed.watchers.len(), RECEIPT_SHARE);
                 net.receipts_sent_by = net.receipts_sent_by.max(net.now) + cost;
-                let shares = due.into_iter().filter_map(|(_, index, share)| Some((index, share?))).collect();
-                let receipt = Message::Feed(self.cell, FeedTalk::Receipt(receipt, shares));
-                owed.watchers.iter().for_each(|watcher| net.send_if_easy(watcher, receipt.clone()));
+                let shares = due.iter().filter_map(|it| it.share_with(&receipt)).collect();
+                let (cell, watchers) = (self.cell, owed.watchers.clone());
+                let decided = if self.crowd() < CROWD { self.decide_ahead(env) } else { Vec::new() };
+                for watcher in watchers {
+                    let receipt = FeedTalk::Receipt(receipt, Vec::clone(&shares), saved_of(watcher.id, &decided));
+                    env.net.send_if_easy(&watcher, Message::Feed(cell, receipt));
+                }
             }
         } else if let Some(coordinator) = self.awake.as_mut().and_then(|it| it.coordinator.as_mut())
             && let Some(place) = self.group.config().voters().position(|voter| voter.contact.id == to.id)
         {
             coordinator.notify_with(net, (to, place as u8), message);
         }
+    }
+}
+
+#[test]
+fn a_voter_that_knows_of_other_restarts_than_the_coordinator_did_keeps_its_share_of_the_key() {
+    let (epoch, index, known) = (Epoch(1), Index(5), [None, Some([1; 8]), Some([2; 8])]);
+    for (theirs, ours) in known.into_iter().flat_map(|theirs| known.map(|ours| (theirs, ours))) {
+        let notice = Notice { epoch, index, share: Some(KeyShare { place: 1, value: 7 }), incarnations: theirs };
+        let receipt = wire::decode(&wire::encode(&(epoch, Index(1), index, ours))).unwrap();
+        assert_eq!(notice.share_with(&receipt).is_some(), theirs == ours);
     }
 }
