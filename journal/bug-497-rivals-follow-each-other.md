@@ -16,6 +16,6 @@ The new tests found two more faults. `follow` chose by the disk, which can be te
 
 **Cost.** The first founder can no longer follow the second, and needs an invite. That takes away the scene of the tester's control, in which only she follows: it passes, but each plays on in their own world. The status has a new field, `obstacle`.
 
-**What is left.** An invite overrules the rank, and carries no date. Two founders who give each other invites, and both use them, still empty both worlds. `follow` then names the way back, which the third test takes.
+**What is left.** An invite overrules the rank, and carries no date. Two founders who give each other invites, and both use them, still empty both worlds. `follow` then names the way back, which the third test takes. The fourth is expected to fail.
 
 **Tests.** `rivals::` in `crates/node/tests/processes`, and the card's in `web/test/cards.test.ts`.

@@ -84,3 +84,12 @@ async fn a_founder_who_would_follow_herself_is_shown_the_way_back_to_her_play() 
     succeed(&mut world, BO, &["follow"]).await;
     assert_eq!(chat(&world, BO).await, ["founded by 0"]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "neither successor saves")]
+async fn rivals_who_join_by_each_others_invites_can_still_play() {
+    let world = rivals_who_have_swapped().await;
+    let (ada, bo) = tokio::join!(world.cli(ADA, &["act", "say", "hello"]), world.cli(BO, &["act", "say", "hello"]));
+    drop(world);
+    assert!(ada.code == 0 || bo.code == 0, "neither successor saves");
+}
