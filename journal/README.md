@@ -613,7 +613,10 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 494: [Bug 494: a group stops waiting for a busy peer too soon, and goes over a quota](bug-494-refusal-lapses-during-a-poll.md)
 - 495: [495. A leaver left the votes to a pair of whom one was dead](bug-495-leaver-strands-a-pair.md)
 - 496: [496. A second machine never gets into a cell that its twin coordinates](bug-496-second-machine-cannot-reach-its-twin.md)
+- 497: [497. Two rivals followed each other, and both successors stopped](bug-497-rivals-follow-each-other.md)
 - 498: [498. A move by backup left waiting letters behind](bug-498-move-by-backup.md)
+- 499: [499. Play gave up a port that the founder had chosen](bug-499-chosen-port-given-up.md)
+- 500: [500. Refused settings erased the remembered public address](bug-500-refused-settings-drop-the-address.md)
 - 501: [501. Forget in a second tab gave up no letter](bug-501-forget-in-another-tab.md)
 - 502: [502. `act letter` during a crossing said "no homestead"](bug-502-letter-without-a-home.md)
 - 503: [`refound` left out writings that a running friend still served](bug-503-running-friends-damaged-log.md)
@@ -681,5 +684,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - K84: [K84. The platform's part of a cell had no version of its own](bug-k84-platform-version.md)
 - K92: [K92. The swarm drew no moderation](bug-k92-swarm-moderation.md)
 - K101: [K101. A majority waited for an arrival's source, or took the arrival unchecked](bug-k101-an-arrival-carries-its-proof.md)
+- K109: [K109. The journal cited tests that are gone](bug-k109-tests-that-are-gone.md)
 - [The launcher said of a whole backup that it was not](bug-whole-backup-called-not-whole.md)
 - [Raising the rules to 19](rules-19.md)
+- [Where the manual contradicted itself or the program](bug-z-contradictions.md)
