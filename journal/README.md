@@ -105,6 +105,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Transfers: an avatar is in exactly one cell](transfers.md)
 - [The real transport in the simulator](transport-in-the-simulator.md)
 - [Cases that no design can mend](unavoidable.md)
+- [The arguments about liars and successors, read again](liars-arguments-read.md)
 - [Upgrading a world while it runs](upgrades.md)
 - [Whose queue is it?](uplink.md)
 - [The verdict](verdict.md)

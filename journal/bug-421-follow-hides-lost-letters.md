@@ -15,7 +15,7 @@
 ## Left
 
 What only a follower holds is not brought. The founder could not know of it, and by the time he follows, the successor has saved play of its own on the older state.
-Both may have used one item, so his events cannot be added without undoing something that was saved.
+Both may have used one item, and then his events cannot be added without undoing something that was saved.
 
-Letters and lines conflict with nothing, but each was signed for the old world, and a mailbox keeps no signatures. The successor would have to take one member's word for what others wrote.
-He can write his own again, or found another successor from `ancestors/`. `losses::a_follower_brings_what_only_he_holds` is the expected failure.
+Letters and lines conflict with nothing, but each was signed for the old world, and a mailbox keeps no signatures. Once those entries have left his log, the successor would have to take one member's word for what others wrote.
+His peer could sign his own anew, which is not built. He can write them again, or found another successor from `ancestors/`. `losses::a_follower_brings_what_only_he_holds` is the expected failure.

@@ -12,4 +12,4 @@
 
 **Cost.** Among more than nine friends, that sentence is usual.
 
-**Left.** His folder has only the numbers of those events, so there is nothing to bring. For one who has them, see [bug 421](bug-421-follow-hides-lost-letters.md#left).
+**Left.** His folder has only the numbers of those events, so there is nothing to bring. It could keep his own writings, which is not built. For one who has them, see [bug 421](bug-421-follow-hides-lost-letters.md#left).

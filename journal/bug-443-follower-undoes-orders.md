@@ -12,5 +12,5 @@ Found by a tester, which is a model.
 
 **Test.** `followers::` in the process tests, and `succession::tests::a_later_lift_…`.
 
-**Left.** A takeover is one signature over a whole order of the old world. A bystander can bring it only whole, and it would then outrank the successor's orders, which is this bug again.
-Only the heir can sign it anew over the successor's terms. `losses::a_bystander_brings_a_takeover` is the expected failure.
+**Left.** A takeover is one signature over a whole order of the old world. A bystander can bring it only whole, and under today's rules it would then outrank the successor's orders, which is this bug again.
+Only the heir can sign it anew over the successor's terms. A successor could instead check the old order and take just its heir, which was not tried. `losses::a_bystander_brings_a_takeover` is the expected failure.

@@ -9,7 +9,7 @@ A fork shows only if both sides' copies of that cell are at hand. A friend's old
 
 **An item beside what it became.** A released program rolled one cell back to before the item left, and another cell had used it up. A checkpoint has the product's id, and not its ingredients'.
 So a world in which the product was made of that item, and one in which it was made of another of its kind that was gathered in the lost entries, leave the same checkpoints. The item must go in one and stay in the other.
-No program can tell which it has. Until that checkpoint the entry could be read, but no release rolls back any more, so that was not built. The old world has both things too.
+No program can tell from those which it has. Until that checkpoint the entry could be read, as it can in the test, and new checkpoints could record ingredients. Neither was built, and a fork can still do the same harm. The old world has both things too.
 `no_item_is_beside_what_it_became_after_an_earlier_releases_rollback` is the expected failure.
 
 **An avatar that the rollback took** is in no log of the old world. Its player begins again in a successor. That was left as it is.

@@ -9,4 +9,4 @@ The epoch of its last entry now comes first, and what it knew to be committed st
 **Unsaved entries cannot be told from saved ones.** A follower writes an entry, answers, and is cut off for good. In one run its answer arrives and the player is told `saved`.
 In another it is lost, and the next coordinator goes on without the entry. The follower's folder is the same in both, and so is a coordinator's that stops before it has written its commit index.
 To drop the entry loses a saved action in the first run. To keep it makes an action happen whose outcome was `unknown`. It is kept, and [the report says so](bug-379-unsaved-entries.md).
-Any copy of a later epoch settles it. `a_successor_of_a_deposed_coordinators_folder_has_nothing_that_was_never_saved` is the expected failure.
+A copy with a committed entry of a later epoch settles it. `a_successor_of_a_deposed_coordinators_folder_has_nothing_that_was_never_saved` is the expected failure.

@@ -2,7 +2,7 @@
 
 **Found by** a review of what a liar can do. **Not mended,** and no code was tried.
 
-**Why no design with majority quorums can.** A, B, C, D and E vote, and E lies. It sends one entry to A and B, and another to C and D, while messages between the pairs are slow.
+**Why no design can, with majority quorums in an odd group.** A, B, C, D and E vote, and E lies. It sends one entry to A and B, and another to C and D, while messages between the pairs are slow.
 A and B see exactly what they would if E were honest and C and D were down. Promise 4 says that they then commit. So do C and D. Signatures change nothing, since E signs both.
 Two quorums must share two voters to share an honest one, which is four of five or six of nine. A traveller who departs in one history and stays in the other is doubled.
 The halt is that of [K60](bug-k60-a-coordinators-powers.md).

@@ -2,7 +2,7 @@
 
 **Found by** [the design of mandates](mandates.md). **Not mended,** and no code was tried.
 
-**Why no design with majority quorums can.** A, B and E have saved an entry. A and B are then cut off, and E asks C and D for their votes, with a log that lacks it.
+**Why no design can, with majority quorums in an odd group.** A, B and E have saved an entry. A and B are then cut off, and E asks C and D for their votes, with a log that lacks it.
 C and D see exactly what they would if the entry had never reached an honest E, and so was never saved. Promise 4 says that they then go on.
 
 **Not covered.**

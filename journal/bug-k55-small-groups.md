@@ -2,9 +2,9 @@
 
 **Found by** the swarm, in seed 700046101, and by design. **Not mended,** and no code was tried.
 
-**Why no design with majority quorums can.** A lone voter is its own majority, so nobody can check it. Of three, the liar and either other are a majority, which gives the fork of [K48](bug-k48-two-histories.md).
+**What no design with majority quorums can prevent.** A lone voter is its own majority, so it can commit two histories. Of three, the liar and either other are a majority, which gives the fork of [K48](bug-k48-two-histories.md).
 Of two, the liar is needed, and can [halt the cell](bug-k60-a-coordinators-powers.md). Friends must be able to play in ones, twos and threes. Two liars among five have a majority with any one honest voter.
-Another cell can only ask whether a majority has signed, so what such a majority commits can leave.
+Another cell asks only whether a majority has signed, so what such a majority commits can leave. Replaying the log would show an invention, though not a fork.
 
 **Not covered.**
 

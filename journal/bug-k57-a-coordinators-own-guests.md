@@ -2,7 +2,7 @@
 
 **Found by** [the design of mandates](mandates.md). **Not mended,** and no code was tried.
 
-**Why no design with open membership can.** In one past a player invites four friends, the other voters leave for good, and the group must recruit the four or die. In the other, the four are that player's own keys.
+**Why no design can once everybody else has left.** In one past a player invites four friends, the other voters leave for good, and the group must recruit the four or die. In the other, the four are that player's own keys.
 Every message is the same in both. Only somebody who vouches that two keys are two people could tell them apart, and a world has no such authority.
 
 **Not covered.** The argument needs the others to leave, with nobody else to recruit. The lab's liar needs neither: it removes voters who are well, down to five, and passes over willing strangers.

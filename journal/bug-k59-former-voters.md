@@ -5,7 +5,7 @@
 **How it shows.** A receiver that knows nine signers takes a certificate by three of them, as a group of three. `routes/signers.rs` has that as a test that is expected to fail.
 We have not shown the first step in a run, in which a liar gets two who have left to take seats in its false group.
 
-**Why the receiver cannot tell.** An honest group that has shrunk to the same three gives the same certificate, and must be able to deliver while the other six are offline.
+**Why the receiver cannot tell by today's certificate.** An honest group that has shrunk to the same three gives the same certificate, and must be able to deliver while the other six are offline.
 Asking for more known signers only moves the line, since honest groups replace any number.
 
 **What would.** The chain of changes since the signers were learnt, or former voters who keep the certificate of their removal and take no seat that does not follow from it. Neither was attempted.

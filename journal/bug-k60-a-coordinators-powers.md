@@ -2,7 +2,7 @@
 
 **Found by** a review of what a liar can do. **Not mended,** and no code was tried. Most of it is an open bug.
 
-**Why no design with majority quorums can end the halt.** Three of five run, and one of them lies by saying nothing. The other two see what they would if it had crashed, and promise 4 then forbids them to write.
+**Why no design with majority quorums can end the halt while the lie lasts.** Three of five run, and one of them lies by saying nothing. The other two see what they would if it had crashed, and promise 4 then forbids them to write.
 Nor can any design bound a short delay or a reordering, since a slow line does the same.
 
 **Not covered.**

@@ -2,7 +2,7 @@
 
 **Found by** reviews of what a guest can do. **Not mended,** and no code was tried. Most of it is an open bug.
 
-**What no design with open membership can do.** A guest's 4,400 keys look like 4,400 friends, as in [K57](bug-k57-a-coordinators-own-guests.md). Any room that is finite and open to newcomers can be filled by them.
+**What no design with open membership can do.** A guest's 4,400 keys look like 4,400 friends, as in [K57](bug-k57-a-coordinators-own-guests.md). They can fill any finite room that is open to their branch, though room could be kept for other branches.
 Nor can anybody check a promise to stay online, since it is about the future.
 
 **Not covered.**

@@ -2,7 +2,7 @@
 
 **Found by** [the design of moderation](moderation.md). **Not mended,** and no code was tried. Most of it is an open bug.
 
-**Why no design without a server can protect a newcomer at first.** One who has met only the thief sees a world in which the key was never stolen. Whatever the founder could show it, the thief can.
+**Why no design without a server can protect a newcomer at first.** One who has met only the thief sees a world in which the key was never stolen. Whatever the founder could have shown it in that world, the thief can.
 
 **Not covered.**
 

@@ -922,3 +922,38 @@ A second reader (a model) then judged these, and those of the browser above. It 
 | `crowds::the_tree_outlives_…` | **Slightly looser** | Excuse only a relay that `rebalance` has retired. |
 | `avatar.test.ts`, a move beside a friend | **Slightly looser** | Assert that the peer has stopped. |
 | `avatar.test.ts`, joining again | **Looser, and the old one was not wrong.** An untouched form now erases an upload limit. | Send only the limits that were touched, and restore the test. |
+
+## From `b8c097a1` to `59ac7aa9`
+
+A second reader (a model), which wrote none of these changes, judged them from the diff. It ran nothing.
+
+### Looser
+
+| test | was the old one wrong? | verdict | owed |
+| --- | --- | --- | --- |
+| `followers::a_follower_brings_only_the_expulsions_…` (now `one_who_was_away_…`) and `one_who_follows_by_an_invite_…` became expected failures. | No, and their scenes stand. | **A regression, openly recorded.** [469](bug-469-old-worlds-expulsion.md) was reopened to mend 468, 506 and 507. The two new passing tests cover only a signer who was online. | Mend 469. |
+| `followers::a_moderator_who_has_ruled_again_…` demanded just the earlier ban, and now any list that has it. `succession::tests::earlier_rulings_on_a_page_…` is deleted. | The first, no. The second only where it demanded that an earlier ban be dropped. | **Looser.** An absent signer's later ban is now brought, and no test shows it. `standings::` checks a giver's ban, and signing anew. | An expected failure with the old equality. |
+| `letters::an_export_tells_of_letters_…` is replaced by `a_waiting_letter_moves_…`. | In part: letters no longer stay behind. | Stricter on the harm. But the note is still printed, says to copy the whole line, and **is not checked.** | Assert it in the new test. |
+| `Sim::voters` and the swarm pass over a made-up key, where they panicked. | A panic was the wrong report, but it did fail the seed. | **Looser.** The swarm looks for such a voter only at the end, so one that voted for a while passes, in a group of any size. | Fail on it at any time, unless the cell is excused. |
+| The checker charges a `forked` alarm to a cell that the same peer coordinates, if that cell is excused for a lie. | For an alarm that a forged arrival caused, yes. | **Wider than its reason.** Nothing ties the two cells together, so a true fork of any other cell is excused at that peer. Only in runs with a liar. | Demand a forged arrival in the alarmed cell's name. |
+| It charges a vanished traveller to its source, if that is excused for a lie. | For a forged receipt, yes. | **Wider than its reason.** Any lie will do but the six that only delay, so a loss by the honest destination is hidden too. | Demand that lie. |
+| The page's `a line is both saved and given back` became `a line that waits for minutes…`. | It demanded the symptom. | **A slightly narrower scene.** The scripted peer no longer answers each retry with `unknown`. | Put that line back. |
+
+### As strict, or stricter
+
+| test | verdict |
+| --- | --- |
+| `waiting::a_player_whose_friends_vanish_…` expects two of two, and not one. | Justified, and as exact. One would do in this scene, but the peer cannot tell it from [370](bug-370-the-wrong-friend.md), where one does not. |
+| `stalls::…_though_one_of_them_has_rebooted` has five peers. | Sound. Its old scene is now an ordinary test, with the same check. |
+| `views::a_client_that_resumes_…` has four peers. | Sound. The lie that set its scene no longer works among more. The assertions are the same. |
+| The swarm's successor counts `traced_cells` as outdated. | As strict: the two sets together are the old one. But it does not check the new claims, that a traced cell keeps its other items and a set-back cell its writings. |
+| `backup::tests`: checkpoints list their elections. | The fixture was wrong. Seeds and assertions stand. `a_whole_copy_and_slightly_newer_…` now admits traced cells, since `emptied_cells` means less. |
+| Expected failures that became ordinary: 474, K78 with two cells, K50, both of K49, 370, 380, and `a_bystander_brings_a_ban_…`. | Each keeps its scene and check, and most gain cases. K78, K49, 380 and 468 have new expected failures for what is left. |
+| The three in `audit/known` (373, 378, 401), and their stage. | Stricter in Rust. 373 allows one second and not 30, but its sleep is now simulated. 378's limit is 16 MB and not 40. |
+| `known-friends`, and the other five cases of `known-page`. | Each demands the right behaviour in its scene. That of empty brackets now withdraws a recipe, as the bug did, where it added a kind with no source. |
+| `packets::ticks_and_renewals_…`, `crowds::the_tree_outlives_…`, and the two in `avatar.test.ts`. | Stricter. They pay what the table above says is owed. |
+| `breakdown::after_a_coordinators_death_…`, `quic_model`, `a_longer_copy_of_an_earlier_epoch_…`, `a_player_whose_destination_fails_after_…`, `settings.test.ts`, the trial `three_friends_update_…`, the thaw model. | Stricter: they only gain checks. |
+| `custodians::a_log_that_only_…`, `forgeries::a_fellow_that_…`, `floods::`, K52's test, and shared steps in `stalls`, `letters`, `limits` and `losses`. | The same scenes and checks, in shared functions. |
+| The checker's excuses for reboots and liars, and its two tests of a bare majority. The swarm's waivers. The audit's excuse for a reboot, and its damage to logs. | Stricter, but for the rows above. The tests of `trial.rs` have only moved. |
+| `gate/runs.toml` | The sizes from before `39b531f3` are back. |
+| The new tests of 351 and 424 wait for a contact on disk. | It sets their scene. The gap that it avoids, a very early backup that names no friend, has no test. |
