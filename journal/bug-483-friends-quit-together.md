@@ -16,9 +16,28 @@ With that mended, one to three cells were still left: they had lost their coordi
 
 The last was not kept. It changes who leaves a group when, and the promise does not need it. On real processes, with only the first change, the tester's script held once, in 124 s.
 
-**Not closed.** With the whole fix, a second tester's run of that script froze all 413 cells, at a load near 300. That is not traced.
-And with seven leavers the simulator leaves one cell of 216. Four leavers hand it round for fifty epochs, until their goodbyes run out. `so_do_seven_who_quit_together` is that case, as an expected failure.
+**That did not close it.** With that fix, a second tester's run of that script froze all 413 cells, at a load near 300. That is not traced.
+And with seven leavers the simulator leaves one cell of 216. Four leavers hand it round for fifty epochs, until their goodbyes run out. `so_do_seven_who_quit_together` is that case.
 
 **Cost.** One thin line slows the upkeep of idle cells for all friends, and such a goodbye takes minutes.
 
 **Tests.** `many_cells::friends_who_quit_together_…` and `so_do_other_numbers_of_friends_…`.
+
+## The second attempt
+
+**Cause,** from a trace of each election. The stayer's entries queued for 1.8 s, while votes went ahead of them. So it won each handover in 0.15 s, and was deposed a second later, before its first entry had left.
+A leaver won, and handed the cell back. Each round added to the queue, and no voter was ever shed.
+
+**Fix.** While all who stay report a queue of 200 ms, a leaving coordinator sheds its fellow leavers itself, down to three voters, and only then hands over. Those are the changes that the stayer would have made, so no rule of the group is new, and no model was run.
+
+| simulated, one seed each | seven quit, 216 cells | five quit, 414 cells |
+| --- | --- | --- |
+| Before | one cell frozen | 148 s |
+| No leaver stands as standby (a wrong guess) | one cell frozen | |
+| Leavers wait until the queue has gone | 43 s | 75 s |
+| **Leavers shed each other meanwhile** | 30 s | 56 s |
+| Both | 24 s | 52 s |
+
+Waiting was not kept: a stayer whose own play fills its line would never be handed anything.
+
+**Test.** `so_do_seven_who_quit_together`, which was the expected failure.

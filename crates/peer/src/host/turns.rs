@@ -42,7 +42,7 @@ const FIRST_ANSWER: Duration = Duration::from_millis(1500);
 const BACKED_UP: Duration = Duration::from_millis(30);
 const TRICKLE: Duration = Duration::from_secs(8);
 /// Nor while a partner's own traffic waits so long for its uplink. Those who ask it do not see each other's turns.
-const OVERLOADED_MS: u16 = 200;
+pub(super) const OVERLOADED_MS: u16 = 200;
 /// Whoever waits for a cell asks again sooner.
 const WANTED_FOR: Duration = Duration::from_secs(10);
 

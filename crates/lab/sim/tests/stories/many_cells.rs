@@ -155,9 +155,7 @@ fn so_do_other_numbers_of_friends_with_other_numbers_of_cells() {
         .for_each(|(friends, cells, mbit)| all_but_one_quit(friends, cells, mbit));
 }
 
-/// Known issue 483.
 #[test]
-#[should_panic(expected = "cells have not settled")]
 fn so_do_seven_who_quit_together() {
     all_but_one_quit(8, 216, 2.0);
 }

@@ -49,9 +49,7 @@ pub(in crate::host) fn time_to_dial(vitals: Vitals, players: usize) -> Duration 
 
 /// Has the named standby of a cell with players give up on a silent coordinator. Returns when to look again.
 pub(in crate::host) fn mind_silence(net: &Net, group: &mut Group) -> Time {
-    // A leaver would only hand the cell back.
-    let is_ready = group.is_standby() && net.goodbye.is_none();
-    let Some(coordinator) = is_ready.then(|| group.coordinator()).flatten() else { return Time::NEVER };
+    let Some(coordinator) = group.is_standby().then(|| group.coordinator()).flatten() else { return Time::NEVER };
     let Some(missed) = net.links.silent_since(net.now, coordinator.id) else { return Time::NEVER };
     // The pre-vote comes first.
     let due =

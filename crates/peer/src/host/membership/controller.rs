@@ -399,6 +399,14 @@ impl MembershipController {
         if group.config().unsettled && group.config().voters().any(is_far) {
             return Time::NEVER;
         }
+        if net.goodbye.is_some()
+            && !group.is_handing_over()
+            && leaving::are_stayers_swamped(net, group)
+            && let Some(change) = votes::shed_another(net, group)
+        {
+            group.can_change().then(|| group.change(change));
+            return Time::NEVER;
+        }
         self.hand_over(net, group, crowd, |_| true);
         if group.is_handing_over() || net.goodbye.is_none() && group.config().voters().count() > 1 {
             return Time::NEVER;
