@@ -54,6 +54,8 @@ pub struct Overlay<V> {
     /// A lookup for a cell has ended without a host, and none has been found since.
     finds_no_host: bool,
     has_seen_a_move: bool,
+    /// Open contacts among many whose new addresses have not been news yet.
+    movers: Vec<PeerId>,
     first_join: FirstJoin,
     outputs: VecDeque<Output<V>>,
 }
@@ -81,6 +83,7 @@ impl<V: Serialize> Overlay<V> {
             silent: Vec::new(),
             finds_no_host: false,
             has_seen_a_move: false,
+            movers: Vec::new(),
             first_join: FirstJoin::Over,
             outputs: VecDeque::new(),
         };
@@ -227,9 +230,22 @@ impl<V: Serialize> Overlay<V> {
     /// Notes that a peer is alive at this address. It costs a hash, so it is not meant for every packet.
     pub fn heard(&mut self, now: Time, contact: Contact) {
         if contact.id != self.table.me {
-            self.has_seen_a_move |= self.radius().is_none() && self.table.has_elsewhere(contact);
+            self.table.has_elsewhere(contact).then(|| self.note_move(contact));
             self.table.insert(contact, now);
             self.welcome(now, contact.id);
+        }
+    }
+
+    /// Among many, somebody is always moving, and only those who can be called directly are a way back in.
+    fn note_move(&mut self, contact: Contact) {
+        if self.radius().is_none() {
+            self.has_seen_a_move = true;
+        } else if contact.via.is_none() && !self.movers.contains(&contact.id) {
+            self.movers.push(contact.id);
+            let open = self.table.entries().iter().filter(|entry| entry.contact.via.is_none()).count();
+            if 4 * self.movers.len() >= open {
+                (self.has_seen_a_move, self.movers) = (true, Vec::new());
+            }
         }
     }
 
@@ -283,7 +299,7 @@ impl<V: Serialize> Overlay<V> {
         self.table.entries().iter().map(|entry| entry.contact).chain(self.table.absent().iter().copied()).collect()
     }
 
-    /// Whether one of only a few contacts has changed its address since this was last asked.
+    /// Whether one of only a few contacts, or a quarter of the open ones among many, has moved since this was last asked.
     pub fn take_news_of_a_move(&mut self) -> bool {
         std::mem::take(&mut self.has_seen_a_move)
     }
