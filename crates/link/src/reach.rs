@@ -221,7 +221,9 @@ impl Links {
     /// use a port twice, who have just moved and mistake their router, or who lie. Among many partners there are always such,
     /// so most must get in. And it takes two to make us give up a rendezvous peer.
     fn lets_in_the_symmetric(&self, now: Time) -> bool {
-        let Some(own) = self.outside.addr.map(|addr| addr.ip()) else { return false };
+        // The lucky ones of the last run are the first to be back, through their old holes.
+        let addr = self.outside.addr.filter(|_| now >= self.outside.old_holes_until);
+        let Some(own) = addr.map(|addr| addr.ip()) else { return false };
         let symmetric = self.table.iter().map(|(_, link)| link).filter(|link| {
             let ip = link.contact.addr.ip();
             let is_outside = ip != own && ip.is_ipv4() == own.is_ipv4() && is_local(ip) == is_local(own);
@@ -346,12 +348,17 @@ mod tests {
 
     /// The same, when so many more reach it only through a forwarder.
     fn verdict_among(claimants: u8, forwarded: u8, has_rendezvous_peer: bool) -> Reach {
-        let (now, at) = (Time(0), |host| SocketAddr::from(([203, 0, 113, host], 7470)));
+        verdict_at(Time(0), claimants, forwarded, has_rendezvous_peer, |_| ())
+    }
+
+    fn verdict_at(now: Time, claimants: u8, forwarded: u8, has_rendezvous_peer: bool, start: fn(&mut Links)) -> Reach {
+        let at = |host| SocketAddr::from(([203, 0, 113, host], 7470));
         let peer = |n| Contact::new(PeerId([n; 32]), at(n));
         let (identity, world) = (Identity::from_secret([1; 32]), World::new([0; 32], 0, 1));
         let mut links =
             Links::new(&identity, &world, wire::RulesId { version: 1, fingerprint: [0; 6] }, Rng::with_seed(1), now);
         links.listen_at(now, at(100));
+        start(&mut links);
         links.set_rendezvous_peer(now, has_rendezvous_peer.then(|| peer(50).into()));
         (links.outside.reach, links.outside.score) = (Reach::Cone, HIDDEN);
         let vitals = Vitals { reach: Reach::Symmetric, ..Vitals::default() };
@@ -372,6 +379,14 @@ mod tests {
     #[test]
     fn one_who_calls_itself_symmetric_does_not_cost_a_hidden_peer_its_rendezvous_peer() {
         assert_eq!([verdict(1, true), verdict(2, true), verdict(1, false)], [Reach::Cone, Reach::Open, Reach::Open]);
+    }
+
+    #[test]
+    fn those_who_get_in_show_nothing_to_a_peer_that_was_hidden_until_its_old_holes_have_closed() {
+        for claimants in [1, 5] {
+            let verdict = |now| verdict_at(now, claimants, 0, false, |links| links.distrust_old_holes(Time(0)));
+            assert_eq!([Time(0), Time(0) + HOLE].map(verdict), [Reach::Cone, Reach::Open]);
+        }
     }
 
     #[test]
