@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use driftmoor_sim::Sim;
+use driftmoor_sim::{Sim, Verdict};
+use peer::{Note, stored};
 use stage::scenario::DiskFate;
 use stage::{Order, PeerNo};
 use wire::CellId;
@@ -63,4 +64,32 @@ fn those_who_quit_first_stay_until_the_last_to_quit_has_their_votes() {
     };
     let cases = [3, 5, 8].into_iter().flat_map(|count| [(count, 30, 1200), (count, 30, 600), (count, 80, 1000)]);
     assert_eq!(Vec::from_iter(cases.filter(is_shut)), []);
+}
+
+#[test]
+fn a_leaver_whose_goodbye_runs_out_beside_a_stranded_pair_warns_of_it() {
+    let applied = |sim: &Sim, peer| {
+        let record = sim.shelf(peer, CELL).iter().find_map(|(key, value)| stored::group(*key, value));
+        record.map(|(_, group)| group.voters.len())
+    };
+    let logged = |sim: &Sim, peer| stored::logged_group(&sim.shelf(peer, CELL)).map(|group| group.voters.len());
+    // Only the leaver has its demotion when the coordinator dies. So it is elected, and commits that itself.
+    let inherits_it = |delay_ms| {
+        let mut sim = friends(3, delay_ms);
+        let dead = sim.coordinator(CELL).unwrap();
+        let [leaver, stayer] = sim.all_but(&[dead])[..] else { panic!("there are two followers") };
+        sim.condition(stayer, |line| line.delay = Duration::from_millis(delay_ms + 40));
+        sim.obey(Order::Terminate(leaver));
+        sim.run_until(secs(5), |sim| logged(sim, leaver) == Some(2)).then_some(())?;
+        [dead, stayer].into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+        sim.restart(stayer);
+        sim.run_until(secs(10), |sim| applied(sim, leaver) == Some(2)).then_some(())?;
+        sim.crash(stayer, DiskFate::Kept);
+        (applied(&sim, stayer) == Some(3)).then_some((sim, leaver, stayer))
+    };
+    let (mut sim, leaver, stayer) = (10..30).find_map(inherits_it).expect("the scene is not set");
+    until_gone(&mut sim, &[leaver]);
+    sim.restart(stayer);
+    assert!(!goes_on(&mut sim), "the scene is not set");
+    assert!(sim.notes().iter().any(|(_, peer, note)| *peer == leaver && matches!(note, Note::KeptVotes { .. })));
 }

@@ -149,7 +149,8 @@ impl Host {
     pub fn kept_votes(&self, net: &Net) -> Option<Note> {
         let is_shared = self.is_shared() || !net.overlay.contacts().is_empty();
         let waits = |it: &&Replica| is_shared && may_stop(net, it);
-        let mut cells = self.voting().filter(waits).chain(self.untold()).map(|replica| replica.cell);
+        let stranded = self.replicas.values().map(|it| &**it).filter(|it| strands_a_pair(net, &it.group));
+        let mut cells = self.voting().filter(waits).chain(self.untold()).chain(stranded).map(|replica| replica.cell);
         Some(Note::KeptVotes { cell: cells.next()?, others: cells.count() as u32 })
     }
 
