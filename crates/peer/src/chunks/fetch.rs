@@ -105,9 +105,13 @@ impl Chunks {
             self.shunned.retain(|shun| shun.holder != from.id || shun.is_only_busy);
         }
         // It is taken however late it comes. From a slow holder, all of them come late.
-        let lacking = |copy: &Copy| Some((copy.cell, *copy.missing.iter().find(|chunk| chunk.hash == hash)?));
+        let lacking =
+            |copy: &Copy| Some((copy.cell, copy.ahead, *copy.missing.iter().find(|chunk| chunk.hash == hash)?));
         match self.copies.iter().find_map(lacking) {
-            Some((cell, chunk)) if matches!(talk, ChunkTalk::Have) && body.name() == chunk => {
+            Some((cell, ahead, chunk)) if matches!(talk, ChunkTalk::Have) && body.name() == chunk => {
+                if ahead < ENDANGERED {
+                    (self.rescued_at, self.rescues_yield_until) = (Some(net.now), None);
+                }
                 net.note(Note::Copied { cell, bytes: body.len() as u64 });
                 self.window.take(net.now, chunk.len, net.links.downlink_queued_at());
                 self.store(net, chunk, body.clone());
@@ -146,6 +150,10 @@ impl Chunks {
             .extract_if(.., |ask| now >= ask.due || net.standing(ask.holder.id) == Standing::Down)
             .collect::<Vec<_>>()
         {
+            let is_rescue = self.copies.iter().any(|copy| copy.ahead < ENDANGERED && copy.missing.contains(&ask.chunk));
+            if is_rescue && now >= ask.due && self.rescued_at.is_none_or(|at| now - at >= ASK_PATIENCE) {
+                self.rescues_yield_until = Some(now + ASK_PATIENCE);
+            }
             net.check(ask.holder);
             self.shunned.push(Shun { holder: ask.holder.id, until: now + ASK_PATIENCE, is_only_busy: false });
         }
@@ -170,10 +178,12 @@ impl Chunks {
         // A holder serves endangered cells first, so any other ask would only fill our window while those queue here.
         let rescues = self.copies.iter().take_while(|copy| copy.ahead < ENDANGERED);
         let is_under_way = |copy: &Copy| self.asked.iter().any(|ask| copy.missing.contains(&ask.chunk));
-        let only_rescues = rescues.clone().count() > 2 && rescues.clone().any(is_under_way);
+        let yielding = if self.rescues_yield_until > Some(now) { rescues.clone().count() } else { 0 };
+        let only_rescues = yielding == 0 && rescues.clone().count() > 2 && rescues.clone().any(is_under_way);
         let is_due =
             |copy: &&mut Copy| net.condition() == Condition::Well && (copy.ahead < ENDANGERED || !only_rescues);
-        for copy in self.copies.iter_mut().filter(is_due).collect::<Vec<_>>() {
+        let (last, first) = self.copies.split_at_mut(yielding);
+        for copy in first.iter_mut().chain(last).filter(is_due).collect::<Vec<_>>() {
             // A copy through a forwarder costs a third peer as much as it costs the holder.
             let is_good = |net: &Net, holder: &Contact| {
                 net.links.seems_direct(holder)

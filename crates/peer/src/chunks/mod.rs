@@ -5,6 +5,8 @@
 
 mod fetch;
 mod losses;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::collections::VecDeque;
@@ -44,6 +46,10 @@ pub(crate) struct Chunks {
     recount: bool,
     asked: Vec<Ask>,
     window: window::Window,
+    /// When a chunk of an endangered cell last came.
+    rescued_at: Option<Time>,
+    /// Until then the endangered cells go last, because none of their holders has answered.
+    rescues_yield_until: Option<Time>,
     shunned: Vec<Shun>,
     pub losses: Losses,
     wake: Option<Time>,

@@ -24,7 +24,7 @@ mod staff;
 mod standing;
 mod succession;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 pub(crate) mod trace;
 mod waiting;
 
