@@ -17,6 +17,7 @@ IDLE_S = 25  # Over three leases.
 SCRUB_S = 7  # One round of scrubbing, and time to write the log again.
 SCRUBBED = "the log is damaged or gone"
 SECTOR = 4096
+COMPACTED_FROM = 2 << 20  # No shorter log is written again unless it is damaged.
 HEAD = 16  # Of a frame.
 SALT = slice(8, 26)  # The header, after its magic.
 
@@ -165,6 +166,7 @@ async def rotting_logs(world: World, rng: Random) -> None:
         await press(world.peers, 2)
         said = {peer: peer.log.read_text().count(SCRUBBED) for peer in world.peers}
         salts = {peer: salt_of(peer) for peer in world.peers}
+        old_logs = {peer.name: (peer.folder / "log").open("rb") for peer in world.peers}
         damage = {peer: damage_log(peer, rng) for peer in world.peers}
         await sleep(SCRUB_S)
         for peer, how in damage.items():
@@ -173,6 +175,10 @@ async def rotting_logs(world: World, rng: Random) -> None:
         silent = {p.name: how for p, how in damage.items() if p.log.read_text().count(SCRUBBED) == said[p]}
         world.say(f"    silent about it: {silent}")
         # A compaction that was due may have come before the scrubbing.
+        unexplained = [name for name in silent if os.fstat(old_logs[name].fileno()).st_size < COMPACTED_FROM]
+        for log in old_logs.values():
+            log.close()
+        world.peers[0].tried("a peer says that its log was damaged, unless a compaction was due", [], unexplained)
         world.peers[0].tried("most peers say that their log was damaged", True, 2 * len(silent) < len(world.peers))
         await press(world.peers, 2)
         await cut_power(world.peers)

@@ -47,6 +47,8 @@ pub struct Findings {
     pub waivers: BTreeMap<u64, Waiver>,
     /// The seeds whose faults left voters that could not meet until an open peer was started.
     pub lacked_an_open_peer: BTreeSet<u64>,
+    /// The seeds in which a voter lied in a group that is too small to stop it.
+    pub misled: BTreeSet<u64>,
     /// How many of the worlds with a waiver went on in a successor, by what that kept.
     pub successors: BTreeMap<Verdict, usize>,
     /// How many runs reached each path.
@@ -72,6 +74,7 @@ impl Findings {
         self.runs += 1;
         trial.successor.into_iter().for_each(|verdict| *self.successors.entry(verdict).or_default() += 1);
         self.lacked_an_open_peer.extend(trial.waiver.open_peer.map(|_| seed));
+        self.misled.extend(trial.was_misled.then_some(seed));
         self.waivers.extend((!trial.waiver.cells.is_empty()).then_some((seed, trial.waiver)));
         trial.rare.into_iter().for_each(|path| *self.rare.entry(path).or_default() += 1);
         self.failures.extend(trial.failure.map(|failure| (seed, failure)));

@@ -3,7 +3,9 @@
 use std::ops::ControlFlow;
 use std::sync::Mutex;
 
-use driftmoor_swarm::{HABITS, PATCHES, SMALL_WORLDS, THAWS, Twist, draw, on_all_cores, swarm, trial};
+use driftmoor_swarm::{
+    Failure, Findings, HABITS, LIARS, PATCHES, SMALL_WORLDS, THAWS, Twist, draw, on_all_cores, swarm, trial,
+};
 use peer::Rare;
 use stage::{Overrides, Scenario};
 use wire::Planted;
@@ -61,6 +63,64 @@ fn worlds_that_are_moderated_among_their_faults_keep_their_promises_and_agree_on
     assert!(findings.failures.is_empty(), "{:?}", findings.failures);
 }
 
+/// So many large worlds and so many small ones, from the start of the range that begins at `first`.
+fn first_worlds(first: u64, large: u64, small: u64) -> Findings {
+    let seeds = (1..=large).chain(SMALL_WORLDS..SMALL_WORLDS + small).map(|seed| first + seed);
+    swarm(seeds, Planted::default(), |_| ControlFlow::Continue(()))
+}
+
+#[track_caller]
+fn assert_all_pass(twist: Twist, large: u64, small: u64) {
+    let failures = first_worlds(twist.on(0), large, small).failures;
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+/// That a few of the others stay broken is a known issue, which `needed_liars` shows.
+#[test]
+fn worlds_with_a_liar_keep_their_promises_and_recover_unless_it_lied_among_under_five() {
+    let Findings { failures, misled, .. } = first_worlds(LIARS, 12, 30);
+    let is_known = |(seed, failure): (_, &Failure)| misled.contains(seed) && matches!(failure, Failure::NoRecovery(_));
+    assert!(failures.iter().all(is_known) && failures.len() <= 6, "{failures:?}");
+    assert!(misled.range(..SMALL_WORLDS).count() <= 6, "too few are judged in full: {misled:?}");
+}
+
+#[test]
+fn voters_who_sleep_through_many_changes_play_again() {
+    assert_all_pass(Twist::Sleepers, 8, 12);
+}
+
+#[test]
+fn a_far_voter_catches_up_after_many_megabytes() {
+    assert_all_pass(Twist::FarVoter, 0, 12);
+}
+
+#[test]
+fn worlds_of_hundreds_of_cells_recover_on_thin_lines() {
+    assert_all_pass(Twist::ManyCells, 0, 10);
+}
+
+/// That some leave actions without a definite answer is a known issue, which `busy_cells` shows.
+#[test]
+fn busy_cells_on_thin_lines_keep_their_promises_and_recover() {
+    let failures = first_worlds(Twist::BusyCell.on(0), 0, 14).failures;
+    assert!(failures.values().all(|it| matches!(it, Failure::Collapse(_))) && failures.len() <= 7, "{failures:?}");
+}
+
+#[test]
+fn racing_orders_and_rulings_hold_as_their_signers_were_told() {
+    assert_all_pass(Twist::Races, 4, 30);
+}
+
+#[test]
+fn worlds_under_earlier_rules_keep_their_promises_and_recover_whenever_they_are_switched() {
+    assert_all_pass(Twist::EarlierRules, 6, 30);
+}
+
+#[test]
+fn a_successor_that_is_founded_without_some_friends_lacks_only_what_its_founder_is_told() {
+    assert_all_pass(Twist::Successors, 0, 30);
+}
+
 #[test]
 fn every_scenario_that_once_failed_passes() {
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failed")).unwrap();
@@ -87,7 +147,6 @@ fn many_newcomers_get_in_by_the_dht_in_good_time() {
 #[test]
 #[cfg(debug_assertions)]
 fn the_swarm_finds_planted_bugs() {
-    use driftmoor_swarm::Failure;
     use wire::Bug;
 
     let bugs = [Bug::AckBeforeMajority, Bug::SkipFsync, Bug::AbortAfterDeparture, Bug::ForgetActionsAtBorder];

@@ -87,6 +87,8 @@ pub struct Trial {
     pub waiver: Waiver,
     pub successor: Option<successor::Verdict>,
     pub rare: Vec<Rare>,
+    /// Whether a voter lied in a group that is too small to stop it.
+    pub was_misled: bool,
 }
 
 thread_local! {
@@ -162,6 +164,7 @@ fn play(scenario: &Scenario, planted: Planted) -> Trial {
         failure,
         waiver,
         successor: successor.and_then(Result::ok),
+        was_misled: report.figure("excused_cells.small_group").is_some_and(|cells| cells > 0.0),
         rare: paths.filter(|path| was_reached(&report, *path)).collect(),
     }
 }
