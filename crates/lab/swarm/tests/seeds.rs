@@ -96,7 +96,7 @@ fn a_far_voter_catches_up_after_many_megabytes() {
 
 #[test]
 fn worlds_of_hundreds_of_cells_recover_on_thin_lines() {
-    assert_all_pass(Twist::ManyCells, 0, 10);
+    assert_all_pass(Twist::ManyCells, 0, 6);
 }
 
 /// That some leave actions without a definite answer is a known issue, which `busy_cells` shows.

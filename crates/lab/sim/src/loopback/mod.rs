@@ -135,6 +135,11 @@ impl Loopback {
         self.machines[peer].is_always_on = true;
     }
 
+    /// Everybody has the next release from their next start on.
+    pub fn update(&mut self) {
+        self.machines.iter_mut().for_each(|machine| machine.folder.game = &next::Next);
+    }
+
     pub fn found(&mut self, founder: usize) {
         self.boot(founder, Origin::Found);
     }

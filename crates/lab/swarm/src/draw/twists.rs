@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use stage::Scenario;
 use stage::scenario::{
     Amount, CellChoice, Degradation, Direction, DiskFate, Event, Kind, Mix, Pool, Session, Span, Start, Who,
 };
+use stage::{Overrides, Scenario};
 
 use super::{Dice, LONGEST_GOODBYE};
 use crate::calm;
@@ -87,31 +87,36 @@ impl Dice {
         start
     }
 
+    /// The coordinator that they knew is away for the night too, and is back before them.
     fn add_sleepers(&mut self, scenario: &mut Scenario) {
-        let (every, away) = (self.span(3_000..=4_500), self.span(2_100..=2_900));
-        let night = every.0 * self.0.u32(25..=50);
-        let dusk = self.make_room(scenario, night + Duration::from_secs(10));
+        let (every, away, morning) = (self.span(3_000..=4_000), self.span(2_100..=2_900), self.span(20_000..=90_000));
+        let night = every.0 * self.0.u32(30..=45);
+        let dusk = self.make_room(scenario, night + morning.0);
         (scenario.week, scenario.churn.returning, scenario.churn.min_offline) = (None, 1.0, Span::secs(0));
-        (scenario.churn.grace, scenario.players.actions_per_s) = (Span(stage::GRACE), 0.2);
-        let who = of_the_busiest_cell(Pool::Followers, self.0.u32(1..=2));
+        (scenario.churn.grace, scenario.players.actions_per_s, scenario.players.zipf) = (Span(stage::GRACE), 0.2, 3.0);
+        let laptops = "peers.lines = [{ name = 'desktop', share = 0.8 }, { name = 'laptop', share = 0.2 }]";
+        *scenario = scenario.with(laptops, Overrides::default()).expect("those are a scenario's keys");
+        let who = || Who { of: Pool::Line("laptop".into()), cell: None, amount: Amount::Share(1.0) };
         let sleep = match self.0.u8(..4) {
-            0 => Kind::Crash { who, disk: self.one_of(&[DiskFate::Kept, DiskFate::UnsyncedLost]) },
-            1 => Kind::Partition { who, direction: Direction::Both, links: 1.0 },
-            _ => Kind::Pause { who },
+            0 => Kind::Crash { who: who(), disk: self.one_of(&[DiskFate::Kept, DiskFate::UnsyncedLost]) },
+            _ => Kind::Pause { who: who() },
         };
-        scenario.events.push(once(dusk, Some(Span(night + Duration::from_secs(5))), sleep));
-        let goodbye =
-            Kind::Logoff { who: of_the_busiest_cell(Pool::Coordinators, 1), over: Span::secs(0), silent: Some(0.0) };
+        // No packets wait for a machine that sleeps.
+        let cut = Kind::Partition { who: who(), direction: Direction::Both, links: 1.0 };
+        scenario.events.extend([cut, sleep].map(|kind| once(dusk, Some(Span(night + morning.0)), kind)));
+        let crash = Kind::Crash { who: of_the_busiest_cell(Pool::Coordinators, 1), disk: DiskFate::Kept };
+        scenario.events.push(once(dusk + away.0, Some(Span(night)), crash));
+        let goodbye = Kind::Logoff { who: of_the_busiest_cell(Pool::Hosts, 1), over: Span::secs(0), silent: Some(0.0) };
         let first = once(dusk + every.0, Some(away), goodbye);
         scenario.events.push(Event { every: Some(every), until: Some(Span(dusk + night)), ..first });
     }
 
     fn add_far_voter(&mut self, scenario: &mut Scenario) {
-        const MURALS_PER_S: f64 = 30.0;
-        let (gathering, burst) = (Duration::from_secs(1), self.span(25_000..=40_000));
+        const MURALS_PER_S: f64 = 60.0;
+        let (gathering, burst) = (Duration::from_secs(1), self.span(15_000..=25_000));
         let start = self.make_room(scenario, gathering + burst.0);
         scenario.events.retain(|event| !matches!(event.kind, Kind::Crowd { .. }));
-        (scenario.week, scenario.peers.uplink_mbit) = (None, vec![(1.0, 100.0)]);
+        (scenario.week, scenario.peers.uplink_mbit) = (None, vec![(1.0, 1000.0)]);
         (scenario.players.actions_per_s, scenario.players.paint_bytes) = (0.2, Some(16_000));
         scenario.players.mix.say = 10.0;
         let players = scenario.peers.online - scenario.peers.always_on;
@@ -125,7 +130,8 @@ impl Dice {
     }
 
     fn add_many_cells(&mut self, scenario: &mut Scenario) {
-        let (cells, mbit) = (f64::from(self.0.u32(100..=400)), self.one_of(&[0.5, 1.0, 1.0, 3.0]));
+        let (cells, mbit) = (f64::from(self.0.u32(300..=700)), self.one_of(&[0.5, 0.5, 1.0]));
+        (scenario.peers.online, scenario.players.actions_per_s) = (self.0.u32(6..=8), 0.2);
         (scenario.world.start, scenario.world.cell_kb, scenario.world.view_kb) = (Start::Seeded, 1.0, 0.0);
         scenario.world.cells_per_peer = cells / f64::from(scenario.peers.online);
         (scenario.week, scenario.peers.uplink_mbit) = (None, vec![(1.0, mbit)]);
@@ -213,8 +219,6 @@ fn of_the_busiest_cell(of: Pool, count: u32) -> Who {
 
 #[cfg(test)]
 mod tests {
-    use stage::Overrides;
-
     use super::*;
     use crate::{HABITS, SMALL_WORLDS, draw};
 
