@@ -71,7 +71,7 @@ impl Swarm {
     }
 
     fn tell(&self, findings: &Findings, wall_s: f64) -> bool {
-        let Findings { runs, waivers, lacked_an_open_peer, successors, rare, failures } = findings;
+        let Findings { runs, waivers, lacked_an_open_peer, misled, successors, rare, failures } = findings;
         println!("{:28} runs that reached it", "rare path");
         for path in Rare::ALL.into_iter().chain(Rare::OF_THAWS) {
             println!("{:28} {}", format!("{path:?}"), rare.get(&path).unwrap_or(&0));
@@ -101,6 +101,9 @@ impl Swarm {
         println!("In {}, some cell was excused from recovering.", share(waivers.len()));
         findings.excuses().into_iter().for_each(|(excuse, count)| println!("  In {}, {excuse}.", share(count)));
         successors.iter().for_each(|(verdict, &count)| println!("In {}, play went on in {verdict}.", share(count)));
+        if !misled.is_empty() {
+            println!("In {}, a voter lied among under five: {misled:?}.", share(misled.len()));
+        }
         if !lacked_an_open_peer.is_empty() {
             let (share, seeds) = (share(lacked_an_open_peer.len()), lacked_an_open_peer);
             println!(
