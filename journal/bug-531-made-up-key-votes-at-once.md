@@ -1,0 +1,11 @@
+# 531. A made-up key got a vote at once
+
+**Found by** the swarm's seed 700000003. The lab panicked on a voter that it did not know. It now counts such voters, and demands that they are gone after the recovery, which that seed passes.
+
+**How it showed.** Six voted, two of them were paused, and the coordinator lied. Three followers doubted its promotion of a key without a lineage, and took it within a second.
+
+**Cause,** by reading. `doubted_changes` checks nothing once `depends_on` holds, and that holds as soon as the paused voters count as down. The ten seconds and the warning of a yield are skipped.
+
+**Not mended.** Asking `yields_to` there would only put the harm off by those seconds, and might hold an honest majority up for as long. That was not tried.
+
+**Test.** `needed_liars::it_gives_a_made_up_key_no_vote_before_the_others_yield` is expected to fail.
