@@ -31,6 +31,8 @@ pub(super) struct Old<'a> {
     pub world: World,
     pub identity: Identity,
     pub marks: Marks,
+    /// A running peer may have been started with another.
+    pub max_disk: Option<u64>,
     pub was_running: bool,
     pub hosting: Hosting,
 }
@@ -61,13 +63,6 @@ pub async fn follow(app: App, dir: &Path, chosen: Option<&str>, options: Options
     let (world, successor) = found.context("that successor's founder has been expelled. Nothing was changed")?;
     let mut sheet = Sheet::default();
     sheet.section("Followed", wrap(&successors::describe(successor)));
-    for signer in inheritance.signers_needed(successor) {
-        let words = format!(
-            "Peer {signer:.8} has ruled in the old world since the founding, so you cannot bring its last bans and approvals \
-             from before that. Any that the successor lacks come when that peer follows."
-        );
-        sheet.section("Note", wrap(&words));
-    }
     old.enter(&folder, &inheritance, moved_to(world, profile), &mut sheet)?;
     drop((folder, loan));
     old.go_on(&sheet.0).await
@@ -151,8 +146,9 @@ impl<'a> Old<'a> {
         if !was_running {
             Folder::lock(dir)?.settle_succession()?;
         }
-        let marks = options.marks.clone().or(Options::in_folder(dir)?.marks).map_or_else(Marks::default, Marks::Dir);
-        Ok(Self { app, dir, world, identity, marks, was_running, hosting: Hosting::new(app, dir, options) })
+        let Options { marks, max_disk, .. } = options.clone().or(Options::in_folder(dir)?);
+        let (marks, max_disk) = (marks.map_or_else(Marks::default, Marks::Dir), max_disk.map(|size| size.0));
+        Ok(Self { app, dir, world, identity, marks, max_disk, was_running, hosting: Hosting::new(app, dir, options) })
     }
 
     /// With the successors that the folder knows of.

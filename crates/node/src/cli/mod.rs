@@ -165,8 +165,8 @@ enum Command<P: Play> {
         #[arg(long)]
         json: bool,
     },
-    /// Save the world in one file: all of it while this peer runs, and otherwise what this folder has, which in a small
-    /// world is all too. `new --from` makes a new world of it
+    /// Save the world in one file: every cell that answers while this peer runs, and otherwise what this folder has.
+    /// The moderators' inbox is left out. `new --from` makes a new world of it
     Backup { file: PathBuf },
     /// Take your key, and with it your avatar, to another machine
     #[command(subcommand)]
@@ -266,9 +266,9 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         Command::Play(command) => return command.run(&dir).await,
         Command::Doctor => return Ok(doctor::doctor(&dir, app.game).await),
         Command::Vouch { wants_rollback } => print(&vouch::vouch(&dir, wants_rollback).await?),
-        Command::Backup { file } => return save(app.game, &dir, &file).await,
+        Command::Backup { file } => return waiting::blame_age(&dir, save(app.game, &dir, &file).await).await,
         Command::Key(command) => {
-            print(&command.run(&dir).await?);
+            print(&command.run(&dir, app.game).await?);
             // Its owner may now give up the only other copy.
             output::note(os::sync_output());
         }

@@ -18,14 +18,16 @@
 //!    names each outdated cell. If it has none (`cell/past.rs`), `cargo` traces what the arrivals carried.
 //!    Failing that, every cell with a lower Lamport clock may be one.
 //!
-//! An outdated cell keeps what cannot travel, and forfeits what can. Of an avatar's bodies the one with most crossings
-//! stays. That is the last resort: `set_back` first looks for slightly older copies that fit. `journal/backups.md` has the
+//! An outdated cell gives up what those arrivals carried. If `cargo` cannot trace that, it forfeits all that can travel.
+//! Of an avatar's bodies the one with most crossings stays.
+//! That is the last resort: `set_back` first looks for slightly older copies that fit. `journal/backups.md` has the
 //! alternatives.
 //!
 //! A log's last entries may have been committed without its knowing, so they are applied too, unless the cell is
 //! outdated. If they never were committed, they are a future that nothing else contradicts.
 
 mod cargo;
+mod erased;
 mod inbox;
 mod patch;
 mod refound;
@@ -37,11 +39,13 @@ mod tests;
 
 use std::collections::BTreeMap;
 
+pub use group::records::Reached;
 use group::records::Stored;
 use group::{Checkpoint, Entry, Era, Group, LogHash, LogSnapshot};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index};
 
+pub use self::inbox::InboxCopy;
 pub use self::patch::{Outline, Patch};
 pub use self::refound::{Losses, NewWorld};
 pub use self::salvage::Salvage;
@@ -138,8 +142,7 @@ impl Snapshot {
     /// Whether it has all that `older` knew to be committed, and by Raft's rule all else that was. A second history begins with
     /// an election, so the two must agree on those.
     fn continues(&self, older: &Self) -> bool {
-        let openings = |it: &Self| it.openings.clone().unwrap_or_else(|| it.checkpoint.openings_with(&it.entries));
-        let [ours, theirs] = [self, older].map(openings);
+        let [ours, theirs] = [self, older].map(Self::openings);
         let sure = older.index(older.committed);
         let first = [&ours, &theirs].map(|all| all.first().map_or(sure, |&(index, _)| index));
         let shared = |&(index, _): &(Index, _)| (first[0].max(first[1])..=sure).contains(&index);
@@ -149,6 +152,20 @@ impl Snapshot {
             && (first[0] <= sure
                 || opening.is_none_or(|&(_, chain)| self.checkpoint.epoch_history.confirm(sure, chain)))
             && ours.into_iter().filter(shared).eq(theirs.into_iter().filter(shared))
+    }
+
+    /// Whether the two have committed different elections, as far as both remember those.
+    fn has_forked_from(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(Self::openings);
+        let sure = self.index(self.committed).min(other.index(other.committed));
+        ours.first().zip(theirs.first()).is_some_and(|(a, b)| {
+            let shared = |it: &&(Index, _)| (a.0.max(b.0)..=sure).contains(&it.0);
+            ours.iter().filter(shared).ne(theirs.iter().filter(shared))
+        })
+    }
+
+    fn openings(&self) -> Vec<(Index, LogHash)> {
+        self.openings.clone().unwrap_or_else(|| self.checkpoint.openings_with(&self.entries))
     }
 
     /// Leaves out the copies of histories that were given up with `vouch --accept-loss`. They may well be the longer.

@@ -11,7 +11,7 @@ use super::replica::Replica;
 use crate::cell::{Clock, Export, Import};
 use crate::env::Env;
 use crate::message::{
-    Answer, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk, VettingTalk,
+    Answer, Assertion, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk, VettingTalk,
 };
 use crate::net::Net;
 use crate::sizes::OVERDUE;
@@ -242,6 +242,7 @@ impl Host {
     }
 
     pub fn on_where(&mut self, env: &mut Env, from: Contact, cell: CellId, doubt: bool, known: Index) {
+        self.make_way_for_a_twin(env, from.id, cell);
         if self.turns.holds_back(cell) {
             self.touch(cell).into_iter().for_each(|replica| replica.pacing.want(env.net.now));
         }
@@ -270,6 +271,12 @@ impl Host {
 
     pub fn show_transit(&mut self, env: &mut Env, from: Contact, cell: CellId) {
         self.touch(cell).into_iter().for_each(|replica| replica.show_transit(env, from));
+    }
+
+    pub fn on_check(&mut self, env: &mut Env, from: Contact, cell: CellId, assertion: Box<Assertion>) {
+        if let Some(replica) = self.replicas.get_mut(&cell) {
+            replica.on_check(env, from, assertion);
+        }
     }
 
     pub fn on_peek(&mut self, env: &mut Env, from: Contact, cell: CellId, afar: Option<protocol::Tag>) {

@@ -4,6 +4,8 @@
 //! to it that it applies once. It is *refused* only if every copy that left was turned away unproposed. Otherwise, when
 //! time runs out, it is *unknown*.
 
+mod confirming;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -51,6 +53,7 @@ pub(crate) struct Asked {
 
 pub(super) struct Actions {
     open: BTreeMap<RequestKey, Open>,
+    confirming: confirming::Confirming,
     pub ids: Ids,
     pub islands: Islands,
     pub recent: Recent,
@@ -74,6 +77,8 @@ struct Open {
     action: Bytes,
     /// If it is a crossing.
     way: Option<Way>,
+    /// While it waited its turn, another from this cell to its destination has found that silent.
+    futile_from: Option<CellId>,
     is_local: bool,
     /// The only cell in which it may be applied.
     meant_for: Option<CellId>,
@@ -97,6 +102,7 @@ struct Open {
     at_large: u32,
     /// An earlier request may have sent copies too. Nobody knows how many, nor which copy a refusal is for.
     has_a_past: bool,
+    words: confirming::Words,
 }
 
 impl Open {
@@ -136,6 +142,7 @@ impl Actions {
     pub fn new(seed: [u8; 8]) -> Self {
         Self {
             open: BTreeMap::new(),
+            confirming: Default::default(),
             ids: Ids::new(seed),
             islands: Islands::default(),
             recent: Recent::default(),
@@ -234,6 +241,7 @@ impl Actions {
                     is_local,
                     action: asked.action,
                     way: intent.way,
+                    futile_from: None,
                     meant_for,
                     askers: vec![client],
                     number: self.taken,
@@ -248,6 +256,7 @@ impl Actions {
                     is_unacknowledged: false,
                     at_large: 0,
                     has_a_past,
+                    words: Default::default(),
                 };
                 self.taken += 1;
                 self.open.insert(key, open);
@@ -277,17 +286,22 @@ impl Actions {
         {
             self.islands.on_crossed(cell, version, to);
         }
+        if let Outcome::Saved { cell, .. } = outcome {
+            return self.confirming.hold(net, (cell, key, outcome), open);
+        }
         open.askers.into_iter().for_each(|asker| net.reply(asker, Reply::Outcome { id: key.id, outcome }));
         if let Some((from, to)) = open.way.and(open.put_to[0].zip(self.unreached)) {
             self.refuse_next_crossing(net, from, to);
         }
     }
 
-    /// If it leads the same way, it would only wait for the same silence, and most likely beyond its deadline.
+    /// If it leads the way of one that was refused meanwhile, it would only wait for the same silence, and most likely beyond its deadline.
     fn refuse_next_crossing(&mut self, net: &mut Net, from: CellId, to: CellId) {
+        let leads_there = |open: &&mut Open| open.way.and_then(|way| way.end(Grid::of(&net.world), from)) == Some(to);
+        self.open.values_mut().filter(leads_there).for_each(|open| open.futile_from = Some(from));
         if let Some((&key, open)) = self.open.iter_mut().find(|(_, open)| open.way.is_some())
             && open.can_be_refused()
-            && open.way.and_then(|way| way.end(Grid::of(&net.world), from)) == Some(to)
+            && open.futile_from == Some(from)
         {
             open.put_to[0] = Some(from);
             self.conclude(net, key, Outcome::Refused { why: Refusal::DestinationUnavailable });

@@ -7,7 +7,7 @@ use super::standby::Standby;
 use super::{Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
 use crate::cell::Whereabouts;
 use crate::env::Env;
-use crate::message::{Answer, Appended, SessionReply};
+use crate::message::{Answer, Appended, Assertion, SessionReply};
 
 impl Player {
     pub fn on_answer(&mut self, env: &mut Env, from: Contact, cell: CellId, answer: Answer) {
@@ -15,12 +15,13 @@ impl Player {
         self.wake = now;
         // The sender is a voter of `cell`. That gives it no say over an avatar that the cell has nothing to do with.
         let concerned = self.cell() == Some(cell) || cell == self.home(env);
-        if concerned {
-            self.mind_era(env, from, cell, &answer);
+        if concerned && !self.mind_era(env, from, cell, &answer) {
+            return;
         }
         match answer {
             Answer::Beside(greeting) => self.beginning.on_greeting(env, from, cell, greeting),
             Answer::Outcome(key, outcome) if self.actions.was_put_to(key, cell) => {
+                self.actions.note_teller(key, cell, from.id);
                 self.actions.on_outcome(&mut env.net, key, outcome)
             }
             Answer::Overloaded(key) if self.actions.was_put_to(key, cell) => {
@@ -55,18 +56,20 @@ impl Player {
             {
                 self.actions.standby = Some(Standby::new(cell, from.id, standby, takes_over));
             }
-            Answer::Forked if self.seen.position(cell).is_some() => self.stop_at_fork(env, cell, from),
+            Answer::Forked if let Some(seen) = self.seen.position(cell) => {
+                self.check(env, cell, from, Assertion::Lacks(seen, self.seen.reached(cell)))
+            }
             Answer::SessionReply(reply)
                 if reply.login == self.login
                     && self.seen.rules_out(cell, &reply)
                     && !env.planted.has(Bug::MergeHistories) =>
             {
-                env.report_fork(cell, from);
-                self.stop_at_fork(env, cell, from);
+                self.check(env, cell, from, Assertion::Has(reply.position, reply.version))
             }
-            Answer::SessionReply(mut reply)
-                if reply.login == self.login && self.lead.is_none_or(|lead| reply.crossings >= lead.crossings) =>
-            {
+            Answer::SessionReply(reply) if reply.login == self.login && self.is_overtaken(&reply) => {
+                self.question_lead(now, cell)
+            }
+            Answer::SessionReply(mut reply) if reply.login == self.login => {
                 if !std::mem::replace(&mut self.logged_in, true) {
                     reply.asked = reply.asked.max(self.first_sent.unwrap_or(0));
                 }
@@ -104,6 +107,11 @@ impl Player {
                     self.follow_lead(env, lead, if is_new { now + REQUEST_AGAIN } else { now });
                 }
             }
+            Answer::Elsewhere(Some((lead, _)))
+                if concerned && env.net.world.contains(lead.cell) && self.cell() != Some(lead.cell) =>
+            {
+                self.question_lead(now, lead.cell)
+            }
             Answer::MayHaveGone(to, hint) if self.cell() == Some(cell) && to != cell && env.net.world.contains(to) => {
                 env.routes.learn(&mut env.net, to, from, hint.into_hearsay());
                 self.other_lead = Some(to);
@@ -119,12 +127,14 @@ impl Player {
             Answer::Fenced(login) | Answer::StaleRead { login: Appended(Some(login)), .. }
                 if concerned && login.fences(self.login) && self.logged_in =>
             {
-                self.on_fenced(now)
+                self.check(env, self.cell().unwrap_or(cell), from, Assertion::Fenced(self.login))
             }
             Answer::Fenced(login) if concerned && login.bars(self.login) && !self.logged_in => {
                 self.login.number = login.number.saturating_add(1);
                 self.request_session_at(now);
             }
+            // They may be of another history, or from before the login that has fenced this one.
+            Answer::InTransit(..) | Answer::StaleRead { .. } if self.checks.are_open() => {}
             Answer::InTransit(bound, login)
                 if (Some(cell), Some(bound), login) == (self.clearances.source, self.lead, self.login) =>
             {
@@ -140,6 +150,23 @@ impl Player {
                 self.on_stale_read(crossings, *scene)
             }
             _ => {}
+        }
+    }
+
+    /// Whether it may be of an earlier stay than the lead. One that was asked for after the lead had come cannot be, so
+    /// if that has fewer crossings, the lead was false.
+    fn is_overtaken(&self, reply: &SessionReply) -> bool {
+        self.lead.is_some_and(|lead| reply.crossings < lead.crossings) && reply.asked <= self.asked_before_lead
+    }
+
+    /// The avatar is said to be in `cell`, with no more crossings than the lead has. If the lead gets nowhere, it may be
+    /// false, so that cell is asked too.
+    fn question_lead(&mut self, now: Time, cell: CellId) {
+        if self.session_request.as_ref().is_some_and(|request| request.unanswered >= REQUESTS_A_HOME) {
+            if self.asked == self.asked_before_lead {
+                (self.asked, self.asked_at) = (self.asked + 1, now);
+            }
+            self.other_lead = self.other_lead.or((self.cell() != Some(cell)).then_some(cell));
         }
     }
 
@@ -168,8 +195,9 @@ impl Player {
             return;
         }
         self.actions.islands.on_moved(lead.cell);
-        self.other_lead = None;
+        (self.other_lead, self.asked_before_lead) = (None, self.first_sent.map_or(0, |_| self.asked));
         self.clearances.source = self.cell();
+        self.cargo = if let Place::In(visit) = &self.place { Some(visit.private.clone()) } else { None };
         self.interrupt(env.net.now, self.cell().is_some_and(|cell| cell != lead.cell));
         (self.lead, self.place) = (Some(lead), Place::Seeking { landed: false, stale_read: None });
         self.session_reply.take_if(|(_, reply, _)| reply.crossings < lead.crossings);

@@ -106,7 +106,8 @@ fn a_client_that_has_seen_more_than_the_cell_has_is_told_so_and_is_never_resumed
 
 #[test]
 fn a_client_that_resumes_is_told_why_its_player_is_out_of_play() {
-    let mut sim = Sim::story("");
+    // Among more, one voter's word would not fence the player.
+    let mut sim = Sim::story("peers.online = 4");
     let (player, cell, coordinator) = sim.guest();
     let (contact, resume) = (sim.contact(player), Some(sim.sight(player).unwrap().position));
     sim.tamper(coordinator, |peer| peer.lie(contact, cell, peer::hostile::Lie::Fenced));
