@@ -349,12 +349,7 @@ impl Sim {
     /// Those named by the invite that this peer came with, and by one that it would give now.
     pub fn acquaintances(&mut self, peer: PeerNo) -> Vec<PeerNo> {
         let invites = self.engine.with(peer, |host, context| [host.invite.clone(), host.make_invite(context)]);
-        invites
-            .into_iter()
-            .flatten()
-            .flat_map(|invite| invite.contacts)
-            .filter_map(|it| self.owner_of(it.id))
-            .collect()
+        invites.into_iter().flatten().flat_map(|invite| invite.contacts).filter_map(|it| self.owner_of(it.id)).collect()
     }
 
     /// The last that it was started with.
