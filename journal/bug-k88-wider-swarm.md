@@ -18,7 +18,7 @@ each voter's log catches up, and no action ends `unknown` before the first fault
 | Sleepers | [331](bug-331-woken-laptop-follows-a-ghost.md) | **None** of 8, nor of 4 harsher ones. So it is not shown to find anything. |
 | Earlier rules | The yield of [328](bug-328-majority-waits-for-an-arrivals-source.md) | **None** of 20 small worlds. Nor is this. |
 
-**What they found.** [530](bug-530-busy-cell-leaves-actions-unknown.md), [531](bug-531-made-up-key-votes-at-once.md), [532](bug-532-liar-among-few.md) and [533](bug-533-voter-behind-after-a-burst.md).
+**What they found.** [530](bug-530-busy-cell-leaves-actions-unknown.md), [531](bug-531-made-up-key-votes-at-once.md), [532](bug-532-liar-among-few.md), [533](bug-533-voter-behind-after-a-burst.md) and [534](bug-534-forked-beside-a-lying-follower.md).
 Nine of 60 worlds with successors first failed since a member was too old for an order, and was rightly told so. All now update first.
 
 **Still not drawn.** The real collector of a successor, whose slow friends are only modelled as missing cells. One key on two machines. Peers of an earlier program, and its stored worlds. Failing calls outside the log. The lies that no guard stops.
