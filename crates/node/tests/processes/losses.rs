@@ -138,6 +138,7 @@ async fn a_friend_whose_log_is_damaged_while_he_runs_gives_all_that_he_has_saved
     let mut world = World::of(2).await;
     let backup = file(&world, "backup");
     world.settled(0).await;
+    until_contacts_are_stored(&world, 0).await;
     world.stop(0, Signal::TERM).await;
     ok(&world, 0, &["backup", &backup]).await;
     flip_a_bit(&world, 1, say_ten_lines(&world, 1).await);

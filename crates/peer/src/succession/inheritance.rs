@@ -124,7 +124,7 @@ impl Inheritance {
 
     /// This key's own records in a world that it [leads to](Self::leads_to).
     pub fn follow(&self, world: &World) -> Records {
-        let (parting, mut records) = match self.notices().into_iter().find(|it| it.notice.news.successor == *world) {
+        let mut records = match self.notices().into_iter().find(|it| it.notice.news.successor == *world) {
             // Of earlier worlds' news, only a founder can sign what is true now.
             Some(Verified { notice, shared, .. }) => {
                 let earlier = shared.map(|ancestor| Announcement {
@@ -132,11 +132,14 @@ impl Inheritance {
                     notice: notice.clone(),
                     to_call: self.contacts(&[]),
                 });
-                (notice.news.parting(), self.records_with(notice, earlier))
+                self.records_with(notice, earlier)
             }
-            None if self.is_member_of(world) => (Parting::UNKNOWN, self.own_records(&[])),
+            None if self.is_member_of(world) => self.own_records(&[]),
             None => return Vec::new(),
         };
+        // The old world may have expelled the successor's founder since, which hides the news.
+        let news = self.notices_for(&Lineages::default()).into_iter().find(|it| it.notice.news.successor == *world);
+        let parting = news.map_or(Parting::UNKNOWN, |it| it.notice.news.parting());
         let takeover = self.authority.orders.latest().filter(|it| it.takeovers() > 0 && it.staff().founder == self.me);
         let Lineages { bans, expulsions, .. } = &self.authority.lineages;
         let mut brought = Expulsions::default();
@@ -193,10 +196,14 @@ impl Inheritance {
     }
 
     fn notices(&self) -> Vec<Verified> {
+        self.notices_for(&self.authority.lineages)
+    }
+
+    fn notices_for(&self, lineages: &Lineages) -> Vec<Verified> {
         let announcements = self.each(Record::Announcements).next();
         let heard =
             Vec::from_iter(self.each(Record::Successors).map(|it| Heard::load(&self.world, Some(it), announcements)));
-        let (all, mut seen) = (heard.iter().flat_map(|it| it.notices(&self.authority.lineages)), Set::default());
+        let (all, mut seen) = (heard.iter().flat_map(|it| it.notices(lineages)), Set::default());
         all.filter(|it| seen.insert(it.notice.news.successor.id())).cloned().collect()
     }
 

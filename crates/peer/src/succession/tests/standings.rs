@@ -38,7 +38,6 @@ fn follow(mut records: Records, givers: &[u32]) -> Lineages {
     records.push((Record::Successors.key(), encode(&vec![Notice::sign(&identity(8), &family.0, news)])));
     records.push((Record::Lineage.key(), encode(&family.line(&[BYSTANDER]).chain())));
     let inheritance = Inheritance::of(family.0, me, Sharing::Private.select(&records), Duration::ZERO);
-    assert_eq!(inheritance.successor(successor.id()), Some(successor));
     Authority::load(&successor, me, &inheritance.follow(&successor)).lineages
 }
 
@@ -151,6 +150,11 @@ fn what_a_giver_has_signed_since_stays_behind() {
     let mut new = follow([expulsions(&[(&[2], ADA, 100), (&[3], ADA, 300)]), bans.take_records()].concat(), &[ADA]);
     catch_up(&mut new.bans);
     assert_eq!([2, 3, 4].map(|it| is_out(&new, &[it])), [true, false, false]);
+}
+
+#[test]
+fn so_does_her_expulsion_of_the_successors_founder() {
+    assert!(!is_out(&follow(expulsions(&[(&[8], ADA, 300)]), &[ADA]), &[8]));
 }
 
 /// Ada has banned 2 before the founding, and on the same page lifts or undoes what Mo does to 3 in the successor.
