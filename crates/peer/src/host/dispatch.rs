@@ -273,10 +273,8 @@ impl Host {
         self.touch(cell).into_iter().for_each(|replica| replica.show_transit(env, from));
     }
 
-    pub fn on_check(&mut self, env: &mut Env, from: Contact, cell: CellId, assertion: Box<Assertion>) {
-        if let Some(replica) = self.replicas.get_mut(&cell) {
-            replica.on_check(env, from, assertion);
-        }
+    pub fn on_check(&self, env: &mut Env, from: Contact, cell: CellId, assertion: Box<Assertion>) {
+        self.replicas.get(&cell).inspect(|replica| replica.on_check(env, from, assertion));
     }
 
     pub fn on_peek(&mut self, env: &mut Env, from: Contact, cell: CellId, afar: Option<protocol::Tag>) {

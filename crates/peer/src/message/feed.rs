@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, Contact, Epoch, Hash, Index, Signature, Tick, Version};
 
 use super::{Appended, SessionReply};
-use crate::cell::RequestKey;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FeedTalk {
@@ -43,12 +42,8 @@ pub(crate) enum FeedTalk {
     Watchers(Vec<Contact>),
     /// The same: send them your receipt, once your disk has this entry. Add the share only if you know of just these incarnations.
     Notify(Epoch, Index, Option<KeyShare>, #[serde(skip_serializing_if = "Appended::is_absent")] Appended<[u8; 8]>),
-    /// From a voter to a watcher, with those of the watcher's actions that the new entries save.
-    Receipt(
-        Receipt,
-        Vec<(Index, KeyShare)>,
-        #[serde(skip_serializing_if = "Appended::is_absent")] Appended<Vec<(RequestKey, Version)>>,
-    ),
+    /// From a voter to a watcher.
+    Receipt(Receipt, Vec<(Index, KeyShare)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

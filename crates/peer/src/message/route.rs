@@ -1,11 +1,11 @@
 //! Asking who coordinates a cell, and what others say of its group.
 
 use group::Position;
-use protocol::{Cause, Outcome, Tag};
+use protocol::{Cause, Tag};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Contact, Epoch, Index, PeerId, Set, Version};
 
-use crate::cell::{Login, RequestKey};
+use crate::cell::Login;
 
 /// What somebody says of a cell's group. `routes` decides whether to believe it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,7 +113,7 @@ pub(crate) enum RouteTalk {
 }
 
 /// What a player does not take from one voter alone.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Assertion {
     /// The asker's avatar has a login that fences this one.
     Fenced(Login),
@@ -121,8 +121,6 @@ pub(crate) enum Assertion {
     Lacks(Position, Option<Index>),
     /// It has this position, and this version there.
     Has(Position, Version),
-    /// This request of the asker's has this outcome.
-    Decided(RequestKey, Outcome),
 }
 
 /// Why one cell saves nothing.

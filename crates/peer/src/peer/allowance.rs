@@ -10,8 +10,8 @@ use wire::{Map, PeerId, Time};
 
 use crate::io::Part;
 use crate::message::{
-    AdmissionTalk, Assertion, BanTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, OverviewTalk,
-    PollTalk, RouteTalk, SeatTalk, ThawTalk, VettingTalk,
+    AdmissionTalk, BanTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, OverviewTalk, PollTalk,
+    RouteTalk, SeatTalk, ThawTalk, VettingTalk,
 };
 
 /// Enough for a peer that begins every lookup that it may at once.
@@ -146,8 +146,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Bans(_) => 100,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek | RouteTalk::InTransit) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
-        // The newest entries to apply, or a whole log to replay.
-        Message::Route(_, RouteTalk::Check(it)) if matches!(**it, Assertion::Decided(..)) => 5,
+        // A log to replay.
         Message::Route(_, RouteTalk::Check(_)) => 100,
         // A look at every cell that it names.
         Message::Poll(_, PollTalk::Ask(_)) => 250,

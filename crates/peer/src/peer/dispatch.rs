@@ -263,10 +263,7 @@ impl Peer {
             Message::Feed(cell, FeedTalk::Draft(receipt, draft)) => {
                 env.on_receipt(from, cell, receipt, WithReceipt::Draft(draft))
             }
-            Message::Feed(cell, FeedTalk::Receipt(receipt, shares, saved)) => {
-                for saved in saved.0.into_iter().flatten().filter(|_| env.routes.is_voter(&env.net, cell, from.id)) {
-                    self.player.on_seconded(env.net.now, from.id, cell, saved);
-                }
+            Message::Feed(cell, FeedTalk::Receipt(receipt, shares)) => {
                 host.on_receipt(env, from.id, cell, receipt);
                 env.on_receipt(from, cell, receipt, WithReceipt::Shares(shares))
             }

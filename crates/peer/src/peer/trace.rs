@@ -61,7 +61,7 @@ impl Gist {
                 let (after, last) = (batch.after, batch.version());
                 (after < last).then_some((cell, Self::Events { after, last }))
             }
-            Message::Feed(cell, FeedTalk::Receipt(receipt, ..)) => Some((cell, Self::Acknowledgment(receipt.index))),
+            Message::Feed(cell, FeedTalk::Receipt(receipt, _)) => Some((cell, Self::Acknowledgment(receipt.index))),
             Message::Feed(
                 cell,
                 FeedTalk::Draft(receipt, Draft { content: Drafted::Batch(batch) | Drafted::Locked(batch, _), .. }),

@@ -4,8 +4,6 @@
 //! to it that it applies once. It is *refused* only if every copy that left was turned away unproposed. Otherwise, when
 //! time runs out, it is *unknown*.
 
-mod confirming;
-
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -53,7 +51,6 @@ pub(crate) struct Asked {
 
 pub(super) struct Actions {
     open: BTreeMap<RequestKey, Open>,
-    confirming: confirming::Confirming,
     pub ids: Ids,
     pub islands: Islands,
     pub recent: Recent,
@@ -102,7 +99,6 @@ struct Open {
     at_large: u32,
     /// An earlier request may have sent copies too. Nobody knows how many, nor which copy a refusal is for.
     has_a_past: bool,
-    words: confirming::Words,
 }
 
 impl Open {
@@ -142,7 +138,6 @@ impl Actions {
     pub fn new(seed: [u8; 8]) -> Self {
         Self {
             open: BTreeMap::new(),
-            confirming: Default::default(),
             ids: Ids::new(seed),
             islands: Islands::default(),
             recent: Recent::default(),
@@ -256,7 +251,6 @@ impl Actions {
                     is_unacknowledged: false,
                     at_large: 0,
                     has_a_past,
-                    words: Default::default(),
                 };
                 self.taken += 1;
                 self.open.insert(key, open);
@@ -285,9 +279,6 @@ impl Actions {
             && let Some(to) = way.end(Grid::of(&net.world), cell)
         {
             self.islands.on_crossed(cell, version, to);
-        }
-        if let Outcome::Saved { cell, .. } = outcome {
-            return self.confirming.hold(net, (cell, key, outcome), open);
         }
         open.askers.into_iter().for_each(|asker| net.reply(asker, Reply::Outcome { id: key.id, outcome }));
         if let Some((from, to)) = open.way.and(open.put_to[0].zip(self.unreached)) {

@@ -21,7 +21,6 @@ impl Player {
         match answer {
             Answer::Beside(greeting) => self.beginning.on_greeting(env, from, cell, greeting),
             Answer::Outcome(key, outcome) if self.actions.was_put_to(key, cell) => {
-                self.actions.note_teller(key, cell, from.id);
                 self.actions.on_outcome(&mut env.net, key, outcome)
             }
             Answer::Overloaded(key) if self.actions.was_put_to(key, cell) => {

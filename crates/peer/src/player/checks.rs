@@ -7,17 +7,15 @@ use std::mem::discriminant;
 use std::time::Duration;
 
 use group::Standing;
-use protocol::Outcome;
-use wire::{CellId, Contact, PeerId, Time, Version};
+use wire::{CellId, Contact, PeerId, Time};
 
 use super::{Place, Player};
-use crate::cell::RequestKey;
 use crate::env::Env;
 use crate::message::{Assertion, Message, RouteTalk};
 use crate::sizes::SHED_FLOOR;
 
 /// Several times a handshake and an answer.
-pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(2);
 const ASK_AGAIN: Duration = Duration::from_millis(700);
 
 #[derive(Default)]
@@ -46,7 +44,7 @@ impl Checks {
     }
 
     /// `None` if they are too few to outweigh a liar.
-    pub fn voters(&self, env: &Env, cell: CellId) -> Option<Vec<Contact>> {
+    fn voters(&self, env: &Env, cell: CellId) -> Option<Vec<Contact>> {
         let mut voters = env.routes.hint(cell).map(|hint| hint.voters.clone()).unwrap_or_default();
         for first in self.first_voters.iter().filter(|(of, _)| *of == cell).flat_map(|(_, voters)| voters) {
             if voters.iter().all(|it| it.id != first.id) {
@@ -88,10 +86,6 @@ impl Player {
     }
 
     pub fn on_checked(&mut self, now: Time, voter: PeerId, subject: (CellId, Assertion), holds: bool) {
-        if let (cell, Assertion::Decided(key, outcome)) = subject {
-            self.wake = now;
-            return self.actions.on_checked(voter, (cell, key, outcome), holds);
-        }
         let was_asked =
             |it: &&mut Check| (it.cell, it.assertion) == subject && it.voters.iter().any(|it| it.id == voter);
         if let Some(check) = self.checks.open.iter_mut().find(was_asked) {
@@ -99,12 +93,6 @@ impl Player {
             check.is_denied |= !holds;
             self.wake = now;
         }
-    }
-
-    /// `voter` has said so in a receipt.
-    pub fn on_seconded(&mut self, now: Time, voter: PeerId, cell: CellId, (key, version): (RequestKey, Version)) {
-        self.wake = now;
-        self.actions.on_seconded(voter, (cell, key, Outcome::Saved { cell, version }));
     }
 
     /// Returns when to be called again.
@@ -134,7 +122,6 @@ impl Player {
 
     fn believe(&mut self, env: &mut Env, cell: CellId, teller: Contact, assertion: Assertion) {
         match assertion {
-            Assertion::Decided(..) => {}
             Assertion::Fenced(_) => self.on_fenced(env.net.now),
             Assertion::Lacks(..) | Assertion::Has(..) => {
                 matches!(assertion, Assertion::Has(..)).then(|| env.report_fork(cell, teller));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftmoor_sim::{Sim, Verdict};
+use driftmoor_sim::Sim;
 use peer::{Note, stored};
 use stage::scenario::DiskFate;
 use stage::{Order, PeerNo};

@@ -4,7 +4,6 @@ mod callers;
 mod changes;
 mod checkpoints;
 mod complaints;
-mod decisions;
 mod imports;
 mod outputs;
 mod probes;
@@ -83,7 +82,6 @@ pub(super) struct Replica {
     unanswered_since: Option<Time>,
     /// Who is to be sent a receipt for which entry.
     owed: Option<Box<receipts::Owed>>,
-    decisions: Option<Box<decisions::Decisions>>,
     callers: Option<Box<callers::Callers>>,
     /// The last epoch in which the players were called ahead of an election.
     called_in: Epoch,
@@ -165,7 +163,6 @@ impl Replica {
             called_in: Epoch(0),
             signing: None,
             owed: None,
-            decisions: None,
             callers: None,
             wake: Time::NEVER,
             dirty: false,
@@ -300,7 +297,7 @@ impl Replica {
     pub fn look_in(&mut self, env: &mut Env, is_behind: bool) {
         let now = env.net.now;
         if !self.is_awake() {
-            (self.owed, self.decisions) = (None, None);
+            self.owed = None;
         }
         if now >= self.probe_at {
             self.probe_at = now + PROBE_EVERY;

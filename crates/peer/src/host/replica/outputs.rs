@@ -56,7 +56,7 @@ impl Replica {
         for output in outputs.drain(..) {
             if let Output::Send(to, message) = &output {
                 message.receipt().inspect(|&receipt| self.sign_logged(env, receipt));
-                self.accompany(env, to, message);
+                self.accompany(&mut env.net, to, message);
             }
             match output {
                 // A member that is catching up would take all of a busy uplink from the events. Its later appends must not

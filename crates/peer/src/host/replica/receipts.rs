@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use group::{Receipt, Role};
 use link::Condition;
-use protocol::Outcome;
-use wire::{ActionId, CellId, Contact, Epoch, Index, PeerId, PlayerId, Version};
+use wire::{ActionId, CellId, Contact, Epoch, Index, PeerId, PlayerId};
 
 use super::Replica;
-use super::decisions::Decision;
-use crate::cell::RequestKey;
 use crate::coordinator::say_fit;
 use crate::env::Env;
-use crate::message::{Appended, FeedTalk, KeyShare, Message};
+use crate::message::{FeedTalk, KeyShare, Message};
+use crate::net::Net;
 use crate::sizes::CROWD;
 
 /// More than a coordinator names, and than it has entries with drafts under way.
@@ -42,14 +40,6 @@ impl Notice {
     fn share_with(&self, receipt: &Receipt) -> Option<(Index, KeyShare)> {
         Some((self.index, self.share.filter(|_| self.incarnations == receipt.incarnations)?))
     }
-}
-
-fn saved_of(watcher: PlayerId, decided: &[Decision]) -> Appended<Vec<(RequestKey, Version)>> {
-    let saved = Vec::from_iter(decided.iter().filter_map(|&(player, key, outcome)| match outcome {
-        Outcome::Saved { version, .. } if player == watcher => Some((key, version)),
-        _ => None,
-    }));
-    Appended((!saved.is_empty()).then_some(saved))
 }
 
 impl Replica {
@@ -87,8 +77,7 @@ impl Replica {
     }
 
     /// Sends what goes beside a message of the group that is leaving now.
-    pub(super) fn accompany(&mut self, env: &mut Env, to: &Contact, message: &group::Message) {
-        let net = &mut env.net;
+    pub(super) fn accompany(&mut self, net: &mut Net, to: &Contact, message: &group::Message) {
         if let Some(owed) = &mut self.owed
             && let Some(receipt) = message.receipt()
         {
@@ -100,12 +89,8 @@ impl Replica {
                 let cost = net.time_to_send(RECEIPT_BYTES * owed.watchers.len(), RECEIPT_SHARE);
                 net.receipts_sent_by = net.receipts_sent_by.max(net.now) + cost;
                 let shares = due.iter().filter_map(|it| it.share_with(&receipt)).collect();
-                let (cell, watchers) = (self.cell, owed.watchers.clone());
-                let decided = if self.crowd() < CROWD { self.decide_ahead(env) } else { Vec::new() };
-                for watcher in watchers {
-                    let receipt = FeedTalk::Receipt(receipt, Vec::clone(&shares), saved_of(watcher.id, &decided));
-                    env.net.send_if_easy(&watcher, Message::Feed(cell, receipt));
-                }
+                let receipt = Message::Feed(self.cell, FeedTalk::Receipt(receipt, shares));
+                owed.watchers.iter().for_each(|watcher| net.send_if_easy(watcher, receipt.clone()));
             }
         } else if let Some(coordinator) = self.awake.as_mut().and_then(|it| it.coordinator.as_mut())
             && let Some(place) = self.group.config().voters().position(|voter| voter.contact.id == to.id)

@@ -8,7 +8,7 @@ use crate::env::Env;
 use crate::message::{Assertion, Message, RouteTalk};
 
 impl Replica {
-    pub fn on_check(&mut self, env: &mut Env, player: Contact, assertion: Box<Assertion>) {
+    pub fn on_check(&self, env: &mut Env, player: Contact, assertion: Box<Assertion>) {
         let group = &self.group;
         if !matches!(group.role(), Role::Coordinator | Role::Follower) || group.is_halted() {
             return;
@@ -21,7 +21,7 @@ impl Replica {
     }
 
     /// It goes by the whole log, since a follower hears of a commit only with the next entry.
-    fn bears_out(&mut self, env: &Env, player: PlayerId, assertion: Assertion) -> Option<bool> {
+    fn bears_out(&self, env: &Env, player: PlayerId, assertion: Assertion) -> Option<bool> {
         let (group, (last_epoch, end)) = (&self.group, self.group.end());
         Some(match assertion {
             Assertion::Fenced(login) => {
@@ -38,7 +38,6 @@ impl Replica {
                     && !group.contradicts(&position)
                     && self.state_at(env, position.index)?.version == version
             }
-            Assertion::Decided(key, outcome) => self.has_decided(env, (player, key, outcome))?,
         })
     }
 }
