@@ -33,4 +33,4 @@ An action that is saved just before its deadline may end as `unknown`. No limit 
 
 `no_follower_can_make_itself_the_source_of_a_players_events` is expected to fail.
 
-Seconding `saved` shifts timing, and `first_sails::no_first_sail_is_refused_while_friends_arrive_for_the_evening` now fails: a sail at 332.8 s is refused, just as a friend returns and hundreds of cells are copied. That looks like K83, and is not traced.
+Seconding `saved` shifts timing, and `first_sails::no_first_sail_is_refused_while_friends_arrive_for_the_evening` then failed: a sail at 332.8 s was refused, just as a friend returned. That was [K83](bug-k83-first-sails.md).

@@ -93,7 +93,8 @@ impl Turns {
     /// Whether this replica, one of so many, may act now. If not, it waits for its turn.
     pub fn admits(&mut self, net: &Net, replica: &mut Replica, replicas: usize) -> bool {
         let is_called = std::mem::take(&mut replica.pacing.is_called);
-        if replicas > FEW_CELLS.0 as usize && replicas > (line_kbit(net) / KBIT_A_CELL).min(FEW_CELLS.1) as usize {
+        // A better reading of the line must not let all who wait go at once.
+        if self.is_behind() || are_many(net, replicas) {
             if is_called {
                 replica.pacing.quiet_at = net.now + QUIET + net.slowness() + net.wait();
                 self.running.extend((replica.crowd() == 0).then_some(replica.cell));
@@ -166,6 +167,10 @@ fn has_a_voter_to_shed(net: &Net, Replica { controller, group, .. }: &Replica) -
         Some(_) => votes::shed(net, group).is_some() && voters.any(|it| net.standing(it) != Standing::Up),
         None => group.adrift_since().is_some() && voters.any(|it| net.is_leaving(it)),
     }
+}
+
+fn are_many(net: &Net, replicas: usize) -> bool {
+    replicas > FEW_CELLS.0 as usize && replicas > (line_kbit(net) / KBIT_A_CELL).min(FEW_CELLS.1) as usize
 }
 
 /// The uplink that would carry as many cells with [`FELLOWS`].
