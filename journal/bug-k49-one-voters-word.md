@@ -1,5 +1,7 @@
 # K49. A player took one voter's word (mended in part)
 
+The ends of a session are mended. **The part for `saved`, `264d497d`, was [taken out again](#why-saved-went-out-again).** What follows describes both as they were built.
+
 **Found by** a reader of the code, which is a model.
 
 **How it showed.** A coordinator with `FeignSaved` had a client told `saved` for an action that it never proposed. One `Forked` from a follower ended a session.
@@ -34,3 +36,13 @@ An action that is saved just before its deadline may end as `unknown`. No limit 
 `no_follower_can_make_itself_the_source_of_a_players_events` is expected to fail.
 
 Seconding `saved` shifts timing, and `first_sails::no_first_sail_is_refused_while_friends_arrive_for_the_evening` then failed: a sail at 332.8 s was refused, just as a friend returned. That was [K83](bug-k83-first-sails.md).
+
+## Why `saved` went out again
+
+A tester (a model) found that it harms honest players during an update. Among seven voters of 0.1.0, an updated player's median wait for `saved` was 1.3 s, where it had been 0.13 s.
+Only an updated voter can second. His own replica got its entries in batches, and denied until then. And each late second ended the excuse for silence.
+
+Four marginal tests also failed with it, and were not traced: `breakdown::an_action_takes_three_trips_…`, `quic_model`, `homes::a_crowd_whose_nine_hosts_…` and `homes::an_upload_that_lasts_five_minutes_…`.
+A liar could get round it by feigning a crowd, so the old bug was not clearly the worse one.
+
+To bring it back, ask for a second word only in cells under rules 19, where no voter is old, and trace those four. `no_client_is_told_saved_for_what_nobody_holds` is an expected failure again.
