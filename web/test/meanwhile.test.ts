@@ -77,6 +77,7 @@ test("a line that waits for minutes is saved in the end, and is not given back t
   await page.clock.install();
   await reopen();
   const id = await say("Anybody there?");
+  peer.onRequest = ({ type }) => type === "act" && peer.say({ type: "outcome", id, outcome: "unknown" });
   await page.clock.fastForward("03:00");
   await outcome("unknown").waitFor();
   peer.save(id, { said: { who: 0, text: "Anybody there?" } });

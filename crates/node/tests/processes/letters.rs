@@ -161,7 +161,10 @@ async fn a_waiting_letter_moves_with_its_writers_key() {
     world.stop(1, Signal::TERM).await;
     fs::write(world.folder(1).join("preferences.json"), with_a_letter(writer, friend)).unwrap();
     let file = world.folder(1).join("exported");
-    fs::write(&file, world.cli(1, &["key", "export", "--anyway"]).await.out).unwrap();
+    let export = world.cli(1, &["key", "export", "--anyway"]).await;
+    let note = "still sending 1 of your letters or cards. They go with the key, so copy the whole line";
+    assert!(export.err.contains(note), "{}", export.err);
+    fs::write(&file, export.out).unwrap();
     assert_eq!(world.cli(2, &["key", "import", file.to_str().unwrap()]).await.code, 0);
     assert_eq!(world.join(0).await, 2);
     for peer in [0, 2] {
