@@ -5,6 +5,7 @@ use std::time::Duration;
 use protocol::Refusal;
 use wire::{Bytes, Contact, Hash, PlayerId, Signature};
 
+use super::rationing::can_make_an_exception;
 use super::{CROWDED_QUEUE, Coordinator, Desk, FULL_QUEUE};
 use crate::Rare;
 use crate::cell::{Command, Complaint, Consent, RECORDED_ACTIONS, Recall, RequestKey};
@@ -85,7 +86,7 @@ impl Coordinator {
         let copies = self.cascade.copies(desk.group);
         if self.audience.len() > 1 && self.forecast() < CROWD {
             let delay = self.budget.delay(net, || self.queue.iter().map(wire::encoded_len).sum::<usize>() * copies);
-            let is_owed = waited >= INSISTENT && undecided.len() <= 1 && delay < super::rationing::STANDING;
+            let is_owed = waited >= INSISTENT && undecided.len() <= 1 && can_make_an_exception(action.len(), delay);
             if !is_owed && !self.rationing.admits(net.now, action.len(), delay, undecided.len()) {
                 return net.answer(&player, cell, Answer::Overloaded(key));
             }

@@ -13,7 +13,7 @@ use crate::net::Net;
 /// Well under the second after which a player repeats an action.
 const LONGEST_QUEUE: Duration = Duration::from_millis(250);
 /// What piles up in a failover has gone sooner.
-pub(super) const STANDING: Duration = Duration::from_secs(1);
+const STANDING: Duration = Duration::from_secs(1);
 /// The rationing ends once all has fitted for this long.
 const RELIEVED: Duration = Duration::from_secs(3);
 /// The log's share of the uplink meanwhile, in percent. Headers, events and checkpoints take much of the rest.
@@ -22,6 +22,11 @@ const SHARE: u64 = 50;
 const WRAPPING: usize = 90;
 /// Each player may have one such action waiting in any case, so that others' long writings leave room for walking and talking.
 const SHORT: usize = 128;
+
+/// Whether an overdue action of `bytes`, which would wait for `delay`, may be taken beyond the ration.
+pub(super) fn can_make_an_exception(bytes: usize, delay: Duration) -> bool {
+    bytes <= SHORT || delay < STANDING
+}
 
 #[derive(Default)]
 pub(super) struct Rationing {
@@ -41,7 +46,9 @@ impl Rationing {
         let fits = delay.max(self.carried_by - now) <= LONGEST_QUEUE;
         if !fits {
             let first = self.excess.filter(|&(_, last)| now - last < RELIEVED).map_or(now, |(first, _)| first);
-            let until = self.excess.map_or(now, |(_, last)| last).max(now + delay.saturating_sub(LONGEST_QUEUE));
+            // A second's worth of long actions could fill the line for many more.
+            let lasts = if bytes > SHORT { delay.saturating_sub(LONGEST_QUEUE) } else { Duration::ZERO };
+            let until = self.excess.map_or(now, |(_, last)| last).max(now + lasts);
             self.excess = Some((first, until));
         }
         fits || !self.is_on(now) || bytes <= SHORT && waiting == 0
