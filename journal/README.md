@@ -629,6 +629,11 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 509: [`backup` waited 90 s for a friend who had quit](bug-509-backup-waits-for-a-friend-who-quit.md)
 - 510: [510. A busy cell was still handed round on equal lines](bug-510-busy-cell-still-goes-round.md)
 - 511: [511. A goodbye waited for a peer that could not host](bug-511-goodbye-waits-for-a-too-old-peer.md)
+- 530: [530. A busy cell leaves actions unknown, with no fault](bug-530-busy-cell-leaves-actions-unknown.md)
+- 531: [531. A made-up key got a vote at once](bug-531-made-up-key-votes-at-once.md)
+- 532: [532. What a liar does among under five outlasts it](bug-532-liar-among-few.md)
+- 533: [533. A voter is still behind long after a burst](bug-533-voter-behind-after-a-burst.md)
+- 534: [534. Honest peers raise `forked` beside a lying follower](bug-534-forked-beside-a-lying-follower.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)
@@ -682,10 +687,15 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - K78: [K78. Crossings into two frozen cells were not refused with the reason](bug-k78-two-frozen-cells.md)
 - K81: [K81. Under load an action stayed `unknown`](bug-k81-unknown-under-load.md)
 - K82: [K82. A first `status` gave no cause](bug-k82-first-status.md)
+- K83: [K83. A first sail was refused under load](bug-k83-first-sails.md)
 - K84: [K84. The platform's part of a cell had no version of its own](bug-k84-platform-version.md)
+- K88: [K88, K92. What the swarm never drew](bug-k88-wider-swarm.md)
+- K90: [K89 to K91, K93, K94. The excuses of the checks](bug-k90-excuses.md)
 - K92: [K92. The swarm drew no moderation](bug-k92-swarm-moderation.md)
+- K96: [K87, K96, K97. Tests that had been made weaker](bug-k96-weakened-tests.md)
 - K101: [K101. A majority waited for an arrival's source, or took the arrival unchecked](bug-k101-an-arrival-carries-its-proof.md)
 - K109: [K109. The journal cited tests that are gone](bug-k109-tests-that-are-gone.md)
 - [The launcher said of a whole backup that it was not](bug-whole-backup-called-not-whole.md)
 - [Raising the rules to 19](rules-19.md)
 - [Where the manual contradicted itself or the program](bug-z-contradictions.md)
+- [Leads that were seen and not followed](leads-not-followed.md)
