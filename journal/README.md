@@ -629,6 +629,8 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 509: [`backup` waited 90 s for a friend who had quit](bug-509-backup-waits-for-a-friend-who-quit.md)
 - 510: [510. A busy cell was still handed round on equal lines](bug-510-busy-cell-still-goes-round.md)
 - 511: [511. A goodbye waited for a peer that could not host](bug-511-goodbye-waits-for-a-too-old-peer.md)
+- 512: [A successor had half of a trade](bug-512-half-a-trade.md)
+- 513: [A successor destroyed what was carried on a round trip](bug-513-round-trip-empties-the-satchel.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)

@@ -65,6 +65,14 @@ impl Survey {
         Some(sources)
     }
 
+    /// Whether a copy that is ahead has sent anybody away since its checkpoint. If not, cargo that it lacks was used up there.
+    pub(super) fn cargo_may_have_left(&self) -> bool {
+        self.ahead().any(|ahead| {
+            let first = self.state_after(&self.cells[&ahead.id()].log, 0);
+            first.is_none_or(|it| it.border.last_sent() < ahead.border.last_sent())
+        })
+    }
+
     /// `None` if some of it has no name.
     fn cargo_of(&self, traveller: &Traveller, cell: CellId) -> Option<Items> {
         let (cargo, mut rest) = (items_in(self.alone(traveller, cell)?), self.alone(traveller, cell)?);
@@ -115,6 +123,15 @@ fn items_in(mut game: Instance) -> Items {
     let mut seen = Items::new();
     drop_seen(&mut game, &mut seen);
     seen
+}
+
+pub(super) fn are_all_in<'a>(mut items: Items, mut games: impl Iterator<Item = &'a mut Instance>) -> bool {
+    while !items.is_empty() {
+        let (Some(game), mut held) = (games.next(), Items::new()) else { return false };
+        drop_seen(game, &mut held);
+        items.retain(|item| !held.contains(item));
+    }
+    true
 }
 
 /// Drops the items that have been `seen`, and adds the others to those.

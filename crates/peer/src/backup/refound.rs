@@ -33,6 +33,8 @@ pub struct NewWorld {
     pub lacking: BTreeSet<(CellId, Hash)>,
     /// Whether emptying has taken anything, or any avatar was among the emptied.
     pub(super) has_forfeited: bool,
+    /// Whether giving up traced cargo has left an item nowhere, or may have left half of a trade.
+    tracing_does_harm: bool,
     pub(crate) cells: BTreeMap<CellId, State>,
     /// Whether its news is to list letters, reports and lost chunks. That reads every mailbox.
     pub lists_details: bool,
@@ -128,6 +130,7 @@ impl Survey {
     pub fn refound(self, world: World, has: impl Fn(Hash) -> bool) -> NewWorld {
         let (outdated, missing_cells, known) = (self.outdated(), self.missing(), self.leads());
         let (carried_away, later) = (self.carried_away(), self.later_states());
+        let cargo_may_have_left = self.cargo_may_have_left();
         let (shows_a_loss, mut doubled_avatars) = (self.shows_a_loss(), BTreeSet::new());
         let (order, mut unsure_cells) = (self.order().cloned(), BTreeSet::new());
         let Self { rules, cells: newest, mut older, mut stored, set_back, set_back_by, forked, .. } = self;
@@ -188,9 +191,10 @@ impl Survey {
         let doubtful = |(_, at): &(&PlayerId, &Whereabouts)| emptied.contains(&at.cell);
         losses.emptied_avatars.extend(places.iter().filter(doubtful).map(|(&player, _)| player));
         losses.emptied_cells = &emptied & &copied;
+        let (mut has_returned_any, mut given_up) = (false, cargo::Items::new());
         for body in former.into_iter().filter(|it| losses.traced_cells.contains(&it.at.cell)) {
             let gone = carried_away.as_ref().and_then(|it| it.get(&body.at.cell).cloned());
-            cells.return_the_rest(places[&body.player], body, gone.unwrap_or_default());
+            has_returned_any |= cells.return_the_rest(places[&body.player], body, gone.unwrap_or_default());
         }
         later.into_iter().for_each(|at| cells.keep_writings(&mut older[at].game));
 
@@ -213,7 +217,7 @@ impl Survey {
         }
         losses.missing_cells.retain(|cell| !losses.set_back_cells.contains(cell));
         let (Cells { mut games, mut effects, .. }, mut has_forfeited) = (cells, !losses.emptied_avatars.is_empty());
-        let mut lacking = BTreeSet::new();
+        let (mut lacking, mut may_split_a_trade) = (BTreeSet::new(), false);
         for (&cell, game) in &mut games {
             game.present().collect::<Vec<_>>().into_iter().for_each(|it| game.set_present(it, false, &mut effects));
             stored.extend(effects.chunks.drain(..).map(|(name, contents)| (name.hash, contents)));
@@ -225,7 +229,10 @@ impl Survey {
             } else if let Some(gone) = carried_away.as_ref().and_then(|it| it.get(&cell))
                 && outdated.contains(&cell)
             {
-                cargo::drop_seen(game, &mut gone.clone());
+                let [from_satchels, from_elsewhere] =
+                    [true, false].map(|carried| game.drop_doubles(carried, &mut gone.clone()) > 0);
+                may_split_a_trade |= from_satchels || from_elsewhere && has_returned_any;
+                given_up.extend(gone.iter().cloned());
             }
             lacking.extend(chunks.iter().map(|chunk| (cell, chunk.hash)));
             losses.missing_chunks.extend(Some((cell, chunks.len())).filter(|_| !chunks.is_empty()));
@@ -233,6 +240,8 @@ impl Survey {
         if shows_a_loss {
             losses.doubled_items = drop_doubles(&mut games);
         }
+        let tracing_does_harm =
+            may_split_a_trade || cargo_may_have_left && !cargo::are_all_in(given_up, games.values_mut());
         let avatars = places.into_iter().map(|(player, at)| (player, at.cell)).collect();
         NewWorld {
             world,
@@ -245,6 +254,7 @@ impl Survey {
             follows_a_loss: shows_a_loss,
             lacking,
             has_forfeited,
+            tracing_does_harm,
             lists_details: false,
             versions,
             invites,
@@ -317,7 +327,8 @@ impl Cells {
     }
 
     /// Gives the avatar that is `at` some place whatever its `former` body had, and has not `gone` into any other copy.
-    fn return_the_rest(&mut self, at: Whereabouts, former: Body, mut gone: cargo::Items) {
+    /// Returns whether there was any.
+    fn return_the_rest(&mut self, at: Whereabouts, former: Body, mut gone: cargo::Items) -> bool {
         let mut game = untouched(self.rules, &self.world, self.order.as_ref(), at.cell);
         former.enter(&mut game, &mut self.effects).expect("it has just departed");
         let (player, rules, count) = (former.player, ordered_rules(self.rules, self.order.as_ref()), gone.len());
@@ -329,6 +340,7 @@ impl Cells {
                 self.put(Body { player, avatar, rules, at });
             }
         }
+        gone.len() > count
     }
 
     fn bodies_in(&mut self, mut state: State) -> Vec<Body> {
@@ -384,9 +396,9 @@ impl NewWorld {
         self.cells.contains_key(&cell)
     }
 
-    pub(super) fn empties_nothing(&self) -> bool {
+    pub(super) fn takes_from_nobody(&self) -> bool {
         let Losses { emptied_cells, emptied_avatars, missing_avatars, .. } = &self.losses;
-        emptied_cells.is_empty() && emptied_avatars.is_empty() && missing_avatars.is_empty()
+        emptied_cells.is_empty() && emptied_avatars.is_empty() && missing_avatars.is_empty() && !self.tracing_does_harm
     }
 
     /// Each avatar's private state.

@@ -14,7 +14,7 @@ use super::survey::{Newest, latest};
 use super::{Snapshot, Survey, UnreadableCell};
 use crate::cell::{Proposal, State, tree};
 
-/// The most play that a cell loses. The time for which it slept counts too, unless other cells would then be emptied.
+/// The most play that a cell loses. The time for which it slept counts too, unless somebody would then lose things.
 const MAX_SET_BACK: Duration = Duration::from_secs(300);
 /// A cell in which somebody plays has an entry at least this often, or else goes to sleep.
 const LONGEST_GAP: u64 = 5 * Tick::PER_SECOND;
@@ -135,8 +135,8 @@ pub(super) fn choose<'a>(
     all.retain(|it| whole.cells.contains_key(&it.cell));
     let (mut used, mut left_out) = (all.clone(), Vec::new());
     let (mut too_new, mut drops_a_cell) = (whole.too_new(), false);
-    let needs_no_emptying = LazyCell::new(|| {
-        Survey::of(rules, world, all.iter().copied()).is_ok_and(|it| it.refound(world, |_| true).empties_nothing())
+    let newest_will_do = LazyCell::new(|| {
+        Survey::of(rules, world, all.iter().copied()).is_ok_and(|it| it.refound(world, |_| true).takes_from_nobody())
     });
     while !too_new.is_empty() {
         for &cell in &too_new {
@@ -152,7 +152,7 @@ pub(super) fn choose<'a>(
             drops_a_cell |= !survey.cells.contains_key(&cell);
             let can_go_back = survey.cells.contains_key(&cell) || whole.shows_unborn(cell);
             let [awake, by_the_clock] = [LONGEST_GAP, u64::MAX].map(|gap| survey.play_until(from, now.state(), gap));
-            if !can_go_back || awake > MAX_SET_BACK || by_the_clock > MAX_SET_BACK && *needs_no_emptying {
+            if !can_go_back || awake > MAX_SET_BACK || by_the_clock > MAX_SET_BACK && *newest_will_do {
                 return Ok((all.clone(), Vec::new()));
             }
         }

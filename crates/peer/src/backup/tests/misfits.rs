@@ -11,11 +11,25 @@ impl History {
     /// With the first player at home. Returns that cell and the next two.
     fn of_one(vector_clocks: bool) -> (Self, [CellId; 3]) {
         let mut history = Self::new(1, vector_clocks);
-        let player = Contact::new(history.players[0].id(), NOWHERE);
-        let home = tree::home_of(&history.world, player.id);
-        let start = Start { name: "Ada".into(), cell: home, beside: None };
-        history.commit(home, Command::OldRegister { player, login: Login::default(), start });
+        let home = history.register(0);
         (history, [0, 1, 2].map(|further| CellId((home.0 + further) % CELLS)))
+    }
+
+    /// The cell abroad has yet to forget her departure. Its sleep is counted from that entry.
+    fn of_one_who_has_been_abroad() -> (Self, [CellId; 2]) {
+        let (mut history, [home, abroad, _]) = Self::of_one(true);
+        history.act(home, Action::Sail { cell: abroad });
+        history.act(abroad, Action::Sail { cell: home });
+        (history, [home, abroad])
+    }
+
+    /// Returns that player's home.
+    fn register(&mut self, who: usize) -> CellId {
+        let player = Contact::new(self.players[who].id(), NOWHERE);
+        let home = tree::home_of(&self.world, player.id);
+        let start = Start { name: "Ada".into(), cell: home, beside: None };
+        self.commit(home, Command::OldRegister { player, login: Login::default(), start });
+        home
     }
 
     fn commit(&mut self, cell: CellId, command: Command) {
@@ -29,7 +43,11 @@ impl History {
     }
 
     fn act(&mut self, cell: CellId, what: Action) {
-        let (who, id, action) = (&self.players[0], ActionId(self.step), encode(&what));
+        self.act_as(0, cell, what);
+    }
+
+    fn act_as(&mut self, who: usize, cell: CellId, what: Action) {
+        let (who, id, action) = (&self.players[who], ActionId(self.step), encode(&what));
         let (token, key) = (self.state(cell).session(who.id()).unwrap().0, RequestKey::new(id, None, &[]));
         let signature = Some(who.sign(SIGNED_ACTION, &signed_form(&self.world, id, &action)));
         let Action::Sail { cell: to } = what else {
@@ -39,6 +57,10 @@ impl History {
         let border = &self.state(cell).border;
         let (_, delivery) = border.delivery(border.last_sent()).unwrap();
         self.commit(to, Command::Arrive(cell, Box::new(delivery)));
+    }
+
+    fn forget_the_last_departure(&mut self, cell: CellId) {
+        self.commit(cell, Command::Forget(self.state(cell).border.last_sent()));
     }
 
     fn drop_something(&mut self, cell: CellId) -> ItemId {
@@ -130,6 +152,73 @@ fn what_she_put_down_in_no_copy_before_such_visits_is_in_her_satchel_again() {
     history.act(abroad, Action::Drop { item: carried });
     let new = history.refound_with_latest(abroad, backup);
     assert_eq!(things(new.cells.values()), [(carried, None), (item, Some(history.players[0].id()))]);
+}
+
+/// A day after a backup she takes two things abroad, plays there for some `seconds`, and sails back.
+fn make_a_round_trip(seconds: usize, from_the_ground: bool) {
+    let (mut history, [home, abroad]) = History::of_one_who_has_been_abroad();
+    let items = [(); 2].map(|()| history.drop_something(home));
+    let earlier = history.backup();
+    items.into_iter().for_each(|item| history.act(home, Action::PickUp { item }));
+    let backup = if from_the_ground { earlier } else { history.backup() };
+    let before = things(history.refound(&backup).cells.values());
+    history.forget_the_last_departure(abroad);
+    history.step += DAY;
+    history.act(home, Action::Sail { cell: abroad });
+    (0..seconds).for_each(|_| history.act(abroad, Action::Say { text: "hello".into() }));
+    history.act(abroad, Action::Sail { cell: home });
+    history.forget_the_last_departure(abroad);
+    let new = history.refound_with_latest(abroad, backup);
+    assert_eq!(things(new.cells.values()), before, "what she took there and back is gone");
+}
+
+#[test]
+fn what_was_taken_abroad_and_straight_back_is_kept() {
+    make_a_round_trip(0, false);
+    make_a_round_trip(0, true);
+}
+
+#[test]
+#[should_panic(expected = "what she took there and back is gone")]
+fn what_was_taken_abroad_and_back_after_long_play_is_kept() {
+    make_a_round_trip(400, false);
+}
+
+/// After a backup she trades her thing for a friend's. A day later she sails abroad, and plays there for some `seconds`.
+fn trade_and_sail(seconds: usize) {
+    let (mut history, [home, abroad]) = History::of_one_who_has_been_abroad();
+    let his_home = history.register(1);
+    if his_home != home {
+        history.act_as(1, his_home, Action::Sail { cell: home });
+    }
+    let [hers, his] = [(); 2].map(|()| history.drop_something(home));
+    history.act(home, Action::PickUp { item: hers });
+    history.act_as(1, home, Action::PickUp { item: his });
+    let (backup, before) = (history.backup(), things([history.state(home)].into_iter()));
+    let (wanted, _) = ledger(history.state(home)).items.into_iter().find(|(item, _)| item.id == his).unwrap();
+    history.act(home, Action::Offer { to: None, give: vec![hers], want: vec![wanted.kind] });
+    let (from, offer) =
+        view(history.state(home)).figures().find_map(|(from, it)| Some((from, it.offer.as_ref()?.id))).unwrap();
+    history.act_as(1, home, Action::Accept { from, offer });
+    let after = things([history.state(home)].into_iter());
+    assert_ne!(after, before);
+    history.forget_the_last_departure(abroad);
+    history.step += DAY;
+    history.act(home, Action::Sail { cell: abroad });
+    (0..seconds).for_each(|_| history.act(abroad, Action::Say { text: "hello".into() }));
+    let new = things(history.refound_with_latest(abroad, backup).cells.values());
+    assert!(new == before || new == after, "it has half of a trade: {new:?}");
+}
+
+#[test]
+fn a_trade_before_a_voyage_is_kept_whole_or_not_at_all() {
+    trade_and_sail(0);
+}
+
+#[test]
+#[should_panic(expected = "it has half of a trade")]
+fn a_trade_before_long_play_abroad_is_kept_whole_or_not_at_all() {
+    trade_and_sail(400);
 }
 
 #[test]
