@@ -629,6 +629,8 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 509: [`backup` waited 90 s for a friend who had quit](bug-509-backup-waits-for-a-friend-who-quit.md)
 - 510: [510. A busy cell was still handed round on equal lines](bug-510-busy-cell-still-goes-round.md)
 - 511: [511. A goodbye waited for a peer that could not host](bug-511-goodbye-waits-for-a-too-old-peer.md)
+- 512: [A successor had half of a trade](bug-512-half-a-trade.md)
+- 513: [A successor destroyed what was carried on a round trip](bug-513-round-trip-empties-the-satchel.md)
 - 530: [530. A busy cell leaves actions unknown, with no fault](bug-530-busy-cell-leaves-actions-unknown.md)
 - 531: [531. A made-up key got a vote at once](bug-531-made-up-key-votes-at-once.md)
 - 532: [532. What a liar does among under five outlasts it](bug-532-liar-among-few.md)
