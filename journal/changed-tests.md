@@ -957,3 +957,7 @@ A second reader (a model), which wrote none of these changes, judged them from t
 | The checker's excuses for reboots and liars, and its two tests of a bare majority. The swarm's waivers. The audit's excuse for a reboot, and its damage to logs. | Stricter, but for the rows above. The tests of `trial.rs` have only moved. |
 | `gate/runs.toml` | The sizes from before `39b531f3` are back. |
 | The new tests of 351 and 424 wait for a contact on disk. | It sets their scene. The gap that it avoids, a very early backup that names no friend, has no test. |
+
+## A seed that became an expected failure
+
+No second reader yet. `seeds::worlds_under_earlier_rules_…` leaves out seed 70000000005, which is now the expected failure of [535](bug-535-item-missing-after-crashes.md). It demands the other 35 as before.
