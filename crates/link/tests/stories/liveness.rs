@@ -336,3 +336,32 @@ fn partners_agree_on_a_death_soon_after_the_first_of_them() {
     let median = quantile(spreads.collect(), 0.5);
     assert!(median < ms(100), "{median:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue K79")]
+fn one_of_two_peers_notices_the_others_death_within_two_seconds_whenever_it_comes() {
+    let noticed_after = |moment: u64| {
+        let mut net = Net::settled(2, 7);
+        net.run(ms(250 * moment));
+        let died = net.now;
+        net.kill(1);
+        net.run(ms(10_000));
+        net.reported(0, 1, Health::Down).unwrap() - died
+    };
+    let slowest = (0..16).map(noticed_after).max().unwrap();
+    assert!(slowest < ms(2000), "known issue K79: it took {slowest:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue K45")]
+fn a_peer_that_can_send_but_not_hear_is_down_within_two_seconds() {
+    let mut net = Net::settled(9, 6);
+    let deaf_since = net.now;
+    net.cuts.extend((1..9).map(|n| (n, 0)));
+    for _ in 0..150 {
+        (1..9).for_each(|n| net.send(0, n, Class::Commit, "append", Blob::default()));
+        net.run(ms(100));
+    }
+    let took = net.reported(1, 0, Health::Down).unwrap() - deaf_since;
+    assert!(took < ms(2000), "known issue K45: it took {took:?}");
+}

@@ -75,3 +75,20 @@ fn one_whose_router_overflows_with_an_upload_stalls_nobody() {
         assert!(longest < secs(2), "seed {seed}: {longest:?}");
     }
 }
+
+#[test]
+fn two_pauses_of_all_voters_do_not_hold_up_the_next_failover() {
+    let mut sim = settled(1);
+    let (_, cell, _) = sim.guest();
+    let voters = sim.voters(cell);
+    for _ in 0..2 {
+        voters.iter().for_each(|voter| sim.pause(*voter));
+        sim.run_for(secs(1));
+        voters.iter().for_each(|voter| sim.resume(*voter));
+        sim.run_for(secs(3));
+    }
+    let victim = sim.coordinator(cell).unwrap();
+    sim.crash(victim, DiskFate::Kept);
+    sim.within(2, "another coordinates", |sim| sim.coordinator(cell).is_some_and(|it| it != victim));
+    sim.assert_promises_kept();
+}

@@ -1,0 +1,182 @@
+//! Waits that end, but later than a player would expect.
+
+use driftmoor_sim::Sim;
+use rules::Action;
+use stage::scenario::{Direction, DiskFate, Nat};
+use stage::{FOUNDER, Order, PeerNo};
+use wire::CellId;
+
+use crate::custodians::{kill, restart, runs, world};
+use crate::doubted_entries::drop_where;
+use crate::orders::update;
+use crate::small_worlds::founded;
+use crate::telling::{Telling, busy_world, is_saved, secs};
+use crate::thaws::ROOT;
+
+const HOMES: &str = "world.cell_kb = 10\npeers.nat = [[0.25, 'open'], [0.5, 'cone'], [0.25, 'symmetric']]";
+
+fn behind(sim: &Sim, nat: Nat) -> Vec<PeerNo> {
+    sim.peers().filter(|peer| sim.population().traits(*peer).nat == nat).collect()
+}
+
+/// How many of these players, who all act at once, have that saved within `seconds`.
+fn saved(sim: &mut Sim, seconds: u64, players: &[PeerNo], action: fn(PeerNo) -> Action) -> usize {
+    let sent = Vec::from_iter(players.iter().map(|&player| (player, sim.send(player, action(player)))));
+    sim.run_for(secs(seconds));
+    sent.into_iter().filter(|&(player, id)| sim.outcome(player, id).is_some_and(is_saved)).count()
+}
+
+fn greeting(_: PeerNo) -> Action {
+    Action::Say { text: "x".into() }
+}
+
+#[test]
+fn players_who_were_cut_off_together_for_a_minute_save_soon_after_it_heals() {
+    let mut sim = busy_world(&format!("peers.online = 30\n{HOMES}"));
+    sim.run_for(secs(20));
+    let few = Vec::from_iter(sim.peers().take(4));
+    let cut = sim.partition(&few, Direction::Both);
+    sim.run_for(secs(60));
+    sim.mend(cut);
+    let healed = sim.now();
+    few.iter().for_each(|player| sim.gets_through(10, *player));
+    assert!(sim.now() - healed < secs(10));
+    sim.assert_promises_kept();
+}
+
+#[test]
+#[should_panic(expected = "known issue K44")]
+fn a_failover_on_disks_whose_syncs_take_two_seconds_does_not_outlast_an_action() {
+    let mut sim = busy_world("seed = 1");
+    sim.peers().for_each(|peer| sim.condition(peer, |disk| disk.fsync = secs(2)));
+    sim.run_for(secs(60));
+    let (player, _, coordinator) = sim.guest();
+    sim.saves(player, greeting(player));
+    sim.crash(coordinator, DiskFate::Kept);
+    let outcome = sim.act(player, greeting(player));
+    sim.gets_through(60, player);
+    assert!(is_saved(outcome), "known issue K44: it ended as {outcome:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue K45")]
+fn players_behind_symmetric_routers_play_on_while_the_only_open_peer_sags() {
+    let mut sim = busy_world(&format!("seed = 1\npeers.online = 16\n{HOMES}"));
+    let (open, players) = (behind(&sim, Nat::Open), behind(&sim, Nat::Symmetric));
+    sim.run_for(secs(20));
+    for &peer in &open[1..] {
+        sim.leave(peer);
+        sim.run_for(secs(5));
+    }
+    sim.run_for(secs(30));
+    players.iter().for_each(|player| sim.gets_through(30, *player));
+    sim.condition(open[0], |line| line.uplink_mbit = 0.5);
+    let counts = [(); 4].map(|()| saved(&mut sim, 10, &players, greeting));
+    assert_eq!(counts, [players.len(); 4], "known issue K45: they are cut off");
+}
+
+#[test]
+#[should_panic(expected = "known issue K47")]
+fn an_updated_player_sails_to_an_island_whose_voters_have_not_updated() {
+    let mut sim = Sim::story("seed = 1\npeers.online = 30\nworld.cells_per_peer = 0.5\nworld.cell_kb = 10");
+    sim.run_for(secs(10));
+    let mut updated = sim.voters(sim.cell_of(FOUNDER).unwrap());
+    updated.extend((!updated.contains(&FOUNDER)).then_some(FOUNDER));
+    for &peer in &updated {
+        update(&mut sim, peer);
+        sim.run_for(secs(2));
+    }
+    let able = |cell: &CellId| sim.voters(*cell).iter().filter(|voter| updated.contains(voter)).count();
+    let cell = (0..15).map(CellId).min_by_key(able).unwrap();
+    sim.obey(Order::Switch(FOUNDER));
+    sim.run_for(secs(10));
+    assert_eq!(sim.look(FOUNDER).view.rules, next::RULES.version, "the scene is not set");
+    let outcome = sim.act(FOUNDER, Action::Sail { cell });
+    assert!(is_saved(outcome), "known issue K47: it ended as {outcome:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue K36")]
+fn no_cell_freezes_when_most_peers_on_thin_lines_vanish_five_seconds_apart() {
+    let cells = "world.cells_per_peer = 5\nworld.cell_kb = 2000";
+    let mut sim = Sim::story(&format!("seed = 2\npeers.online = 20\npeers.uplink_mbit = [[1, 1.5]]\n{cells}"));
+    sim.run_for(secs(25));
+    for peer in (0..11).map(PeerNo) {
+        sim.crash(peer, DiskFate::Kept);
+        sim.run_for(secs(5));
+    }
+    let frozen = (0..100).filter(|&cell| sim.judge().is_frozen(CellId(cell))).count();
+    assert_eq!(frozen, 0, "known issue K36: repairs do not keep up");
+}
+
+#[test]
+#[should_panic(expected = "known issue K35")]
+fn nobody_in_a_crowd_waits_three_seconds_when_all_its_hosts_sag() {
+    let mut sim = busy_world("seed = 1\npeers.online = 80\npeers.queue_ms = 500\npeers.uplink_mbit = [[1, 10]]");
+    for player in sim.peers() {
+        (sim.cell_of(player) != Some(ROOT)).then(|| sim.travel(player, ROOT));
+    }
+    sim.run_for(secs(20));
+    let hosts = sim.voters(ROOT);
+    let (player, end) = (sim.all_but(&hosts)[0], sim.now() + secs(20));
+    hosts.iter().for_each(|&host| sim.condition(host, |line| line.uplink_mbit = 0.5));
+    while sim.now() < end {
+        let sent = sim.now();
+        let (outcome, took) = (sim.act(player, greeting(player)), sim.now() - sent);
+        assert!(took < secs(3), "known issue K35: {outcome:?} after {took:?}");
+        sim.run_for(secs(1) / 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue K80")]
+fn a_bare_majority_does_not_wait_for_a_deposit_though_one_who_promised_has_left() {
+    let (mut sim, cell) = world();
+    let mut voters = sim.voters(cell);
+    voters.sort_by_key(|voter| sim.voters(ROOT).contains(voter));
+    let (gone, stay) = voters.split_at(5);
+    // No holder is heard to have the log, as if the copies were slow.
+    drop_where(&mut sim, |_, _, kind| kind == "ThawTalk Held");
+    kill(&mut sim, gone);
+    let is_bound = |sim: &Sim, voter| peer::stored::custodian(&sim.shelf(voter, cell)).is_some();
+    sim.within(60, "four have promised", |sim| stay.iter().all(|&voter| is_bound(sim, voter)));
+    sim.run_for(secs(2));
+    kill(&mut sim, &stay[..1]);
+    restart(&mut sim, &gone[..2]);
+    let together = sim.now();
+    sim.within(40, "the cell runs", |sim| runs(sim, cell));
+    let took = sim.now() - together;
+    assert!(took < secs(5), "known issue K80: it took {took:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue K83")]
+fn many_newcomers_to_a_world_behind_routers_play_within_ten_seconds() {
+    let shape = "seed = 2\npeers.online = 16\nworld.cells_per_peer = 0.25\nworld.cell_kb = 10";
+    let mut sim = Sim::story(&format!("{shape}\npeers.nat = [[0.25, 'open'], [0.75, 'cone']]"));
+    sim.run_for(secs(20));
+    behind(&sim, Nat::Open).into_iter().for_each(|peer| sim.leave(peer));
+    sim.open_rendezvous();
+    sim.run_for(secs(60));
+    let inviter = behind(&sim, Nat::Cone)[0];
+    let newcomers = [(); 15].map(|()| sim.join(inviter));
+    sim.run_for(secs(10));
+    let waiting = newcomers.into_iter().filter(|&peer| !sim.is_in_play(peer)).count();
+    assert_eq!(waiting, 0, "known issue K83: newcomers wait");
+}
+
+#[test]
+#[should_panic(expected = "known issue K83")]
+fn friends_on_thin_lines_all_sail_to_new_islands_at_once() {
+    let mut sim = founded(1, 200_000);
+    for _ in 0..15 {
+        let friend = sim.join(FOUNDER);
+        sim.gets_through(20, friend);
+    }
+    sim.run_for(secs(20));
+    sim.peers().for_each(|peer| sim.condition(peer, |line| line.uplink_mbit = 1.0));
+    sim.run_for(secs(20));
+    let friends = sim.all_but(&[]);
+    let arrived = saved(&mut sim, 20, &friends, |friend| Action::Sail { cell: CellId((friend.0 + 1) * 7919) });
+    assert_eq!(arrived, friends.len(), "known issue K83: first sails are refused");
+}
