@@ -1,8 +1,9 @@
 /** Keeping one's avatar, by doing just what the launcher says. */
 
-import { existsSync, readdirSync, readFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { expect, test } from "vitest";
+import { inFolder } from "@driftmoor/client/node";
+import { expect, onTestFinished, test } from "vitest";
 import { button } from "./browser";
 import { Machine, twoFriends } from "./machine";
 
@@ -23,9 +24,7 @@ async function carryKey(from: Machine, to: Machine): Promise<void> {
   await to.submit();
 }
 
-test("a lone founder moves, and takes her world along", async () => {
-  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
-  const { player } = await ada.say("before");
+async function moveByBackup(ada: Machine, laptop: Machine): Promise<void> {
   await move(ada, "Skyhaven");
   await ada.page.getByRole("dialog").getByText("no friend is here").waitFor();
   await ada.screenshot("move-alone");
@@ -36,6 +35,12 @@ test("a lone founder moves, and takes her world along", async () => {
   await laptop.fill("Found a world from a backup", { "Your name": "Ada" });
   await laptop.page.locator("input[type=file]").setInputFiles(await backup.path());
   await carryKey(ada, laptop);
+}
+
+test("a lone founder moves, and takes her world along", async () => {
+  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
+  const { player } = await ada.say("before");
+  await moveByBackup(ada, laptop);
   expect(await laptop.say("after")).toEqual({ player, chat: ["before", "after"] });
 });
 
@@ -45,6 +50,8 @@ test("beside a friend, the old machine leaves by itself, and the new one plays a
   await move(ada, "Skyhaven");
   const invite = await ada.page.getByRole("textbox", { name: "Invite" }).inputValue();
   await ada.card("Skyhaven").getByText("Moved to another machine").waitFor();
+  const listed = await (await ada.page.waitForResponse("**/api/worlds")).json();
+  expect(listed).toMatchObject([{ life: "stopped", hosting: null, about: { is_founder: true } }]);
   await ada.screenshot("move");
   await laptop.fill("Join a world", { "Your name": "Ada" });
   await laptop.page.getByLabel("Invite").focus();
@@ -66,7 +73,6 @@ test("whoever left last is told in the dialog that the world needs this machine,
 test("joining a world that one has already says so, and saves the settings that were chosen beside the others", async () => {
   const [ada, bo] = await twoFriends();
   await ada.fill("Join a world", { Invite: await bo.invite("Ada's"), "World's title": "Ours" });
-  await ada.page.getByLabel("Upload at most").selectOption("2 Mbit/s");
   await ada.page.getByLabel("Disk at most").selectOption("2 GB");
   await button(ada.page, "Join").click();
   await ada.page.getByRole("dialog", { name: "You are in this world already" }).waitFor();
@@ -97,4 +103,42 @@ test("a machine that is said to hold another history joins afresh, with its avat
   expect(await bo.say("after")).toEqual({ player, chat: ["before", "after"] });
   const [kept] = readdirSync(bo.folder("-launcher")).filter((name) => name.startsWith("removed-"));
   expect(existsSync(join(bo.folder("-launcher"), kept!, "log"))).toBe(true);
+});
+
+const letter = { sent: 1, text: "meet at noon", home: null, festival: null };
+
+/** Stops the peer, and leaves the copy of that letter in its outbox. */
+async function leaveWithALetter(machine: Machine): Promise<void> {
+  const { player } = await machine.say("before");
+  await machine.post("worlds/1/leave", null);
+  const posts = [{ to: player, action: { keep_copy: { friend: "2".repeat(64), name: "Bo", letter } } }];
+  writeFileSync(join(machine.folder(), "preferences.json"), JSON.stringify({ "post 1": JSON.stringify({ posts }) }));
+}
+
+async function expectTheLetter(machine: Machine): Promise<void> {
+  await machine.say("after");
+  const client = inFolder(machine.folder());
+  onTestFinished(() => client.close());
+  await expect.poll(async () => (await client.mailbox()).friends[0]?.sent).toEqual([letter]);
+}
+
+test("a letter that still waits moves too, when the world goes along in a backup", async () => {
+  const [ada, laptop] = [await (await new Machine(1).start()).found("Skyhaven"), await new Machine(2).start()];
+  await leaveWithALetter(ada);
+  await moveByBackup(ada, laptop);
+  await expectTheLetter(laptop);
+});
+
+test("so it does to a machine that has the world already", async () => {
+  const [ada, bo] = await twoFriends();
+  await leaveWithALetter(bo);
+  const key = (await bo.post("worlds/1/ask", "key-for-successor")).out;
+  // From here on only the key has it.
+  writeFileSync(join(bo.folder(), "preferences.json"), "{}");
+  await bo.fill("Join a world", { Invite: await ada.invite("Skyhaven") });
+  await bo.page.getByLabel("Avatar").selectOption("One from another machine");
+  await bo.page.getByLabel("Secret key").fill(key);
+  await button(bo.page, "Join").click();
+  await bo.page.getByRole("dialog", { name: "You are in this world already" }).waitFor();
+  await expectTheLetter(bo);
 });

@@ -16,10 +16,10 @@ use std::path::{Path, PathBuf};
 use game::Game;
 use os::Positioned;
 use peer::Key;
-use peer::backup::{Salvage, Snapshot};
+use peer::backup::{Reached, Salvage, Snapshot};
 use peer::succession::{Sharing, Witnessed};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash, Index, RulesId, World};
+use wire::{Bytes, CellId, ChunkRef, DISK_VERSION, DISK_VERSIONS, Hash, RulesId, World};
 
 use crate::error::{At, Error};
 use crate::log::salvage::{self, Remains};
@@ -32,7 +32,7 @@ const TRAILER: usize = 8 + 32;
 /// More than any system follows, so a ring of links fails when it is opened.
 const MAX_LINKS: usize = 100;
 /// How the names begin that a peer uses in its folder.
-const OWN_NAMES: [&str; 13] = [
+const OWN_NAMES: [&str; 14] = [
     KEY_FILE,
     PROFILE_FILE,
     LOG_FILE,
@@ -41,6 +41,7 @@ const OWN_NAMES: [&str; 13] = [
     COPIES_DIR,
     DAMAGED_DIR,
     crate::ANCESTORS_DIR,
+    crate::LINEAGE_FILE,
     "anchor",
     "api",
     "config",
@@ -78,7 +79,7 @@ pub struct Damage {
     pub log: PathBuf,
     pub unreadable_bytes: u64,
     /// The last entry of each cell of which it has any trace, if it cannot be read that far.
-    pub reached: BTreeMap<CellId, Index>,
+    pub reached: BTreeMap<CellId, Reached>,
 }
 
 impl Damage {
@@ -135,7 +136,7 @@ impl Source {
     fn open_folder(path: &Path, world: World, records: Records) -> Result<Self, Error> {
         let (records, copies) = (Vec::from_iter(records.0), Copies::of(path));
         let snapshots = Vec::from_iter(peer::stored::copies(&records).chain(copies.snapshots().at(path)?));
-        let own_records = Sharing::Private.select(&records);
+        let own_records = Sharing::Private.select(records.iter().chain(&copies.clocks()));
         Ok(Self {
             world,
             sound_snapshots: snapshots.len(),
@@ -194,6 +195,13 @@ impl Source {
             path: path.to_owned(),
             chunks: Shelf::File(file, places),
         })
+    }
+
+    /// Gives a folder's sound chunk a second name among `others`, so that it takes no more room. Says whether it could.
+    pub fn share_chunk(&self, hash: Hash, others: &Chunks) -> bool {
+        let Shelf::Folder(all) = &self.chunks else { return false };
+        let sound = all.iter().find(|chunks| matches!(chunks.read(hash), Ok(Some(_))));
+        sound.is_some_and(|chunks| fs::hard_link(chunks.path(hash), others.path(hash)).is_ok())
     }
 
     /// `None` unless it has a sound one.
@@ -298,6 +306,12 @@ impl Draft {
                 Ok(None)
             }
             Err(Error::OtherVersion { .. } | Error::OtherRules { .. }) => Err(Error::OthersBackup(self.path.clone())),
+            // Whoever goes back to that release has no other.
+            Ok(Source { chunks: Shelf::File(ref file, _), .. })
+                if read_at(file, 0, HEADER as u64).at(&self.path)? != header() =>
+            {
+                Err(Error::OthersBackup(self.path.clone()))
+            }
             opened => opened.map(Some),
         }
     }

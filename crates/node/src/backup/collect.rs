@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result};
 use futures_util::{TryStreamExt, future};
 use game::Game;
-use peer::backup::{Age, Snapshot, Survey};
+use peer::backup::{Age, InboxCopy, Snapshot, Survey};
 use peer::succession::{Collect, Sharing, as_received};
 use serde::de::DeserializeOwned;
 use store::{Draft, Source};
@@ -25,6 +25,9 @@ const GLANCE: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct Collected {
     pub asked: usize,
+    pub inboxes: Vec<InboxCopy>,
+    /// Those who have given all the records of a sound folder.
+    pub givers: Vec<PeerId>,
     /// Each friend that has not, and the cells of which it has or may have a later copy.
     shortfalls: BTreeMap<PeerId, (Shortfall, BTreeSet<CellId>)>,
 }
@@ -95,14 +98,17 @@ pub async fn collect(
         }
     }
 
-    let Collection { mut draft, snapshots, listings, .. } = all;
+    let Collection { mut draft, snapshots, listings, shortfalls: failures, .. } = all;
+    let (mut inboxes, mut givers) = (Vec::new(), Vec::new());
     for (friend, listing) in listings {
         let Listing::Folder(index) = listing else { continue };
+        inboxes.extend(index.inbox);
+        givers.extend(Some(friend.id).filter(|it| index.damage.is_empty() && !failures.contains_key(it)));
         index.damage.into_iter().for_each(|it| draft.note(&format!("peer {:.8}", friend.id), it));
     }
     draft.own_records.extend(ask_own::<Option<_>>(client, Collect::Lineage).await?);
     draft.finish(game.id(), sources[0].world, snapshots)?;
-    Ok(Collected { asked, shortfalls })
+    Ok(Collected { asked, inboxes, givers, shortfalls })
 }
 
 struct Collection<'a> {

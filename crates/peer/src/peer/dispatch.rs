@@ -167,7 +167,7 @@ impl Peer {
                 self.host_names.tell(&mut env.net, &from);
                 elsewhere.inspect(|&cell| self.direct_newcomer(from, cell));
             }
-            Message::Successor(talk) => self.on_successor_talk(from, talk),
+            Message::Successor(talk) => self.successors.on_talk(&mut self.env, &self.host, from, talk),
             Message::Bans(talk) => self.on_ban_talk(from, talk),
             Message::Admission(talk) => self.on_admission_talk(from, talk),
             Message::Answer(cell, Answer::Queued(ticket)) => self.on_queued(cell, *ticket),
@@ -229,6 +229,10 @@ impl Peer {
             }
             Message::Copies(talk) => self.on_copy_talk(from, talk),
             Message::Route(cell, RouteTalk::InTransit) => host.show_transit(env, from, cell),
+            Message::Route(cell, RouteTalk::Check(assertion)) => host.on_check(env, from, cell, assertion),
+            Message::Route(cell, RouteTalk::Checked(assertion, holds)) => {
+                self.player.on_checked(env.net.now, from.id, (cell, *assertion), holds)
+            }
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
             Message::Route(cell, RouteTalk::Afar(tag, marks_read)) => {
                 host.on_peek(env, from, cell, Some(tag));
@@ -259,7 +263,10 @@ impl Peer {
             Message::Feed(cell, FeedTalk::Draft(receipt, draft)) => {
                 env.on_receipt(from, cell, receipt, WithReceipt::Draft(draft))
             }
-            Message::Feed(cell, FeedTalk::Receipt(receipt, shares)) => {
+            Message::Feed(cell, FeedTalk::Receipt(receipt, shares, saved)) => {
+                for saved in saved.0.into_iter().flatten().filter(|_| env.routes.is_voter(&env.net, cell, from.id)) {
+                    self.player.on_seconded(env.net.now, from.id, cell, saved);
+                }
                 host.on_receipt(env, from.id, cell, receipt);
                 env.on_receipt(from, cell, receipt, WithReceipt::Shares(shares))
             }
@@ -298,8 +305,10 @@ impl Peer {
             CopyTalk::Tell { until, cells } => self.inquiries.changes.on_told(net, from.id, until, cells),
             CopyTalk::Collect { serial, cell } => self.host.serve_collector(net, from, serial, cell),
             CopyTalk::CollectPart { serial, part } => {
-                net.effects.push(Effect::ReadPart(Box::new(crate::io::Collector { friend: from, serial, part })))
+                let inbox = net.lineages.bans.authority_of(&net.world, from.id).and(net.inbox_cell());
+                net.effects.push(Effect::ReadPart(Box::new(crate::io::Collector { friend: from, serial, part, inbox })))
             }
+            CopyTalk::Clocks { serial } => self.host.serve_clocks(net, from, serial),
             CopyTalk::Collected { serial, data } => self.inquiries.on_collected(net, from.id, serial, data),
             CopyTalk::Want { cell, serial, have } => self.host.serve_copy(net, from, cell, serial, &have),
         }

@@ -8,14 +8,14 @@ use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, Order, PeerId, Set, 
 
 use super::announcer::{Announcement, MAX_PEERS};
 use super::heard::{Heard, Verified, describe};
-use super::{Holdings, Sharing};
+use super::{Holdings, Sharing, age_of};
 use crate::Key;
 use crate::authority::Authority;
 use crate::backup::{MAX_COPIED_CELLS, NewWorld};
-use crate::cell::{Clocks, tree};
+use crate::cell::tree;
 use crate::disk::Record;
 use crate::lineages::{Expulsions, Lineages};
-use crate::message::{Inventory, News, Notice};
+use crate::message::{Inventory, News, Notice, Parting};
 use crate::net::Orders;
 
 /// A friend who has missed more successions than this needs an invite.
@@ -33,6 +33,7 @@ pub struct Inheritance {
     authority: Authority,
     /// The bans, as they are stored.
     bans: Records,
+    givers: Vec<PeerId>,
 }
 
 impl Inheritance {
@@ -40,13 +41,19 @@ impl Inheritance {
     pub fn of(world: World, me: PeerId, records: Records, date: Duration) -> Self {
         let mut authority = Authority::load(&world, me, &records);
         authority.lineages.bans.set_date(date);
-        Self { world, me, records, bans: authority.lineages.bans.take_records(), authority }
+        Self { world, me, records, bans: authority.lineages.bans.take_records(), authority, givers: Vec::new() }
     }
 
     /// Adds the records of backups and of other folders.
     pub fn with<'a>(self, others: impl IntoIterator<Item = &'a (Key, Bytes)>) -> Self {
         let date = Duration::from_secs(self.authority.lineages.bans.date.into());
-        Self::of(self.world, self.me, [self.records, Sharing::BackedUp.select(others)].concat(), date)
+        let records = [self.records, Sharing::BackedUp.select(others)].concat();
+        Self::of(self.world, self.me, records, date).given_by(self.givers)
+    }
+
+    /// These friends have just given all their records, and so all that they have signed.
+    pub fn given_by(self, givers: Vec<PeerId>) -> Self {
+        Self { givers, ..self }
     }
 
     fn lineage(&self) -> Option<&Lineage> {
@@ -93,7 +100,7 @@ impl Inheritance {
             name: self.name().unwrap_or(name.into()),
             date: date.as_secs(),
             last_played: age_of(new, &self.records, date).map(|age| date.saturating_sub(age).as_secs()),
-            inventory: inventory_of(new),
+            inventory: inventory_of(new).map(|it| it.with_parting(Parting::new(date.as_secs(), &self.givers))),
         };
         // Whoever is still in an earlier world comes straight here, and loses what the first successor of that lacked.
         let earlier = self.announcements().into_iter().map(|earlier| {
@@ -117,7 +124,7 @@ impl Inheritance {
 
     /// This key's own records in a world that it [leads to](Self::leads_to).
     pub fn follow(&self, world: &World) -> Records {
-        let (founded, mut records) = match self.notices().into_iter().find(|it| it.notice.news.successor == *world) {
+        let (parting, mut records) = match self.notices().into_iter().find(|it| it.notice.news.successor == *world) {
             // Of earlier worlds' news, only a founder can sign what is true now.
             Some(Verified { notice, shared, .. }) => {
                 let earlier = shared.map(|ancestor| Announcement {
@@ -125,26 +132,18 @@ impl Inheritance {
                     notice: notice.clone(),
                     to_call: self.contacts(&[]),
                 });
-                (Some(notice.news.date), self.records_with(notice, earlier))
+                (notice.news.parting(), self.records_with(notice, earlier))
             }
-            None if self.is_member_of(world) => (None, self.own_records(&[])),
+            None if self.is_member_of(world) => (Parting::UNKNOWN, self.own_records(&[])),
             None => return Vec::new(),
         };
         let takeover = self.authority.orders.latest().filter(|it| it.takeovers() > 0 && it.staff().founder == self.me);
         let Lineages { bans, expulsions, .. } = &self.authority.lineages;
-        let (mut inherited, mut earlier) = (bans.bequeath(takeover, founded), Expulsions::default());
-        match founded {
-            Some(date) => _ = earlier.merge(&self.world, &expulsions.until(date)),
-            None => inherited.expulsions = expulsions.digest().map(|_| Box::new(expulsions.stored())),
-        }
-        records.extend([inherited.record(), (Record::Expulsions.key(), encode(&earlier.stored()))]);
+        let mut brought = Expulsions::default();
+        brought.merge(&self.world, &expulsions.bequeath(&parting));
+        records.push(bans.bequeath(takeover, &parting).record());
+        records.push((Record::Expulsions.key(), encode(&brought.stored())));
         records
-    }
-
-    /// The others who have rulings from before that successor's founding which this key cannot bring along.
-    pub fn signers_needed(&self, successor: &Successor) -> Vec<PeerId> {
-        let inherited = self.authority.lineages.bans.bequeath(None, Some(successor.founded));
-        inherited.signers_needed().into_iter().filter(|&it| it != self.me).collect()
     }
 
     /// The order, the bans and the expulsions.
@@ -212,40 +211,6 @@ impl Inheritance {
     fn decoded<T: DeserializeOwned>(&self, record: Record) -> Vec<T> {
         self.each(record).filter_map(|value| decode(value).ok()).collect()
     }
-}
-
-/// How long before `date` the cells of `new` were last played in, if the records of those who had them can tell.
-pub fn age_of<'a>(
-    new: &NewWorld,
-    records: impl IntoIterator<Item = &'a (Key, Bytes)>,
-    date: Duration,
-) -> Option<Duration> {
-    let clocks = records.into_iter().filter(|(key, _)| *key == Record::Clocks.key());
-    clocks.filter_map(|(_, clocks)| new.age(decode(clocks).ok()?, date)).min()
-}
-
-/// The founder's record by which the clocks of `new` run on, from the `records` of those who hosted its cells.
-pub fn clocks_of(new: &NewWorld, records: &[(Key, Bytes)], date: Duration) -> (Key, Bytes) {
-    let known = Record::Clocks.each_in(records).filter_map(|it| decode::<Clocks>(it).ok());
-    let mut ticks = Vec::from_iter(known.flat_map(|it| it.at(date)).filter(|&(cell, _)| new.has(cell)));
-    ticks.sort_by_key(|&(cell, tick)| (cell, std::cmp::Reverse(tick)));
-    ticks.dedup_by_key(|&mut (cell, _)| cell);
-    (Record::Clocks.key(), encode(&Clocks { date, ticks }))
-}
-
-/// A record for a friend who collects. Two machines' dates may differ, so clocks go as they read at this one's `date`.
-pub fn as_offered(record: (Key, Bytes), date: Duration) -> (Key, Bytes) {
-    with_clocks(record, |clocks| Clocks { date, ticks: clocks.at(date).collect() })
-}
-
-/// A record that a friend has just [offered](as_offered), by this machine's `date`.
-pub fn as_received(record: (Key, Bytes), date: Duration) -> (Key, Bytes) {
-    with_clocks(record, |clocks| Clocks { date, ..clocks })
-}
-
-fn with_clocks((key, value): (Key, Bytes), change: impl FnOnce(Clocks) -> Clocks) -> (Key, Bytes) {
-    let clocks = Some(&value).filter(|_| key == Record::Clocks.key()).and_then(|it| decode(it).ok());
-    (key, clocks.map_or(value, |it| encode(&change(it))))
 }
 
 /// The order that holds by the records of several folders, of which the heir's own come first.

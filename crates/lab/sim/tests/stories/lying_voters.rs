@@ -3,17 +3,16 @@
 use driftmoor_sim::{Sim, Verdict};
 use peer::Falsehood::{self, *};
 use peer::Note;
-use peer::hostile::{self, Lie};
+use peer::hostile;
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
 use wire::CellId;
 
-use crate::pretenders::tell;
 use crate::telling::{Telling, is_saved, secs};
 
 const WORLD: &str = "peers.online = 16\nworld.cells_per_peer = 0.5";
 
-fn at_play() -> (Sim, PeerNo, CellId, PeerNo) {
+pub fn at_play() -> (Sim, PeerNo, CellId, PeerNo) {
     let mut sim = Sim::story(WORLD);
     sim.run_for(secs(10));
     let (player, cell, coordinator) = sim.guest();
@@ -76,6 +75,20 @@ fn a_coordinator_can_neither_vote_its_fellows_out_nor_made_up_keys_in() {
         assert_ne!(sim.coordinator(cell), Some(liar));
         sim.assert_promises_kept();
     }
+}
+
+/// As in the swarm's seed 700000123.
+#[test]
+#[should_panic(expected = "known issue K56: the cell stays halted")]
+fn a_cell_that_has_come_to_need_a_liar_resumes_once_that_has_stopped_lying() {
+    let (mut sim, player, cell, liar) = at_play();
+    let lost = sim.majority_of(cell, &[player, liar]);
+    lost[1..].iter().for_each(|&it| sim.crash(it, DiskFate::Empty));
+    sim.have_lie(liar, &[LogGarbage]);
+    sim.say(player, "is anybody there?");
+    sim.have_lie(liar, &[]);
+    sim.run_for(secs(60));
+    assert!(is_saved(sim.say(player, "and now?")), "known issue K56: the cell stays halted");
 }
 
 #[test]
@@ -158,30 +171,19 @@ fn followers_whose_own_disks_hold_up_a_commit_do_not_blame_the_coordinator() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 46: a coordinator's word is taken")]
-fn no_client_is_told_saved_for_what_nobody_holds() {
-    let (mut sim, player, _, liar) = at_play();
-    sim.have_lie(liar, &[FeignSaved]);
-    let id = sim.send(player, rules::Action::Say { text: "is this kept?".into() });
-    sim.run_for(secs(1));
-    assert!(!sim.outcome(player, id).is_some_and(is_saved), "known issue 46: a coordinator's word is taken");
-}
-
-#[test]
-#[should_panic(expected = "known issue 46: a voter's word is taken")]
-fn no_voter_can_end_a_players_session() {
-    let (mut sim, player, cell, coordinator) = at_play();
-    let liar = sim.majority_of(cell, &[player, coordinator])[0];
-    let began = sim.now();
-    tell(&mut sim, liar, player, cell, [Lie::Forked]);
-    sim.run_for(secs(15));
-    let is_out = sim.was_told(player, began, |it| *it == api::Reply::Waiting { why: api::Wait::TwoHistories });
-    assert!(!is_out, "known issue 46: a voter's word is taken");
-}
-
-#[test]
-#[should_panic(expected = "known issue 46: nobody checks the founders")]
+#[should_panic(expected = "known issue K52: nobody checks the founders")]
 fn a_coordinator_cannot_leave_an_unborn_cell_dead() {
+    assert!(is_born_after(ForgeFounders), "known issue K52: nobody checks the founders");
+}
+
+#[test]
+#[should_panic(expected = "known issue K52: a coordinator chooses the founders alone")]
+fn nor_by_naming_itself_as_the_only_founder() {
+    assert!(is_born_after(FoundAlone), "known issue K52: a coordinator chooses the founders alone");
+}
+
+/// Whether a cell that a player sails to is born, after the root's coordinator has told this lie for a while.
+fn is_born_after(lie: Falsehood) -> bool {
     let mut sim = Sim::story("world.start = 'founded'\npeers.online = 6\nworld.cells_per_peer = 20");
     sim.within(30, "the root has five voters", |sim| sim.voters(CellId(0)).len() >= 5);
     let liar = sim.coordinator(CellId(0)).unwrap();
@@ -190,10 +192,10 @@ fn a_coordinator_cannot_leave_an_unborn_cell_dead() {
     sim.run_for(secs(10));
     let liar = sim.coordinator(CellId(0)).unwrap();
     let unborn = (1..120).map(CellId).find(|&it| sim.voters(it).is_empty()).unwrap();
-    sim.have_lie(liar, &[ForgeFounders]);
+    sim.have_lie(liar, &[lie]);
     sim.run_for(secs(3));
     sim.have_lie(liar, &[]);
     sim.send(player, rules::Action::Sail { cell: unborn });
     sim.run_for(secs(20));
-    assert!(sim.coordinator(unborn).is_some(), "known issue 46: nobody checks the founders");
+    sim.coordinator(unborn).is_some()
 }
