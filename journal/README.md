@@ -647,6 +647,17 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - K25: [K25. A cell was left with two voters](bug-k25-an-old-disk-of-a-pair.md)
 - K27: [K27. A promiser beside a change of voters waits for its custodian](bug-k27-a-promiser-beside-a-change.md)
 - K30: [K30. Near 200 online, some cells thaw and others do not](bug-k30-thaws-near-the-threshold.md)
+- K42: [K42. A peer that hosted nothing knew nobody after a crash](bug-k42-contacts-that-have-moved.md)
+- K38: [K38. A hidden peer took itself for open after a start](bug-k38-open-after-a-start.md)
+- K37: [K37. Asks that nobody answered held up all other copies](bug-k37-unanswered-rescues.md)
+- K47: [K47. After an order, an island whose voters have not updated cannot be entered](bug-k47-crossings-after-an-order.md)
+- K44: [K44. On very slow disks a failover outlasts an action](bug-k44-failovers-on-slow-disks.md)
+- K45: [K45. A sag of the only open peer cuts players off](bug-k45-the-only-open-peer-sags.md)
+- K33, K34: [K33, K34. Two faults of large live runs](bug-k33-refusals-after-a-cut.md)
+- K36: [K36. Repairs do not keep up with a mass logoff](bug-k36-mass-logoff.md)
+- K79: [K79. In a world of two, a death is noticed after up to four seconds](bug-k79-a-death-in-a-world-of-two.md)
+- K80: [K80. A bare majority waits behind a slow deposit](bug-k80-a-majority-behind-a-deposit.md)
+- K83: [K83. Newcomers behind routers wait, and first sails are refused under load](bug-k83-newcomers-and-first-sails.md)
 - K31: [K31, K32. Starved worlds, and the return of calmer storms](bug-k31-starved-worlds.md)
 - K41: [K41. On FAT each reboot made a copy](bug-k41-fat.md)
 - K48: [K48. A lying coordinator forks its cell](bug-k48-two-histories.md)

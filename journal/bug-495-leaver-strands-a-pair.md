@@ -13,4 +13,7 @@ Only the moment of such a leaver's exit changes, within the usual bound. This is
 **It passes with cell 1 excused, not recovered.** p11 gets its vote back. But p4 crashes every two seconds, nobody takes p11's place, and at 32.8 s, with both others down, p11 leaves with the `KeptVotes` warning.
 That is the existing excuse of a majority lost for good. At `7edaaed0` cell 1 recovered, and cell 3 was excused.
 
-**Not mended.** A leaver whose goodbye runs out while the pair is still stranded gives no warning. If it is killed at that point, the cell waits for it, and `excuse_as_three` has no such case.
+**The warning.** A leaver whose goodbye ran out beside the stranded pair gave none, since it has no vote. It now does. `goodbyes::a_leaver_whose_goodbye_runs_out_…` fails without that.
+
+**Not mended.** The cell still waits for that leaver, one that is killed cannot warn, and `excuse_as_three` has no such case.
+In many timings that were tried for the story, the leaver exited soon after the coordinator's death, without having applied its demotion and with no warning. The cell then waited too.

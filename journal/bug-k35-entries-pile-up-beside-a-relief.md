@@ -21,3 +21,8 @@ I had blamed the cascade, as an earlier entry does. That was wrong.
 **Three more stories** failed with the same shift, and were not changed either:
 - In two of `strangers`, a handover for a few milliseconds' gain came while a traveller's offer was open, and went to a voter whose disk had just become slow. Such a handover now waits for the crossing.
 - In `forged_entries::a_coordinator_cannot_destroy_a_traveller_…` the liar never told its lie, since it waited for an entry to put it in. It now proposes one.
+
+## Left
+
+Among 80 players whose nine hosts fall to 500 kbit/s, an action waited 7.6 and 10 s on two seeds, and relief came after 12 and 15 s. No more code was tried.
+`long_waits::nobody_in_a_crowd_waits_…` is expected to fail.
