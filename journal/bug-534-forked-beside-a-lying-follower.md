@@ -9,4 +9,5 @@ By then the checker had seen no lie in that cell among under five voters, though
 
 **Not mended,** and no fix was tried.
 
-**Test.** `a_follower_that_poses_as_the_coordinator_…`, in the swarm's `seeds.rs`, is expected to fail. It has not been shrunk, so a change of timing may take its scene away.
+**Test.** None yet. It shows at `f73a47dc`. The expected failure `a_follower_that_poses_as_the_coordinator_…` was never shrunk, and later changes took its scene away:
+none of 32 runs of that scenario, on consecutive seeds, ended in `diverged`. So it was removed. That does not show that the cause is gone.
