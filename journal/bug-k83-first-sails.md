@@ -23,7 +23,8 @@ Any change shifts all later timing, so six seeds do not show how much rarer refu
 
 ## What is left
 
-No mend of these was tried, and neither has an expected failure.
+No mend of these was tried, and neither has an expected failure of its own.
+`long_waits::friends_on_thin_lines_…` is one for [first sails that are refused on thin lines](bug-k83-newcomers-and-first-sails.md), whose cause is not traced.
 
 - **Seed 3: the request for votes overtakes `Wake`.** A friend who had just started probed 305 cells within half a second, and the parent's uplink had a queue of 0.8 s.
   Two of four founders were asked to vote before they were woken, and answered `Unfilled`. The candidate stood again only 1.75 s later.
