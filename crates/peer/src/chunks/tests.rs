@@ -3,8 +3,7 @@ use crate::sizes::{ENDANGERED, GROUP_SIZE};
 
 #[test]
 fn endangered_cells_whose_holders_send_nothing_do_not_hold_up_other_copies() {
-    let mut peer = crate::peer::tests::lone_peer(1);
-    let (net, mut chunks) = (&mut peer.env.net, Chunks::default());
+    let (net, mut chunks) = (&mut Net::of_a_lone_peer(), Chunks::default());
     let holder = |n: u8| Contact::new(PeerId([n; 32]), ([127, 0, 0, 1], 100 + u16::from(n)).into());
     let chunk = |n: u8| ChunkRef { hash: Hash::of(&[n]), len: 64 << 10 };
     for (cell, ahead) in (0..).zip([ENDANGERED - 1, ENDANGERED - 1, ENDANGERED - 1, GROUP_SIZE - 1]) {
