@@ -636,6 +636,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 532: [532. What a liar does among under five outlasts it](bug-532-liar-among-few.md)
 - 533: [533. A voter is still behind long after a burst](bug-533-voter-behind-after-a-burst.md)
 - 534: [534. Honest peers raise `forked` beside a lying follower](bug-534-forked-beside-a-lying-follower.md)
+- 535: [535: an avatar lacks an item after most peers crash](bug-535-item-missing-after-crashes.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)
