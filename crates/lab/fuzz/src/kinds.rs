@@ -43,14 +43,8 @@ pub fn orders_in(tapes: &[Vec<u8>]) -> impl Iterator<Item = &[u8]> {
 }
 
 /// Each follows a true message, and has its sender and its first bytes: the cell, and in a group the member ids and the epoch.
-/// So it gets as far into the peer as that did. The rest of it is zeros, for the fuzzer to fill in, or ones if zeros do not decode.
+/// So it gets as far into the peer as that did. The rest of it is zeros, for the fuzzer to fill in.
 pub fn the_rest(tapes: &[Vec<u8>]) -> Vec<Vec<u8>> {
-    let with_zeros = the_rest_filled_with(0, tapes);
-    let with_ones = the_rest_filled_with(1, &[&with_zeros, tapes].concat());
-    [with_zeros, with_ones].concat()
-}
-
-fn the_rest_filled_with(filler: u8, tapes: &[Vec<u8>]) -> Vec<Vec<u8>> {
     let (mut known, mut tried, mut made) = (messages_in(tapes), BTreeSet::new(), Vec::new());
     let mut models = VecDeque::from_iter(tapes.iter().rev().cloned());
     while let Some(tape) = models.pop_front() {
@@ -59,7 +53,7 @@ fn the_rest_filled_with(filler: u8, tapes: &[Vec<u8>]) -> Vec<Vec<u8>> {
             continue;
         }
         for (at, variant) in (0..model.len().min(HEAD)).rev().flat_map(|at| (0..VARIANTS).map(move |it| (at, it))) {
-            let bytes = [&model[..at], &[variant], &[filler; 512]].concat();
+            let bytes = [&model[..at], &[variant], &[0; 512]].concat();
             if let Some((kinds, len)) = kinds_of(&bytes).filter(|(kinds, _)| kinds.iter().any(|it| !known.contains(it)))
             {
                 known.extend(kinds);
