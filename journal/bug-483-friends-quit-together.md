@@ -41,3 +41,5 @@ A leaver won, and handed the cell back. Each round added to the queue, and no vo
 Waiting was not kept: a stayer whose own play fills its line would never be handed anything.
 
 **Test.** `so_do_seven_who_quit_together`, which was the expected failure.
+
+**Still open on real processes.** One run of the tester's script with this fix, at a load of about 120 on 32 cores, left 78 of 415 cells waiting. That is not traced, and it was not run on a quiet machine.

@@ -15,3 +15,5 @@ It was a regression from the fix of [406](bug-406-long-set-back.md#short-visits-
 
 If the newer cell cannot be set back, as after over five minutes of play, the trade is still split. Before 406 the whole older cell was emptied then, and Cy had nothing either, though the report named him.
 `a_trade_before_long_play_abroad_is_kept_whole_or_not_at_all` is the expected failure. By reading, a purchase that was paid with something gathered since the backup looks like taking from a chest, and is not set back.
+
+**The tester's script still shows the bug** with this mend, in one run by the real clock. So only the unit test's scene is known to be mended.

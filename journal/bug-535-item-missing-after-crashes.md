@@ -20,3 +20,7 @@ All peers were open. The same avatar then lacks 17.8 in the same cell, at versio
 
 `seeds::an_avatar_keeps_its_items_though_most_peers_crash_at_once` runs that seed, and is expected to fail with that verdict.
 `seeds::worlds_under_earlier_rules_…` still demands its other 35 seeds.
+
+## A trace
+
+At 20.513 s, 68 ms before its peer crashed, that player sent `Build` of `binaa`, which is no built-in design, and had no outcome before the crash. So the item was probably spent, and the judge does not allow for an unseen build of a patched design. That is not confirmed.
