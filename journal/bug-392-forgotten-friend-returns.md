@@ -14,3 +14,8 @@ We did not drop every card of a forgotten friend, since two who had forgotten ea
 **Test.** "a forgotten friend who takes a new name stays forgotten", in a browser on real peers, and `mail::an_update_renames_a_friend_…`. Both failed before.
 
 **Left.** Under rules 18 the update is filed, so `letters` lists its writer (`mail::nor_does_it_under_rules_18`). A page of an earlier release does not mark its updates.
+
+## A regression
+
+`earnest.test.ts` failed once: Bob's map never showed Ada. Her update had replaced her first card before his page had read that, and the page took him to have forgotten her.
+Without the two tests before it, that scene failed in seven runs of eleven. A friend who has not answered yet now gets a plain card. So one who forgets her without ever having answered may have her back.

@@ -9,4 +9,3 @@ Models saw these while they tested or mended something else. None is traced, and
 - A tab that stays open across `refound` says that its peer is not answering, and shows delivered letters as undelivered.
 - A folder that `ancestors/` puts over its limit refuses writings with "too many actions are waiting".
 - From reading: `follow` checks for no room. `key export` between an import and a join omits the letters that were brought. After a restart, voters may withhold key shares under a coordinator of 0.1.0.
-- `web/test/earnest.test.ts` failed once, at a load near 190: for 90 s a friend's map lacked the home that Ada had just claimed. The card that tells of it is new with 392.

@@ -100,8 +100,9 @@ export class Mail {
   }
 
   /** Tells a friend the player's name and home, unless they have forgotten the player. */
-  update(friend: Person): void {
-    this.write(friend, "", UPDATE);
+  update(friend: PenFriend): void {
+    // It takes the place of a card that they may not have seen yet.
+    this.write(friend, "", friend.received.length ? UPDATE : null);
   }
 
   async forget(friend: PeerId): Promise<void> {
