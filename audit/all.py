@@ -29,6 +29,7 @@ PARTS = {
     "overlap-small": ["overlap.py", "--peers=6", "--cells=16", "--lag=10", "--then-doctor", "--scenes", *AMONG_FRIENDS],
     "overlap-disks": ["overlap.py", "--peers=6", "--cells=16", "--scenes", "founders_disk", "disk_of_two", "disk_of_three", "disk_of_four"],
     "overlap-branch": ["overlap.py", "--peers=14", "--branch=12", "--always-on=2", "--scenes", "volley", "mass_goodbye", "late_removal"],
+    "overlap-mixed": ["overlap.py", "--peers=8", "--cells=16", "--lag=10", "--mixed=2", "--scenes", "patches", "shuttles", *AMONG_FRIENDS],
     "single-small": ["run.py", "--peers=4", "--cells=16", "--rate=15"],
 }
 VERDICTS = {0: "held", 1: "VIOLATED"}

@@ -109,6 +109,7 @@ def main():
     parser.add_argument("--minutes", type=float, help="begin no scene after this long")
     parser.add_argument("--binary", default=os.environ.get("DRIFTMOOR"), help="default: $DRIFTMOOR")
     parser.add_argument("--earlier", default=os.environ.get("DRIFTMOOR_EARLIER"), help="an earlier release, for `earlier_folders`")
+    parser.add_argument("--mixed", type=int, default=0, metavar="N", help="so many peers in four stay on that release, the founder too")
     parser.add_argument("--next", default=os.environ.get("DRIFTMOOR_NEXT"), help="driftmoor-next, for `release`")
     parser.add_argument("--sync", type=int, default=5, metavar="MS", help="what each sync takes beyond the disk's own time")
     parser.add_argument("--out", type=Path, help="keep the record and the peers' logs here")
@@ -120,7 +121,10 @@ def main():
         return judge(options.check) if options.check else doctor(options.doctor)
     if not options.binary:
         parser.error("name the peer's program in DRIFTMOOR")
-    if options.scenes and "earlier_folders" not in options.scenes:
+    if options.mixed and not options.earlier:
+        print("NOT CHECKED: two releases side by side, which takes --earlier")
+        return 0
+    if options.scenes and "earlier_folders" not in options.scenes and not options.mixed:
         options.earlier = None
     with tempfile.TemporaryDirectory(prefix="driftmoor-overlap-") as root:
         root = Path(root)

@@ -26,13 +26,16 @@ class World(audit_world.World):
         super().__init__(options.binary, root, recorder, options.seed, options.rate)
         self.always_on, self.cells, self.homesteads, self.is_cut, self.disk_spent = options.always_on, options.cells, set(), False, False
         self.lag, self.options, self.hosts = options.lag / 1000, options.peer_option, itertools.count(80, -1)
-        self.hidden, self.branch, self.has_thaws = options.hidden, options.branch, options.thaws
+        self.hidden, self.mixed, self.branch, self.has_thaws = options.hidden, options.mixed, options.branch, options.thaws
         self.this_binary, self.earlier_binary, self.next_binary = options.binary, options.earlier, options.next
         self.binary, self.sync_ms, self.is_fragile = options.earlier or options.binary, options.sync, False
 
     def new_peer(self):
-        self.everybody.append(Peer(self, len(self.everybody) + 1))
-        return self.everybody[-1]
+        peer = Peer(self, len(self.everybody) + 1)
+        if self.mixed and len(self.everybody) % 4 >= self.mixed:
+            peer.binary = self.this_binary
+        self.everybody.append(peer)
+        return peer
 
     def network(self, cuts=(), noise=0, lags=None):
         self.is_cut = bool(cuts or noise or lags)
