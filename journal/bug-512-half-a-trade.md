@@ -16,4 +16,16 @@ It was a regression from the fix of [406](bug-406-long-set-back.md#short-visits-
 If the newer cell cannot be set back, as after over five minutes of play, the trade is still split. Before 406 the whole older cell was emptied then, and Cy had nothing either, though the report named him.
 `a_trade_before_long_play_abroad_is_kept_whole_or_not_at_all` is the expected failure. By reading, a purchase that was paid with something gathered since the backup looks like taking from a chest, and is not set back.
 
-**The tester's script still shows the bug** with this mend, in one run by the real clock. So only the unit test's scene is known to be mended.
+## The first mend missed the tester's scene
+
+On real processes the trade was still split if the founder stood on her island, and whole if that slept.
+
+**Cause.** The limit of five minutes was counted from the older copy. But a cell keeps all before the first entry that does not fit, so play that would have been kept forbade the set-back.
+
+**Fix.** The limit is checked after those entries are taken.
+
+**Cost.** Those replays are made twice when copies do not fit.
+
+**Test.** `a_trade_is_not_split_because_the_cell_abroad_was_long_awake_before_the_voyage`.
+
+**Left.** By reading, if a checkpoint has replaced the arrival's entry, all play since the older copy still counts.

@@ -15,4 +15,7 @@
 If the newer cell cannot be set back, as after over five minutes of play, the things are still lost, and the report names only the cell. `what_was_taken_abroad_and_back_after_long_play_is_kept` is the expected failure.
 The older copy could keep an item that has left the chosen copies as often as it has arrived. A miscount would double it, and it was not tried.
 
-**The tester's script still shows the bug** with this mend, in one run by the real clock. So only the unit test's scene is known to be mended.
+## The first mend missed the tester's scene
+
+The founder's island had been awake since the backup. The cause and the fix are [those of 512](bug-512-half-a-trade.md#the-first-mend-missed-the-testers-scene).
+The test is `a_round_trip_loses_nothing_because_the_cell_abroad_was_long_awake_before_it`.

@@ -30,8 +30,7 @@ impl Survey {
         let mut survey = Self::of(rules, world, used.iter().copied())?;
         let has_forked = |newer: &&&Snapshot| used.iter().any(|it| it.cell == newer.cell && it.has_forked_from(newer));
         survey.forked.extend(left_out.iter().filter(has_forked).map(|it| it.cell));
-        // One cell's step may let another take its next.
-        while left_out.iter().filter(|newer| survey.advance_along(newer)).count() > 0 {}
+        survey.advance_along_all(&left_out);
         for snapshot in left_out {
             let (state, _) = survey.replay(snapshot, snapshot.committed).ok_or(UnreadableCell(snapshot.cell))?;
             if survey.cells.get(&snapshot.cell).is_some_and(|kept| kept.log.tip() >= snapshot.tip()) {
@@ -42,6 +41,11 @@ impl Survey {
             survey.set_back.insert(snapshot.cell);
         }
         Ok(survey)
+    }
+
+    fn advance_along_all(&mut self, left_out: &[&Snapshot]) {
+        // One cell's step may let another take its next.
+        while left_out.iter().filter(|newer| self.advance_along(newer)).count() > 0 {}
     }
 
     /// Takes committed entries of a `newer` copy for as long as they fit the other cells. Returns whether any did.
@@ -151,12 +155,21 @@ pub(super) fn choose<'a>(
             // Without a copy it goes back to before its birth.
             drops_a_cell |= !survey.cells.contains_key(&cell);
             let can_go_back = survey.cells.contains_key(&cell) || whole.shows_unborn(cell);
-            let [awake, by_the_clock] = [LONGEST_GAP, u64::MAX].map(|gap| survey.play_until(from, now.state(), gap));
-            if !can_go_back || awake > MAX_SET_BACK || by_the_clock > MAX_SET_BACK && *newest_will_do {
+            let by_the_clock = survey.play_until(from, now.state(), u64::MAX);
+            if !can_go_back || by_the_clock > MAX_SET_BACK && *newest_will_do {
                 return Ok((all.clone(), Vec::new()));
             }
         }
         too_new = survey.too_new();
+    }
+    if !left_out.is_empty() {
+        // Play before the first entry that does not fit is kept, so it does not count.
+        let mut survey = Survey::of(rules, world, used.iter().copied())?;
+        survey.advance_along_all(&left_out);
+        let mut set_back = left_out.iter().filter_map(|it| newest(&all, it.cell).zip(whole.cells.get(&it.cell)));
+        if set_back.any(|(from, now)| survey.play_until(from, now.state(), LONGEST_GAP) > MAX_SET_BACK) {
+            return Ok((all.clone(), Vec::new()));
+        }
     }
     // A cell's only copy is not left out at the cost of what somebody carries, if emptying the others takes nothing.
     if drops_a_cell {

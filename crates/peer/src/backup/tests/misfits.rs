@@ -63,6 +63,11 @@ impl History {
         self.commit(cell, Command::Forget(self.state(cell).border.last_sent()));
     }
 
+    /// As while somebody stands there.
+    fn stay_awake(&mut self, cell: CellId, seconds: usize) {
+        (0..seconds).for_each(|_| self.forget_the_last_departure(cell));
+    }
+
     fn drop_something(&mut self, cell: CellId) -> ItemId {
         self.act(cell, GATHER);
         let (item, _) = things([self.state(cell)].into_iter()).pop().unwrap();
@@ -155,7 +160,7 @@ fn what_she_put_down_in_no_copy_before_such_visits_is_in_her_satchel_again() {
 }
 
 /// A day after a backup she takes two things abroad, plays there for some `seconds`, and sails back.
-fn make_a_round_trip(seconds: usize, from_the_ground: bool) {
+fn make_a_round_trip(awake_before: usize, seconds: usize, from_the_ground: bool) {
     let (mut history, [home, abroad]) = History::of_one_who_has_been_abroad();
     let items = [(); 2].map(|()| history.drop_something(home));
     let earlier = history.backup();
@@ -163,6 +168,7 @@ fn make_a_round_trip(seconds: usize, from_the_ground: bool) {
     let backup = if from_the_ground { earlier } else { history.backup() };
     let before = things(history.refound(&backup).cells.values());
     history.forget_the_last_departure(abroad);
+    history.stay_awake(abroad, awake_before);
     history.step += DAY;
     history.act(home, Action::Sail { cell: abroad });
     (0..seconds).for_each(|_| history.act(abroad, Action::Say { text: "hello".into() }));
@@ -174,18 +180,18 @@ fn make_a_round_trip(seconds: usize, from_the_ground: bool) {
 
 #[test]
 fn what_was_taken_abroad_and_straight_back_is_kept() {
-    make_a_round_trip(0, false);
-    make_a_round_trip(0, true);
+    make_a_round_trip(0, 0, false);
+    make_a_round_trip(0, 0, true);
 }
 
 #[test]
 #[should_panic(expected = "what she took there and back is gone")]
 fn what_was_taken_abroad_and_back_after_long_play_is_kept() {
-    make_a_round_trip(400, false);
+    make_a_round_trip(0, 400, false);
 }
 
 /// After a backup she trades her thing for a friend's. A day later she sails abroad, and plays there for some `seconds`.
-fn trade_and_sail(seconds: usize) {
+fn trade_and_sail(awake_before: usize, seconds: usize) {
     let (mut history, [home, abroad]) = History::of_one_who_has_been_abroad();
     let his_home = history.register(1);
     if his_home != home {
@@ -203,6 +209,7 @@ fn trade_and_sail(seconds: usize) {
     let after = things([history.state(home)].into_iter());
     assert_ne!(after, before);
     history.forget_the_last_departure(abroad);
+    history.stay_awake(abroad, awake_before);
     history.step += DAY;
     history.act(home, Action::Sail { cell: abroad });
     (0..seconds).for_each(|_| history.act(abroad, Action::Say { text: "hello".into() }));
@@ -212,13 +219,24 @@ fn trade_and_sail(seconds: usize) {
 
 #[test]
 fn a_trade_before_a_voyage_is_kept_whole_or_not_at_all() {
-    trade_and_sail(0);
+    trade_and_sail(0, 0);
 }
 
 #[test]
 #[should_panic(expected = "it has half of a trade")]
 fn a_trade_before_long_play_abroad_is_kept_whole_or_not_at_all() {
-    trade_and_sail(400);
+    trade_and_sail(0, 400);
+}
+
+#[test]
+fn a_trade_is_not_split_because_the_cell_abroad_was_long_awake_before_the_voyage() {
+    trade_and_sail(400, 0);
+}
+
+#[test]
+fn a_round_trip_loses_nothing_because_the_cell_abroad_was_long_awake_before_it() {
+    make_a_round_trip(400, 0, false);
+    make_a_round_trip(400, 0, true);
 }
 
 #[test]
