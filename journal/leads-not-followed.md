@@ -8,4 +8,4 @@ Models saw these while they tested or mended something else. None is traced, and
 - In a mixed, churning world a cell's clock once fell 42 s behind, under a coordinator of 0.1.0. And `status` twice reported a wait for a cell that was saving.
 - A tab that stays open across `refound` says that its peer is not answering, and shows delivered letters as undelivered.
 - A folder that `ancestors/` puts over its limit refuses writings with "too many actions are waiting".
-- From reading: `follow` checks for no room. `key export` between an import and a join omits the letters that were brought. After a restart, voters may withhold key shares under a coordinator of 0.1.0.
+- From reading: `follow` checks for no room. After a restart, voters may withhold key shares under a coordinator of 0.1.0.

@@ -42,8 +42,10 @@ impl Command {
                     check_move(dir).await?;
                 }
                 let profile = store::read_profile(dir, game).ok().flatten();
-                let luggage = profile.map(|it| Luggage::pack(dir, it.world.seed)).filter(|it| it.count() > 0);
-                let Some(luggage) = luggage else { return Ok(spell(&identity)) };
+                let luggage = Luggage::pack(dir, profile.map(|it| it.world.seed));
+                if luggage.count() == 0 {
+                    return Ok(spell(&identity));
+                }
                 _ = writeln!(
                     std::io::stderr(),
                     "note: this machine is still sending {} of your letters or cards. They go with the key, so copy the whole line",

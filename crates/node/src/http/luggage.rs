@@ -18,6 +18,7 @@ const BEGINNING: &str = "DRIFTMOOR-LETTERS-";
 /// It is no digit of base 32, so it tells their last line from the words that follow.
 const END: char = '0';
 const CHECKSUM: usize = 4;
+const BROUGHT: &str = "brought ";
 /// Of the pasted text: room for as many as a peer keeps.
 pub const MAX_TEXT: usize = 16 << 20;
 
@@ -25,9 +26,14 @@ pub const MAX_TEXT: usize = 16 << 20;
 pub struct Luggage(Preferences);
 
 impl Luggage {
-    pub fn pack(dir: &Path, seed: u64) -> Self {
+    /// With those that were brought, and have yet to reach their world. `seed` is that of the folder's own, if it has one.
+    pub fn pack(dir: &Path, seed: Option<u64>) -> Self {
+        let labelled = |name: String| match name.starts_with(PREFIX) {
+            true => Some(label(seed?) + &name),
+            false => name.starts_with(BROUGHT).then_some(name),
+        };
         let all = preferences::read(dir).unwrap_or_default().into_iter();
-        Self(all.filter(|(name, _)| name.starts_with(PREFIX)).map(|(name, post)| (label(seed) + &name, post)).collect())
+        Self(all.filter_map(|(name, post)| Some((labelled(name)?, post))).collect())
     }
 
     pub fn count(&self) -> usize {
@@ -70,7 +76,7 @@ pub(super) fn unpack(preferences: &Preferences, seed: u64) -> BTreeMap<String, O
 }
 
 fn label(seed: u64) -> String {
-    format!("brought {seed} ")
+    format!("{BROUGHT}{seed} ")
 }
 
 #[test]

@@ -184,3 +184,20 @@ async fn the_peer_keeps_the_copy_of_a_letter_that_the_command_could_not() {
     let kept = eventually("the copy", async || world.client(0).peek(None).await.ok()?.friends.pop()).await;
     assert_eq!(kept.sent[0].text, "hello");
 }
+
+#[tokio::test]
+async fn letters_that_came_with_a_key_go_on_with_it_before_they_have_reached_their_world() {
+    let mut world = World::of(1).await;
+    world.kill(&[0]).await;
+    std::fs::write(world.folder(0).join("preferences.json"), r#"{"post 1":"meet at noon","sound":"off"}"#).unwrap();
+    let export = async |world: &World| world.cli(0, &["key", "export", "--anyway"]).await.out;
+    let (first, file) = (export(&world).await, world.folder(0).with_extension("key"));
+    assert!(first.contains("DRIFTMOOR-LETTERS-"));
+    std::fs::write(&file, &first).unwrap();
+
+    let mut other = World::empty();
+    assert_eq!(other.cli(0, &["key", "import", file.to_str().unwrap()]).await.code, 0);
+    assert_eq!(export(&other).await, first, "from a folder with no world");
+    other.add(&["new", "--local"]).await;
+    assert_eq!(export(&other).await, first, "from a folder of another world");
+}
