@@ -1,7 +1,7 @@
 /** Both pages find their peer at their own origin, and their secrets in the address that the peer printed. */
 
 import { Client, Sight } from "@driftmoor/client";
-import { attend, openSocket, token } from "./tab";
+import { askWhetherMovedOn, attend, openSocket, token } from "./tab";
 
 export { launcher, token } from "./tab";
 
@@ -17,9 +17,15 @@ export function connect(): Client {
   let isNewEra = false;
   const seen = () => (isNewEra || sight.waiting === "set_back" ? [] : sight.positions());
   addEventListener("pagehide", () => sessionStorage.setItem(`seen ${token}`, JSON.stringify(seen())));
-  const client = new Client({ sight, isListening, open: openSocket });
+  let failedCalls = 0;
+  const open = () => {
+    if (failedCalls++ > 0) askWhetherMovedOn(() => client.close());
+    return openSocket();
+  };
+  const client: Client = new Client({ sight, isListening, open });
   let greeted = client.hello;
   client.on("change", () => {
+    if (client.connected) failedCalls = 0;
     if (client.hello !== greeted) attend();
     greeted = client.hello;
   });

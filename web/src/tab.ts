@@ -42,6 +42,20 @@ export function openSocket(path = ""): Socket {
   return openProven(`ws://${location.host}/${api}${path}?token=${news?.token ?? token}`);
 }
 
+/** Whether the peer has left this tab's world for a successor, where this tab's tokens open nothing. */
+export let hasMovedOn = false;
+
+export function askWhetherMovedOn(ifSo: () => void): void {
+  const lasting = news?.token ?? (isForOneRun ? null : token);
+  if (!lasting) return;
+  const socket = openProven(`ws://${location.host}/api/left?token=left-${lasting}`);
+  socket.onmessage = () => {
+    hasMovedOn = true;
+    socket.close();
+    ifSo();
+  };
+}
+
 /** To be called whenever the peer has been reached anew. */
 export function attend(): void {
   line?.close();

@@ -4,10 +4,11 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
+import { inFolder } from "@driftmoor/client/node";
 import type { Browser, Page } from "playwright-core";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import WebSocket from "ws";
-import { launch, LOCALHOST, newPage, staleMark } from "./browser";
+import { button, launch, LOCALHOST, newPage, staleMark } from "./browser";
 import { LonePeer } from "./lone-peer";
 
 let browser: Browser;
@@ -106,4 +107,24 @@ test("an open tab outlives a restart, fetches no code meanwhile, and leads to th
 
   await page.reload();
   await page.getByText("Each start has a new address").waitFor();
+});
+
+test("a tab that stays open across `refound` says that its peer has gone on, and what became of its letter", async () => {
+  const [peer, faults] = [new LonePeer(), [] as string[]];
+  const [page, address] = [await newPage(browser, faults), await peer.start()];
+  const client = inFolder(peer.folder);
+  await client.until();
+  const letter = { sent: 1, text: "", home: null, festival: null };
+  await client.post(client.hello!.player, { keep_copy: { friend: "ab".repeat(32), name: "Bo", letter } });
+  client.close();
+  await play(page, address);
+  await button(page, "Friends").click();
+  await page.getByLabel("Your letter").fill("Hello");
+  const oldUrl = readFileSync(join(peer.folder, "api.url"), "utf8").trim();
+
+  peer.ask("refound");
+  await page.getByText("Your peer has gone on to a successor world").waitFor();
+  await button(page, "Send").click();
+  await page.locator(".paper li", { hasText: /Hello.*Send it again in the successor/ }).waitFor();
+  expect([await opens(oldUrl), faults]).toEqual([false, []]);
 });

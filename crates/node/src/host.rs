@@ -127,9 +127,13 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         Start::Join(_) | Start::Run | Start::Visit { .. } => {}
     }
     // The same after a restart, so that programs and open pages can reconnect. It opens no other world in which the key plays.
-    let secret = [identity.secret(), profile.world.id().0];
-    let token = format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", secret.as_flattened())));
-    let tabs = Tabs::new(folder.clone(), authority, token.clone());
+    let token_in = |world: Hash| {
+        let secret = [identity.secret(), world.0];
+        format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", secret.as_flattened())))
+    };
+    let token = token_in(profile.world.id());
+    let mut tabs = Tabs::new(folder.clone(), authority, token.clone());
+    tabs.former_token = store::last_left(dir, &profile.world).map(token_in);
     tabs.unpack_luggage(profile.world.seed);
     let address = Address { http, token };
 

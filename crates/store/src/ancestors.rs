@@ -77,6 +77,12 @@ pub fn has_left(folder: &Path, world: &World) -> bool {
         && world_in(folder).is_ok_and(|now| now != Some(*world))
 }
 
+/// The id of the world from which the folder came to this one.
+pub fn last_left(folder: &Path, world: &World) -> Option<Hash> {
+    let list = fs::read_to_string(folder.join(LEFT_FILE)).ok()?;
+    list.lines().filter_map(|id| id.parse().ok()).rfind(|id| *id != world.id())
+}
+
 /// Where the folder keeps a world as it last left it.
 pub fn kept_world(folder: &Path, world: Hash) -> Option<PathBuf> {
     places_of(folder, world).take_while(|it| it.exists()).last()

@@ -43,7 +43,7 @@ mod quota;
 mod records;
 mod seed;
 
-pub use ancestors::{has_left, kept_world};
+pub use ancestors::{has_left, kept_world, last_left};
 pub use backup::{Damage, Draft, Source};
 pub use chunks::Chunks;
 pub use copies::Copies;

@@ -2,7 +2,7 @@
 
 import { render } from "preact";
 import { connect, launcher, token } from "../connect";
-import { linkTo } from "../tab";
+import { hasMovedOn, linkTo } from "../tab";
 import "../style/atlas.css";
 import { alarmTitle, alarmWords, gravest } from "../ui/alarms";
 import { Splash } from "../ui/notices";
@@ -15,7 +15,7 @@ const RENDER_EVERY_MS = 250;
 
 function Atlas({ watch }: { watch: Watch }) {
   const { status, survey, client } = watch;
-  if (!status) return <Splash client={client} />;
+  if (!status || hasMovedOn) return <Splash client={client} />;
   const alarm = gravest(status.alarms);
   return (
     <main class="atlas">

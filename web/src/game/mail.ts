@@ -1,7 +1,7 @@
 /** The player's friends and their letters. The mailbox is in the world; only what has been read is kept on this machine. */
 
 import { type CellId, explain, type Letter, type PeerId, type PenFriend, stalenesses } from "@driftmoor/client";
-import { preferences } from "../tab";
+import { hasMovedOn, preferences } from "../tab";
 import { PATIENCE_MS } from "./attempts";
 import type { Game } from "./game";
 import { sentence } from "./names";
@@ -121,6 +121,7 @@ export class Mail {
     const [{ attempts }, { friend, name, letter }] = [this.game, outgoing];
     const attempt = attempts.persist(this.game.describe({ letter: { name, letter } }), "A mailbox");
     const delivery = outgoing.stage === "sending" ? await this.outbox.advance(outgoing) : "posted";
+    if (delivery === "unknown" && hasMovedOn) return attempts.end(attempt, "unknown", "Look for it in the successor.");
     if (delivery !== "posted") {
       this.giveBack(outgoing);
       return attempts.fail(attempt, delivery);
@@ -147,6 +148,7 @@ export class Mail {
   private async check(): Promise<void> {
     const { game } = this;
     const every = game.panel?.name === "friends" || game.panel?.name === "map" ? WHILE_OPEN_MS : CHECK_EVERY_MS;
+    if (hasMovedOn) this.trouble = "This is your mailbox in the old world.";
     if (this.busy || !game.client.connected || performance.now() - this.checked < every) return;
     [this.busy, this.checked] = [true, performance.now()];
     try {

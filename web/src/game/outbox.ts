@@ -8,7 +8,7 @@
  */
 
 import { type Action, type Client, drawNonce, type Letter, type PeerId, type Posted } from "@driftmoor/client";
-import { preferences } from "../tab";
+import { hasMovedOn, preferences } from "../tab";
 import type { Person } from "./people";
 
 export interface Outgoing {
@@ -94,7 +94,7 @@ export class Outbox {
       const retry = new AbortController();
       this.retries.set(outgoing, retry);
       let posted: Posted = "unknown";
-      while (posted === "unknown" && this.letters.includes(outgoing) && !this.client.trouble)
+      while (posted === "unknown" && this.letters.includes(outgoing) && !this.client.trouble && !hasMovedOn)
         posted = await this.client.post(to, action, { signal: retry.signal });
       return posted;
     });

@@ -4,6 +4,7 @@ import { type CellId, type Letter, limits, type PeerId, type PenFriend } from "@
 import { useState } from "preact/hooks";
 import { homeOf, letterTo } from "../game/mail";
 import { nameOf } from "../game/people";
+import { hasMovedOn } from "../tab";
 import { Icon, type Props, Twice, useDraft, Window } from "./parts";
 import { useSearch, Who } from "./people";
 import { portrait } from "./pictures";
@@ -17,6 +18,8 @@ const UNKEPT = {
 
 function progress(game: Props["game"], letter: Letter): string {
   const { stage, isKept } = game.mail.progressOf(letter);
+  if (hasMovedOn && stage !== "saved")
+    return isKept ? "Your peer took this into the successor." : "Only in this tab. Send it again in the successor.";
   return (isKept ? STAGES : UNKEPT)[stage];
 }
 

@@ -3,6 +3,7 @@
 import { type Client, refusals, stalenesses, type Wait } from "@driftmoor/client";
 import type { Game } from "../game/game";
 import { designInfo, sentence } from "../game/names";
+import { hasMovedOn } from "../tab";
 import { AlarmNotice } from "./alarms";
 import { notAdmitted } from "./invitations";
 import { brushName } from "./ground";
@@ -12,6 +13,8 @@ import { SuccessorNotice } from "./successors";
 
 const NO_PEER = "Your own peer is not answering. This page carries on by itself once the peer is running again.";
 const WAY_IN = "Each start has a new address: press Play in the launcher, or open the one that your peer printed.";
+const MOVED_ON =
+  "Your peer has gone on to a successor world. Press Play in the launcher, or open the address that your peer printed.";
 
 function waitingFor(why: Wait): string {
   if (why === "joining") return "Looking for your avatar among the islands…";
@@ -39,7 +42,7 @@ export function Splash({ client }: { client: Client | null }) {
   return (
     <main class="splash">
       <h1>Driftmoor</h1>
-      <p>{words}</p>
+      <p>{hasMovedOn ? MOVED_ON : words}</p>
       <SuccessorNotice status={status} />
     </main>
   );
@@ -50,6 +53,7 @@ function notice(
   friends?: string,
 ): { tone: string; title: string; words: string } | undefined {
   const { waiting } = client.sight;
+  if (hasMovedOn) return { tone: "warning", title: "The old world", words: MOVED_ON };
   if (client.trouble)
     return { tone: "warning", title: "Stopped", words: `${sentence(client.trouble)} Reload the page.` };
   if (!client.connected) return { tone: "warning", title: "Stale", words: NO_PEER };

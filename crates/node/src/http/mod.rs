@@ -32,7 +32,10 @@ pub async fn serve(app: App, listener: Listener, tabs: Tabs, mail: mpsc::Sender<
         let routes = Router::new().route("/", get(socket::client)).route("/tab", get(socket::tab));
         routes.layer(Extension(Arc::<str>::from(token)))
     };
+    // The word before it keeps these proofs from counting in the old world.
+    let former_token = format!("left-{}", tabs.former_token.clone().unwrap_or_else(client::proof::draw));
     let router = Router::new()
+        .route("/api/left", get(socket::left).layer(Extension(Arc::<str>::from(former_token))))
         .nest("/api", sockets(tabs.lasting_token()))
         .nest("/api/run", sockets(tabs.run_token()))
         .layer(Extension(tabs))

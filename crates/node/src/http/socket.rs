@@ -83,6 +83,11 @@ pub async fn tab(Extension(tabs): Extension<Arc<Tabs>>, call: Call) -> Response 
     call.answer(async move |socket| tabs.talk(socket).await)
 }
 
+/// Tells a tab of the old world that its peer has gone on, and nothing more.
+pub async fn left(call: Call) -> Response {
+    call.answer(async move |mut socket| socket.send(Message::text("{}")).await)
+}
+
 async fn talk(socket: WebSocket, (visit, replies): (Visit, UnboundedReceiver<Queued>), json: Json) {
     let (sink, stream) = socket.split();
     tokio::select! {

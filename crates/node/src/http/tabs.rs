@@ -22,6 +22,8 @@ pub struct Tabs {
     lasting_token: String,
     /// The only one that a browser stores.
     run_token: String,
+    /// The lasting one of the world that this folder has left, which an open tab may still hold.
+    pub former_token: Option<String>,
     authority: String,
     preferences: watch::Sender<Preferences>,
     /// Those that are on the disk. Tabs are told of no others, since they take the news for a promise.
@@ -47,6 +49,7 @@ impl Tabs {
         Self {
             lasting_token,
             run_token: format!("run-{}", client::proof::draw()),
+            former_token: None,
             authority,
             preferences,
             saved,
