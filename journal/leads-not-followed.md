@@ -6,5 +6,4 @@ Models saw these while they tested or mended something else. None is traced, and
 - A coordinator dies just after a leaver has logged its demotion. In 15 of 24 simulated runs the leaver went without a warning, and the cell waited. It may be K28.
 - At `59ac7aa9` the saved scenario `401082.toml` left cell 0 with one voter. After later changes of timing it passes, but with all four cells excused.
 - In a mixed, churning world a cell's clock once fell 42 s behind, under a coordinator of 0.1.0. And `status` twice reported a wait for a cell that was saving.
-- A folder that `ancestors/` puts over its limit refuses writings with "too many actions are waiting".
-- From reading: `follow` checks for no room. After a restart, voters may withhold key shares under a coordinator of 0.1.0.
+- From reading: after a restart, voters may withhold key shares under a coordinator of 0.1.0.

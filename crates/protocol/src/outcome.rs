@@ -26,7 +26,7 @@ pub enum Outcome<B = Breach> {
 pub enum Refusal {
     #[error("the cell cannot reach a majority of its hosts; try again when it is no longer stale")]
     NoMajority,
-    #[error("too many actions are waiting; slow down and try again")]
+    #[error("too many actions are waiting, or a host's disk has no room for this; slow down and try again")]
     Overloaded,
     #[error("the cell that you were going to does not answer; you are still where you were")]
     DestinationUnavailable,

@@ -53,7 +53,7 @@ pub use folder::{Dht, Discovery, Folder, Profile, finish_founding, left_of_a_wor
 pub use guard::{CounterFile, MarkFile, Marks, Outside};
 pub use loan::Loan;
 pub use log::{Log, News, Tail, read_whole};
-pub use quota::taken_by_folder;
+pub use quota::{limit_to_follow, taken_by_folder};
 pub use records::Records;
 pub use seed::Seed;
 

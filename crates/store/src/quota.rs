@@ -75,6 +75,12 @@ pub fn taken_by_folder(folder: &Path) -> u64 {
     taken_by_those(folder, &mut |file| !file.starts_with(&ancestors) && !file.starts_with(&chunks) || is_new(file))
 }
 
+/// The least limit under which a folder keeps its world, and takes as many seats again in a successor.
+pub fn limit_to_follow(folder: &Path) -> u64 {
+    let records = crate::read_whole(folder).map_or(0, |all| all.0.values().map(|value| value.len() as u64).sum());
+    taken_by_folder(folder) + crate::log::OVERHEAD + Limits::room_to_take(records, taken_by(&folder.join(CHUNKS_DIR)))
+}
+
 fn taken_by_those(path: &Path, counts: &mut dyn FnMut(&Path) -> bool) -> u64 {
     let Ok(found) = path.symlink_metadata() else { return 0 };
     if !found.is_dir() {

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use wire::{Hash, Identity, Invite, World};
 
 use super::refound::write_log;
-use crate::cli::reader::{self, Reader};
+use crate::cli::reader::{self, Reader, Setting};
 use crate::cli::text::{Sheet, wrap};
 use crate::cli::{Client, print, successors};
 use crate::host::{Start, no_key, no_world};
@@ -242,8 +242,25 @@ impl<'a> Old<'a> {
         Ok((loan, folder, profile.context("this folder has just gone on to a successor, by another command")?))
     }
 
+    /// Without room, a follower gets no seat in the heavy cells, which stop whenever the founder is away.
+    fn check_room_to_follow(&self) -> Result<()> {
+        let Some(limit) = self.max_disk else { return Ok(()) };
+        let needed = store::limit_to_follow(self.dir);
+        ensure!(
+            needed <= limit,
+            "nothing was changed, since the old world is kept, and would leave too little room to host its successor. Raise \
+             {} to {}MB. You can lower it again once you have followed, and deleted {}",
+            Reader::of(self.dir).name(Setting::MAX_DISK),
+            // One more, for what is played until then.
+            needed.div_ceil(1_000_000) + 1,
+            self.dir.join(store::ANCESTORS_DIR).display()
+        );
+        Ok(())
+    }
+
     /// Makes the folder that of a follower, who hosts nothing yet.
     fn enter(&self, folder: &Folder, inheritance: &Inheritance, profile: Profile, sheet: &mut Sheet) -> Result<()> {
+        self.check_room_to_follow()?;
         let (records, profile) = (inheritance.follow(&profile.world), Profile { rules: self.app.game.id(), ..profile });
         let write = |_: &Path| write_log(folder.path(), &self.identity, &profile, records, &self.marks);
         folder.replace_world(&profile, write).map(|kept| say_where(&kept, sheet))

@@ -12,6 +12,7 @@ use client::Address;
 use futures_util::future::join_all;
 use rules::Action;
 use rules::limits::MAX_DATA;
+use rustix::process::Signal;
 use tokio::io::AsyncReadExt;
 use wire::Data;
 
@@ -19,6 +20,7 @@ use crate::Client;
 use crate::client_api::get;
 use crate::disks::{fill_logbook, pages, until_it_holds};
 use crate::scribe::{Scribe, logbook};
+use crate::successors::{news, one_line, say, succeed};
 use crate::world::{PATIENCE, World, eventually, fresh, save, within};
 
 async fn bytes_received(world: &World, peer: usize) -> f64 {
@@ -175,13 +177,49 @@ async fn a_successor_and_its_ancestor_keep_to_the_disk_limit_together() {
     let refused = world.cli(0, &["refound", "--max-disk", "16MB"]).await;
     crate::command_line::assert_fails(refused, 1, "--max-disk");
     fs::remove_file(world.folder(0).join("ballast")).unwrap();
-    crate::successors::say(&world, 0, "the old world goes on").await;
+    say(&world, 0, "the old world goes on").await;
 
-    crate::successors::succeed(&mut world, 0, &["refound", "--max-disk", "16MB"]).await;
-    crate::successors::say(&world, 0, "chat goes on").await;
+    succeed(&mut world, 0, &["refound", "--max-disk", "16MB"]).await;
+    say(&world, 0, "chat goes on").await;
     fill(world.client(0)).await;
     let status = world.cli(0, &["status"]).await.out;
     world.kill(&[0]).await;
     let taken: u64 = BTreeMap::from_iter(files_in(&world.folder(0))).values().sum();
     assert!(taken <= MAX_DISK && status.contains(store::ANCESTORS_DIR), "{taken} bytes. {status}");
+}
+
+#[tokio::test]
+async fn a_follower_is_not_left_without_room_for_the_cells_that_he_has_hosted() {
+    let (mut world, bo) = (World::of(2).await, 1);
+    for number in 0..200 {
+        save(world.client(0), Action::Write { data: writing(number) }).await;
+    }
+    world.settled(0).await;
+    succeed(&mut world, 0, &["refound"]).await;
+    news(&world, bo).await;
+    let settings = world.folder(bo).join("config.toml");
+    fs::write(&settings, "max-disk = '16MB'").unwrap();
+    let refused = world.cli(bo, &["follow"]).await;
+    let advice = one_line(&refused.err);
+    let (_, enough) = advice.split_once("Raise --max-disk to ").expect("he has followed without room");
+    say(&world, bo, "the old world goes on").await;
+
+    fs::write(&settings, format!("max-disk = '{}'", enough.split_once('.').unwrap().0)).unwrap();
+    succeed(&mut world, bo, &["follow"]).await;
+    world.settled(0).await;
+    world.stop(0, Signal::TERM).await;
+    say(&world, bo, "so does the successor").await;
+}
+
+#[tokio::test]
+async fn a_writing_for_which_an_old_world_leaves_no_room_is_not_put_down_to_haste_alone() {
+    let mut world = World::of(1).await;
+    world.stop(0, Signal::TERM).await;
+    let ancestors = world.folder(0).join(store::ANCESTORS_DIR);
+    fs::create_dir(&ancestors).unwrap();
+    fs::write(ancestors.join("ballast"), vec![1; MAX_DISK as usize]).unwrap();
+    world.start(0, &["run", "--max-disk", "16MB"]);
+    say(&world, 0, "words still fit").await;
+    let refused = world.cli(0, &["act", "write", &"x".repeat(MAX_DATA)]).await;
+    assert!(refused.code == 3 && format!("{refused:?}").contains("no room"), "{refused:?}");
 }

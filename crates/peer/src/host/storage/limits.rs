@@ -98,6 +98,13 @@ fn cost_of_command(game: &dyn Game, command: &Command) -> u64 {
     if let Command::Act { action, .. } = command { cost(game, action) } else { 0 }
 }
 
+impl Limits {
+    /// The room in which a peer takes every seat of cells that have so many bytes of records and of chunks.
+    pub fn room_to_take(records: u64, chunks: u64) -> u64 {
+        (LOG_COPIES * records + chunks + USUAL_CELL).div_ceil(DECLINE) * 100
+    }
+}
+
 impl Host {
     pub fn set_limits(&mut self, limits: Limits) {
         self.allowance.limits = limits;
