@@ -16,6 +16,10 @@ The new tests found two more faults. `follow` chose by the disk, which can be te
 
 **Cost.** The first founder can no longer follow the second, and needs an invite. That takes away the scene of the tester's control, in which only she follows: it passes, but each plays on in their own world. The status has a new field, `obstacle`.
 
-**What is left.** An invite overrules the rank, and carries no date. Two founders who give each other invites, and both use them, still empty both worlds. `follow` then names the way back, which the third test takes. The fourth is expected to fail.
+**Invites.** An invite overruled the rank. Now `join` refuses a rival that is known to give way, if the folder's own world needs its votes. `rivals_who_join_by_each_others_invites_can_still_play` failed before.
+The cost: friends who all prefer the later rival must refound it, which raises its rank.
+
+**What is left.** An invite carries no date. Two founders who have not heard each other's news, and swap invites, still empty both worlds: `rivals_who_swap_invites_without_the_news_can_still_play` is expected to fail.
+Refusing every such invite would also stop the founder who alone moves, so that was not done.
 
 **Tests.** `rivals::` in `crates/node/tests/processes`, and the card's in `web/test/cards.test.ts`.

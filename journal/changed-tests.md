@@ -961,3 +961,8 @@ A second reader (a model), which wrote none of these changes, judged them from t
 ## A seed that became an expected failure
 
 No second reader yet. `seeds::worlds_under_earlier_rules_…` leaves out seed 70000000005, which is now the expected failure of [535](bug-535-item-missing-after-crashes.md). It demands the other 35 as before.
+
+## Rivals, and cells with no voter online
+
+No second reader yet. `rivals::rivals_who_join_by_each_others_invites_…` now demands that the first founder's `join` is refused, and that both then save in one world. Its old check stays, in the expected failure without the news.
+`a_founder_who_would_follow_herself_…` has the same checks, and moves her folder through the library. The expected failures of K16 and 380 now pass, and the first also demands that no sound cell is listed.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use peer::backup::Survey;
 use peer::succession::{Holdings, Inheritance};
-use protocol::Successor;
+use protocol::{Obstacle, Successor};
 use store::{Folder, Loan, Marks, Profile, Source};
 use tokio::time::{Instant, sleep, timeout};
 use wire::{Hash, Identity, Invite, World};
@@ -108,14 +108,15 @@ pub async fn before_joining(app: App, dir: &Path, invite: Invite, options: &Opti
         let old = Old::open(app, dir, options.clone())?;
         if !old.was_running && old.successors()?.0.leads_to(&invite.world) {
             let ((_loan, folder, profile), (inheritance, known)) = (old.borrow().await?, old.successors()?);
+            let news = known.iter().find(|it| it.world == invite.world.id());
+            news.into_iter().try_for_each(|it| old.check_that_nothing_is_stranded(it))?;
             let mut profile = moved_to(invite.world, profile);
             if !inheritance.is_member_of(&invite.world) {
                 profile.invite = Some(invite.clone());
             }
             let (mut sheet, words) = (Sheet::default(), "succeeds this folder's, so you play there with the same key.");
             sheet.section("Followed", wrap(&format!("The invite's world {:.8} {words}", invite.world.id())));
-            let news = known.iter().filter(|it| it.world == invite.world.id());
-            sheet.section("", news.flat_map(|it| wrap(&successors::describe(it))));
+            sheet.section("", news.into_iter().flat_map(|it| wrap(&successors::describe(it))));
             old.enter(&folder, &inheritance, profile, &mut sheet)?;
             print(&sheet.0);
         }
@@ -196,6 +197,15 @@ impl<'a> Old<'a> {
             );
         }
         Ok(())
+    }
+
+    /// The players of a rival that gives way may be coming here, so one whose votes this world needs must not go there.
+    fn check_that_nothing_is_stranded(&self, rival: &Successor) -> Result<()> {
+        let is_needed = || {
+            let records = store::read_whole(self.dir).map(|all| Vec::from_iter(all.0)).unwrap_or_default();
+            peer::stored::is_only_copy(&records) || peer::stored::cells_that_depend_on(&records) > 0
+        };
+        if rival.obstacle == Some(Obstacle::GivesWay) && is_needed() { self.check_way_to(rival) } else { Ok(()) }
     }
 
     /// If none is running, one is started, which runs until the folder is [borrowed](Self::borrow).

@@ -43,7 +43,9 @@ pub fn with_advice(successor: &Successor, reader: &Reader) -> String {
     let follow = reader.run(&format!("follow {:.8}", successor.world), "press “Follow”");
     let advice = match successor.obstacle {
         None => format!(" To go on there, {follow}."),
-        Some(Obstacle::GivesWay) => " If you all prefer theirs, have them stay there, and join by their invite.".into(),
+        Some(Obstacle::GivesWay) => {
+            " If you all prefer theirs, have one of them run `refound --anyway`, and follow that.".into()
+        }
         Some(Obstacle::Deserted) => String::new(),
     };
     describe(successor) + &advice

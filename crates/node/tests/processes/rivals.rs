@@ -1,7 +1,12 @@
 //! Two successors of one world: the players of only one can follow the other.
 
+use std::time::UNIX_EPOCH;
+
+use peer::succession::Inheritance;
 use protocol::Obstacle;
 use rustix::process::Signal;
+use store::{Folder, Profile, Seed, Source};
+use wire::Invite;
 
 use crate::command_line::assert_fails;
 use crate::successors::{chat, news, one_line, say, succeed};
@@ -10,8 +15,8 @@ use crate::world::{World, eventually};
 const ADA: usize = 0;
 const BO: usize = 1;
 
-/// Ada founds hers first. Both are online and have heard of the other's. Anybody else is offline in the old world.
-async fn rivals(size: usize) -> World {
+/// Ada founds hers first. All are offline, and anybody else is in the old world.
+async fn rivals_who_have_not_met(size: usize) -> World {
     let mut world = World::of(size).await;
     world.settled(ADA).await;
     for peer in (0..size).rev() {
@@ -23,6 +28,12 @@ async fn rivals(size: usize) -> World {
         say(&world, peer, &format!("founded by {peer}")).await;
         world.stop(peer, Signal::TERM).await;
     }
+    world
+}
+
+/// Both are online and have heard of the other's.
+async fn rivals(size: usize) -> World {
+    let mut world = rivals_who_have_not_met(size).await;
     for peer in [ADA, BO] {
         world.start(peer, &["run"]);
     }
@@ -57,13 +68,27 @@ async fn a_successor_that_its_players_have_left_is_not_followed() {
     assert_eq!(chat(&world, cy).await, ["founded by 0"]);
 }
 
-/// Each joins by the other's invite while the other is offline.
-async fn rivals_who_have_swapped() -> World {
+/// Both have quit, and each has the other's invite.
+async fn rivals_with_invites() -> (World, Vec<String>) {
     let (mut world, mut invites) = (rivals(2).await, Vec::new());
     for peer in [BO, ADA] {
         invites.push(eventually("an invite", async || world.client(peer).invite().await.ok()).await);
         world.stop(peer, Signal::TERM).await;
     }
+    (world, invites)
+}
+
+/// `join` refuses Ada's move, so her folder is moved as an earlier release did it.
+async fn rivals_who_have_swapped() -> World {
+    let (mut world, invites) = rivals_with_invites().await;
+    let (dir, game, theirs) = (world.folder(ADA), &rules::Driftmoor, invites[ADA].parse::<Invite>().unwrap().world);
+    let (old, identity) =
+        (store::read_profile(&dir, game).unwrap().unwrap(), store::read_identity(&dir).unwrap().unwrap());
+    let (own, date) = (Source::salvage(&dir, game).unwrap().own_records, UNIX_EPOCH.elapsed().unwrap());
+    let records = Inheritance::of(old.world, identity.id(), own, date).follow(&theirs);
+    let profile = &Profile { world: theirs, ..old };
+    let seed = Seed { identity: &identity, profile, records, mark: None };
+    Folder::lock(&dir).unwrap().replace_world(profile, |_| seed.write_log(&dir)).unwrap();
     for peer in [ADA, BO] {
         world.start(peer, &["join", &invites[peer]]);
         world.reconnect_in_successor(peer).await;
@@ -86,9 +111,42 @@ async fn a_founder_who_would_follow_herself_is_shown_the_way_back_to_her_play() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "neither successor saves")]
 async fn rivals_who_join_by_each_others_invites_can_still_play() {
-    let world = rivals_who_have_swapped().await;
+    let (mut world, invites) = rivals_with_invites().await;
+    world.start(BO, &["join", &invites[BO]]);
+    assert_fails(world.cli(ADA, &["join", &invites[ADA]]).await, 1, "refound --anyway");
+    world.start(ADA, &["run"]);
+    world.reconnect_in_successor(BO).await;
+    say(&world, BO, "together").await;
+    say(&world, ADA, "at last").await;
+    assert_eq!(chat(&world, ADA).await, ["founded by 0", "together", "at last"]);
+}
+
+#[tokio::test]
+async fn the_later_of_two_rivals_goes_on_once_it_is_refounded() {
+    let (mut world, _) = rivals_with_invites().await;
+    world.start(BO, &["refound", "--anyway"]);
+    world.reconnect_in_successor(BO).await;
+    let invite = eventually("an invite", async || world.client(BO).invite().await.ok()).await;
+    world.start(ADA, &["join", &invite]);
+    world.reconnect_in_successor(ADA).await;
+    say(&world, ADA, "together").await;
+    assert_eq!(chat(&world, ADA).await, ["founded by 1", "together"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "neither successor saves")]
+async fn rivals_who_swap_invites_without_the_news_can_still_play() {
+    let (mut world, mut invites) = (rivals_who_have_not_met(2).await, Vec::new());
+    for peer in [BO, ADA] {
+        world.start(peer, &["run"]);
+        invites.push(eventually("an invite", async || world.client(peer).invite().await.ok()).await);
+        world.stop(peer, Signal::TERM).await;
+    }
+    for peer in [ADA, BO] {
+        world.start(peer, &["join", &invites[peer]]);
+        world.reconnect_in_successor(peer).await;
+    }
     let (ada, bo) = tokio::join!(world.cli(ADA, &["act", "say", "hello"]), world.cli(BO, &["act", "say", "hello"]));
     drop(world);
     assert!(ada.code == 0 || bo.code == 0, "neither successor saves");
