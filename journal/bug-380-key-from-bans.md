@@ -14,4 +14,6 @@
 
 **A public link's later guests** are in no invite's list. So `ban` keeps the last thousand whole keys in the folder's `banned-keys`. `the_digits_of_a_banned_key_that_no_invite_lists_are_taken_too` failed before.
 
-**Left.** Such a guest whom the page or another moderator has banned: `so_are_those_of_one_that_this_command_line_has_not_banned`. A home cell follows from the hash of the whole key, so the digits lead to no cell that could be asked.
+**Bans by the page or a program.** The peer now writes that file, for any client. `so_are_those_of_one_that_this_command_line_has_not_banned` failed before. On a stalled disk a ban waits up to a second for it.
+
+**Left.** Such a guest whom another moderator has banned: `so_are_those_of_one_that_another_peer_has_banned`. No message has the whole key. A home cell follows from the hash of the whole key, so the digits lead to no cell that could be asked.

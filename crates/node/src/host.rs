@@ -234,10 +234,11 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     tokio::spawn(follow_the_network(udp.addr, addr, advertised.is_some(), invited_by, mail.clone()));
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, peer.sought_ancestor(), max_upload_kbit, &mail);
+    let served = dir.to_owned();
     tokio::spawn(async move {
         // Whoever gets an answer may take it that the folder holds a world.
         let _ = has_world.wait_for(|has_world| *has_world).await;
-        http::serve(app, listener, tabs, mail).await
+        http::serve(app, served, listener, tabs, mail).await
     });
     let event_loop = EventLoop::new(peer, clock, udp, disk, log, new_invite).offering(offer);
     tokio::select! {

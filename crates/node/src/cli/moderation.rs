@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use protocol::{Ban, BanList, Inbox, Moderation, Newcomer, PlayerReport, STILL_FETCHING};
 use wire::{KeyText, Screening};
 
-use super::players::{Digits, remember_banned, shown};
+use super::players::{Digits, shown};
 use super::text::Sheet;
 use super::{Client, Play};
 
@@ -154,7 +154,6 @@ impl Command {
                     true => it.among(known.iter().copied()),
                     false => it.among_banned(&bans),
                 };
-                remember_banned(dir, players.iter().filter_map(|it| it.among(known.iter().copied()).ok()));
                 ("Banned".into(), Moderation::Ban { players: players.iter().map(key).collect::<Result<_>>()?, seconds })
             }
             Self::Approve { players, waited } => {

@@ -16,7 +16,7 @@ use super::{Client, Play};
 const FEWEST_DIGITS: usize = 8;
 /// For the cells that may show a key. One that is frozen must not hold up a ban.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// The whole keys of the latest bans that were given here, since a ban keeps only a key's beginning.
+/// The whole keys of the latest bans that were given through this peer, since a ban keeps only a key's beginning.
 const BANNED_FILE: &str = "banned-keys";
 /// Several times what `bans` lists.
 const MAX_REMEMBERED: usize = 1000;
@@ -88,9 +88,11 @@ fn banned_here(dir: &Path) -> Vec<PeerId> {
     text.lines().filter_map(|key| key.parse().ok()).collect()
 }
 
-/// A ban goes ahead even if this fails.
-pub(super) fn remember_banned(dir: &Path, keys: impl Iterator<Item = PeerId>) {
-    let text = String::from_iter(keys.chain(banned_here(dir)).take(MAX_REMEMBERED).map(|key| format!("{key}\n")));
+/// The peer calls this for any client's ban, which goes ahead even if this fails.
+pub(crate) fn remember_banned(dir: &Path, keys: Vec<PeerId>) {
+    // A key that was made up from a ban's digits ends in zeros.
+    let whole = keys.into_iter().filter(|key| !key.0.ends_with(&[0; 16]));
+    let text = String::from_iter(whole.chain(banned_here(dir)).take(MAX_REMEMBERED).map(|key| format!("{key}\n")));
     _ = std::fs::remove_file(dir.join(BANNED_FILE));
     _ = os::create_private(&dir.join(BANNED_FILE)).and_then(|mut file| file.write_all(text.as_bytes()));
 }

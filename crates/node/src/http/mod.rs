@@ -12,6 +12,7 @@ pub mod site;
 mod socket;
 pub mod tabs;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::http::Uri;
@@ -25,8 +26,8 @@ use tokio::sync::mpsc;
 use crate::App;
 use crate::mail::Mail;
 
-pub async fn serve(app: App, listener: Listener, tabs: Tabs, mail: mpsc::Sender<Mail>) {
-    let (tabs, clients) = (Arc::new(tabs), Arc::new(Clients::new(app, mail)));
+pub async fn serve(app: App, dir: PathBuf, listener: Listener, tabs: Tabs, mail: mpsc::Sender<Mail>) {
+    let (tabs, clients) = (Arc::new(tabs), Arc::new(Clients::new(app, dir, mail)));
     tokio::spawn(outbox::keep_posting(Arc::downgrade(&tabs), clients.clone()));
     let sockets = |token: &str| {
         let routes = Router::new().route("/", get(socket::client)).route("/tab", get(socket::tab));

@@ -181,13 +181,23 @@ async fn the_digits_of_a_banned_key_that_no_invite_lists_are_taken_too() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no key that you are shown begins with")]
 async fn so_are_those_of_one_that_this_command_line_has_not_banned() {
     let (world, stranger) = (World::of(1).await, "ab".repeat(32));
     ok(&world, 0, &["ban", &"cd".repeat(32)]).await;
     let ban = protocol::Moderation::Ban { players: vec![stranger.parse().unwrap()], seconds: None };
     world.client(0).moderate(Some(ban)).await.unwrap();
     let muted = world.cli(0, &["mute", &stranger[..16]]).await;
+    drop(world);
+    assert_eq!(muted.code, 0, "{}", muted.err);
+}
+
+#[tokio::test]
+#[should_panic(expected = "no key that you are shown begins with")]
+async fn so_are_those_of_one_that_another_peer_has_banned() {
+    let (world, stranger) = (World::of(2).await, "ab".repeat(32));
+    ok(&world, 0, &["ban", &stranger]).await;
+    eventually("the ban", async || world.client(1).moderate(None).await.ok()?.latest.pop()).await;
+    let muted = world.cli(1, &["mute", &stranger[..16]]).await;
     drop(world);
     assert_eq!(muted.code, 0, "{}", muted.err);
 }
