@@ -10,6 +10,8 @@ use protocol::{CellList, Overview, PlayerCount, Refusal, RefusalCount, ReleaseCo
 use serde::{Deserialize, Serialize};
 use wire::{CellId, World};
 
+use crate::cell::tree::ROOT;
+
 /// Events are counted for this long.
 pub(crate) const WINDOW: Duration = Duration::from_secs(60);
 /// The most actions of one peer that count in that time: ten a second.
@@ -45,6 +47,19 @@ pub(crate) struct Figures {
     pub joins: Tally<u32>,
     /// `None` for an outcome that is unknown.
     pub failures: Tally<Option<Refusal>>,
+    /// It travels beside the rest, since protocol 22 has none.
+    #[serde(skip)]
+    pub attendance: Attendance,
+}
+
+/// A cell with no voter online has nobody to report it. It shows by having been born, and not being spoken for.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Attendance {
+    /// By the word of their parents' voters. A sum leaves out those that are present.
+    pub born: BTreeSet<CellId>,
+    pub present: BTreeSet<CellId>,
+    /// A peer of protocol 22 was counted, and has named none of its cells.
+    pub is_partial: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +103,7 @@ impl Figures {
         self.joins.extend(other.joins.iter().map(round));
         self.frozen.add(&other.frozen, world);
         self.endangered.add(&other.endangered, world);
+        self.attendance.add(&other.attendance, world);
 
         let exists = |(cell, _): &(CellId, u32)| world.contains(*cell);
         self.busiest.extend(other.busiest.iter().filter(exists));
@@ -121,6 +137,18 @@ impl Figures {
         self.failures.limit(actions);
     }
 
+    /// For the sum of the whole world. If anybody is left out of that, a cell's absence shows nothing.
+    pub fn count_absent_cells_as_frozen(&mut self) {
+        if self.has_every_cell() {
+            let Attendance { born, present, .. } = &self.attendance;
+            self.frozen.named.extend(born.iter().chain([&ROOT]).filter(|cell| !present.contains(cell)));
+        }
+    }
+
+    fn has_every_cell(&self) -> bool {
+        self.missed == 0 && !self.attendance.is_partial
+    }
+
     /// Makes it fit for a message.
     pub fn shorten(&mut self) {
         self.frozen.shorten();
@@ -141,6 +169,7 @@ impl Figures {
             busiest: self.busiest.largest().map(players).collect(),
             working: self.working,
             frozen: self.frozen.list(),
+            counts_offline_cells: self.has_every_cell(),
             endangered: self.endangered.list(),
             actions: self.actions.timings(),
             crossings: self.crossings.timings(),
@@ -219,6 +248,15 @@ impl<K: Ord + Copy> FromIterator<(K, u32)> for Tally<K> {
     }
 }
 
+impl Attendance {
+    fn add(&mut self, other: &Self, world: &World) {
+        self.is_partial |= other.is_partial;
+        self.present.extend(other.present.iter().filter(|cell| world.contains(**cell)));
+        self.born.extend(other.born.iter().filter(|cell| world.contains(**cell)));
+        self.born.retain(|cell| !self.present.contains(cell));
+    }
+}
+
 impl Cells {
     fn add(&mut self, other: &Self, world: &World) {
         self.named.extend(other.named.iter().filter(|cell| world.contains(**cell)));
@@ -257,6 +295,20 @@ mod tests {
             assert_eq!((sum.areas.total(), sum.area_bits == 0), (cell + 1, cell < 256));
         }
         assert_eq!((sum.area_bits, sum.areas.0.len()), (3, 13 * 12));
+    }
+
+    #[test]
+    fn an_absent_cell_counts_as_frozen_only_if_every_peer_has_named_its_cells() {
+        for (missed, is_partial) in [(0, false), (1, false), (0, true)] {
+            let (born, present) = ([CellId(1), CellId(2)].into(), [ROOT, CellId(1)].into());
+            let part = Figures { missed, attendance: Attendance { born, present, is_partial }, ..Figures::default() };
+            let mut sum = Figures::default();
+            sum.add(&part, &World::new([0; 32], 1, 9));
+            sum.count_absent_cells_as_frozen();
+            let (seen, is_whole) = (sum.overview(Duration::ZERO), missed == 0 && !is_partial);
+            assert_eq!(seen.counts_offline_cells, is_whole);
+            assert_eq!(seen.frozen.cells, Vec::from_iter(is_whole.then_some(CellId(2))));
+        }
     }
 
     #[test]

@@ -26,8 +26,11 @@ pub struct Overview {
     pub busiest: Vec<PlayerCount>,
     /// Cells that have a working coordinator.
     pub working: u32,
-    /// Cells that save nothing, by the word of a voter. One whose voters are all away is not known of.
+    /// Cells that save nothing, by the word of a voter, or because none of their voters has answered.
     pub frozen: CellList,
+    /// Whether `frozen` has the latter. That takes full coverage, and that no peer of protocol 22 is online.
+    #[serde(default)]
+    pub counts_offline_cells: bool,
     /// Cells that one more loss would freeze, and in a large world all that are down to seven voters.
     pub endangered: CellList,
     /// From a player's action until its peer knew that it was saved. Crossings are timed apart.

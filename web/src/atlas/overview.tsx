@@ -43,7 +43,10 @@ export function Everybody({ overview, world }: { overview: Overview | null; worl
           <ul class="list">
             {frozen.count > 0 && <li class="bad">Frozen: {cellWords(frozen)}</li>}
             {endangered.count > 0 && <li class="warn">Endangered: {cellWords(endangered)}</li>}
-            {frozen.count + endangered.count === 0 && <li class="good">No cell is frozen or endangered</li>}
+            {!overview.counts_offline_cells && <li class="warn">Cells with no voter online could not be counted</li>}
+            {overview.counts_offline_cells && frozen.count + endangered.count === 0 && (
+              <li class="good">No cell is frozen or endangered</li>
+            )}
             {busiest.map(({ cell, players }) => (
               <li class="calm">
                 {number(players)} on {islandName(world, cell)} <small>cell {cell}</small>

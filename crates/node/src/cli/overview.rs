@@ -26,6 +26,10 @@ pub fn describe(overview: &Overview) -> String {
     }
     let (frozen, endangered) = (&overview.frozen, &overview.endangered);
     sheet.section("Cells", [format!("working: {working}, frozen: {}, endangered: {}", frozen.count, endangered.count)]);
+    sheet.section(
+        "",
+        (!overview.counts_offline_cells).then(|| "Those with no voter online could not be counted.".to_owned()),
+    );
     sheet.section("Frozen", cells(frozen));
     sheet.section("Endangered", cells(endangered));
     sheet.section("Releases", releases(&overview.releases));

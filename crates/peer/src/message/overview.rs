@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::figures::Figures;
+use super::Appended;
+use crate::figures::{Attendance, Figures};
 
 /// Each is about the peers whose keys share `depth` leading bits with that of the peer who is asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +20,8 @@ pub(crate) enum OverviewTalk {
         depth: u8,
         age_ms: u16,
         figures: Box<Figures>,
+        #[serde(skip_serializing_if = "Appended::is_absent")]
+        attendance: Appended<Box<Attendance>>,
     },
 }
 

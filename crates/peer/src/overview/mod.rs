@@ -23,7 +23,7 @@ use self::part::{Part, Stage, Sum};
 pub(crate) use self::range::ONE_PEER;
 use self::range::{Range, divide};
 use crate::ClientId;
-use crate::figures::{Figures, MAX_ACTIONS};
+use crate::figures::{Attendance, Figures, MAX_ACTIONS};
 use crate::message::{Message, OverviewTalk, Walk};
 use crate::net::Net;
 
@@ -96,7 +96,9 @@ impl Overviews {
             OverviewTalk::Counting { depth } => {
                 parts.filter(|part| part.awaits(from.id, depth)).for_each(|part| part.on_counting(net))
             }
-            OverviewTalk::Sum { depth, age_ms, figures } => {
+            OverviewTalk::Sum { depth, age_ms, mut figures, attendance } => {
+                figures.attendance =
+                    attendance.0.map_or(Attendance { is_partial: true, ..Attendance::default() }, |it| *it);
                 let sum =
                     Sum { figures, expires: net.now + SUM_LASTS.saturating_sub(Duration::from_millis(age_ms.into())) };
                 parts.filter(|part| part.awaits(from.id, depth)).for_each(|part| part.on_sum(net, from, sum.clone()))
@@ -236,6 +238,9 @@ impl Count {
         if !net.lineages.is_admitted(net.me.id) || net.overlay.is_empty() && !net.is_tiny_world() {
             total.figures.missed = u64::MAX;
         }
+        if self.depth == 0 {
+            total.figures.count_absent_cells_as_frozen();
+        }
         total
     }
 
@@ -270,5 +275,6 @@ impl Sum {
 
 pub(crate) fn sum_message(depth: u8, age_ms: u16, mut figures: Box<Figures>) -> Message {
     figures.shorten();
-    Message::Overview(OverviewTalk::Sum { depth, age_ms, figures })
+    let attendance = Box::new(std::mem::take(&mut figures.attendance)).into();
+    Message::Overview(OverviewTalk::Sum { depth, age_ms, figures, attendance })
 }

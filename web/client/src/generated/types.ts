@@ -647,9 +647,13 @@ busiest: Array<PlayerCount>,
  */
 working: number,
 /**
- * Cells that save nothing, by the word of a voter. One whose voters are all away is not known of.
+ * Cells that save nothing, by the word of a voter, or because none of their voters has answered.
  */
 frozen: CellList,
+/**
+ * Whether `frozen` has the latter. That takes full coverage, and that no peer of protocol 22 is online.
+ */
+counts_offline_cells: boolean,
 /**
  * Cells that one more loss would freeze, and in a large world all that are down to seven voters.
  */

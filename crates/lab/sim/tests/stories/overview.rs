@@ -198,11 +198,12 @@ fn a_walk_that_outlasts_its_client_shows_the_frozen_cells_that_it_has_found() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K16: a frozen cell does not show")]
 fn a_cell_with_no_voter_online_shows_as_frozen() {
     let mut sim = world_of(60);
     let cell = (1..).map(CellId).find(|cell| !sim.voters(*cell).contains(&WATCHER)).unwrap();
     sim.voters(cell).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
     sim.run_for(secs(70));
-    assert!(overview(&mut sim, WATCHER).frozen.cells.contains(&cell), "known issue K16: a frozen cell does not show");
+    let (shown, truth) = (overview(&mut sim, WATCHER).frozen.cells, frozen(&mut sim));
+    assert!(shown.contains(&cell), "a frozen cell does not show");
+    assert!(shown.iter().all(|it| truth.contains(it)), "{shown:?} show, and only {truth:?} are frozen");
 }

@@ -24,6 +24,7 @@ use protocol::Hosted;
 use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 
 use self::stalls::Pulse;
+use super::figures::Newborns;
 use super::leadership::held::HeldRequests;
 use super::leadership::ousting::Ousting;
 use super::leadership::reigns::Reigns;
@@ -68,6 +69,7 @@ pub(super) struct Replica {
     /// Kept from one membership controller for the next.
     overrun_at: Option<Time>,
     reigns: Reigns,
+    pub newborns: Newborns,
     /// A recruiter who was turned down because of this replica, and is to be told when it has been given up.
     pub wanted_by: Option<Box<Contact>>,
     /// The last to say that its group has gone on without it.
@@ -145,6 +147,7 @@ impl Replica {
             controller: None,
             overrun_at: None,
             reigns: Reigns::default(),
+            newborns: Newborns::default(),
             repairing_since: None,
             wanted_by: None,
             superseded_by: None,

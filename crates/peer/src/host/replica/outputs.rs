@@ -184,6 +184,7 @@ impl Replica {
         if let Some(coordinator) = awake.coordinator.as_mut().filter(|_| !applied.sealed.is_empty()) {
             coordinator.sealed_at = Some(env.net.now);
         }
+        self.newborns.note(env.net.now, &applied);
         awake.sealed.take_from(env, &mut applied);
         if awake.state.game.present_count() >= awake.gauge_at {
             awake.gauge_at = 4 * awake.state.game.present_count();
