@@ -127,9 +127,13 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         Start::Join(_) | Start::Run | Start::Visit { .. } => {}
     }
     // The same after a restart, so that programs and open pages can reconnect. It opens no other world in which the key plays.
-    let secret = [identity.secret(), profile.world.id().0];
-    let token = format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", secret.as_flattened())));
-    let tabs = Tabs::new(folder.clone(), authority, token.clone());
+    let token_in = |world: Hash| {
+        let secret = [identity.secret(), world.0];
+        format!("{:.32}", Hash(blake3::derive_key("driftmoor client token", secret.as_flattened())))
+    };
+    let token = token_in(profile.world.id());
+    let mut tabs = Tabs::new(folder.clone(), authority, token.clone());
+    tabs.former_token = store::last_left(dir, &profile.world).map(token_in);
     tabs.unpack_luggage(profile.world.seed);
     let address = Address { http, token };
 
@@ -230,10 +234,11 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     tokio::spawn(follow_the_network(udp.addr, addr, advertised.is_some(), invited_by, mail.clone()));
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, peer.sought_ancestor(), max_upload_kbit, &mail);
+    let served = dir.to_owned();
     tokio::spawn(async move {
         // Whoever gets an answer may take it that the folder holds a world.
         let _ = has_world.wait_for(|has_world| *has_world).await;
-        http::serve(app, listener, tabs, mail).await
+        http::serve(app, served, listener, tabs, mail).await
     });
     let event_loop = EventLoop::new(peer, clock, udp, disk, log, new_invite).offering(offer);
     tokio::select! {
