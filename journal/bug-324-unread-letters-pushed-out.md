@@ -16,3 +16,6 @@ A refusal is not in the log, so a second copy that is on its way can still be sa
 **Test.** The stories in `unread.rs`, `letters::a_ninth_letter_is_refused_until_the_reader_has_printed_the_others`, and "a letter counts as shown only once its window has been opened" for the page.
 
 **Scenes that changed.** The script of bug 5, and the audit's `letters_from_wrong_clocks`, posted a ninth letter after eight unread ones, which is now refused. The audit's trial reads the mailbox first, and checks the same as before.
+
+**Expected to fail:** `mail::no_unread_letter_is_pushed_out_by_those_that_an_earlier_release_has_logged`.
+It gives a cell ten letters unjudged, as a coordinator of 0.1.0 logs them. Rules 18 lose two, and rules 19 none. That program itself is not run.

@@ -13,3 +13,6 @@
 **Test.** `order_races::the_longest_patch_leaves_room_…`. It failed before the fix. The tester's script and its control hold on real processes.
 
 **Left.** An order that an earlier or altered program has filled still has no room. Cells apply the limit, so leaving a takeover out of it needs later rules.
+
+**Expected to fail:** `earlier_signers::the_recovery_key_works_after_the_longest_such_patch`.
+It signs and publishes a full order, as 0.1.0 would. The takeover is refused, and works if the order is 300 bytes shorter.

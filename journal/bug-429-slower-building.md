@@ -11,3 +11,6 @@
 **Cost.** Under rules 18, a patch that made a building faster cannot be undone either. A beacon that is removed from a very young island still moves the tick back.
 
 **Test.** `patches::what_a_kiln_has_finished_or_begun_outlasts_a_patch_of_its_pace`, and `rules_18::a_patch_that_slows_a_building_is_refused_until_the_release_is_ordered`.
+
+**Expected to fail:** `patches::finished_bricks_outlast_an_earlier_releases_patch_that_slows_their_kiln`.
+It gives a cell under rules 18 the patch that only an earlier release signs. One brick of three is left.

@@ -17,3 +17,6 @@ The rule is old. Which of the round's changes brought it out is not known. The c
 
 **What is left.** The two minutes were chosen by these runs, and were tried on the story's own seed only. So the margin is thin, and players wait while the learner catches up.
 The cure is a share of the line for learners that always exceeds the log's growth, with no timer.
+
+**Expected to fail:** `repairs::a_cell_whose_play_fills_the_lines_replaces_three_voters_soon_and_keeps_nobody_waiting`.
+With four actions a second each, three voters take 151 s to replace, and a player waits 17 s, against 1 s before. With three actions nobody waited 2 s, but the group was still short after five minutes.

@@ -43,3 +43,7 @@ Waiting was not kept: a stayer whose own play fills its line would never be hand
 **Test.** `so_do_seven_who_quit_together`, which was the expected failure.
 
 **Still open on real processes.** One run of the tester's script with this fix, at a load of about 120 on 32 cores, left 78 of 415 cells waiting. That is not traced, and it was not run on a quiet machine.
+
+**Expected to fail:** `many_cells::so_do_friends_who_quit_together_while_its_machine_is_busy`.
+The simulator shows it once the stayer has time for only 150 datagrams a second, where it uses 39 at rest. Five who quit together leave 199 of 216 cells waiting, and five seconds apart none.
+Of 414 cells, 118 were left at 200 a second, and none with everybody at 500. It is not traced.

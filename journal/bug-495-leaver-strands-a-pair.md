@@ -17,3 +17,6 @@ That is the existing excuse of a majority lost for good. At `7edaaed0` cell 1 re
 
 **Not mended.** The cell still waits for that leaver, one that is killed cannot warn, and `excuse_as_three` has no such case.
 In many timings that were tried for the story, the leaver exited soon after the coordinator's death, without having applied its demotion and with no warning. The cell then waited too.
+
+**Expected to fail:** `goodbyes::the_cell_does_not_wait_for_such_a_leaver_whether_it_is_killed_or_its_goodbye_runs_out`.
+The dead voter returns with an empty disk. The cell waits in both cases, and goes on once the leaver is back.

@@ -25,3 +25,6 @@ Before the fix, 150 players who gathered on peers with 700 a second had 114 cros
 **What one machine cannot show** is whether this was the stall at 40,000.
 
 **Test.** `starved::a_crowd_does_not_bury_…`, which fails with starvation ignored.
+
+**Expected to fail:** `starved::nor_does_it_stall_as_the_shortage_begins`.
+The nine voters of a crowd of sixty get 300 datagrams a second. With only the coordinator at 500, one scene stalled for fifteen seconds and refused five crossings of eight, and another did not stall. The test checks no crossing.

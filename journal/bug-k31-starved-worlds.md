@@ -22,3 +22,9 @@ Those trial changes included longer timeouts and turns at a starved peer, which 
 With that, they recover within 30 s of a worse shortage, even with none of these changes. So the collapse needs a queue that does not make the peer's timers late, as when the lab's emulator waits.
 
 **Still open:** 200 peers on four cores were not run, and nothing limits packets across sessions.
+
+**Expected to fail:** `starved::peers_who_are_all_short_of_processor_time_save_in_time`.
+Twenty simulated peers with 100 datagrams a second save 60 to 65% in time, twenty seconds on. That is late saving, and no collapse.
+
+**K32 has no test.** Four or eight of 20 to 40 starved peers were killed at once, in seven scenes with 100 to 400 datagrams a second and up to 400 cells. Where they were counted, datagrams rose by 70% at most, and not fourfold.
+The share saved fell by about a tenth at most, which the failovers alone may explain.

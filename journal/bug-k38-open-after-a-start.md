@@ -10,5 +10,9 @@
 
 **Test.** `reach::tests::those_who_get_in_show_nothing_…` fails without the fix. The live run was not repeated.
 
-**Left.** A first start, or a lucky caller who is still the only one after 35 s. And a router that filters by address only, which neither lab has.
-To this rule both look like an open peer that has moved, which existing tests require to be called open. Neither has a story.
+**Left.** A first start, or a lucky caller who is still the only one after 35 s. And a router that filters by address only.
+To this rule both look like an open peer that has moved, which existing tests require to be called open.
+
+**Expected to fail:** `routers::no_peer_takes_itself_for_open_behind_a_router_that_filters_by_address_only`, `routers::nor_when_all_restart_in_their_first_seconds`.
+The simulator now has a router that filters by address. Three newcomers behind one took themselves for open, and none behind the usual kind.
+For a first start, forty peers restart half a second after all have come into play. Six hidden ones still say open 45 s later.

@@ -181,7 +181,7 @@ Waiting would prevent those forks. There promise 4 was put before a saved action
 **K13, a slowing clock: holds only for a steep slowing.** Any deadline fails for some clock, and the argument shows it for a tenth of the speed.
 A quiet cell ticks every two seconds, so it reaches to about 0.4, and covers the 0.3 of the test. That interval is a choice.
 It does not cover a milder slowing, or a busy cell, where a tick is overdue in time. Nor does it cover a clock that slowed up to twenty seconds before, which GUARANTEES.md excuses too.
-The row's two admitted bugs are listed only under "Beyond any design", and have no test.
+The row's two admitted bugs are listed only under "Beyond any design". Each has an expected failure.
 
 **K15, a retry without a nonce: holds only while the nonce is optional,** and such a retry is promised its outcome. To demand a nonce, or to answer `unknown` on a new connection, would end the false `saved`.
 So this is a choice of convenience over a right answer. The row's "or remembers" also excuses a restart, which the argument expressly does not cover.

@@ -196,3 +196,18 @@ fn nor_does_it_under_rules_18() {
     let is_forgotten = || friends_after_the_update_of_one_who_was_forgotten() == 0;
     under(18, || assert!(is_forgotten(), "known issue 392: a forgotten friend is back"));
 }
+
+/// A coordinator of release 0.1.0 logs each letter without asking whether there is room for it.
+#[test]
+#[should_panic(expected = "known issue 324")]
+fn no_unread_letter_is_pushed_out_by_those_that_an_earlier_release_has_logged() {
+    let lost = || {
+        let mut cell = Island::at(6).cell;
+        let mut taken = Vec::from_iter((0..10).map(|sent| letter(sent, "hello")));
+        taken.retain(|it| cell.receive(ADA, BOB, &from("Ada", it.clone())).is_ok());
+        assert!(taken.len() >= MAX_LETTERS, "the scene is not set");
+        taken.iter().filter(|it| !received(&cell).contains(it)).count()
+    };
+    assert_eq!(lost(), 0, "the scene is not set");
+    assert_eq!(under(18, lost), 0, "known issue 324: unread letters are gone");
+}

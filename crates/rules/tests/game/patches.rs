@@ -145,6 +145,22 @@ fn what_a_kiln_has_finished_or_begun_outlasts_a_patch_of_its_pace() {
     }
 }
 
+/// Only a peer of an earlier release signs such a patch under rules 18.
+#[test]
+#[should_panic(expected = "known issue 429")]
+fn finished_bricks_outlast_an_earlier_releases_patch_that_slows_their_kiln() {
+    let bricks = |edit| {
+        let mut island = homestead();
+        let kiln = raise(&mut island, "kiln");
+        stock(&mut island, kiln, 3);
+        island.wait(1000);
+        patch(&mut island, &[edit]);
+        harvests(&mut island, kiln)
+    };
+    assert_eq!(under(18, || bricks(SLOWER_PLANKS)), 3, "the scene is not set");
+    assert_eq!(under(18, || bricks(SLOWER_KILNS)), 3, "known issue 429: bricks are taken back");
+}
+
 #[test]
 fn a_finished_brick_goes_with_its_stone_and_outlasts_its_homestead() {
     let mut island = homestead();

@@ -97,6 +97,10 @@ impl Host {
         self.line.router.renumber();
     }
 
+    pub fn filter_by_address(&mut self) {
+        self.line.router.filters_by_address = true;
+    }
+
     pub fn pause(&mut self, now: Time) {
         if self.is_running() {
             self.socket = Some(Vec::new());

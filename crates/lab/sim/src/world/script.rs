@@ -190,7 +190,12 @@ impl Sim {
         self.engine.with(peer, |host, _| host.processor.per_datagram = Duration::from_secs(1) / datagrams_per_s);
     }
 
-    /// How many the peer has read and sent so far.
+    /// From now on the peer's router lets in any port of an address that it has sent to.
+    pub fn filter_by_address(&mut self, peer: PeerNo) {
+        self.engine.with(peer, |host, _| host.filter_by_address());
+    }
+
+    /// How many datagrams the peer has read and sent so far.
     pub fn datagrams(&mut self, peer: PeerNo) -> u64 {
         self.engine.with(peer, |host, _| host.processor.datagrams)
     }

@@ -66,13 +66,17 @@ fn those_who_quit_first_stay_until_the_last_to_quit_has_their_votes() {
     assert_eq!(Vec::from_iter(cases.filter(is_shut)), []);
 }
 
-#[test]
-fn a_leaver_whose_goodbye_runs_out_beside_a_stranded_pair_warns_of_it() {
+/// How many vote by the end of this peer's log.
+fn logged(sim: &Sim, peer: PeerNo) -> Option<usize> {
+    stored::logged_group(&sim.shelf(peer, CELL)).map(|group| group.voters.len())
+}
+
+/// Returns a leaver, and the one of the pair that is to be started again.
+fn beside_a_stranded_pair() -> (Sim, PeerNo, PeerNo) {
     let applied = |sim: &Sim, peer| {
         let record = sim.shelf(peer, CELL).iter().find_map(|(key, value)| stored::group(*key, value));
         record.map(|(_, group)| group.voters.len())
     };
-    let logged = |sim: &Sim, peer| stored::logged_group(&sim.shelf(peer, CELL)).map(|group| group.voters.len());
     // Only the leaver has its demotion when the coordinator dies. So it is elected, and commits that itself.
     let inherits_it = |delay_ms| {
         let mut sim = friends(3, delay_ms);
@@ -87,9 +91,56 @@ fn a_leaver_whose_goodbye_runs_out_beside_a_stranded_pair_warns_of_it() {
         sim.crash(stayer, DiskFate::Kept);
         (applied(&sim, stayer) == Some(3)).then_some((sim, leaver, stayer))
     };
-    let (mut sim, leaver, stayer) = (10..30).find_map(inherits_it).expect("the scene is not set");
+    (10..30).find_map(inherits_it).expect("the scene is not set")
+}
+
+#[test]
+fn a_leaver_whose_goodbye_runs_out_beside_a_stranded_pair_warns_of_it() {
+    let (mut sim, leaver, stayer) = beside_a_stranded_pair();
     until_gone(&mut sim, &[leaver]);
     sim.restart(stayer);
     assert!(!goes_on(&mut sim), "the scene is not set");
     assert!(sim.notes().iter().any(|(_, peer, note)| *peer == leaver && matches!(note, Note::KeptVotes { .. })));
+}
+
+#[test]
+#[should_panic(expected = "known issue 495")]
+fn the_cell_does_not_wait_for_such_a_leaver_whether_it_is_killed_or_its_goodbye_runs_out() {
+    let waits = [true, false].map(|is_killed| {
+        let (mut sim, leaver, stayer) = beside_a_stranded_pair();
+        match is_killed {
+            true => sim.crash(leaver, DiskFate::Kept),
+            false => until_gone(&mut sim, &[leaver]),
+        }
+        let wiped = sim.all_but(&[leaver, stayer])[0];
+        sim.restart(stayer);
+        sim.crash(wiped, DiskFate::Empty);
+        sim.run_for(secs(1));
+        sim.rejoin(wiped, stayer);
+        let waits = !goes_on(&mut sim);
+        sim.restart(leaver);
+        assert!(goes_on(&mut sim), "the scene is not set");
+        waits
+    });
+    assert_eq!(waits, [false; 2], "known issue 495: the cell waits for the leaver");
+}
+
+#[test]
+#[should_panic(expected = "known issue 550")]
+fn nor_for_one_whose_coordinator_dies_just_as_its_demotion_is_logged() {
+    let freezes = |&(delay_ms, follower): &(u64, usize)| {
+        let mut sim = friends(3, delay_ms);
+        let dead = sim.coordinator(CELL).unwrap();
+        let leaver = sim.all_but(&[dead])[follower];
+        sim.obey(Order::Terminate(leaver));
+        sim.within(5, "its demotion is logged", |sim| logged(sim, leaver) == Some(2));
+        sim.crash(dead, DiskFate::Kept);
+        until_gone(&mut sim, &[leaver]);
+        let freezes = !goes_on(&mut sim);
+        sim.restart(leaver);
+        assert!(goes_on(&mut sim), "the scene is not set");
+        freezes
+    };
+    let cases = [10, 25, 50, 100].into_iter().flat_map(|delay_ms| [(delay_ms, 0), (delay_ms, 1)]);
+    assert_eq!(Vec::from_iter(cases.filter(freezes)), [], "known issue 550: the cell waits for the leaver");
 }

@@ -160,6 +160,29 @@ fn so_do_seven_who_quit_together() {
     all_but_one_quit(8, 216, 2.0);
 }
 
+#[test]
+#[should_panic(expected = "known issue 483")]
+fn so_do_friends_who_quit_together_while_its_machine_is_busy() {
+    let left_waiting = |seconds_apart| {
+        let (mut sim, stayer) = (uneven(6, 216, 1.0), PeerNo(0));
+        let leavers = sim.all_but(&[stayer]);
+        // Nearly four times what it uses at rest.
+        sim.starve(stayer, 150);
+        sim.run_for(secs(10));
+        sim.gets_through(5, stayer);
+        for &leaver in &leavers {
+            sim.obey(Order::Terminate(leaver));
+            sim.run_for(secs(seconds_apart));
+        }
+        sim.within(400, "all have gone", |sim| leavers.iter().all(|&peer| !sim.is_running(peer)));
+        sim.starve(stayer, u32::MAX);
+        sim.run_for(secs(60));
+        unsettled(&sim, &[stayer])
+    };
+    assert_eq!(left_waiting(5), 0, "the scene is not set");
+    assert_eq!(left_waiting(0), 0, "known issue 483: cells wait for the leavers");
+}
+
 fn friends_back_after_a_reboot() -> Sim {
     let mut sim = uneven(8, 448, 1.0);
     let friends = sim.all_but(&[PeerNo(0)]);

@@ -14,8 +14,8 @@ use crate::orders::{orders, planks_in, ticks_of_a_plank, update};
 use crate::telling::{Telling, secs};
 
 const ROOT: CellId = CellId(0);
-const DEPUTY: PeerNo = PeerNo(4);
-const TAG: api::Tag = 1 << 30;
+pub const DEPUTY: PeerNo = PeerNo(4);
+pub const TAG: api::Tag = 1 << 30;
 
 fn studio() -> Sim {
     let mut sim = Sim::story("peers.online = 5");
@@ -25,12 +25,12 @@ fn studio() -> Sim {
     sim
 }
 
-fn tables(sim: &mut Sim, peer: PeerNo) -> String {
+pub fn tables(sim: &mut Sim, peer: PeerNo) -> String {
     let Reply::Read { data, .. } = sim.ask(peer, |tag| Request::Tables { tag }) else { panic!("no tables") };
     String::from_utf8_lossy(&data.0).into()
 }
 
-fn adding(design: &str, about: &str) -> Amendment {
+pub fn adding(design: &str, about: &str) -> Amendment {
     let row = format!("designs = [{{ id = '{design}', about = '{about}', any = 1, holds = 9, size = 3 }},");
     let text = planks_in(15).tables.unwrap().replacen("designs = [", &row, 1);
     assert!(text.contains(&row));
@@ -45,7 +45,7 @@ fn begin(sim: &mut Sim, peer: PeerNo, amendment: Amendment) {
     sim.request(peer, Request::Order { tag: TAG, amendment, dry_run: false });
 }
 
-fn is_confirmed(sim: &Sim, peer: PeerNo) -> bool {
+pub fn is_confirmed(sim: &Sim, peer: PeerNo) -> bool {
     sim.was_told(peer, wire::Time(0), |reply| matches!(reply, Reply::Ordered { tag: TAG, .. }))
 }
 

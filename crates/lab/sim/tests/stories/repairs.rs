@@ -1,5 +1,7 @@
 //! More to repair than the uplinks can carry at once.
 
+use std::time::Duration;
+
 use driftmoor_sim::Sim;
 use peer::Limits;
 use rules::Action;
@@ -161,4 +163,33 @@ fn so_does_one_whose_players_leave_nothing_of_any_line() {
     let (voters, sim) = voters_of_an_overrun_cell(20.0);
     assert!(voters >= 9, "still only {voters}");
     sim.assert_promises_kept();
+}
+
+/// Returns how long a cell whose play just fills the lines takes to replace three voters, and a player's longest wait meanwhile.
+fn repair_of_a_full_cell() -> (Duration, Duration) {
+    let mut sim = on_thin_uplinks(14, 400, 4.0);
+    let (coordinator, voters) = (sim.coordinator(SQUARE), sim.voters(SQUARE));
+    let player = sim.all_but(&voters)[0];
+    let wait = |sim: &mut Sim| {
+        sim.run_for(secs(1));
+        let asked = sim.now();
+        sim.gets_through(300, player);
+        sim.judge();
+        sim.now() - asked
+    };
+    assert!(voters.len() == 9 && (0..10).all(|_| wait(&mut sim) < secs(3)), "the scene is not set");
+    let lost = Vec::from_iter(voters.into_iter().filter(|it| Some(*it) != coordinator).take(3));
+    lost.iter().for_each(|voter| sim.crash(*voter, DiskFate::Kept));
+    let (began, mut longest) = (sim.now(), Duration::ZERO);
+    while sim.voters(SQUARE).iter().filter(|it| !lost.contains(it)).count() < 9 && sim.now() - began < secs(300) {
+        longest = longest.max(wait(&mut sim));
+    }
+    (sim.now() - began, longest)
+}
+
+#[test]
+#[should_panic(expected = "known issue 462")]
+fn a_cell_whose_play_fills_the_lines_replaces_three_voters_soon_and_keeps_nobody_waiting() {
+    let (took, wait) = repair_of_a_full_cell();
+    assert!(took < secs(120) && wait < secs(5), "known issue 462: it took {took:?}, and a player waited {wait:?}");
 }

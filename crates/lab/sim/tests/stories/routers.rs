@@ -323,3 +323,35 @@ fn whichever_friend_is_the_only_one_online_hears_of_a_successor_at_the_first_cal
         peers.follow(friend).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue K38")]
+fn no_peer_takes_itself_for_open_behind_a_router_that_filters_by_address_only() {
+    let mistaken = |by_address: bool| {
+        let mut sim = Sim::story(&format!("{HOMES}\npeers.online = 30\nworld.cells_per_peer = 0.1"));
+        sim.run_for(secs(20));
+        let inviter = behind(&sim, Nat::Open);
+        let mut newcomers = Vec::from_iter((0..8).map(|_| sim.join(inviter)));
+        newcomers.retain(|&peer| nat(&sim, peer) == Nat::Cone);
+        newcomers.iter().filter(|_| by_address).for_each(|&peer| sim.filter_by_address(peer));
+        sim.run_for(secs(45));
+        newcomers.into_iter().filter(|&peer| sim.status(peer).reach == Reach::Open).count()
+    };
+    assert_eq!(mistaken(false), 0, "the scene is not set");
+    assert_eq!(mistaken(true), 0, "known issue K38: hidden peers take themselves for open");
+}
+
+/// They have yet to learn that they are hidden, so they come back as if for the first time.
+#[test]
+#[should_panic(expected = "known issue K38")]
+fn nor_when_all_restart_in_their_first_seconds() {
+    let mut sim = Sim::story(&format!("{HOMES}\npeers.online = 40\nworld.cells_per_peer = 0.1"));
+    sim.run_for(secs(1) / 2);
+    let hidden = Vec::from_iter(sim.peers().filter(|&peer| nat(&sim, peer) != Nat::Open));
+    sim.peers().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.peers().for_each(|peer| sim.restart(peer));
+    sim.run_for(secs(45));
+    assert!(hidden.len() >= 20 && hidden.iter().all(|&peer| sim.is_in_play(peer)), "the scene is not set");
+    let mistaken = hidden.into_iter().filter(|&peer| sim.status(peer).reach == Reach::Open).count();
+    assert_eq!(mistaken, 0, "known issue K38: hidden peers take themselves for open");
+}

@@ -40,11 +40,13 @@ pub struct Router {
     mappings: Map<Endpoint, Mapping>,
     last_port: u16,
     next_sweep: Time,
+    /// It lets in any port of an address that it has sent to.
+    pub filters_by_address: bool,
 }
 
 impl Router {
     pub fn new(nat: Nat) -> Self {
-        Self { nat, port: 0, mappings: Map::default(), last_port: 0, next_sweep: Time(0) }
+        Self { nat, port: 0, mappings: Map::default(), last_port: 0, next_sweep: Time(0), filters_by_address: false }
     }
 
     /// Where the peer behind it listens.
@@ -81,8 +83,10 @@ impl Router {
         if self.nat == Nat::Open {
             return port == self.port;
         }
-        let mapping = self.mappings.get_mut(&from).filter(|mapping| mapping.port == port && now < mapping.expires);
+        let is_open = |mapping: &Mapping| mapping.port == port && now < mapping.expires;
+        let mapping = self.mappings.get_mut(&from).filter(|mapping| is_open(mapping));
         mapping.map(|mapping| mapping.expires = now + MAPPING_LIFE).is_some()
+            || self.filters_by_address && self.mappings.iter().any(|(to, it)| to.peer == from.peer && is_open(it))
     }
 }
 
