@@ -966,3 +966,7 @@ No second reader yet. `seeds::worlds_under_earlier_rules_…` leaves out seed 70
 
 No second reader yet. `rivals::rivals_who_join_by_each_others_invites_…` now demands that the first founder's `join` is refused, and that both then save in one world. Its old check stays, in the expected failure without the news.
 `a_founder_who_would_follow_herself_…` has the same checks, and moves her folder through the library. The expected failures of K16 and 380 now pass, and the first also demands that no sound cell is listed.
+
+## Expected failures of liars that now pass
+
+No second reader yet. Those of 531 and K73 lost `should_panic`, and keep their scenes and checks. The lie `InventFrozen` now names the world's last cell as well as the root.
