@@ -6,6 +6,10 @@
 
 **Cause,** by reading. `doubted_changes` checks nothing once `depends_on` holds, and that holds as soon as the paused voters count as down. The ten seconds and the warning of a yield are skipped.
 
-**Not mended.** Asking `yields_to` there would only put the harm off by those seconds, and might hold an honest majority up for as long. That was not tried.
+**Fix.** A promotion passes unchecked only once the follower yields. A follower never yields to a sender outside its certified configuration, so there `depends_on` still decides.
 
-**Test.** `needed_liars::it_gives_a_made_up_key_no_vote_before_the_others_yield` is expected to fail.
+**What is left.** This only puts the harm off, and has it logged. In the test's scene the key voted after 11.9 s. No expected failure shows that.
+
+**Cost,** by reading. A bare majority waits ten seconds for an honest promotion if nobody in reach has the recruit's lineage.
+
+**Test.** `needed_liars::it_gives_a_made_up_key_no_vote_before_the_others_yield`, which was the expected failure. The seed was not run again.

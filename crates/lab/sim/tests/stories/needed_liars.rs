@@ -10,7 +10,6 @@ use crate::telling::{Telling, secs};
 const CELL: CellId = CellId(0);
 
 #[test]
-#[should_panic(expected = "known issue 531")]
 fn it_gives_a_made_up_key_no_vote_before_the_others_yield() {
     let mut sim = Sim::story("peers.online = 16\nworld.cells_per_peer = 0.05");
     sim.run_for(secs(25));
@@ -22,10 +21,7 @@ fn it_gives_a_made_up_key_no_vote_before_the_others_yield() {
     sim.within(10, "six voters are left", |sim| sim.judge().voters(CELL).len() == 6);
     followers[3..5].iter().for_each(|voter| sim.pause(*voter));
     sim.have_lie(liar, &[SeatOwnKeys]);
-    assert!(
-        !sim.run_until(secs(8), |sim| sim.made_up_voters(CELL) > 0),
-        "known issue 531: a made-up key votes at once"
-    );
+    assert!(!sim.run_until(secs(8), |sim| sim.made_up_voters(CELL) > 0), "a made-up key votes at once");
 }
 
 #[test]

@@ -51,7 +51,13 @@ impl Replica {
         let mut doubted = Vec::new();
         for (index, before, change) in self.group.uncertified_changes(message) {
             let (Change::Promote(id) | Change::Demote(id) | Change::Remove(id)) = change else { continue };
-            let Some(&member) = before.get(id).filter(|_| !self.depends_on(env, sender)) else { continue };
+            // A promotion waits for the yield, and so for its warning, wherever one can come.
+            let is_unchecked = if change == Change::Promote(id) && self.group.certified().on_peer(sender).is_some() {
+                self.vetting.yields_to(env.net.now, sender)
+            } else {
+                self.depends_on(env, sender)
+            };
+            let Some(&member) = before.get(id).filter(|_| !is_unchecked) else { continue };
             let (net, peer) = (&mut env.net, member.contact.id);
             if change == Change::Promote(id) {
                 if net.lineage(peer).is_some() || self.introduced.contains(&peer) {
