@@ -961,3 +961,7 @@ A second reader (a model), which wrote none of these changes, judged them from t
 ## A seed that became an expected failure
 
 No second reader yet. `seeds::worlds_under_earlier_rules_…` leaves out seed 70000000005, which is now the expected failure of [535](bug-535-item-missing-after-crashes.md). It demands the other 35 as before.
+
+## Expected failures of liars that now pass
+
+No second reader yet. Those of 531 and K73 lost `should_panic`, and keep their scenes and checks. The lie `InventFrozen` now names the world's last cell as well as the root.

@@ -30,7 +30,7 @@ impl Altered for Reports {
             }
             Message::Overview(OverviewTalk::Count { depth, .. }) if env.tells(tree::ROOT, Falsehood::InventFrozen) => {
                 let mut figures = Box::<Figures>::default();
-                figures.frozen.named.insert(tree::ROOT);
+                figures.frozen.named.extend([tree::ROOT, CellId(env.net.world.cells - 1)]);
                 env.net.send(&from, sum_message(depth, 0, figures));
             }
             _ => return true,

@@ -8,8 +8,10 @@
 //! passes the question to whoever counted it, and so on up to a peer that has the sum.
 //!
 //! **A liar spoils only its own range,** since no part may outweigh the next largest by much. But it can name any cell as
-//! frozen, endangered or busy. Nothing in a peer acts on these figures. `journal/overview.md` has the bounds and the rivals.
+//! endangered or busy, and as frozen if that gets past the `checks`. Nothing in a peer acts on these figures.
+//! `journal/overview.md` has the bounds and the rivals.
 
+mod checks;
 mod part;
 mod range;
 
@@ -17,15 +19,17 @@ use std::time::Duration;
 
 use overlay::{Key, LookupId};
 use protocol::{Reply, Tag};
-use wire::{Contact, Time};
+use wire::{CellId, Contact, PeerId, Time};
 
+use self::checks::Checks;
 use self::part::{Part, Stage, Sum};
 pub(crate) use self::range::ONE_PEER;
 use self::range::{Range, divide};
 use crate::ClientId;
 use crate::figures::{Figures, MAX_ACTIONS};
-use crate::message::{Message, OverviewTalk, Walk};
+use crate::message::{Hint, Message, OverviewTalk, Walk};
 use crate::net::Net;
+use crate::routes::Routes;
 
 /// A walk costs each peer some five packets. This keeps that to a tenth of a packet a second, and still shows a frozen cell in a minute.
 const SUM_LASTS: Duration = Duration::from_secs(45);
@@ -46,6 +50,8 @@ pub(crate) struct Overviews {
     counted_by: Option<Box<Parent>>,
     /// Those who answered this peer's last walk. They have the sums, or know who has.
     answerers: Vec<Contact>,
+    /// Of the frozen cells in the world's sum.
+    checks: Option<Box<Checks>>,
 }
 
 struct Count {
@@ -76,7 +82,8 @@ impl Overviews {
         }
         let wait = within_ms.map_or(LONGEST_WAIT, |ms| LONGEST_WAIT.min(Duration::from_millis(ms.into())));
         self.clients.push((client, tag, net.now + wait));
-        if self.kept(net.now, 0).is_none() && self.counts.iter().all(|count| count.depth != 0) {
+        if self.kept(net.now, 0).is_none() && self.checks.is_none() && self.counts.iter().all(|count| count.depth != 0)
+        {
             let mut count = Count::new(net, 0, None);
             for part in count.parts.iter_mut().filter(|part| part.range.depth != ONE_PEER) {
                 if let Some(&last) = self.answerers.iter().find(|it| part.range.has(Key::of_peer(it.id))) {
@@ -108,6 +115,22 @@ impl Overviews {
     pub fn on_found(&mut self, net: &mut Net, lookup: LookupId, closest: &[Contact]) {
         self.counts.iter_mut().flat_map(|count| &mut count.parts).for_each(|part| part.on_found(net, lookup, closest));
         self.tend(net);
+    }
+
+    pub fn check_frozen_cells(&mut self, net: &mut Net, routes: &mut Routes) {
+        self.checks.iter_mut().for_each(|checks| checks.tend(net, routes));
+    }
+
+    pub fn on_audit(&mut self, net: &mut Net, routes: &Routes, from: PeerId, cell: CellId, serial: Tag) {
+        self.checks.iter_mut().for_each(|checks| checks.on_audit(net, routes, from, cell, serial));
+    }
+
+    pub fn on_hint(&mut self, net: &Net, routes: &Routes, from: PeerId, cell: CellId, hint: &Hint) {
+        if self.checks.as_mut().is_some_and(|it| routes.is_voter(net, cell, from) && it.on_hint(from, cell, hint))
+            && let Some(world) = self.kept.iter_mut().find(|kept| kept.depth == 0)
+        {
+            world.sum.figures.frozen.named.remove(&cell);
+        }
     }
 
     /// The caller answers for [`ONE_PEER`].
@@ -150,6 +173,7 @@ impl Overviews {
             .iter()
             .map(Count::wake)
             .chain(self.clients.iter().map(|&(.., due)| due))
+            .chain(self.checks.iter().map(|checks| checks.wake))
             .fold(Time::NEVER, Time::min)
     }
 
@@ -168,17 +192,21 @@ impl Overviews {
             let until = if is_among_a_few { now + MIN_GAP } else { sum.expires.max(now + MIN_GAP) };
             if depth == 0 {
                 self.answerers = count.answers().map(|(from, _)| *from).collect();
+                let frozen = Vec::from_iter(sum.figures.frozen.named.iter().copied());
+                self.checks = (!frozen.is_empty()).then(|| Box::new(Checks::new(net, frozen)));
             }
             self.kept.retain(|kept| kept.depth != depth);
             self.kept.push(Kept { depth, sum, until });
         }
+        self.checks.take_if(|checks| checks.are_over(now));
         self.answer_clients(net);
     }
 
     /// One that can wait no longer gets what there is of the next sum.
     fn answer_clients(&mut self, net: &mut Net) {
         let (now, under_way) = (net.now, self.counts.iter().find(|count| count.depth == 0));
-        for (client, tag, _) in self.clients.extract_if(.., |(.., due)| under_way.is_none() || now >= *due) {
+        let is_ready = under_way.is_none() && self.checks.is_none();
+        for (client, tag, _) in self.clients.extract_if(.., |(.., due)| is_ready || now >= *due) {
             let last = self.kept.iter().find(|kept| kept.depth == 0).map(|kept| &kept.sum);
             let so_far = under_way.map(|count| count.sum(net).with_frozen_cells_of(last));
             if let Some(sum) = so_far.as_ref().or(last) {

@@ -198,6 +198,7 @@ impl Peer {
             Message::Seat(cell, talk) => host.on_seat(env, from, cell, talk),
             Message::Offer(cell, offer) => host.on_offer(env, from, cell, offer),
             Message::Answer(cell, Answer::Audit(serial, epoch, audit)) if audit.cell == cell => {
+                self.overviews.on_audit(&mut env.net, &env.routes, from.id, cell, serial);
                 self.inquiries.on_audit(&mut env.net, &mut self.player, serial, epoch, audit)
             }
             Message::Answer(cell, Answer::Snapshot(serial, snapshot)) if snapshot.cell == cell => {
@@ -240,6 +241,7 @@ impl Peer {
             }
             Message::Route(cell, RouteTalk::Here(hint)) => {
                 let is_hearsay = hint.config == wire::Index(0);
+                self.overviews.on_hint(&env.net, &env.routes, from.id, cell, &hint);
                 host.on_hint(env, from, cell, hint);
                 is_hearsay.then(|| env.routes.on_directions(&mut env.net, cell));
             }

@@ -315,6 +315,7 @@ impl Peer {
         }
         if now >= self.overviews.wake() {
             self.overviews.tend(net);
+            self.overviews.check_frozen_cells(net, routes);
         }
         self.tend_status_askers();
         self.tend_application();

@@ -51,11 +51,32 @@ fn nor_is_one_with_an_entry_that_was_never_proposed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K73: a working cell is shown as frozen")]
 fn no_peer_can_have_a_working_cell_shown_as_frozen() {
     let (mut sim, watcher, _, liar) = at_play();
     sim.have_lie(liar, &[InventFrozen]);
-    assert_eq!(overview(&mut sim, watcher).frozen.count, 0, "known issue K73: a working cell is shown as frozen");
+    assert_eq!(overview(&mut sim, watcher).frozen.count, 0, "a working cell is shown as frozen");
+}
+
+#[test]
+fn nor_to_any_other_watcher_whatever_its_part_in_that_cell() {
+    let (mut sim, _, _, liar) = at_play();
+    sim.have_lie(liar, &[InventFrozen]);
+    for watcher in sim.all_but(&[liar]) {
+        assert_eq!(overview(&mut sim, watcher).frozen.cells, [], "at {watcher:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue K73: an unborn cell is shown as frozen")]
+fn no_peer_can_have_an_unborn_cell_shown_as_frozen() {
+    let mut sim = Sim::story("world.start = 'founded'\npeers.online = 6\nworld.cells_per_peer = 20");
+    sim.run_for(secs(20));
+    let unborn = CellId(sim.population().world().cells - 1);
+    assert!(sim.voters(unborn).is_empty(), "the scene is not set");
+    sim.have_lie(PeerNo(3), &[InventFrozen]);
+    let shown = overview(&mut sim, PeerNo(1)).frozen.cells;
+    assert!(shown.iter().all(|&it| it == unborn), "a working cell is shown as frozen");
+    assert!(shown.is_empty(), "known issue K73: an unborn cell is shown as frozen");
 }
 
 #[test]
