@@ -9,3 +9,5 @@ We have not shown the first step in a run, in which a liar gets two who have lef
 Asking for more known signers only moves the line, since honest groups replace any number.
 
 **What would.** The chain of changes since the signers were learnt, or former voters who keep the certificate of their removal and take no seat that does not follow from it. Neither was attempted.
+
+**Tried, and not kept.** A certificate needed a majority of the known signers, with no cap of three. In a probe of `Signers::cover`, three of nine were refused, but three of five and five of nine still passed. It only moves the line. No story was run with it.

@@ -1,6 +1,6 @@
 # K65. What any invited peer can do by hearsay and cheap keys
 
-**Found by** reviews of what a guest can do. **Not mended,** and no code was tried. Most of it is an open bug.
+**Found by** reviews of what a guest can do. **Not mended.** Most of it is an open bug.
 
 **What no design with open membership can do.** A guest's 4,400 keys look like 4,400 friends, as in [K57](bug-k57-a-coordinators-own-guests.md). They can fill any finite room that is open to their branch, though room could be kept for other branches.
 Nor can anybody check a promise to stay online, since it is about the future.
@@ -17,3 +17,6 @@ Nor can anybody check a promise to stay online, since it is about the future.
 | False contents for unborn cells, filled disks and false seats, among friends | The parent's certificate of the birth could be asked for: see [K52](bug-k52-false-founders.md). |
 
 **Test.** `unguarded::a_friend_raises_no_false_alarm` is expected to fail. No test shows the other rows as failures.
+
+**Tried, and not kept.** An alarm needed two tellers. In a second attempt, none was raised while the replica had a coordinator. Each ended the false alarm, and each failed `two_histories::a_host_whose_log_is_too_old_to_compare_tells_its_owner`.
+That test demands an alarm for the very message that this one calls false. So the message needs a proof.

@@ -13,3 +13,5 @@ And if the expelled are half of a group, the rest are no majority, so they can c
 - That a newcomer serves banned keys for a minute or two. It could fetch the bans before it serves anybody.
 
 **Test.** `unguarded::an_expelled_guest_of_a_shared_invite_cannot_sign_itself_a_new_key` is expected to fail. It shows the first of those.
+
+**K108 was read again, and not tried.** No change was found that is smaller than the new kind of link.

@@ -11,3 +11,5 @@ Nor can a peer that is not running keep somebody's own client from sending the l
 - That the lasting token is accepted in a request at all. Refusing it would make every client ask for the peer's proof, and break those that do not.
 
 **Test.** `site::a_page_at_another_address_has_an_origin_that_nobody_can_foresee_too` is expected to fail. It checks the origin, and does not play out the theft.
+
+**Read, and not tried.** `--http` takes only loopback addresses. A name under `.localhost` needs the port on `127.0.0.1` and `::1` too, so peers that share a port on different addresses would no longer start.
