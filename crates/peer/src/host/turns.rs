@@ -33,6 +33,7 @@ const FEW_CELLS: (u32, u32) = (64, 512);
 const KBIT_A_TURN: u32 = 230;
 const MOST_TURNS: u32 = 128;
 /// So many times more may shed a voter at once. That falls on our own uplink, whose queue we see, and the next loss may freeze them.
+/// But a leaver's turns fall on the uplink of whoever stays.
 const SHEDDING: u32 = 4;
 /// No step of an exchange takes longer on ordinary lines and disks.
 const QUIET: Duration = Duration::from_millis(300);
@@ -43,6 +44,8 @@ const BACKED_UP: Duration = Duration::from_millis(30);
 const TRICKLE: Duration = Duration::from_secs(8);
 /// Nor while a partner's own traffic waits so long for its uplink. Those who ask it do not see each other's turns.
 pub(super) const OVERLOADED_MS: u16 = 200;
+/// A cell that is called while it waits answers, but begins no recruiting for so long: a newcomer asks after every cell.
+const OUT_OF_TURN: Duration = Duration::from_secs(3);
 /// Whoever waits for a cell asks again sooner.
 const WANTED_FOR: Duration = Duration::from_secs(10);
 
@@ -98,6 +101,9 @@ impl Turns {
             if is_called {
                 replica.pacing.quiet_at = net.now + QUIET + net.slowness() + net.wait();
                 self.running.extend((replica.crowd() == 0).then_some(replica.cell));
+                if self.holds_back(replica.cell) && replica.crowd() == 0 {
+                    replica.controller.iter_mut().for_each(|it| it.recruiter.put_off(net.now + OUT_OF_TURN));
+                }
             } else if !is_awaited(replica, net.now) {
                 let sheds = has_a_voter_to_shed(net, replica);
                 if net.now >= replica.pacing.quiet_at || self.is_overrun(net) && !sheds {
@@ -123,7 +129,7 @@ impl Turns {
     }
 
     fn window(&self, net: &Net) -> u32 {
-        most_at_once(net) * if self.urgent.is_empty() { 1 } else { SHEDDING }
+        most_at_once(net) * if self.urgent.is_empty() || net.goodbye.is_some() { 1 } else { SHEDDING }
     }
 
     /// Between two turns that this peer begins, so that it sees those of the others before it has taken them all.

@@ -74,6 +74,8 @@ const EMPTY_HANDOVER_GAP: Duration = Duration::from_millis(250);
 const EMPTY_HANDOVER_KBIT: u32 = 3_500;
 /// Among voters that are kept waiting this long, a handover would fail, and gain nothing if it did not.
 const TOO_LATE_TO_HAND_OVER: Duration = Duration::from_millis(300);
+/// How often a leaver looks whether a swamped friend can take an empty cell by now.
+const SWAMPED_ROUND: Duration = Duration::from_millis(500);
 /// A round trip that takes most of a handover's time.
 const FAR: Duration = Duration::from_millis(400);
 /// A cell may overrun each voter's line in turn, and each handover begins its repair again. If it is still short of voters
@@ -399,13 +401,17 @@ impl MembershipController {
         if group.config().unsettled && group.config().voters().any(is_far) {
             return Time::NEVER;
         }
-        if net.goodbye.is_some()
+        if let Some(goodbye) = &net.goodbye
             && !group.is_handing_over()
             && leaving::are_stayers_swamped(net, group)
-            && let Some(change) = votes::shed_another(net, group)
         {
-            group.can_change().then(|| group.change(change));
-            return Time::NEVER;
+            if let Some(change) = votes::shed_another(net, group) {
+                group.can_change().then(|| group.change(change));
+                return Time::NEVER;
+            }
+            if self.watchers == 0 && goodbye.has_time_to_spare(net.now) {
+                return net.now + SWAMPED_ROUND;
+            }
         }
         self.hand_over(net, group, crowd, |_| true);
         if group.is_handing_over() || net.goodbye.is_none() && group.config().voters().count() > 1 {

@@ -135,6 +135,13 @@ impl Recruiter {
         self.fruitless = self.fruitless.min(1);
     }
 
+    /// Begins no search before then.
+    pub fn put_off(&mut self, until: Time) {
+        if let Search::NotBefore(time) = &mut self.search {
+            *time = until.max(*time);
+        }
+    }
+
     /// How many recruits are copying.
     pub fn count(&self) -> usize {
         self.recruits.len()
