@@ -1,8 +1,8 @@
 # 535: an avatar lacks an item after most peers crash
 
-Open. **It is not known whether the item is lost or the judge is wrong.** No fix was tried.
+Mended. **The judge was wrong, and nothing was lost.**
 
-The swarm found it, in a new draw: `driftmoor-lab swarm --seed 70000000005 --runs 1 --keep-going`.
+**Found by** the swarm: `driftmoor-lab swarm --seed 70000000005 --runs 1 --keep-going`. The world has three `amend` events, and 70% of its peers crash every four seconds.
 
 ```text
 vanished in cell 17: an avatar lost items that no action explains
@@ -10,17 +10,10 @@ vanished in cell 17: an avatar lost items that no action explains
      23.230 s  439de8de is here at version 44, without [17.7], with []
 ```
 
-The world has 21 peers and begins under rules 18. From 18.581 s on, every 3.892 s, 70% of the peers crash for 449 ms and lose their unsynced writes.
-It also has three `amend` events, an old disk, a crash of a minority of cell 1, and partial partitions.
+**Cause.** The player had seen version 38. At 20.513 s it sent `Build` of `binaa`, which an `amend` had added at the cost of any one item, and then its peer crashed.
+Back at version 44, it retried, and was told that the action was saved as version 40. For an action whose event nobody saw, the judge took the cost from the built-in catalog, where an unknown design costs nothing.
 
-Without `--keep-going` the swarm shrinks the scenario, which took seven minutes. Two events were left: the `amend` at 12.555 s, and one crash of 70% at 18.581 s.
-All peers were open. The same avatar then lacks 17.8 in the same cell, at version 45, between 20.141 s and 21.781 s. So the old disk, the partitions and the routers are not needed.
+**Fix.** The judge knows that the swarm's added buildings cost one item, as it does for the lab's added recipe. Any other unknown design still explains no loss.
 
-## The test
-
-`seeds::an_avatar_keeps_its_items_though_most_peers_crash_at_once` runs that seed, and is expected to fail with that verdict.
-`seeds::worlds_under_earlier_rules_…` still demands its other 35 seeds.
-
-## A trace
-
-At 20.513 s, 68 ms before its peer crashed, that player sent `Build` of `binaa`, which is no built-in design, and had no outcome before the crash. So the item was probably spent, and the judge does not allow for an unseen build of a patched design. That is not confirmed.
+**Tests.** `items::a_patched_building_that_nobody_saw_explains_its_cost_and_no_more` and `items::a_patched_building_that_was_refused_explains_no_loss` fail without the fix.
+They also demand that a second missing item is caught, and one that is missing after a refusal. The seed is back in `seeds::worlds_under_earlier_rules_…`.

@@ -961,3 +961,5 @@ A second reader (a model), which wrote none of these changes, judged them from t
 ## A seed that became an expected failure
 
 No second reader yet. `seeds::worlds_under_earlier_rules_…` leaves out seed 70000000005, which is now the expected failure of [535](bug-535-item-missing-after-crashes.md). It demands the other 35 as before.
+
+That seed is demanded again, and its expected failure is gone: the judge had erred. It now allows one item for an unseen `Build` of a building that the swarm's orders add, which is its cost. No second reader yet.

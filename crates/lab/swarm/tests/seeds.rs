@@ -130,20 +130,9 @@ fn racing_orders_and_rulings_hold_as_their_signers_were_told() {
     assert_all_pass(Twist::Races, 4, 30);
 }
 
-const LACKS_AN_ITEM: u64 = Twist::EarlierRules.on(5);
-
-/// Known issue 535.
-#[test]
-#[should_panic(expected = "vanished in cell 17: an avatar lost items that no action explains")]
-fn an_avatar_keeps_its_items_though_most_peers_crash_at_once() {
-    recovers(&draw(LACKS_AN_ITEM));
-}
-
 #[test]
 fn worlds_under_earlier_rules_keep_their_promises_and_recover_whenever_they_are_switched() {
-    let seeds = first_seeds(Twist::EarlierRules.on(0), 6, 30).filter(|seed| *seed != LACKS_AN_ITEM);
-    let failures = swarm(seeds, Planted::default(), |_| ControlFlow::Continue(())).failures;
-    assert!(failures.is_empty(), "{failures:?}");
+    assert_all_pass(Twist::EarlierRules, 6, 30);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 
 use api::Position;
 use rules::{
-    Action, Event, Item, ItemId, LedgerEntry, Place, Slot,
+    Action, Design, Event, Item, ItemId, LedgerEntry, Place, Slot,
     limits::{MAX_CARRIED, MAX_TRADED},
 };
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,7 @@ impl Leeway {
             // The lab's patch adds it, and it is made of one driftwood.
             Action::Craft { kind } if "gizmo".parse().ok() == Some(*kind) => Self { gains: 1, losses: 1, ..none },
             Action::Craft { kind } => Self { gains: 1, losses: kind.recipe().map_or(0, |r| r.cost.count()), ..none },
+            Action::Build { design, .. } if is_bin(*design) => Self { losses: 1, ..none },
             Action::Build { design, .. } => Self { losses: design.info().cost.count(), ..none },
             Action::Drop { item } | Action::Put { item, .. } | Action::Plant { item, .. } | Action::Use { item } => {
                 Self { may_lose: vec![*item], ..none }
@@ -73,6 +74,11 @@ impl Leeway {
             }
         }
     }
+}
+
+/// The swarm's orders add such buildings, and each is made of any one item.
+fn is_bin(design: Design) -> bool {
+    design.to_string().starts_with("bin") && Design::all().all(|built_in| built_in != design)
 }
 
 /// For each cell, the version up to which all that happened to the avatar there has been taken into account.

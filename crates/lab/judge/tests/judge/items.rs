@@ -3,7 +3,8 @@
 use api::{Outbound, Outcome};
 use driftmoor_judge::Kind::*;
 use driftmoor_judge::{Happening, Life};
-use rules::{Action, Avatar, Effects, ItemId};
+use game::Game;
+use rules::{Action, Avatar, Driftmoor, Effects, ItemId};
 use wire::{ActionId, CellId, Hash};
 
 use crate::lab::*;
@@ -158,6 +159,42 @@ fn an_action_that_nobody_saw_explains_only_what_it_could_have_done() {
         let id = lab.send(ADA, if wrong { &WALK } else { &GATHER });
         lab.life([ADA], Life::Stopped);
         lab.commit(ADA, HERE, id, &GATHER);
+    });
+}
+
+/// Ada builds what the swarm's orders add, and nobody sees it. Returns the item that she has left.
+fn build_a_bin_unseen(lab: &mut Lab, outcome: Outcome) -> ItemId {
+    let row = "designs = [{ id = 'binaa', about = 'New.', any = 1, holds = 9, size = 3 },";
+    let text = Driftmoor.write_tables(&[]).replacen("designs = [", row, 1);
+    let tables = Driftmoor.read_tables(&[], &text).unwrap().encoded;
+    let build = Action::Build { design: "binaa".parse().unwrap(), at: None, inscription: Default::default() };
+    gather(lab, ADA);
+    gather(lab, ADA);
+    let id = lab.send(ADA, &build);
+    lab.answer(ADA, id, outcome);
+    lab.life([ADA, BOB], Life::Stopped);
+    game::Cell::set_tables(&mut lab.cell(HERE).game, &tables, &mut Default::default());
+    lab.commit(ADA, HERE, id, &build);
+    let left = lab.cell(HERE).game.satchel(key(ADA)).unwrap().items;
+    assert_eq!(left.len(), 1);
+    left[0].id
+}
+
+#[test]
+fn a_patched_building_that_nobody_saw_explains_its_cost_and_no_more() {
+    twins(&[Vanished], |lab, wrong| {
+        let item = build_a_bin_unseen(lab, Outcome::Unknown);
+        if wrong {
+            lab.commit(ADA, HERE, ActionId(0), &Action::Drop { item });
+        }
+    });
+}
+
+#[test]
+fn a_patched_building_that_was_refused_explains_no_loss() {
+    twins(&[Vanished], |lab, wrong| {
+        let refused = Outcome::Refused { why: api::Refusal::NoMajority };
+        build_a_bin_unseen(lab, if wrong { refused } else { Outcome::Unknown });
     });
 }
 
