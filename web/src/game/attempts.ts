@@ -117,7 +117,7 @@ export class Attempts {
     return outcome;
   }
 
-  private get whyBarred(): string | undefined {
+  get whyBarred(): string | undefined {
     const { waiting } = this.client.sight;
     if (!waiting || typeof waiting === "string" || !("not_admitted" in waiting)) return;
     const { state } = waiting.not_admitted.admission;

@@ -96,7 +96,10 @@ export class Mail {
   write(friend: Person, text = "", festival: CellId | null = null): void {
     const letter: Letter = { sent: Date.now(), text, home: this.homeToTell(), festival };
     this.told.set(friend.player, letter.home);
-    void this.send(this.outbox.add(friend, this.game.lastName || "A drifter", letter));
+    const outgoing = this.outbox.add(friend, this.game.lastName || "A drifter", letter);
+    // The words come back once the form has emptied its field.
+    if (typed(outgoing) && this.game.attempts.whyBarred) queueMicrotask(() => this.refuse(outgoing));
+    else void this.send(outgoing);
   }
 
   /** Tells a friend the player's name and home, unless they have forgotten the player. */
@@ -131,6 +134,14 @@ export class Mail {
     attempt.words = "Keep your copy";
     const why = `${nameOf(friend)} has it. As for your own mailbox: ${explain(copy)}.`;
     attempts.end(attempt, copy === "unknown" ? "unknown" : "undone", why);
+  }
+
+  private refuse(outgoing: Outgoing): void {
+    const [{ attempts }, { name, letter }] = [this.game, outgoing];
+    this.outbox.refuse(outgoing);
+    this.giveBack(outgoing);
+    const attempt = attempts.begin(this.game.describe({ letter: { name, letter } }));
+    attempts.fail(attempt, { refused: { why: "not_in_play" } });
   }
 
   private giveBack(outgoing: Outgoing): void {

@@ -102,12 +102,14 @@ export class Outbox {
       outgoing.stage = stage === "sending" ? "delivered" : "saved";
       this.store(outgoing);
       if (outgoing.stage === "saved") setTimeout(() => this.drop(outgoing), MAILBOX_LAG_MS);
-    } else if (posted !== "unknown") {
-      if (stage === "sending" && typed(outgoing))
-        preferences.set(this.preference(outgoing, "refused"), JSON.stringify(outgoing));
-      this.drop(outgoing);
-    }
+    } else if (posted !== "unknown") this.refuse(outgoing);
     return posted;
+  }
+
+  refuse(outgoing: Outgoing): void {
+    if (outgoing.stage === "sending" && typed(outgoing))
+      preferences.set(this.preference(outgoing, "refused"), JSON.stringify(outgoing));
+    this.drop(outgoing);
   }
 
   /** Gives up what is on its way to that friend too, since a late copy would bring them back. */

@@ -17,7 +17,8 @@ const UNKEPT = {
 
 function progress(game: Props["game"], letter: Letter): string {
   const { stage, isKept } = game.mail.progressOf(letter);
-  return (isKept ? STAGES : UNKEPT)[stage];
+  const [words, { whyBarred }] = [(isKept ? STAGES : UNKEPT)[stage], game.attempts];
+  return words && whyBarred ? `${words} It waits until you are let in: ${whyBarred}.` : words;
 }
 
 export function Friends({ game }: Props) {

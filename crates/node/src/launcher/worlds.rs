@@ -24,6 +24,7 @@ use crate::cli::silence::Silence;
 use crate::cli::status::{alarms, stalled};
 use crate::cli::{Client, successors, waiting};
 use crate::founder::VERDICT;
+use crate::http::luggage::Luggage;
 use crate::picked_ports::PickedPorts;
 use crate::sockets;
 
@@ -202,9 +203,12 @@ impl Launcher {
             Origin::BackupAsNewcomer => _ = command.args(["new", "--from"]).arg(self.upload()),
             Origin::Backup => {
                 command.args(["refound", "--from"]).arg(self.upload());
-                let old = self.folders.find(Source::open(&self.upload(), game)?.world, game, None);
-                let own = old.and_then(|old| store::read_identity(&self.folders.path(old)).ok()?);
-                key = key.or(own.map(|identity| Exported { identity, luggage: Default::default() }));
+                let world = Source::open(&self.upload(), game)?.world;
+                key = key.or_else(|| {
+                    let old = self.folders.path(self.folders.find(world, game, None)?);
+                    let identity = store::read_identity(&old).ok()??;
+                    Some(Exported { identity, luggage: Luggage::pack(&old, world.seed) })
+                });
                 ensure!(key.is_some(), super::successors::NO_KEY);
             }
         }

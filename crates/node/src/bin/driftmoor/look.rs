@@ -65,7 +65,9 @@ pub async fn letters(client: &Client) -> Result<ExitCode> {
         let mut letters: Vec<_> =
             friend.received.iter().map(|it| (it, '<')).chain(friend.sent.iter().map(|it| (it, '>'))).collect();
         letters.sort();
-        shown.extend(friend.received.iter().map(|letter| (friend.player, letter.sent)));
+        // A peer of an earlier release gives no ids.
+        let ids = friend.received.iter().enumerate().map(|(at, letter)| *friend.ids.get(at).unwrap_or(&letter.sent));
+        shown.extend(ids.map(|id| (friend.player, id)));
         for (letter, way) in letters.into_iter().filter(|(letter, _)| !letter.text.is_empty()) {
             let festival = letter.festival.map(|cell| format!(" (at cell {cell})"));
             sheet.line(&format!("  {way} {}{}", letter.text, festival.unwrap_or_default()));
