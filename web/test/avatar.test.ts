@@ -115,9 +115,9 @@ async function leaveWithALetter(machine: Machine): Promise<void> {
   writeFileSync(join(machine.folder(), "preferences.json"), JSON.stringify({ "post 1": JSON.stringify({ posts }) }));
 }
 
-async function expectTheLetter(machine: Machine): Promise<void> {
-  await machine.say("after");
-  const client = inFolder(machine.folder());
+async function expectTheLetter(machine: Machine, folder = ""): Promise<void> {
+  await machine.say("after", folder);
+  const client = inFolder(machine.folder(folder));
   onTestFinished(() => client.close());
   await expect.poll(async () => (await client.mailbox()).friends[0]?.sent).toEqual([letter]);
 }
@@ -127,6 +127,18 @@ test("a letter that still waits moves too, when the world goes along in a backup
   await leaveWithALetter(ada);
   await moveByBackup(ada, laptop);
   await expectTheLetter(laptop);
+});
+
+test("so it does into a successor on the same machine, with the avatar that is offered first", async () => {
+  const ada = await (await new Machine(1).start()).found("Skyhaven");
+  await ada.say("hello");
+  const [backup] = await Promise.all([ada.page.waitForEvent("download"), ada.press("Skyhaven", "Back up")]);
+  await button(ada.page, "Close").click();
+  await leaveWithALetter(ada);
+  await ada.fill("Found a world from a backup", {});
+  await ada.page.locator("input[type=file]").setInputFiles(await backup.path());
+  await ada.submit();
+  await expectTheLetter(ada, "-2");
 });
 
 test("so it does to a machine that has the world already", async () => {

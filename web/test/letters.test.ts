@@ -84,6 +84,27 @@ test("a refused letter goes back to its writer, and a refused copy is told of", 
   expect(await outcome("saved").count()).toBe(0);
 });
 
+test("a banned player's letter comes back unsent, and one that was under way says why it waits", async () => {
+  receive();
+  mailboxes({});
+  await click("Friends");
+  await write("Before");
+  peer.say({ type: "waiting", why: { not_admitted: { admission: { state: "banned", by: BO, until: null } } } });
+  await page.getByText("You are banned from this world").first().waitFor();
+  await write("Angry words");
+  await outcome("undone", "You are banned from this world").waitFor();
+  await expect.poll(() => page.getByLabel("Your letter").inputValue()).toBe("Angry words");
+  await page.getByText("Not delivered yet. It waits until you are let in: you are banned").waitFor();
+  await picture("banned-letter");
+
+  mailboxes({ [ME]: null, [BO]: null });
+  await page.reload();
+  await expect.poll(() => JSON.stringify(postsTo(ME))).toContain("Before");
+  await click("Friends");
+  await expect.poll(() => page.getByLabel("Your letter").inputValue()).toBe("Angry words");
+  expect(JSON.stringify(peer.posts)).not.toContain("Angry");
+});
+
 test("what is typed after Send begins the next letter", async () => {
   receive();
   await click("Friends");

@@ -4,6 +4,7 @@ import { execFileSync } from "node:child_process";
 import { inFolder, isSaved } from "@driftmoor/client/node";
 import { expect, onTestFinished, test } from "vitest";
 import { launch, newPage } from "./browser";
+import { knownIssue } from "./known";
 import { built } from "./repo";
 import { World } from "./world";
 
@@ -48,6 +49,31 @@ test("a forgotten friend who takes a new name stays forgotten, until he writes",
   await page.getByLabel("Your letter").fill("It is me");
   await page.keyboard.press("Enter");
   await expect.poll(friends).toEqual(["Robin"]);
+});
+
+knownIssue("a forgotten friend's late answer brings him back", async () => {
+  const { world, ada, bo, page } = await neighbours();
+  const [me, friend] = [ada.hello!.player, bo.hello!.player];
+  const friends = async () => (await ada.mailbox()).friends;
+  const letter = { sent: 1, text: "", home: null, festival: null };
+  await page.goto("about:blank");
+  expect(await ada.post(friend, { letter: { name: "Ada", letter } })).toBe("posted");
+  await ada.post(me, { keep_copy: { friend, name: "Bo", letter } });
+  await expect.poll(friends).toMatchObject([{ received: [] }]);
+  await ada.post(me, { forget: { friend } });
+  await expect.poll(friends).toEqual([]);
+  await page.goto(world.page(1));
+  await expect.poll(friends).toMatchObject([{ player: friend, sent: [], received: [{ text: "", festival: null }] }]);
+});
+
+test("printing letters makes room, though they all have one date", async () => {
+  const { world, ada, bo } = await neighbours();
+  for (let nonce = 1; nonce <= 17; nonce++) {
+    const letter = { sent: 1000, text: `number ${nonce}`, home: null, festival: null };
+    await expect.poll(() => ada.post(bo.hello!.player, { letter: { name: "Ada", letter, nonce } })).toBe("posted");
+    const print = () => execFileSync(built("driftmoor"), ["letters", "--dir", world.folder(1)], { encoding: "utf8" });
+    if (nonce % 8 === 0) await expect.poll(print).toContain(letter.text);
+  }
 });
 
 test("a mute on the command line reaches an open page, and so does its end", async () => {
