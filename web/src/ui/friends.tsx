@@ -20,7 +20,8 @@ function progress(game: Props["game"], letter: Letter): string {
   const { stage, isKept } = game.mail.progressOf(letter);
   if (hasMovedOn && stage !== "saved")
     return isKept ? "Your peer took this into the successor." : "Only in this tab. Send it again in the successor.";
-  return (isKept ? STAGES : UNKEPT)[stage];
+  const [words, { whyBarred }] = [(isKept ? STAGES : UNKEPT)[stage], game.attempts];
+  return words && whyBarred ? `${words} It waits until you are let in: ${whyBarred}.` : words;
 }
 
 export function Friends({ game }: Props) {
