@@ -631,12 +631,21 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 511: [511. A goodbye waited for a peer that could not host](bug-511-goodbye-waits-for-a-too-old-peer.md)
 - 512: [A successor had half of a trade](bug-512-half-a-trade.md)
 - 513: [A successor destroyed what was carried on a round trip](bug-513-round-trip-empties-the-satchel.md)
+- 515: [515. A second `key export` left the waiting letters behind](bug-515-second-export-omits-letters.md)
+- 516: [516. A tab that stayed open across `refound` waited for its peer for ever](bug-516-tab-across-refound.md)
+- 517: [517. A follower had no room for the successor's cells](bug-517-follower-without-room.md)
+- 518: [518. A writing for which there was no room was put down to haste](bug-518-no-room-called-haste.md)
+- 525: [525. The launcher's successor left waiting letters behind](bug-525-successor-leaves-letters.md)
+- 526: [526. `letters` made no room for letters that share a date](bug-526-letters-of-one-date.md)
+- 527: [527. A forgotten friend's answer brings him back](bug-527-forgotten-friend-answers.md)
+- 528: [528. A banned player's letter waited with no cause, and arrived later](bug-528-banned-letter-waits.md)
 - 530: [530. A busy cell leaves actions unknown, with no fault](bug-530-busy-cell-leaves-actions-unknown.md)
 - 531: [531. A made-up key got a vote at once](bug-531-made-up-key-votes-at-once.md)
 - 532: [532. What a liar does among under five outlasts it](bug-532-liar-among-few.md)
 - 533: [533. A voter is still behind long after a burst](bug-533-voter-behind-after-a-burst.md)
 - 534: [534. Honest peers raise `forked` beside a lying follower](bug-534-forked-beside-a-lying-follower.md)
 - 535: [535: an avatar lacks an item after most peers crash](bug-535-item-missing-after-crashes.md)
+- 550: [550. A coordinator dies just as a leaver has logged its demotion](bug-550-coordinator-dies-in-a-goodbye.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)
@@ -698,6 +707,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - K71: [K71. A thief of the founder's key, and the limits of moderation](bug-k71-thieves-and-moderators.md)
 - K72: [K72. Another user of the machine gets the token](bug-k72-a-foreseeable-origin.md)
 - K73: [K73. One liar alters the overview (open)](bug-k73-false-overview.md)
+- K74: [K74 to K76. Crowds and far players miss 300 ms](bug-k74-missed-lines.md)
 - K78: [K78. Crossings into two frozen cells were not refused with the reason](bug-k78-two-frozen-cells.md)
 - K81: [K81. Under load an action stayed `unknown`](bug-k81-unknown-under-load.md)
 - K82: [K82. A first `status` gave no cause](bug-k82-first-status.md)

@@ -12,3 +12,17 @@ The story now sails through 400 first.
 **Cost.** Seven newcomers vote in all of 500 cells after 103 s, in the simulator. Before, it took 66 s, in which coordinators resigned.
 
 **Test.** `many_cells::no_cell_loses_its_coordinator_while_newcomers_take_their_seats`. It failed before the fix, when it had no sailing yet.
+
+## It came back
+
+At `73ce476d` the script showed the bug in four runs of four, while the story passed. A trace of the founder had some 200 cells recruiting at once, where its line allows thirteen.
+
+**Cause.** A real newcomer asks where each cell is, for its copies, and a simulated one keeps none. A replica that is asked needs no turn, and once driven it also began to recruit. So the askers set the pace.
+
+**Wrong guesses:** that turns ended too soon, and that only cells which had just been sailed through were to blame. With a pause before the joins, as many recruited at once after ten seconds.
+
+**Fix.** A cell that is called while it waits for its turn answers, but begins no search for three seconds. By then it is waiting again. The script held three times of three.
+
+**Cost.** On a peer that takes turns, an empty cell that somebody asks after may recruit three seconds later.
+
+**Test.** `many_cells::a_newcomer_who_asks_after_cells_does_not_make_them_recruit_out_of_turn`.
