@@ -207,7 +207,7 @@ impl Launcher {
                 key = key.or_else(|| {
                     let old = self.folders.path(self.folders.find(world, game, None)?);
                     let identity = store::read_identity(&old).ok()??;
-                    Some(Exported { identity, luggage: Luggage::pack(&old, world.seed) })
+                    Some(Exported { identity, luggage: Luggage::pack(&old, Some(world.seed)) })
                 });
                 ensure!(key.is_some(), super::successors::NO_KEY);
             }
