@@ -1,6 +1,7 @@
 """Trials of old, copied and foreign folders: "Restarts" and what follows it in docs/GUARANTEES.md."""
 
 import asyncio
+import os
 import shutil
 import time
 from asyncio import sleep
@@ -151,12 +152,17 @@ async def two_histories_raise_an_alarm(stage):
     await ada.end()
     old = ada.copy_to(stage.root / "old")
     hide_the_copy(ada.folder, old)
+    anchors = [(path, path.read_bytes(), path.stat()) for path in old.glob("anchor-*")]
     ada.start()
     for number in range(5):
         await ada.write(f"<first {number}>")
     await stage.whole([ada, bo])
     await sleep(2)
     await asyncio.gather(ada.end(), bo.end())
+    # The peer empties an anchor when it retires it. A rollback of the disk undoes that too.
+    for path, data, was in anchors:
+        path.write_bytes(data)
+        os.utime(path, ns=(was.st_atime_ns, was.st_mtime_ns))
     ada.restore(old)
     hide_the_copy(old, ada.folder)
     ada.reboot()
