@@ -639,13 +639,16 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 526: [526. `letters` made no room for letters that share a date](bug-526-letters-of-one-date.md)
 - 527: [527. A forgotten friend's answer brings him back](bug-527-forgotten-friend-answers.md)
 - 528: [528. A banned player's letter waited with no cause, and arrived later](bug-528-banned-letter-waits.md)
+- 529: [529. An unlisted guest is shut out of the successor that it has founded](bug-529-unlisted-founder.md)
 - 530: [530. A busy cell leaves actions unknown, with no fault](bug-530-busy-cell-leaves-actions-unknown.md)
 - 531: [531. A made-up key got a vote at once](bug-531-made-up-key-votes-at-once.md)
 - 532: [532. What a liar does among under five outlasts it](bug-532-liar-among-few.md)
 - 533: [533. A voter is still behind long after a burst](bug-533-voter-behind-after-a-burst.md)
 - 534: [534. Honest peers raise `forked` beside a lying follower](bug-534-forked-beside-a-lying-follower.md)
 - 535: [535: an avatar lacks an item after most peers crash](bug-535-item-missing-after-crashes.md)
+- 540: [540. A player is held up, and is not told](bug-540-held-up-and-not-told.md)
 - 550: [550. A coordinator dies just as a leaver has logged its demotion](bug-550-coordinator-dies-in-a-goodbye.md)
+- 556: [556. A key is refused beside the words "driftmoor letters"](bug-556-words-beside-a-key.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)
@@ -723,3 +726,5 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - [Raising the rules to 19](rules-19.md)
 - [Where the manual contradicted itself or the program](bug-z-contradictions.md)
 - [Leads that were seen and not followed](leads-not-followed.md)
+- [The last changed tests, read again](changed-tests-read-last.md)
+- [Fresh seeds, scripts and the gate at `73ce476d`](fresh-seeds-and-the-gate.md)

@@ -971,3 +971,5 @@ No second reader yet. `rivals::rivals_who_join_by_each_others_invites_…` now d
 
 No second reader yet. Those of 531 and K73 lost `should_panic`, and keep their scenes and checks. The lie `InventFrozen` now names the world's last cell as well as the root.
 That seed is demanded again, and its expected failure is gone: the judge had erred. It now allows one item for an unseen `Build` of a building that the swarm's orders add, which is its cost. No second reader yet.
+
+The latest of these changes [have since had a second reader](changed-tests-read-last.md).

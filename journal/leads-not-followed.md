@@ -8,4 +8,5 @@ Models saw these while they tested or mended something else. None is traced, and
 - From reading: after a restart, voters may withhold key shares under a coordinator of 0.1.0.
 - Around `refound`, some connections with the earlier token got 401. A few retries within the last 40 ids got `unknown` near a freeze. One unmarked view lacked the player's own avatar for about 90 ms.
 - In one run of ten TypeScript clients under kills and pauses, three items were unaccounted for. They may have been used up in events that no client recorded.
+- `refound --from` refused a guest's own backup of `aef3d4e`, which has no lineage, and offered `--partial`. That was not tried.
 - Refused letters do not move with a key. `Undo` does not restore `listen` or `ports-picked`.
