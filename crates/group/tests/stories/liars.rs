@@ -530,3 +530,46 @@ fn one_of_four_who_has_not_won_is_not_followed() {
     tell(&mut crew, "C", 3, Lie::Append { after, entries: vec![entry(3)], is_committed: true });
     assert!(!has_committed(&crew, 'C', "forged"), "known issue K55: the guards begin at five voters");
 }
+
+/// The group has grown to five. C has yet to hear of that when the liar poses as its coordinator.
+fn posed_to_a_laggard() -> Crew {
+    let mut crew = Crew::of("ABCE");
+    crew.assert_agreed("ABCE");
+    let admit = crew.invite('D', seat('D'));
+    crew.change('A', admit);
+    crew.assert_agreed("ABCDE");
+    // It names the configuration of four, which is the one that C knows.
+    let lie = Lie::Append { after: crew.group('C').end(), entries: vec![entry(10_002); 4], is_committed: true };
+    let letters =
+        Vec::from_iter(HONEST.chars().map(|to| Letter { from: 'E', to, message: forge(&crew, to, 10_002, &lie) }));
+    crew.hold(|it| it.to == 'C');
+    crew.change('A', Change::Promote(seat('D')));
+    assert_eq!((crew.voters('A').len(), crew.voters('C').len()), (5, 4));
+    crew.save("A", "saved");
+    crew.deceived = true;
+    letters.into_iter().for_each(|it| crew.deliver(it));
+    crew.run_for(A_MOMENT);
+    crew
+}
+
+#[test]
+#[should_panic(expected = "known issue 534: a laggard still counts four voters")]
+fn one_of_five_who_has_not_won_is_not_followed_by_a_laggard() {
+    assert!(
+        !has_committed(&posed_to_a_laggard(), 'C', "forged"),
+        "known issue 534: a laggard still counts four voters"
+    );
+}
+
+#[test]
+fn the_others_keep_what_was_saved_and_go_on_without_that_laggard() {
+    let mut crew = posed_to_a_laggard();
+    crew.hold(muted);
+    crew.run_for(A_WHILE);
+    // `save` goes by the first entry that anybody committed in a place, and here that is a false one.
+    crew.propose('A', "later");
+    crew.run_for(A_WHILE);
+    for name in "ABD".chars() {
+        assert_eq!(["saved", "later", "forged"].map(|it| has_committed(&crew, name, it)), [true, true, false]);
+    }
+}
