@@ -25,4 +25,4 @@ At `73ce476d` the script showed the bug in four runs of four, while the story pa
 
 **Cost.** On a peer that takes turns, an empty cell that somebody asks after may recruit three seconds later.
 
-**Test.** `many_cells::a_newcomer_who_asks_after_cells_does_not_make_them_recruit_out_of_turn`.
+**Test.** Only that script shows it. A story in which newcomers ask for copies passed without the fix too, and was removed.

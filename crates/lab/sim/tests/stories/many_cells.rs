@@ -124,26 +124,6 @@ fn no_cell_loses_its_coordinator_while_newcomers_take_their_seats() {
     sim.assert_promises_kept();
 }
 
-/// As the program does, for its copies.
-#[test]
-fn a_newcomer_who_asks_after_cells_does_not_make_them_recruit_out_of_turn() {
-    let mut sim = explored(1, 500, 1.0);
-    let newcomers = Vec::from_iter((0..7).map(|_| sim.join(PeerNo(0))));
-    newcomers.iter().for_each(|&player| sim.gets_through(15, player));
-    let mut most = 0;
-    for (cell, &asker) in (0..500).zip(newcomers.iter().cycle()) {
-        let (tag, cell) = (1_000_000 + api::Tag::from(cell), CellId(cell));
-        sim.request(asker, api::Request::Copy { tag, cell, have: wire::Data::default() });
-        sim.run_for(secs(1) / 50);
-        let hosted = sim.peer(PeerNo(0)).expect("it runs").status().hosted;
-        most = most.max(hosted.iter().filter(|it| !it.learners.is_empty()).count());
-    }
-    println!("{most} cells were taking in newcomers at once");
-    assert!(most <= 100, "{most} cells were taking in newcomers at once");
-    let friends = sim.all_but(&[]);
-    settle(&mut sim, &friends, 900);
-}
-
 /// The first friend's line is the thin one.
 fn uneven(friends: u32, cells: u32, mbit: f64) -> Sim {
     let mut sim = explored(friends, cells, 10.0);
