@@ -48,7 +48,7 @@ fn records_change_only_with_their_version() {
 /// Entries and checkpoints are both sent and stored, and the rules' version is checked in both places.
 #[test]
 fn a_log_and_what_it_comes_to_change_only_with_the_version_of_the_rules() {
-    let schema = Schema::default().with::<Proposal>().with::<State<()>>();
+    let schema = Schema::default().with::<Proposal>().with::<State<()>>().with::<crate::cell::Additions>();
     let hash = random_log(rules::limits::RULES_VERSION);
     formats::check!("cell", rules::limits::RULES_VERSION, format!("{schema}\nrandom log {hash:.16}\n"));
 }

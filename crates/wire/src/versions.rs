@@ -8,12 +8,12 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 /// Raised whenever a message between peers changes its encoding or meaning.
-pub const WIRE_VERSION: u16 = 23;
+pub const WIRE_VERSION: u16 = 24;
 /// The handshake names this one, so all releases since it talk. They may add kinds of message, which the earlier drop, and
 /// fields at a message's end, which the earlier pass over. Any other change must raise this too, and then cannot roll.
 pub const OLDEST_WIRE_VERSION: u16 = 22;
 /// Raised whenever a record in the data folder changes its encoding or meaning.
-pub const DISK_VERSION: u16 = 18;
+pub const DISK_VERSION: u16 = 19;
 /// The protocol that an invite names: the last in which its encoding changed, so that all releases since can read it.
 pub const INVITE_VERSION: u16 = 22;
 /// The protocols whose invites are read. Those of a release never drop out.

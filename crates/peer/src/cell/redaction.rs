@@ -7,16 +7,18 @@
 use group::{Checkpoint, Entry, Payload};
 use wire::{Bytes, CellId, Tick, decode, decode_head, encode};
 
+use super::tail::{self, Tail};
 use super::{Command, Custody, FencingToken, Proposal, State};
 
 /// `None` if it cannot be read.
 pub(crate) fn redact_checkpoint(checkpoint: &Checkpoint) -> Option<Checkpoint> {
     let (mut parts, tail) =
         decode_head::<(State<()>, CellId, Tick, Vec<FencingToken>, Bytes)>(&checkpoint.state).ok()?;
-    let (_inbox, order) = super::switch::split_tail(tail)?;
+    let Tail { additions, order, .. } = Tail::read(tail)?;
     parts.0.custody = Custody::default();
     parts.0.children.values_mut().for_each(|child| child.founders.clear());
-    Some(Checkpoint { state: [&encode(&parts), order].concat().into(), ..checkpoint.clone() })
+    let state = tail::append(encode(&parts), &Default::default(), &additions, order);
+    Some(Checkpoint { state, ..checkpoint.clone() })
 }
 
 /// `None` if it cannot be read.

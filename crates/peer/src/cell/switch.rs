@@ -4,7 +4,7 @@
 //! order is the first command of its entry, and the last thing in a checkpoint, in every release.
 
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, Malformed, Order, PlayerId, Rank, Tick, World, decode, decode_head, encode};
+use wire::{Malformed, Order, PlayerId, Rank, Tick, World, decode, decode_head};
 
 use super::{Command, Setting, State};
 
@@ -19,10 +19,10 @@ impl Taken {
         Box::new(Self { rank: order.rank(), order })
     }
 
-    /// From what follows the rest of a checkpoint. It is malformed to a program that lacks the rules.
-    pub fn load(game: &dyn game::Game, tail: &[u8]) -> Result<Option<Box<Self>>, Malformed> {
-        let known = || order_ending(tail).filter(|order| game.opens(order.rules()).is_ok());
-        (!tail.is_empty()).then(|| known().map(Self::of).ok_or(Malformed)).transpose()
+    /// From the end of a checkpoint. It is malformed to a program that lacks the rules.
+    pub fn load(game: &dyn game::Game, order: &[u8]) -> Result<Option<Box<Self>>, Malformed> {
+        let known = || decode(order).ok().filter(|order: &Order| game.opens(order.rules()).is_ok());
+        (!order.is_empty()).then(|| known().map(Self::of).ok_or(Malformed)).transpose()
     }
 }
 
@@ -62,25 +62,6 @@ impl State {
             self.play(setting, None, |game, effects| game.switch(&order, effects));
             self.taken = Some(Taken::of(order));
         }
-    }
-
-    /// Adds the inbox, the order and the order's length. A cell with neither is saved as it was before there were any.
-    pub(super) fn with_tail(&self, checkpoint: Bytes) -> Bytes {
-        let inbox = (self.inbox != Default::default()).then(|| encode(&self.inbox));
-        let [inbox, order] = match [inbox, self.order().map(encode)] {
-            [None, None] => return checkpoint,
-            parts => parts.map(Option::unwrap_or_default),
-        };
-        [&checkpoint[..], &inbox, &order, &(order.len() as u16).to_le_bytes()].concat().into()
-    }
-}
-
-/// The inbox, and the order with its length. Either may be empty.
-pub(super) fn split_tail(tail: &[u8]) -> Option<(&[u8], &[u8])> {
-    match tail.split_last_chunk() {
-        None => Some((&[], tail)),
-        Some((inbox, [0, 0])) => Some((inbox, &[])),
-        Some((rest, len)) => Some(tail.split_at(rest.len().checked_sub(u16::from_le_bytes(*len).into())?)),
     }
 }
 
@@ -143,7 +124,7 @@ impl From<StoredLanding> for Landing {
 mod tests {
     use crate::cell::{Export, Import};
     use game::Game;
-    use wire::{Admission, CellId, Contact, Epoch, Identity, OrderTerms, Planted};
+    use wire::{Admission, CellId, Contact, Epoch, Identity, OrderTerms, Planted, encode};
 
     use super::super::{Applied, Instance, Login, NOWHERE, Proposal, RequestKey, Start, TransferNumber, tree};
     use super::*;
