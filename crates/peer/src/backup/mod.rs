@@ -1,6 +1,6 @@
 //! Copies of cells, and a new world made of them when the old one cannot go on.
 //!
-//! The newest copy of each cell is used. But cells are copied at different times, and avatars cross in between:
+//! Cells are copied at different times, and avatars cross in between:
 //!
 //! ```text
 //!   cell A  ---[copy]---- Ada takes a plank ---- departs
@@ -8,34 +8,30 @@
 //!   cell B  ------------------------------------- arrives ---- builds a chest of it ---[copy]---
 //! ```
 //!
-//! These copies have Ada twice, and the plank beside the chest. Things leave a cell only in a transfer, so such a thing
-//! needs a departure that is *after* its cell's copy and *in the past of* another copy. A [`Survey`] finds the cells
-//! that may have had one, and calls them **outdated**:
+//! These copies have Ada twice, and the plank beside the chest. Things leave a cell only in a transfer, so copies in which every
+//! arrival has its departure are a state that the world could have been in: a *consistent cut*. A new world is the latest
+//! cut that the copies have (`cut`). Above, B goes back to before Ada's arrival, and keeps what was written since.
 //!
-//! 1. A copy that has taken a transfer which the source's copy never sent is **ahead**. If none is, the copies are a
-//!    consistent cut, and nothing is outdated.
+//! Copies may have no cut, as when a cell is in none of them. Then the newest are used, and each cell from which something
+//! may have gone into another's copy is **outdated**, and forfeits all that can travel. A [`Survey`] finds those:
+//!
+//! 1. A copy that has taken a transfer which the source's copy never sent is **ahead**.
 //! 2. Every chain of transfers from beyond the copies back into them ends in a copy that is ahead. So its vector clock
-//!    names each outdated cell. If it has none (`cell/past.rs`), `cargo` traces what the arrivals carried.
-//!    Failing that, every cell with a lower Lamport clock may be one.
+//!    names each outdated cell. If it has none (`cell/past.rs`), every cell with a lower Lamport clock may be one.
 //!
-//! An outdated cell gives up what those arrivals carried. If `cargo` cannot trace that, it forfeits all that can travel.
-//! Of an avatar's bodies the one with most crossings stays.
-//! That is the last resort: `set_back` first looks for slightly older copies that fit. `journal/backups.md` has the
-//! alternatives.
-//!
-//! A log's last entries may have been committed without its knowing, so they are applied too, unless the cell is
-//! outdated. If they never were committed, they are a future that nothing else contradicts.
+//! A log's last entries may have been committed, and their players told so, without its knowing. So they count, unless the
+//! cell is outdated. If they never were committed, they are a future that nothing else contradicts.
 
-mod cargo;
+mod cut;
 mod erased;
 mod inbox;
 mod patch;
 mod refound;
 mod salvage;
-mod set_back;
 mod survey;
 #[cfg(test)]
 mod tests;
+mod timeline;
 
 use std::collections::BTreeMap;
 
@@ -45,11 +41,11 @@ use group::{Checkpoint, Entry, Era, Group, LogHash, LogSnapshot};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index};
 
+pub use self::cut::going_back;
 pub use self::inbox::InboxCopy;
 pub use self::patch::{Outline, Patch};
 pub use self::refound::{Losses, NewWorld};
 pub use self::salvage::Salvage;
-pub use self::set_back::going_back;
 pub use self::survey::{Survey, UnreadableCell};
 use crate::Key;
 use crate::cell::{redact_checkpoint, redact_entry};
@@ -180,6 +176,18 @@ impl Snapshot {
         }
         all.retain(|it| it.era() == newest[&it.cell].era() || newest[&it.cell].continues(it));
         all
+    }
+
+    /// Its first `entries`, if its cell is known to have committed all up to `sure`.
+    fn shortened(&self, entries: usize, sure: Index) -> Self {
+        let (committed, end) = (sure.0.saturating_sub(self.checkpoint.index.0) as usize, self.index(entries));
+        let openings = self.openings.as_ref().map(|all| all.iter().copied().filter(|it| it.0 <= end).collect());
+        Self { entries: self.entries[..entries].to_vec(), committed: committed.min(entries), openings, ..self.clone() }
+    }
+
+    /// The entry of its checkpoint.
+    pub fn start(&self) -> Index {
+        self.checkpoint.index
     }
 
     /// The last entry that it has, committed or not.

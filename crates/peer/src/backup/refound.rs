@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use game::{Arrival, Effects, Game, Loss};
 use group::records::Stored;
-use group::{Configuration, LogSnapshot};
+use group::{Configuration, Era, LogSnapshot};
 use wire::{
     Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, Order, PlayerId, Secrets, Tick, Version, World,
 };
 
-use super::cargo;
-use super::survey::{Newest, Survey, latest};
+use super::survey::{Beyond, Newest, Survey, latest};
 use crate::Key;
 use crate::cell::{
     Clocks, Instance, Invites, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, ordered_rules, tree,
@@ -23,7 +22,7 @@ pub struct NewWorld {
     /// Where each avatar is.
     pub avatars: BTreeMap<PlayerId, CellId>,
     pub losses: Losses,
-    /// The most play that a cell which is set back loses.
+    /// The most by which a cell's clock has been set back.
     pub set_back_by: Duration,
     /// These have events that no copy knows to have been committed.
     pub unsure_cells: BTreeSet<CellId>,
@@ -31,15 +30,13 @@ pub struct NewWorld {
     pub follows_a_loss: bool,
     /// The chunks that are in no copy, and their cells.
     pub lacking: BTreeSet<(CellId, Hash)>,
-    /// Whether emptying has taken anything, or any avatar was among the emptied.
-    pub(super) has_forfeited: bool,
-    /// Whether giving up traced cargo has left an item nowhere, or may have left half of a trade.
-    tracing_does_harm: bool,
     pub(crate) cells: BTreeMap<CellId, State>,
     /// Whether its news is to list letters, reports and lost chunks. That reads every mailbox.
     pub lists_details: bool,
     /// How many events of each old cell it has.
     pub(crate) versions: BTreeMap<CellId, Version>,
+    /// How many the newest copy of each has, and in which era.
+    pub(crate) copied: BTreeMap<CellId, (Era, Version)>,
     /// The old world's latest.
     pub(crate) order: Option<Order>,
     /// Those of the old world.
@@ -53,11 +50,15 @@ pub struct NewWorld {
 pub struct Losses {
     /// In no copy, so they begin again.
     pub missing_cells: BTreeSet<CellId>,
-    /// A slightly older copy was used, so that all fit together. They keep their later writings.
-    pub set_back_cells: BTreeSet<CellId>,
-    /// Their copies were outdated, but it is known what was carried away since, so they keep all the rest.
-    pub traced_cells: BTreeSet<CellId>,
-    /// Their copies were outdated, so they have forfeited all that can be carried away.
+    /// How many events each has given up, so that all fit together. They keep their later writings.
+    pub set_back_cells: BTreeMap<CellId, u64>,
+    /// Other copies show that these went on after their own newest.
+    pub behind_cells: BTreeSet<CellId>,
+    /// How many events of each a player has been shown that are in no copy.
+    pub seen_events: BTreeMap<CellId, u64>,
+    /// They are known to have travelled on from where they are now.
+    pub set_back_avatars: BTreeSet<PlayerId>,
+    /// The copies had no consistent cut, and theirs were outdated. So they have forfeited all that can be carried away.
     pub emptied_cells: BTreeSet<CellId>,
     /// In such a cell, or only in a copy that a newer one has replaced.
     pub emptied_avatars: BTreeSet<PlayerId>,
@@ -110,30 +111,16 @@ impl Body {
 }
 
 impl Survey {
-    /// A cell in which there is nothing but this avatar.
-    pub(super) fn alone(&self, traveller: &Traveller, cell: CellId) -> Option<Instance> {
-        let mut game = untouched(self.rules, &self.world, self.order(), cell);
-        Body::of(traveller, cell).enter(&mut game, &mut Effects::default()).ok().map(|()| game)
-    }
-
-    /// Where `older` has the last state of each cell that is set back.
-    fn later_states(&self) -> Vec<usize> {
-        let last = |cell: &CellId| {
-            let kept = self.cells.get(cell).map(|it| it.state().proposals);
-            let later = self.older.iter().enumerate().filter(|(_, it)| it.id() == *cell && Some(it.proposals) > kept);
-            later.max_by_key(|(_, it)| it.proposals).map(|(at, _)| at)
-        };
-        self.set_back.difference(&self.forked).filter_map(last).collect()
-    }
-
     /// `world` is a [successor](World::succeeded_by) of the old one. `has` says which chunks can be had.
     pub fn refound(self, world: World, has: impl Fn(Hash) -> bool) -> NewWorld {
-        let (outdated, missing_cells, known) = (self.outdated(), self.missing(), self.leads());
-        let (carried_away, later) = (self.carried_away(), self.later_states());
-        let cargo_may_have_left = self.cargo_may_have_left();
+        let (outdated, missing_cells) = (self.outdated(), &self.missing() | &self.beyond.missing);
+        let known = latest(self.leads().into_iter().chain(self.beyond.leads.clone()));
+        let newest = self.states().chain(self.beyond.states.values());
+        let reached = BTreeMap::from_iter(newest.map(|it| (it.id(), (self.eras[&it.id()], it.version))));
         let (shows_a_loss, mut doubled_avatars) = (self.shows_a_loss(), BTreeSet::new());
         let (order, mut unsure_cells) = (self.order().cloned(), BTreeSet::new());
-        let Self { rules, cells: newest, mut older, mut stored, set_back, set_back_by, forked, .. } = self;
+        let Self { rules, cells: newest, mut older, mut stored, beyond, forked, .. } = self;
+        let Beyond { states: later, time: set_back_by, behind: behind_cells, .. } = beyond;
         let (copied, mut chosen) = (BTreeSet::from_iter(newest.keys().copied()), BTreeMap::new());
         for (cell, Newest { committed, tail, .. }) in newest {
             let tail = tail.map(|(state, _)| state);
@@ -165,11 +152,10 @@ impl Survey {
         let travellers = keep_later(&mut places, travellers);
         let mut cells =
             Cells { rules, world, order: order.clone(), games: BTreeMap::new(), effects: Effects::default() };
-        let (mut versions, mut invites, mut former) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        let (mut versions, mut invites) = (BTreeMap::new(), BTreeMap::new());
         for (cell, mut state) in chosen {
-            for (player, at) in state.residents().filter(|(player, at)| places[player] != *at).collect::<Vec<_>>() {
-                let avatar = state.game.depart(player, cell, &mut cells.effects);
-                former.push(Body { player, avatar, rules: state.ordered_rules(), at });
+            for (player, _) in state.residents().filter(|(player, at)| places[player] != *at).collect::<Vec<_>>() {
+                state.game.depart(player, cell, &mut cells.effects);
                 doubled_avatars.extend(Some(player).filter(|_| shows_a_loss && !outdated.contains(&cell)));
             }
             order.iter().for_each(|order| state.game.switch(order, &mut cells.effects));
@@ -179,26 +165,25 @@ impl Survey {
         }
         travellers.into_iter().for_each(|body| cells.put(body));
 
-        let mut losses = Losses {
-            missing_cells,
-            set_back_cells: set_back,
-            forked_cells: forked,
-            doubled_avatars,
-            ..Losses::default()
-        };
-        losses.traced_cells = carried_away.as_ref().map(|_| &outdated & &copied).unwrap_or_default();
-        let emptied = &outdated - &losses.traced_cells;
-        let doubtful = |(_, at): &(&PlayerId, &Whereabouts)| emptied.contains(&at.cell);
+        let mut losses =
+            Losses { missing_cells, behind_cells, forked_cells: forked, doubled_avatars, ..Losses::default() };
+        let doubtful = |(_, at): &(&PlayerId, &Whereabouts)| outdated.contains(&at.cell);
         losses.emptied_avatars.extend(places.iter().filter(doubtful).map(|(&player, _)| player));
-        losses.emptied_cells = &emptied & &copied;
-        let (mut has_returned_any, mut given_up) = (false, cargo::Items::new());
-        for body in former.into_iter().filter(|it| losses.traced_cells.contains(&it.at.cell)) {
-            let gone = carried_away.as_ref().and_then(|it| it.get(&body.at.cell).cloned());
-            has_returned_any |= cells.return_the_rest(places[&body.player], body, gone.unwrap_or_default());
+        losses.emptied_cells = &outdated & &copied;
+        for (cell, mut state) in later {
+            let kept = versions.get(&cell).copied().unwrap_or_default();
+            losses.set_back_cells.insert(cell, state.version.0.saturating_sub(kept.0));
+            cells.keep_writings(&mut state.game);
+            invites.insert(cell, std::mem::take(&mut state.invites));
+            older.push(state);
         }
-        later.into_iter().for_each(|at| cells.keep_writings(&mut older[at].game));
+        // After a rollback by an earlier release, a lead may be to a journey that was given up.
+        let went_on = |(player, at): &(&PlayerId, &Whereabouts)| {
+            !shows_a_loss && known.get(player).is_some_and(|lead| lead.crossings > at.crossings)
+        };
+        losses.set_back_avatars.extend(places.iter().filter(went_on).map(|(&player, _)| player));
 
-        // One that only an older copy has may since have parted with anything.
+        // One that is only in a copy from before or after those may have parted with anything, or have what another still has.
         strays.extend(older.into_iter().flat_map(|state| cells.bodies_in(state)));
         strays.retain(|body| !places.contains_key(&body.player) && is_readable(body));
         for body in keep_later(&mut places, strays) {
@@ -215,33 +200,20 @@ impl Survey {
         for cell in needed.into_iter().flat_map(|cell| std::iter::successors(Some(cell), |&it| tree::parent(it))) {
             cells.get(cell);
         }
-        losses.missing_cells.retain(|cell| !losses.set_back_cells.contains(cell));
-        let (Cells { mut games, mut effects, .. }, mut has_forfeited) = (cells, !losses.emptied_avatars.is_empty());
-        let (mut lacking, mut may_split_a_trade) = (BTreeSet::new(), false);
+        losses.missing_cells.retain(|cell| !losses.set_back_cells.contains_key(cell));
+        let (Cells { mut games, mut effects, .. }, mut lacking) = (cells, BTreeSet::new());
         for (&cell, game) in &mut games {
             game.present().collect::<Vec<_>>().into_iter().for_each(|it| game.set_present(it, false, &mut effects));
             stored.extend(effects.chunks.drain(..).map(|(name, contents)| (name.hash, contents)));
             let mut chunks = game.save().chunks;
             chunks.retain(|chunk| !stored.contains_key(&chunk.hash) && !has(chunk.hash));
-            game.salvage(&world, Loss { movables: false, chunks: &chunks });
-            if emptied.contains(&cell) {
-                has_forfeited |= cargo::empty(game, &world);
-            } else if let Some(gone) = carried_away.as_ref().and_then(|it| it.get(&cell))
-                && outdated.contains(&cell)
-            {
-                let [from_satchels, from_elsewhere] =
-                    [true, false].map(|carried| game.drop_doubles(carried, &mut gone.clone()) > 0);
-                may_split_a_trade |= from_satchels || from_elsewhere && has_returned_any;
-                given_up.extend(gone.iter().cloned());
-            }
+            game.salvage(&world, Loss { movables: outdated.contains(&cell), chunks: &chunks });
             lacking.extend(chunks.iter().map(|chunk| (cell, chunk.hash)));
             losses.missing_chunks.extend(Some((cell, chunks.len())).filter(|_| !chunks.is_empty()));
         }
         if shows_a_loss {
             losses.doubled_items = drop_doubles(&mut games);
         }
-        let tracing_does_harm =
-            may_split_a_trade || cargo_may_have_left && !cargo::are_all_in(given_up, games.values_mut());
         let avatars = places.into_iter().map(|(player, at)| (player, at.cell)).collect();
         NewWorld {
             world,
@@ -253,10 +225,9 @@ impl Survey {
             unsure_cells,
             follows_a_loss: shows_a_loss,
             lacking,
-            has_forfeited,
-            tracing_does_harm,
             lists_details: false,
             versions,
+            copied: reached,
             invites,
             stored,
         }
@@ -326,23 +297,6 @@ impl Cells {
         self.get(later.id()).0.keep_writings(later);
     }
 
-    /// Gives the avatar that is `at` some place whatever its `former` body had, and has not `gone` into any other copy.
-    /// Returns whether there was any.
-    fn return_the_rest(&mut self, at: Whereabouts, former: Body, mut gone: cargo::Items) -> bool {
-        let mut game = untouched(self.rules, &self.world, self.order.as_ref(), at.cell);
-        former.enter(&mut game, &mut self.effects).expect("it has just departed");
-        let (player, rules, count) = (former.player, ordered_rules(self.rules, self.order.as_ref()), gone.len());
-        cargo::drop_seen(&mut game, &mut gone);
-        if gone.len() > count {
-            // Two bodies in one cell become one, which is the last to arrive with the things of both.
-            let (place, effects) = self.get(at.cell);
-            for avatar in [&mut game, place].map(|game| game.depart(player, at.cell, effects)) {
-                self.put(Body { player, avatar, rules, at });
-            }
-        }
-        gone.len() > count
-    }
-
     fn bodies_in(&mut self, mut state: State) -> Vec<Body> {
         let mut bodies = Vec::new();
         for (player, at) in state.residents().collect::<Vec<_>>() {
@@ -394,16 +348,6 @@ impl NewWorld {
 
     pub(crate) fn has(&self, cell: CellId) -> bool {
         self.cells.contains_key(&cell)
-    }
-
-    pub(super) fn takes_from_nobody(&self) -> bool {
-        let Losses { emptied_cells, emptied_avatars, missing_avatars, .. } = &self.losses;
-        emptied_cells.is_empty() && emptied_avatars.is_empty() && missing_avatars.is_empty() && !self.tracing_does_harm
-    }
-
-    /// Each avatar's private state.
-    pub(super) fn carried(&self) -> Vec<Bytes> {
-        self.avatars.iter().map(|(&player, cell)| self.cells[cell].game.cell().private(player)).collect()
     }
 
     pub fn audit(&self, cell: CellId) -> Option<protocol::Audit> {

@@ -1,6 +1,5 @@
 //! What some snapshots show of a world, and where they do not fit together.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -25,14 +24,26 @@ pub struct Survey {
     pub(super) older: Vec<State>,
     /// The chunks that the snapshots' entries store.
     pub(super) stored: BTreeMap<Hash, Bytes>,
-    /// The cells whose newest copies are among `older` too, since they did not fit.
-    pub(super) set_back: BTreeSet<CellId>,
-    /// The most play that one of those loses.
-    pub(super) set_back_by: Duration,
+    /// What the newest copies have beyond `cells`, if those are a cut that was found among them.
+    pub(super) beyond: Beyond,
+    /// The cells that some copy of their parent has yet to give birth to.
+    pub(super) unborn: BTreeSet<CellId>,
     /// The cells of which the copies show two histories.
     pub(super) forked: BTreeSet<CellId>,
     /// A cell takes up an order only when somebody is there, so the peers may know of a later one.
     pub(super) order: Option<Order>,
+}
+
+#[derive(Default)]
+pub(super) struct Beyond {
+    /// The last state of each cell that has been set back.
+    pub states: BTreeMap<CellId, State>,
+    /// The most by which one of their clocks has.
+    pub time: Duration,
+    /// These are known to have gone further than their newest copies.
+    pub behind: BTreeSet<CellId>,
+    pub missing: BTreeSet<CellId>,
+    pub leads: BTreeMap<PlayerId, Whereabouts>,
 }
 
 pub(super) struct Newest {
@@ -48,8 +59,12 @@ impl Newest {
         self.tail.as_ref().map_or(&self.committed, |(state, _)| state)
     }
 
-    pub fn has_unsure_events(&self) -> bool {
-        self.state().version > self.committed.version
+    pub fn state_mut(&mut self) -> &mut State {
+        self.tail.as_mut().map_or(&mut self.committed, |(state, _)| state)
+    }
+
+    pub fn into_state(self) -> State {
+        self.tail.map_or(self.committed, |(state, _)| state)
     }
 
     fn has(&self, departure: Departure) -> bool {
@@ -64,8 +79,8 @@ impl Survey {
         world: World,
         snapshots: impl IntoIterator<Item = &'a Snapshot>,
     ) -> Result<Self, UnreadableCell> {
-        let (cells, eras, older, stored, set_back, set_back_by, forked, order) = Default::default();
-        let mut survey = Self { rules, world, cells, eras, older, stored, set_back, set_back_by, forked, order };
+        let (cells, eras, older, stored, beyond, unborn, forked, order) = Default::default();
+        let mut survey = Self { rules, world, cells, eras, older, stored, beyond, unborn, forked, order };
         let mut snapshots = Snapshot::not_given_up(snapshots);
         snapshots.sort_by_key(|it| (it.cell, it.index(it.committed)));
         // A parent's number is lower than its children's.
@@ -82,7 +97,12 @@ impl Survey {
                 survey.eras.insert(cell, era);
             }
         }
-        Ok(survey)
+        let mut unborn = BTreeSet::new();
+        for parent in survey.states().chain(&survey.older) {
+            let children = tree::children(&world, parent.id()).map(CellId);
+            unborn.extend(children.filter(|it| survey.cells.contains_key(it) && !parent.children.contains_key(it)));
+        }
+        Ok(Self { unborn, ..survey })
     }
 
     /// Adds the order that those who had the copies knew of.
@@ -92,7 +112,8 @@ impl Survey {
 
     /// The order that holds, of that one and the cells'.
     pub fn order(&self) -> Option<&Order> {
-        self.states().chain(&self.older).filter_map(State::order).fold(self.order.as_ref(), |last, order| {
+        let states = self.states().chain(&self.older).chain(self.beyond.states.values());
+        states.filter_map(State::order).fold(self.order.as_ref(), |last, order| {
             if order.supersedes(last.map(Order::rank).unwrap_or_default(), &self.world) { Some(order) } else { last }
         })
     }
@@ -103,7 +124,7 @@ impl Survey {
     }
 
     /// All copies of one cell, in the order of how far they are committed.
-    fn add(&mut self, copies: &[&Snapshot]) -> Option<()> {
+    pub(super) fn add(&mut self, copies: &[&Snapshot]) -> Option<()> {
         let (surest, others) = copies.split_last()?;
         let committed = self.replay(surest, surest.committed)?.0;
         for other in others {
@@ -121,7 +142,7 @@ impl Survey {
     }
 
     /// The state after so many entries, and the departures in those of them that are not committed.
-    pub(super) fn replay(&mut self, snapshot: &Snapshot, entries: usize) -> Option<(State, Vec<Departure>)> {
+    fn replay(&mut self, snapshot: &Snapshot, entries: usize) -> Option<(State, Vec<Departure>)> {
         let (world, planted, out) = (&self.world, Planted::default(), &mut Applied::default());
         let (committed, tail) = snapshot.entries.get(..entries)?.split_at_checked(snapshot.committed)?;
         let mut state = State::replay(self.rules, world, planted, &snapshot.checkpoint, committed.iter(), out)?;
@@ -165,7 +186,6 @@ impl Survey {
     pub(super) fn outdated(&self) -> BTreeSet<CellId> {
         let (mut outdated, mut uncopied) = (BTreeSet::new(), self.missing());
         uncopied.extend(self.awaited().into_iter().filter(|cell| !self.cells.contains_key(cell)));
-        let places = LazyCell::new(|| self.places());
         for ahead in self.ahead() {
             outdated.extend(self.overtaken_by(ahead));
             let past = &ahead.border.past;
@@ -173,9 +193,7 @@ impl Survey {
                 outdated.extend(departures.iter().filter(|&(&cell, &it)| !self.has(cell, it)).map(|(&cell, _)| cell));
             } else {
                 let earlier = self.cells.iter().filter(|(_, it)| it.committed.border.past.clock < past.clock);
-                let all = || earlier.map(|(&cell, _)| cell).filter(|&cell| cell != ahead.id()).collect();
-                let sources = places.as_ref().and_then(|it| self.sources_of_cargo(ahead.id(), it));
-                outdated.extend(sources.map_or_else(all, |it| Vec::from_iter(it.into_keys())));
+                outdated.extend(earlier.map(|(&cell, _)| cell).filter(|&cell| cell != ahead.id()));
                 outdated.extend(&uncopied);
             }
         }
@@ -212,7 +230,7 @@ impl Survey {
     }
 
     /// The avatars that the newest copies have. A source's copy of one that has been delivered does not count.
-    pub(super) fn bodies(&self) -> BTreeMap<PlayerId, Whereabouts> {
+    fn bodies(&self) -> BTreeMap<PlayerId, Whereabouts> {
         let mut bodies = Vec::from_iter(self.states().flat_map(State::residents));
         for state in self.states() {
             for (&number, &(cell, ref traveller)) in &state.border.outbound {

@@ -1,6 +1,7 @@
 //! Random histories, copied at random times, and judged by the ledger that the checker uses.
 
 mod misfits;
+mod survival;
 
 use std::collections::{BTreeMap, BTreeSet};
 

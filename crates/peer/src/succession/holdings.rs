@@ -93,6 +93,23 @@ impl Holdings {
 }
 
 impl NewWorld {
+    /// Takes note of how far the player of a folder has been shown each cell. All of that had been saved.
+    pub fn compare_with(&mut self, witnessed: &Witnessed) {
+        for &(cell, era, seen) in &witnessed.seen {
+            let (own_era, copied) = self.copied.get(&cell).copied().unwrap_or_default();
+            // What was seen in an earlier era may have been given up.
+            if era < own_era {
+                continue;
+            }
+            if seen > copied {
+                let count = self.losses.seen_events.entry(cell).or_default();
+                *count = (seen.0 - copied.0).max(*count);
+            } else if self.versions.get(&cell) == Some(&seen) {
+                self.unsure_cells.remove(&cell);
+            }
+        }
+    }
+
     pub(super) fn details(&self) -> Vec<Detail> {
         if !self.lists_details {
             return Vec::new();
