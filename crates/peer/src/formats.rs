@@ -75,6 +75,12 @@ fn a_log_without_an_order_comes_to_the_bytes_that_it_did_under_rules_18() {
     assert_eq!(format!("{:.16}", random_log(18)), "9571b6b1e98ebbd5");
 }
 
+/// Nor is this one.
+#[test]
+fn a_log_comes_to_the_bytes_that_it_did_under_rules_19() {
+    assert_eq!(format!("{:.16}", random_log(19)), "7c3f11ccaf973cb6");
+}
+
 /// A hash of every state and event on the way through a fixed log, in which five players come and go among three cells.
 fn random_log(rules: u16) -> Hash {
     let (world, mut rng) =

@@ -27,8 +27,11 @@ pub(crate) const UPDATE_CARDS: u16 = 19;
 /// The rules of a world that has had no order. The release of rules 17 talks to no other, so nobody need be waited for.
 pub const BASE: RulesId = RulesId { version: 18, fingerprint: [0x23, 0x3d, 0xe8, 0x4d, 0x05, 0x9e] };
 /// The rules of each earlier release.
-pub(crate) const RELEASED: [RulesId; 2] =
-    [RulesId { version: 17, fingerprint: [0xc1, 0xc6, 0xf8, 0x0c, 0xf3, 0xf1] }, BASE];
+pub(crate) const RELEASED: [RulesId; 3] = [
+    RulesId { version: 17, fingerprint: [0xc1, 0xc6, 0xf8, 0x0c, 0xf3, 0xf1] },
+    BASE,
+    RulesId { version: 19, fingerprint: [0x60, 0x6e, 0xc2, 0xc3, 0x94, 0x20] },
+];
 
 /// It changes by itself with the catalog's numbers and the limits. A test sees to it that [`RULES_VERSION`] does with the code.
 pub fn id() -> RulesId {

@@ -37,13 +37,14 @@ fn words_get_their_authors_key_from_the_upgrade_on_whether_or_not_the_cell_was_s
         cell.arrive(game::Arrival { player: ADA, avatar, rules: 0, from: CellId(6), beside: None }, out).unwrap();
         speak_as_ann(&mut *cell, out);
         cell = reload(cell);
-        assert_eq!((authors(&*cell), cell.next_rules()), ([vec![None], vec![None], vec![None]], Some(BASE)));
+        let next = |cell: &dyn game::Cell| cell.next_rules().map(|it| it.version);
+        assert_eq!((authors(&*cell), next(&*cell)), ([vec![None], vec![None], vec![None]], Some(18)));
 
         cell.upgrade(wire::Tick(0), out);
         speak_as_ann(&mut *cell, out);
         cell = reload(cell);
         let both = vec![None, Some(ADA)];
-        assert_eq!((authors(&*cell), cell.next_rules()), ([both.clone(), both, vec![Some(ADA)]], Some(id())));
+        assert_eq!((authors(&*cell), next(&*cell)), ([both.clone(), both, vec![Some(ADA)]], Some(19)));
         out.events.iter().for_each(|(tick, event)| watcher.apply(*tick, event));
         assert_eq!(watcher.save(), cell.view());
         cell.save()

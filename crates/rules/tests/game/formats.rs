@@ -79,6 +79,12 @@ fn play_under_rules_18_comes_to_the_bytes_that_it_did() {
     assert_eq!(format!("{:.16}", under(18, random_play)), "42404764ae0b6277");
 }
 
+/// Nor is this one.
+#[test]
+fn play_under_rules_19_comes_to_the_bytes_that_it_did() {
+    assert_eq!(format!("{:.16}", under(19, random_play)), "ebbabc9b5c9e6f45");
+}
+
 fn random_play() -> Hash {
     Hash::of(&encode(&(
         play(1, 4000).map(|island| (island.history, island.cell)),
