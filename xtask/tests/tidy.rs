@@ -25,6 +25,13 @@ const PLUMBING: [&str; 3] = ["link", "overlay", "group"];
 const PEER_MODULES: &str = "io sizes placement cell backup figures message lineages net disk authority routes chunks feed \
     env alarms friends discovery coordinator player host admission inquiries overview stored succession genesis peer \
     lies formats";
+/// The floors of `node`, from the ground up. Each module may import only those before it.
+const NODE_FLOORS: [&str; 3] = [
+    "app words text_file quantities panics logging clock sockets udp mail waiting new_invite event_loop discovery \
+    port_mapping options picked_ports providers founder reports banned_keys backup",
+    "http host",
+    "key succession launcher cli",
+];
 
 /// Libraries that have been read for I/O, clocks and randomness, as the core uses them. Read a new one before adding it.
 const PURE_LIBRARIES: &str = "blake3 branches bs58 bytes data-encoding ed25519-dalek fastrand postcard raft \
@@ -128,14 +135,25 @@ fn an_import_is_found_however_it_is_written() {
 
 #[test]
 fn imports_point_only_up_the_list_of_the_peers_modules() {
-    let src = crates().join("peer/src");
-    let place = |module: &str| PEER_MODULES.split(' ').position(|listed| listed == module);
+    assert_modules_import_in_order("peer", PEER_MODULES);
+}
+
+#[test]
+fn imports_point_only_down_the_floors_of_the_node() {
+    assert_modules_import_in_order("node", &NODE_FLOORS.join(" "));
+}
+
+fn assert_modules_import_in_order(folder: &str, modules: &str) {
+    let src = crates().join(folder).join("src");
+    let place = |module: &str| modules.split(' ').position(|listed| listed == module);
     let root = syn::parse_file(&fs::read_to_string(src.join("lib.rs")).unwrap()).unwrap();
     let exports =
         root.items.iter().filter_map(|item| if let syn::Item::Use(it) = item { Some(&it.tree) } else { None });
     let exports = Vec::from_iter(exports.flat_map(paths_in));
 
-    for (path, text) in sources_under(&src).filter(|(path, _)| !path.ends_with("lib.rs")) {
+    // A binary is a crate of its own.
+    let is_module = |path: &Path| !path.ends_with("lib.rs") && !path.starts_with(src.join("bin"));
+    for (path, text) in sources_under(&src).filter(|(path, _)| is_module(path)) {
         let file = path.strip_prefix(&src).unwrap().with_extension("");
         let module = Vec::from_iter(file.iter().filter_map(|part| part.to_str()).filter(|part| *part != "mod"));
         assert!(place(module[0]).is_some(), "give {} its place in this test's list", module[0]);

@@ -8,9 +8,9 @@ use std::net::SocketAddr;
 use store::Profile;
 use wire::{Invite, is_local};
 
-use crate::cli::reader::{Reader, Setting};
-use crate::cli::text::wrap;
 use crate::port_mapping::{Mapping, SecondRouter};
+use crate::words::reader::{Reader, Setting};
+use crate::words::text::wrap;
 
 /// Every verdict has these words, by which the launcher finds it.
 pub const VERDICT: &str = "reach you";
@@ -49,7 +49,10 @@ impl WayIn {
         );
         let words = match self {
             Self::Loopback => {
-                format!("Only this machine can reach you. To let friends in, {}.", reader.listen_everywhere(port))
+                format!(
+                    "Only this machine can reach you. To let friends in, {}.",
+                    crate::sockets::listen_everywhere(reader, port)
+                )
             }
             Self::Advertised(advertised) => {
                 format!("Friends can reach you if {advertised} leads to UDP port {port} of this machine. {check}")

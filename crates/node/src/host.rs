@@ -2,6 +2,8 @@
 //!
 //! All that can be refused is checked before the folder is given a world, so a start that is refused leaves no world behind.
 
+mod hosting;
+
 use std::io::Write;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -15,13 +17,12 @@ use store::{CounterFile, Disk, Folder, Marks, Outside, Profile};
 use tokio::sync::{mpsc, oneshot, watch};
 use wire::{Admission, Contact, Hash, Identity, Invite, PeerId, Planted, ProviderTable, RulesId, World};
 
+pub use self::hosting::Hosting;
 use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
-use crate::cli::reader::{self, Reader, Setting};
 use crate::clock::Clock;
 use crate::event_loop::EventLoop;
 use crate::founder::WayIn;
-use crate::hosting::Hosting;
 use crate::http::site::Site;
 use crate::http::tabs::Tabs;
 use crate::mail::{self, Mail};
@@ -30,6 +31,7 @@ use crate::options::{Advertised, Options, Switch};
 use crate::picked_ports::PickedPorts;
 use crate::port_mapping::MapPort;
 use crate::udp::Udp;
+use crate::words::reader::{self, Reader, Setting, no_key, no_world};
 use crate::{App, discovery, http, port_mapping, random, sockets};
 
 /// Time for a first dial to fail.
@@ -151,9 +153,9 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     if let Start::Refound(refounding) = start {
         let founder = Contact::new(identity.id(), addr);
         let report = refounding.write(folder.path(), &identity, &profile, founder, &marks)?;
-        crate::cli::print(&report);
+        crate::words::output::print(&report);
         // The launcher reads the report up to an empty line.
-        crate::cli::print("");
+        crate::words::output::print("");
     }
     let state = options.state.or_else(CounterFile::default_dir);
     let outside = open_outside(&folder, identity.id(), &profile.world, marks, state)?;
@@ -363,19 +365,6 @@ fn choose_world(rules: RulesId, dir: &Path, start: &Start, remembered: Option<Pr
     };
     let origin = profile.invite.clone().map_or(Origin::Return, Origin::Invited);
     Ok((profile, origin))
-}
-
-/// A backup of the world has no key in it.
-pub fn no_key(dir: &Path) -> String {
-    let advice =
-        "Restore that file from a copy of the folder, or join in another folder, with an exported key if you have one";
-    format!("{} has lost its key. {advice}", dir.display())
-}
-
-pub fn no_world(dir: &Path) -> String {
-    let reader = Reader::of(dir);
-    let (found, join) = (reader.run("new", "press “Found a world”"), reader.run("join INVITE", "press “Join a world”"));
-    format!("{} holds no world. To found one, {found}. To join one, {join}", dir.display())
 }
 
 fn finish_founding(dir: &Path) {

@@ -185,6 +185,6 @@ fn parsed<'de, D: Deserializer<'de>, T: FromStr<Err: Display>>(value: D) -> Resu
 
 fn chosen<'de, D: Deserializer<'de>, T: ValueEnum>(value: D) -> Result<Option<T>, D::Error> {
     let choices = T::value_variants().iter().filter_map(|it| Some(it.to_possible_value()?.get_name().to_owned()));
-    let refusal = |_| serde::de::Error::custom(format!("say one of {}", crate::cli::text::list(choices)));
+    let refusal = |_| serde::de::Error::custom(format!("say one of {}", crate::words::text::list(choices)));
     T::from_str(String::deserialize(value)?.trim(), true).map(Some).map_err(refusal)
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use store::Folder;
 
-use crate::cli::reader::Setting;
+use crate::words::reader::Setting;
 
 const FILE: &str = "ports-picked";
 

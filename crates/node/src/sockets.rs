@@ -7,7 +7,7 @@ use std::ops::Range;
 use anyhow::{Result, anyhow};
 use socket2::{Domain, Socket, Type};
 
-use crate::cli::reader::Setting;
+use crate::words::reader::{Reader, Setting};
 
 /// Ports chosen for the player are remembered, so they come from below the range that the kernel hands out to any
 /// program that happens to want one while the peer is away.
@@ -35,6 +35,11 @@ pub fn also_reachable_at(listen: SocketAddr, addr: SocketAddr) -> Option<SocketA
 pub fn anywhere() -> SocketAddr {
     let both = SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0));
     if bind_udp(both).is_ok() { both } else { (Ipv4Addr::UNSPECIFIED, 0).into() }
+}
+
+/// The step by which a peer comes to listen [`anywhere`], on this port.
+pub fn listen_everywhere(reader: &Reader, port: u16) -> String {
+    reader.set(Setting::LISTEN, SocketAddr::new(anywhere().ip(), port))
 }
 
 /// `[::]` takes IPv4 too, which on Windows has to be asked for.

@@ -17,7 +17,7 @@ use wire::{CellId, ChunkRef, Contact, Hash, PeerId};
 
 use super::friend::{Friend, Listing, Shortfall, decode};
 use super::some_of;
-use crate::cli::Client;
+use crate::Client;
 
 const GLANCE: Duration = Duration::from_millis(200);
 

@@ -20,7 +20,7 @@ use wire::{Bytes, CellId, Tick, World};
 
 use super::collect::ask_own;
 use super::{Gathering, Purpose, from_anywhere, newest};
-use crate::cli::Client;
+use crate::Client;
 use crate::mail::{self, Mail};
 
 /// Between rounds, and so about the most by which a copy is behind.

@@ -13,7 +13,7 @@ use wire::{Bytes, CellId, ChunkRef, Contact, Hash, Map};
 
 use super::ASKED_AT_ONCE;
 use super::offer::{Index, PIECE};
-use crate::cli::Client;
+use crate::Client;
 
 /// A friend from whom nothing has come for so long has stopped. Its peer can restart in less.
 const PATIENCE: Duration = Duration::from_secs(30);

@@ -1,16 +1,14 @@
-//! `driftmoor backup`, `refound`, `follow` and `new --from`, and the copies that every peer of a small world keeps.
+//! `driftmoor backup`, what `refound` and `new --from` make a world of, and the copies that every peer of a small world keeps.
 //!
 //! [`peer::backup`] says which copies fit together. This gets them from a running peer, and moves the bytes.
 
-mod collect;
+pub mod collect;
 pub mod copies;
-pub mod founding;
 mod friend;
 mod line;
 pub mod offer;
 pub mod refound;
 pub mod save;
-pub mod succession;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,8 +21,8 @@ use tokio::time::Instant;
 use wire::{CellId, World};
 
 use self::line::Line;
-use crate::cli::Client;
-use crate::cli::text::list;
+use crate::Client;
+use crate::words::text::some_of;
 
 /// Well within what a peer lets its clients ask at once.
 const ASKED_AT_ONCE: usize = 16;
@@ -32,7 +30,6 @@ const ASKED_AT_ONCE: usize = 16;
 const MAX_ROUNDS: usize = 200;
 /// Copies are written after so long whether or not they fit each other, which they may never do while friends travel.
 const COPYING: Duration = Duration::from_secs(5);
-const MAX_LISTED: usize = 12;
 
 /// Snapshots that are being brought up to date through a running peer.
 struct Gathering {
@@ -134,12 +131,6 @@ fn from_anywhere<T>(mut all: Vec<T>) -> Vec<T> {
     let first = usize::from_le_bytes(crate::random()).checked_rem(all.len()).unwrap_or(0);
     all.rotate_left(first);
     all
-}
-
-/// Such as "3, 4, 5, and 20 more".
-pub fn some_of<T: ToString>(all: impl ExactSizeIterator<Item = T>) -> String {
-    let more = (all.len() > MAX_LISTED).then(|| format!("and {} more", all.len() - MAX_LISTED));
-    list(all.take(MAX_LISTED).map(|it| it.to_string()).chain(more))
 }
 
 #[cfg(test)]

@@ -14,10 +14,10 @@ use wire::{Admission, Bytes, Contact, Hash, Identity, PeerId, ProviderTable, Sec
 
 use super::collect::Collected;
 use super::some_of;
-use crate::cli::text::{Sheet, ago, plain, wrap};
 use crate::random;
+use crate::words::text::{Sheet, ago, plain, wrap};
 
-pub(super) const SHUT_OUT: &str = "this key has been expelled or is banned, so nobody would hear of its successor. `driftmoor new --from` makes a world of your own";
+pub const SHUT_OUT: &str = "this key has been expelled or is banned, so nobody would hear of its successor. `driftmoor new --from` makes a world of your own";
 const NEWCOMER: &str = "This folder's key has no avatar in these copies, so you play as a newcomer. A backup holds nobody's \
     key. If you have played, your avatar waits here for the key that you had then.";
 const SINCE: &str = "Whatever was played after that. A later copy of this folder has run, and only that or an absent \
@@ -52,9 +52,9 @@ pub struct Refounding {
     /// Since the copies were last played in.
     age: Option<Duration>,
     /// The founder's folder is known to be an old copy.
-    pub(super) is_outdated: bool,
+    pub is_outdated: bool,
     /// `None` if no friend was to be asked.
-    pub(super) collected: Option<Collected>,
+    pub collected: Option<Collected>,
     clocks: (Key, Bytes),
     /// Whether it has the moderators' inbox, as of the newest copy of that cell.
     has_inbox: bool,
@@ -75,7 +75,7 @@ pub fn read_sources(game: &'static dyn Game, paths: &[PathBuf]) -> Result<Vec<So
 }
 
 /// Durably gives a folder its first log, which proves itself current.
-pub(super) fn write_log(
+pub fn write_log(
     folder: &Path,
     identity: &Identity,
     profile: &Profile,
@@ -163,13 +163,13 @@ impl Refounding {
     }
 
     /// The first source is the founder's folder, whose old world is now at `path`.
-    pub(super) fn succeeds(&mut self, path: &Path) {
+    pub fn succeeds(&mut self, path: &Path) {
         self.sources[0].has_moved_to(path);
         self.shares_chunks = true;
     }
 
     /// About how much it adds to the first source's folder.
-    pub(super) fn room_needed(&mut self, founder: Contact) -> Result<u64> {
+    pub fn room_needed(&mut self, founder: Contact) -> Result<u64> {
         let (records, chunks) = self.new.records(founder, &mut Secrets::from_seed(&[]));
         let mut needed = records.iter().map(|(_, value)| value.len() as u64).sum();
         for chunk in chunks {
@@ -272,12 +272,12 @@ pub fn losses_in(report: &str) -> Vec<String> {
     losses.map(|(_, words)| words).collect()
 }
 
-pub(super) fn find(sources: &[Source], hash: Hash) -> Result<Option<Bytes>> {
+pub fn find(sources: &[Source], hash: Hash) -> Result<Option<Bytes>> {
     Ok(sources.iter().find_map(|source| source.chunk(hash).transpose()).transpose()?)
 }
 
 /// Returns whether the copies have every entry of which a damaged log has any trace.
-pub(super) fn describe_damage<'a>(
+pub fn describe_damage<'a>(
     damage: impl IntoIterator<Item = &'a Damage>,
     snapshots: impl Iterator<Item = &'a Snapshot> + Clone,
     sheet: &mut Sheet,
@@ -304,7 +304,7 @@ pub(super) fn describe_damage<'a>(
     is_whole
 }
 
-pub(super) fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet) {
+pub fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet) {
     let Losses {
         missing_cells,
         set_back_cells,

@@ -18,9 +18,10 @@ use wire::{Bytes, CellId};
 use super::collect::ask_own;
 use super::line::Line;
 use super::{ASKED_AT_ONCE, Gathering, Purpose, newest, some_of};
-use crate::cli::reader::Reader;
-use crate::cli::text::{Sheet, bytes, wrap};
-use crate::cli::{Client, print};
+use crate::Client;
+use crate::words::output::print;
+use crate::words::reader::Reader;
+use crate::words::text::{Sheet, bytes, wrap};
 
 /// Long enough for a peer that has just started to hear from those who are online.
 const SECOND_LOOK: Duration = Duration::from_secs(3);
@@ -54,7 +55,7 @@ async fn among_rivals<T, F: Future<Output = Result<T>>>(mut save: impl FnMut() -
 }
 
 async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result<ExitCode> {
-    store::read_profile(dir, game)?.with_context(|| crate::host::no_world(dir))?;
+    store::read_profile(dir, game)?.with_context(|| crate::words::reader::no_world(dir))?;
     let mut folder = open_folder(game, dir)?;
     let (world, mut snapshots) = (folder.world, std::mem::take(&mut folder.snapshots));
     let mut draft = Draft::create(file)?;

@@ -11,7 +11,7 @@ use protocol::{Expellee, Forecast, Guest, Invitation, InviteOptions, Rejection};
 use wire::{Invite, PeerId, Screening};
 
 use super::Client;
-use super::text::{Sheet, list};
+use super::text::{Sheet, list, player};
 
 /// Each takes a lookup, and an entry in its home cell's log.
 const MAX_MAKERS: usize = 1000;
@@ -332,10 +332,6 @@ impl Tree {
             }
         }
     }
-}
-
-pub fn player(peer: PeerId, name: Option<&str>) -> String {
-    name.map_or_else(|| format!("player {peer:.8}"), |name| format!("{name} ({peer:.8})"))
 }
 
 fn named(guest: &Guest) -> String {

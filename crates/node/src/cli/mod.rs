@@ -3,21 +3,12 @@
 mod doctor;
 mod hyphens;
 mod invitations;
-pub mod key;
 mod moderation;
 mod names;
 mod orders;
-mod output;
-pub(crate) mod overview;
 mod plain;
 pub mod players;
-pub mod reader;
-pub mod silence;
-pub(crate) mod status;
-pub mod successors;
-pub mod text;
 mod vouch;
-pub mod waiting;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -25,19 +16,25 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
-pub use self::output::{complain, print, report_lost_output};
 pub use self::plain::Plain;
 use self::reader::Reader;
 use crate::backup::refound::{Members, Refounding, read_sources};
 use crate::backup::save::save;
-use crate::backup::{founding, succession};
+use crate::host::Hosting;
 use crate::host::Start;
-use crate::hosting::Hosting;
 use crate::options::Options;
-use crate::{App, launcher};
+use crate::reports::{overview, status};
+pub use crate::reports::{silence, successors, waiting};
+use crate::succession::{self, founding};
+use crate::words::output;
+pub use crate::words::output::{complain, print, report_lost_output};
+pub use crate::words::{reader, text};
+use crate::{App, Client, launcher};
 
-/// For questions about the peer, which are the same in every game.
-pub(crate) type Client = client::Client<protocol::Opaque>;
+/// A player's secret key, as `key export` prints it.
+pub mod key {
+    pub use crate::key::*;
+}
 
 /// A game's own subcommands. [`Plain`] will do for any.
 pub trait Play: Subcommand {
@@ -244,7 +241,8 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
             Hosting::new(app, &dir, options).run(start).await?
         }
         Command::Join { invite, options } => {
-            let start = succession::before_joining(app, &dir, invite.join(" ").parse()?, &options).await?;
+            let old_folder = |world: &_| launcher::ancestors_folder(&os::data_dir(app.name)?, app.game, world);
+            let start = succession::before_joining(app, &dir, invite.join(" ").parse()?, &options, old_folder).await?;
             Hosting::new(app, &dir, options).run(start).await?
         }
         Command::Run(options) => Hosting::new(app, &dir, options).run(Start::Run).await?,

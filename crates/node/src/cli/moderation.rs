@@ -1,14 +1,14 @@
 //! The commands by which a world is moderated, but for the game's own. See docs/MODERATION.md.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use protocol::{Ban, BanList, Inbox, Moderation, Newcomer, PlayerReport, STILL_FETCHING};
 use wire::{KeyText, Screening};
 
 use super::players::{Digits, shown};
-use super::text::Sheet;
+use super::text::{Sheet, date, term, time};
 use super::{Client, Play};
 
 /// `--json` has them all.
@@ -246,16 +246,4 @@ fn describe(BanList { founder, recovery_key, moderators, count, latest, muted, s
         sheet.line(&format!("  {key} by {by:.8}, {}", term(until)));
     }
     sheet.0
-}
-
-pub fn term(until: Option<u32>) -> String {
-    until.map_or("for good".into(), |until| format!("until {}", date(until)))
-}
-
-fn time(secs: u32) -> SystemTime {
-    UNIX_EPOCH + Duration::from_secs(secs.into())
-}
-
-fn date(secs: u32) -> impl std::fmt::Display {
-    humantime::format_rfc3339_seconds(time(secs))
 }

@@ -11,8 +11,7 @@ use tokio::time::timeout;
 use wire::PlayerId;
 
 use super::Play;
-use super::invitations::player;
-use super::text::list;
+use super::text::{list, player};
 
 /// A frozen cell must not hold up the expulsion of whoever froze it.
 const PATIENCE: Duration = Duration::from_secs(3);

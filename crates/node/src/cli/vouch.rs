@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use super::reader::Reader;
 use super::status::restored;
 use super::text::list;
-use crate::cli::Client;
+use crate::Client;
 
 const MAX_LISTED: usize = 12;
 

@@ -10,7 +10,7 @@ use protocol::{Moderation, Request};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::App;
-use crate::cli::players::remember_banned;
+use crate::banned_keys::remember_banned;
 use crate::mail::{Mail, Outbox, Queued};
 
 /// A player has a page or two and some bots.

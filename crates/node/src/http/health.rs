@@ -14,8 +14,8 @@ use protocol::{Overview, Reply, Request, Role, Status};
 use tokio::sync::oneshot;
 
 use super::clients::Clients;
-use crate::cli::overview::{gap, name_of};
 use crate::mail::Mail;
+use crate::reports::overview::{gap, name_of};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 /// Probes commonly give up after a second, and Prometheus after ten.

@@ -9,8 +9,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
 use anyhow::Result;
 
 use super::listener::Listener;
-use crate::cli::reader::Setting;
 use crate::sockets;
+use crate::words::reader::Setting;
 
 /// A browser calls either for a name under `.localhost`, so neither may be left to another user.
 const LOCALHOST: [IpAddr; 2] = [IpAddr::V4(Ipv4Addr::LOCALHOST), IpAddr::V6(Ipv6Addr::LOCALHOST)];

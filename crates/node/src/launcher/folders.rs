@@ -12,8 +12,8 @@ use store::{Folder, Profile};
 use toml::{Table, Value};
 use wire::{PeerId, World};
 
-use crate::cli::reader::Setting;
 use crate::options::{CONFIG_FILE, Options};
+use crate::words::reader::Setting;
 
 /// What this player calls the world. Others never see it.
 const TITLE_FILE: &str = "title";

@@ -32,9 +32,9 @@ use self::folders::Folders;
 use self::peers::Peers;
 pub use self::successors::ancestors_folder;
 use crate::App;
-use crate::cli::print;
 use crate::http::listener::Caller;
 use crate::http::site::Site;
+use crate::words::output::print;
 
 /// The page that a game must have in order to have a launcher.
 pub const PAGE: &str = "/launcher.html";

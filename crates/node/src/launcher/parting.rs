@@ -9,7 +9,8 @@ use store::Folder;
 use super::Launcher;
 use super::folders::Number;
 use super::peers::becomes_free;
-use crate::cli::{Client, key};
+use crate::Client;
+use crate::key;
 
 /// The list is asked for every second or two, and a log that is longer has cells in it.
 const LONGEST_UNUSED_LOG: u64 = 3 << 20;

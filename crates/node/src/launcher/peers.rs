@@ -17,8 +17,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::folders::Number;
-use crate::backup::founding::is_visiting;
-use crate::cli::Client;
+use crate::Client;
+use crate::succession::founding::is_visiting;
 
 /// A new key takes some seconds of work, and a full disk is waited for.
 const START_WITHIN: Duration = Duration::from_secs(120);
@@ -111,7 +111,7 @@ impl Peers {
     /// This program.
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.program);
-        command.env(crate::cli::reader::IN_LAUNCHER, "true");
+        command.env(crate::words::reader::IN_LAUNCHER, "true");
         command
     }
 

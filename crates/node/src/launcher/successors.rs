@@ -12,9 +12,9 @@ use wire::{Hash, PeerId, World};
 use super::Launcher;
 use super::folders::{Folders, Number};
 use super::peers::{Life, Output, becomes_free};
-use crate::backup::succession::news;
-use crate::cli::Client;
-use crate::cli::successors::describe;
+use crate::Client;
+use crate::reports::successors::describe;
+use crate::succession::news;
 
 pub const NO_KEY: &str = "this machine has no key for that world, and a backup holds none. Under “Avatar”, choose “One from \
     another machine” and paste your secret key to get your avatar back, or choose a new avatar";

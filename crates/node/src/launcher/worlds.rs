@@ -17,16 +17,18 @@ use super::Launcher;
 use super::folders::{Number, Settings, Undo};
 use super::parting;
 use super::peers::{Life, becomes_free};
+use crate::Client;
 use crate::backup::refound::losses_in;
-use crate::cli::key::Exported;
-use crate::cli::reader::{Reader, Setting};
-use crate::cli::silence::Silence;
-use crate::cli::status::{alarms, stalled};
-use crate::cli::{Client, successors, waiting};
 use crate::founder::VERDICT;
 use crate::http::luggage::Luggage;
+use crate::key::Exported;
 use crate::picked_ports::PickedPorts;
+use crate::reports::silence::Silence;
+use crate::reports::status::{alarms, stalled};
+use crate::reports::successors;
+use crate::reports::waiting;
 use crate::sockets;
+use crate::words::reader::{Reader, Setting};
 
 /// The page asks again soon.
 const STATUS_WITHIN: Duration = Duration::from_secs(2);

@@ -8,10 +8,10 @@ use std::time::Duration;
 use protocol::{Role, Status};
 use wire::{DISK_VERSION, Reach, RulesId, WIRE_VERSION, is_local};
 
-use crate::cli::reader::{Reader, Setting};
-use crate::cli::silence::{NO_ANSWER, NO_NETWORK, Silence};
-use crate::cli::status::{at_limit, restored, stalled};
-use crate::cli::text::{bytes, list};
+use crate::reports::silence::{NO_ANSWER, NO_NETWORK, Silence};
+use crate::reports::status::{at_limit, restored, stalled};
+use crate::words::reader::{Reader, Setting};
+use crate::words::text::{bytes, list};
 
 /// A peer's share of a world at its busiest, when there are most peers to share it, is about 90 MB.
 const TOO_LITTLE_ROOM: u64 = 100_000_000;
@@ -174,7 +174,10 @@ pub fn reach(status: &Status, others: &[IpAddr], listen: SocketAddr, reader: &Re
     let said = if listen.ip().is_loopback() {
         (
             Notable,
-            format!("Only this machine can reach {listen}. To let others in, {}.", reader.listen_everywhere(port)),
+            format!(
+                "Only this machine can reach {listen}. To let others in, {}.",
+                crate::sockets::listen_everywhere(reader, port)
+            ),
         )
     } else if addr.ip().is_loopback() {
         let advice =
@@ -440,7 +443,7 @@ mod tests {
                 absent: Vec::new(),
                 thaw: None,
             };
-            crate::cli::waiting::sentences(&Status { waiting: vec![waiting], ..well.clone() }, None, READER)
+            crate::reports::waiting::sentences(&Status { waiting: vec![waiting], ..well.clone() }, None, READER)
         });
         let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../web/src/launcher")).unwrap();
         let page = String::from_iter(files.map(|file| std::fs::read_to_string(file.unwrap().path()).unwrap()));

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
-use crate::cli::Client;
+use crate::Client;
 use anyhow::{Context, Result};
 use diagnosis::{Finding, Gravity, Storage};
 use game::Game;
@@ -46,8 +46,8 @@ pub async fn doctor(dir: &Path, game: &dyn Game) -> ExitCode {
 }
 
 async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
-    let profile = store::read_profile(dir, game)?.with_context(|| crate::host::no_world(dir))?;
-    store::read_identity(dir)?.with_context(|| crate::host::no_key(dir))?;
+    let profile = store::read_profile(dir, game)?.with_context(|| crate::words::reader::no_world(dir))?;
+    store::read_identity(dir)?.with_context(|| crate::words::reader::no_key(dir))?;
     let reader = &Reader::of(dir);
     Options::in_folder(dir)?;
     let storage = Storage {

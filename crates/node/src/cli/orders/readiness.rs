@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use protocol::{Amendment, Overview};
 
-use crate::cli::Client;
-use crate::cli::overview::percent;
+use crate::Client;
+use crate::reports::overview::percent;
 
 /// Those who are too old lose their seats at once. A fifth is well within what a world takes when peers log off together.
 const READY_PERCENT: u64 = 80;

@@ -12,14 +12,15 @@ use store::{Folder, Profile, Seed, Source};
 use tokio::time::Instant;
 use wire::{Contact, Identity};
 
-use super::collect::{self, Collected};
-use super::refound::{Members, Refounding, SHUT_OUT, read_sources};
-use super::succession::{Old, moved_to, say_where};
-use crate::cli::reader::{self, Reader, Setting};
-use crate::cli::text::{Sheet, bytes};
-use crate::cli::{Client, successors};
+use super::{Old, moved_to, say_where};
+use crate::Client;
+use crate::backup::collect::{self, Collected};
+use crate::backup::refound::{Members, Refounding, SHUT_OUT, read_sources};
 use crate::host::{Start, fresh_profile};
 use crate::options::Options;
+use crate::reports::successors;
+use crate::words::reader::{self, Reader, Setting};
+use crate::words::text::{Sheet, bytes};
 use crate::{App, sockets};
 
 /// For a peer that has just started to find its friends, even through the DHT.

@@ -2,10 +2,8 @@
 
 use protocol::{AvatarFate, Obstacle, Successor, SuccessorLoss};
 
-use super::invitations::player;
-use super::reader::Reader;
-use super::text::ago;
-use crate::backup::some_of;
+use crate::words::reader::Reader;
+use crate::words::text::{ago, player, some_of};
 
 /// Who founded it, from what, and what following would lose.
 pub fn describe(successor: &Successor) -> String {

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use store::Folder;
 use wire::{BadKey, Identity, KeyText, MAX_PASTED};
 
-use super::reader::{Reader, command};
 use crate::http::luggage::{self, Luggage};
+use crate::words::reader::{Reader, command};
 
 const QUIT_FIRST: &str = "quit this peer while your friends are online, and only then join on the other machine. Two \
                           peers with one key stall each other";
@@ -37,7 +37,7 @@ impl Command {
     pub async fn run(self, dir: &Path, game: &dyn game::Game) -> Result<String> {
         match self {
             Self::Export { anyway } => {
-                let identity = store::read_identity(dir)?.with_context(|| crate::host::no_world(dir))?;
+                let identity = store::read_identity(dir)?.with_context(|| crate::words::reader::no_world(dir))?;
                 if !anyway {
                     check_move(dir).await?;
                 }
@@ -59,7 +59,7 @@ impl Command {
 }
 
 /// Makes a new file with a key in it, durable under its name, or else leaves none.
-pub(super) fn write(path: &Path, key: &KeyText) -> std::io::Result<()> {
+pub(crate) fn write(path: &Path, key: &KeyText) -> std::io::Result<()> {
     let mut file = os::create_private(path)?;
     let mut fill = || {
         writeln!(file, "{}", key.0)?;
@@ -70,7 +70,7 @@ pub(super) fn write(path: &Path, key: &KeyText) -> std::io::Result<()> {
 }
 
 /// The text of a file that should hold a key, or else of standard input.
-pub(super) fn read(file: Option<PathBuf>) -> Result<String> {
+pub(crate) fn read(file: Option<PathBuf>) -> Result<String> {
     read_up_to(MAX_PASTED, file)
 }
 
@@ -90,7 +90,7 @@ fn read_up_to(limit: usize, file: Option<PathBuf>) -> Result<String> {
 
 /// Refuses if cells would wait for ever once this folder is given up, and otherwise says what the move takes beside the key.
 async fn check_move(dir: &Path) -> Result<()> {
-    let status = async { super::Client::in_folder(dir).await.ok()?.status().await.ok() }.await;
+    let status = async { crate::Client::in_folder(dir).await.ok()?.status().await.ok() }.await;
     // A key must be had from a folder whose log is beyond reading.
     let records = store::read_whole(dir).map(|records| Vec::from_iter(records.0)).unwrap_or_default();
     let note = if status.as_ref().is_some_and(has_company) {

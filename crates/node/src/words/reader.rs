@@ -94,10 +94,6 @@ impl Reader {
         self.either(flag, format!("set “{label}” to {value} under More in Settings"))
     }
 
-    pub fn listen_everywhere(&self, port: u16) -> String {
-        self.set(Setting::LISTEN, std::net::SocketAddr::new(crate::sockets::anywhere().ip(), port))
-    }
-
     pub fn name(&self, Setting { name, label }: Setting) -> String {
         self.either(format!("--{name}"), format!("“{label}” in Settings"))
     }
@@ -118,7 +114,7 @@ pub fn command(words: &str, dir: &Path) -> String {
 pub fn explain(error: &anyhow::Error, dir: &Path) -> String {
     let start = Reader::of(dir).start();
     match error.downcast_ref() {
-        Some(client::Error::NoPeer(_)) if !dir.join(store::PROFILE_FILE).exists() => crate::host::no_world(dir),
+        Some(client::Error::NoPeer(_)) if !dir.join(store::PROFILE_FILE).exists() => no_world(dir),
         Some(client::Error::NoPeer(_) | client::Error::NotRunning(_)) => {
             format!("the peer is not running. To start it, {start}")
         }
@@ -127,4 +123,17 @@ pub fn explain(error: &anyhow::Error, dir: &Path) -> String {
         }
         _ => format!("{error:#}"),
     }
+}
+
+/// A backup of the world has no key in it.
+pub fn no_key(dir: &Path) -> String {
+    let advice =
+        "Restore that file from a copy of the folder, or join in another folder, with an exported key if you have one";
+    format!("{} has lost its key. {advice}", dir.display())
+}
+
+pub fn no_world(dir: &Path) -> String {
+    let reader = Reader::of(dir);
+    let (found, join) = (reader.run("new", "press “Found a world”"), reader.run("join INVITE", "press “Join a world”"));
+    format!("{} holds no world. To found one, {found}. To join one, {join}", dir.display())
 }

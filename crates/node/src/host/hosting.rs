@@ -11,9 +11,9 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::sleep;
 
+use super::{Start, host};
 use crate::App;
 use crate::event_loop::{leave_on_request, overstays};
-use crate::host::{Start, host};
 use crate::mail::Mail;
 use crate::options::Options;
 

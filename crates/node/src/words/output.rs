@@ -11,7 +11,7 @@ pub fn print(text: &str) {
 }
 
 /// A reader that has gone, as `head` does, wanted no more.
-pub(super) fn note(written: io::Result<()>) {
+pub fn note(written: io::Result<()>) {
     if let Err(error) = written.and_then(|()| io::stdout().flush())
         && error.kind() != ErrorKind::BrokenPipe
     {

@@ -3,9 +3,9 @@
 use protocol::{Admission, Dominated, Hosted, Limit, Restored, Role, Status, Trouble};
 use wire::Reach;
 
-use super::reader::{Reader, Setting};
 use super::silence::Silence;
-use super::text::{Sheet, bytes, list, wrap};
+use crate::words::reader::{Reader, Setting};
+use crate::words::text::{Sheet, bytes, list, player, wrap};
 
 /// Cells listed by name. A peer may host hundreds, and `--json` has them all.
 const MAX_LISTED: usize = 12;
@@ -76,7 +76,7 @@ fn invited(status: &Status) -> Option<String> {
     if status.admission != Admission::Admitted {
         return Some(format!("NOT ADMITTED: {}", status.admission));
     }
-    let above = status.lineage.iter().rev().skip(1).map(|it| super::invitations::player(it.peer, it.name.as_deref()));
+    let above = status.lineage.iter().rev().skip(1).map(|it| player(it.peer, it.name.as_deref()));
     let above: Vec<_> = above.collect();
     (!above.is_empty()).then(|| format!("by {}, who founded the world", above.join(", who was invited by ")))
 }

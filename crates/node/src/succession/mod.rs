@@ -1,6 +1,8 @@
 //! A folder goes on in a successor, whether or not its peer is running: `driftmoor follow`, and the steps that `refound` shares.
 
-use std::path::Path;
+pub mod founding;
+
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,14 +13,16 @@ use store::{Folder, Loan, Marks, Profile, Source};
 use tokio::time::{Instant, sleep, timeout};
 use wire::{Hash, Identity, Invite, World};
 
-use super::refound::write_log;
-use crate::cli::reader::{self, Reader, Setting};
-use crate::cli::text::{Sheet, wrap};
-use crate::cli::{Client, print, successors};
-use crate::host::{Start, no_key, no_world};
-use crate::hosting::Hosting;
+use crate::App;
+use crate::Client;
+use crate::backup::refound::write_log;
+use crate::host::Hosting;
+use crate::host::Start;
 use crate::options::Options;
-use crate::{App, launcher};
+use crate::reports::successors;
+use crate::words::output::print;
+use crate::words::reader::{self, Reader, Setting, no_key, no_world};
+use crate::words::text::{Sheet, wrap};
 
 const HEAR_NEWS: Duration = Duration::from_secs(15);
 /// Longer than the longest goodbye.
@@ -26,7 +30,7 @@ const PEER_WITHIN: Duration = Duration::from_secs(30);
 const GLANCE: Duration = Duration::from_millis(100);
 
 /// A folder that holds a world, and its player.
-pub(super) struct Old<'a> {
+struct Old<'a> {
     pub app: App,
     pub dir: &'a Path,
     pub world: World,
@@ -99,7 +103,15 @@ pub async fn news(client: &Client, is_awaited: impl Fn(&Successor) -> bool) -> R
 
 /// How `join` starts. An invite to a successor of the folder's world moves the folder there. One to a world that it has left
 /// does nothing, since a service may give the same invite at each start.
-pub async fn before_joining(app: App, dir: &Path, invite: Invite, options: &Options) -> Result<Start> {
+///
+/// `old_folder` finds the one of this user's usual folders that holds a world's ancestor.
+pub async fn before_joining(
+    app: App,
+    dir: &Path,
+    invite: Invite,
+    options: &Options,
+    old_folder: impl FnOnce(&World) -> Option<PathBuf>,
+) -> Result<Start> {
     let is_elsewhere = store::read_profile(dir, app.game)?.is_some_and(|profile| profile.world != invite.world);
     if is_elsewhere && store::has_left(dir, &invite.world) {
         return Ok(Start::Run);
@@ -125,14 +137,13 @@ pub async fn before_joining(app: App, dir: &Path, invite: Invite, options: &Opti
         && store::read_profile(dir, app.game)?.is_none()
         && store::read_identity(dir)?.is_none()
     {
-        bring_the_old_key(app, dir, &invite)?;
+        bring_the_old_key(old_folder(&invite.world), dir, &invite)?;
     }
     Ok(Start::Join(Box::new(invite)))
 }
 
-/// From one of this user's usual folders, if that holds the invite's ancestor.
-fn bring_the_old_key(app: App, dir: &Path, invite: &Invite) -> Result<()> {
-    let old = os::data_dir(app.name).and_then(|usual| launcher::ancestors_folder(&usual, app.game, &invite.world));
+/// From the folder that holds the invite's ancestor, if there is one.
+fn bring_the_old_key(old: Option<PathBuf>, dir: &Path, invite: &Invite) -> Result<()> {
     let key = old.as_ref().and_then(|old| store::read_identity(old).ok()?).filter(|it| Some(it.id()) != invite.maker());
     let words = match old.zip(key) {
         Some((old, key)) => {
@@ -152,7 +163,7 @@ fn bring_the_old_key(app: App, dir: &Path, invite: &Invite) -> Result<()> {
 }
 
 /// A peer that loses its log gets its lineage back with the invite that it came by, in the successor too.
-pub(super) fn moved_to(world: World, profile: Profile) -> Profile {
+fn moved_to(world: World, profile: Profile) -> Profile {
     Profile { world, invite: profile.invite.map(|invite| Invite { world, ..invite }), ..profile }
 }
 
@@ -293,7 +304,7 @@ impl<'a> Old<'a> {
     }
 }
 
-pub(super) fn say_where(kept: &Path, sheet: &mut Sheet) {
+fn say_where(kept: &Path, sheet: &mut Sheet) {
     sheet.section(
         "Old world",
         ["Nothing of it was erased. It is now the data folder".into(), kept.display().to_string()],

@@ -1,5 +1,7 @@
 //! Small helps for output that people read.
 
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
 /// Text from another player, with nothing left in it that could drive a terminal, break a line or reverse the text.
 /// The rules refuse such text, but a terminal should not depend on the honesty of a cell's hosts.
 pub fn plain(text: &str) -> String {
@@ -61,6 +63,30 @@ pub fn bytes(count: u64) -> String {
         1_000_000..1_000_000_000 => format!("{:.1} MB", count as f64 / 1e6),
         _ => format!("{:.1} GB", count as f64 / 1e9),
     }
+}
+
+/// Such as "3, 4, 5, and 20 more".
+pub fn some_of<T: ToString>(all: impl ExactSizeIterator<Item = T>) -> String {
+    const MAX_LISTED: usize = 12;
+    let more = (all.len() > MAX_LISTED).then(|| format!("and {} more", all.len() - MAX_LISTED));
+    list(all.take(MAX_LISTED).map(|it| it.to_string()).chain(more))
+}
+
+pub fn player(peer: wire::PeerId, name: Option<&str>) -> String {
+    name.map_or_else(|| format!("player {peer:.8}"), |name| format!("{name} ({peer:.8})"))
+}
+
+/// Of a ban.
+pub fn term(until: Option<u32>) -> String {
+    until.map_or("for good".into(), |until| format!("until {}", date(until)))
+}
+
+pub fn time(secs: u32) -> SystemTime {
+    UNIX_EPOCH + Duration::from_secs(secs.into())
+}
+
+pub fn date(secs: u32) -> impl std::fmt::Display {
+    humantime::format_rfc3339_seconds(time(secs))
 }
 
 #[cfg(test)]

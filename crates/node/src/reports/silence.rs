@@ -5,7 +5,7 @@ use std::path::Path;
 use game::Game;
 use protocol::Status;
 
-use super::reader::Reader;
+use crate::words::reader::Reader;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Silence {

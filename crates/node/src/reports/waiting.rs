@@ -5,9 +5,9 @@ use std::time::SystemTime;
 
 use protocol::{Cause, Friend, Status, Thaw, Waiting};
 
-use super::reader::Reader;
 use super::silence::{NO_ANSWER, Silence};
-use super::text::list;
+use crate::words::reader::Reader;
+use crate::words::text::{list, term};
 
 /// `--json` has them all.
 const MAX_CELLS_LISTED: usize = 6;
@@ -29,7 +29,7 @@ pub fn sentences(status: &Status, silence: Option<Silence>, reader: &Reader) -> 
 /// A cell that has taken up later rules cannot be read by this program, though nothing is wrong with it.
 pub async fn blame_age<T>(dir: &Path, ended: anyhow::Result<T>) -> anyhow::Result<T> {
     if ended.as_ref().is_err_and(|error| error.is::<peer::backup::UnreadableCell>())
-        && let Ok(client) = super::Client::in_folder(dir).await
+        && let Ok(client) = crate::Client::in_folder(dir).await
         && let Ok(status) = client.status().await
         && status.waiting.iter().any(|it| it.cause == Cause::TooOld)
         && let Some(why) = explain(Cause::TooOld, &status, &Reader::of(dir))
@@ -97,14 +97,14 @@ fn explain(cause: Cause, status: &Status, reader: &Reader) -> Option<String> {
             reader.refound()
         ),
         Cause::NotAdmitted if let protocol::Admission::Banned { until, .. } = status.admission => {
-            format!("this player is banned {}.", super::moderation::term(until))
+            format!("this player is banned {}.", term(until))
         }
         Cause::NotAdmitted if status.admission == protocol::Admission::Unapproved => format!("{}.", status.admission),
         Cause::NotAdmitted => format!("this player has no place in the world. To get one, {}.", reader.rejoin()),
         Cause::TooOld => {
             let source = match status.in_force.download.as_str() {
                 "" => "Ask the world's founder for it.".into(),
-                place => format!("Get it from {}", super::text::plain(place)),
+                place => format!("Get it from {}", crate::words::text::plain(place)),
             };
             format!("{}. {source}", protocol::Refusal::TooOld)
         }
@@ -127,7 +127,7 @@ fn explain(cause: Cause, status: &Status, reader: &Reader) -> Option<String> {
 fn describe(Friend { peer, name, last_seen }: &Friend, now: u64) -> String {
     let name = name.clone().unwrap_or_else(|| format!("peer {peer:.8}"));
     let Some(seconds) = last_seen.map(|then| now.saturating_sub(then)) else { return name };
-    format!("{name} (last seen {})", super::text::ago(seconds))
+    format!("{name} (last seen {})", crate::words::text::ago(seconds))
 }
 
 #[cfg(test)]

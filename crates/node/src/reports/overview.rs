@@ -2,7 +2,7 @@
 
 use protocol::{CellList, Overview, PlayerCount, Refusal, ReleaseCount, Timings};
 
-use super::text::{Sheet, list, wrap};
+use crate::words::text::{Sheet, list, wrap};
 
 /// So many cells or areas are named. `--json` has the rest.
 const NAMED: usize = 30;

@@ -1,0 +1,5 @@
+//! How the program speaks to a person: plain text, advice that suits its reader, and output that must not be lost.
+
+pub mod output;
+pub mod reader;
+pub mod text;
