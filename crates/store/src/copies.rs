@@ -16,6 +16,8 @@ use crate::{COPIES_DIR, Chunks, files};
 
 /// Ends the name of a copy that has been replaced.
 const EARLIER: &str = "earlier";
+/// The most that a cell has of those.
+const MAX_EARLIER: usize = 12;
 const CLOCKS_FILE: &str = "clocks";
 
 #[derive(Clone)]
@@ -53,17 +55,20 @@ impl Copies {
         let mut paths = Vec::new();
         for entry in files::if_found(fs::read_dir(self.dir()))?.into_iter().flatten() {
             let path = entry?.path();
-            let is_of_a_cell = path.file_stem().and_then(|name| name.to_str()?.parse::<u32>().ok()).is_some();
+            let is_of_a_cell = cell_in(&path).is_some();
             paths.extend((is_of_a_cell && path.extension().is_none_or(|it| it == EARLIER)).then_some(path));
         }
         paths.sort_by_key(|path| path.extension().is_none());
         Ok(paths)
     }
 
-    /// Removes each earlier copy that has a sound successor.
-    pub fn drop_earlier(&self) -> io::Result<()> {
-        let is_replaced =
-            |path: &PathBuf| path.extension().is_some() && snapshot_in(&path.with_extension("")).is_some();
+    /// Removes each earlier copy that has a sound successor, unless it `is_needed`.
+    pub fn drop_earlier(&self, is_needed: impl Fn(&Snapshot) -> bool) -> io::Result<()> {
+        let is_replaced = |path: &PathBuf| {
+            path.extension().is_some()
+                && cell_in(path).is_some_and(|cell| snapshot_in(&self.dir().join(cell.to_string())).is_some())
+                && !snapshot_in(path).is_some_and(|it| is_needed(&it))
+        };
         let replaced = Vec::from_iter(self.files()?.into_iter().filter(is_replaced));
         if !replaced.is_empty() {
             self.sync()?;
@@ -77,11 +82,13 @@ impl Copies {
         dirs.iter().try_for_each(|dir| files::if_found(files::sync_dir(dir)).map(drop))
     }
 
-    /// Replaces the cell's copy, which becomes its earlier copy unless it has one.
+    /// Replaces the cell's copy, which becomes an earlier copy.
     pub fn keep(&self, snapshot: &Snapshot) -> io::Result<()> {
         let (path, body) = (self.dir().join(snapshot.cell.to_string()), wire::encode(snapshot));
-        let earlier = path.with_extension(EARLIER);
-        if !earlier.exists() && self.quota.has_slack_for(2 * Limits::on_disk(body.len() as u64)) {
+        let mut names = (0..MAX_EARLIER).map(|number| path.with_extension(format!("{number}.{EARLIER}")));
+        if let Some(earlier) = names.find(|it| !it.exists())
+            && self.quota.has_slack_for(2 * Limits::on_disk(body.len() as u64))
+        {
             // The cell has its copy all the while. Without room it only loses the earlier.
             let link = |draft: &Path| link_or_copy(&path, draft);
             if let Some(file) = files::if_found(path.metadata())? {
@@ -190,6 +197,10 @@ impl Copies {
         let files = named.iter().map(|chunk| chunks.path(chunk.hash)).chain(self.files()?);
         files.take_while(|_| !self.quota.has_slack_for(0)).try_for_each(|file| self.remove(&file))
     }
+}
+
+fn cell_in(name: &Path) -> Option<u32> {
+    name.file_name()?.to_str()?.split('.').next()?.parse().ok()
 }
 
 fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {

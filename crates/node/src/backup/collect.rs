@@ -164,13 +164,18 @@ impl Collection<'_> {
         Ok(())
     }
 
-    /// If the newest copies do not fit each other, slightly older ones may. And an earlier friend may have a later one's chunks.
+    /// If the newest copies do not fit each other, older ones may move the cut on. And an earlier friend may have a later one's
+    /// chunks.
     async fn take_what_may_fit(&mut self) -> Result<()> {
-        let (do_fit, listings) = (self.survey()?.behind().is_empty(), std::mem::take(&mut self.listings));
+        let listings = std::mem::take(&mut self.listings);
         for (contact, listing) in &listings {
-            let mut wanted = newer_than(self.sources.iter().flat_map(|it| &it.snapshots), listing);
-            self.snapshots.iter().for_each(|it| _ = wanted.remove(&(it.cell, it.age())));
-            wanted.retain(|_| !do_fit);
+            let survey = Survey::of_fitting(self.game, self.sources[0].world, self.at_hand())?;
+            let is_beyond_the_cut = survey.is_beyond_the_cut();
+            let known = BTreeSet::from_iter(self.at_hand().map(|it| (it.cell, it.tip())));
+            let is_new = |&(cell, (epoch, end, _)): &(_, Age)| {
+                is_beyond_the_cut(cell, end) && !known.contains(&(cell, (epoch, end)))
+            };
+            let wanted = listing.copies().into_iter().filter(is_new).collect();
             if !self.shortfalls.contains_key(&contact.id) {
                 self.take(*contact, listing, wanted).await?;
             }

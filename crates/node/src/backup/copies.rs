@@ -10,7 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use client::Address;
 use game::Game;
-use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey, Tip};
+use peer::backup::{MAX_COPIED_CELLS, Snapshot, Survey, Tip, still_needed};
 use peer::succession::{Collect, Holdings, clocks_record, ticks_in};
 use peer::{Key, stored};
 use store::{Copies, Folder, Source};
@@ -191,21 +191,28 @@ impl Keeping {
         Ok(())
     }
 
+    /// The newest copies may not fit each other while friends travel, so those of the latest consistent cut stay.
+    fn drop_the_needless(&self) -> Result<()> {
+        let all = self.copies.snapshots()?;
+        if BTreeSet::from_iter(all.iter().map(|it| it.cell)).len() < all.len() {
+            let needed = still_needed(self.game, self.world, &all)?;
+            self.copies.drop_earlier(|it| needed.contains(&(it.cell, it.age())))?;
+        }
+        Ok(())
+    }
+
     async fn keep(
         &self,
         client: &Client,
         kept: &BTreeMap<CellId, Snapshot>,
         newest: &BTreeMap<CellId, Snapshot>,
     ) -> Result<()> {
-        // The last copies that fitted each other stay until others do: this round's may not, or may be cut short.
-        if Survey::of(self.game, self.world, kept.values())?.behind().is_empty() {
-            self.copies.drop_earlier()?;
-        }
         let mut has_written = kept != newest;
         // All snapshots first and together. What players own is in them.
         for snapshot in newest.values().filter(|it| kept.get(&it.cell) != Some(it)) {
             self.copies.keep(snapshot)?;
         }
+        self.drop_the_needless()?;
         let chunks = newest.values().flat_map(|it| it.chunks().into_iter().map(|chunk| (it.cell, chunk)));
         let mut elsewhere = Vec::new();
         for (cell, chunk) in chunks.filter(|(_, chunk)| !self.copies.has_chunk(chunk.hash)) {

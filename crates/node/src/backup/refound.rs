@@ -1,6 +1,6 @@
 //! A new world that is made of copies, for `driftmoor refound` and `new --from`, and the report of what it lacks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -30,6 +30,26 @@ const NO_EXPULSIONS: &str = "This backup does not say who was expelled. The firs
 const NO_SANDBOX: &str =
     "these copies are of a world that is no sandbox, and their islands keep their rules. Leave out --sandbox";
 const INVITE: &str = "Each needs a new invite, and keeps their avatar by joining with it in their old folder.";
+
+/// The labels of those parts of a report that tell of a loss.
+const LOSSES: [&str; 7] = ["Missing", "Set back", "Outdated", "Forked", "Doubled", "Damaged", "PARTIAL"];
+/// A cut that lies further back than both of these is a greater loss than a founder expects.
+const LONG_SET_BACK: (Duration, u64) = (Duration::from_secs(3600), 1000);
+
+/// What a founder agrees to do without.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct Leeway {
+    // Gains a world where a friend cannot be waited for, or a backup is not whole; there is nothing to measure. Off, since
+    // what it leaves out is lost for good. Give it once you have read what is lacking. See journal/bug-307-slow-friend.md.
+    /// Even if a backup is not whole, the world goes far back, or not all friends in reach have given all
+    #[arg(long)]
+    pub partial: bool,
+    // Gains the play since a stale cut: 52% of its events against 2%, in one trial. Off, since half of the older things
+    // were then lost. Give it if the copies that fit are much older than the newest. See journal/successor-is-one-cut.md.
+    /// Take each cell's newest copy though they do not fit together, and empty the cells that are behind
+    #[arg(long)]
+    pub newest: bool,
+}
 
 /// Who belongs to the new world.
 pub enum Members<'a> {
@@ -95,7 +115,7 @@ fn unwritable(folder: &Path) -> String {
 
 impl Refounding {
     /// Writes nothing.
-    pub fn of(game: &'static dyn Game, sources: Vec<Source>, members: Members) -> Result<Self> {
+    pub fn of(game: &'static dyn Game, sources: Vec<Source>, members: Members, leeway: Leeway) -> Result<Self> {
         let snapshots: Vec<_> = sources.iter().flat_map(|source| &source.snapshots).collect();
         ensure!(!snapshots.is_empty(), "these hold no copy of any cell. Add the backups or folders of other friends");
         let mut at_hand = BTreeSet::new();
@@ -104,11 +124,15 @@ impl Refounding {
         }
         let (old, date) = (sources[0].world, UNIX_EPOCH.elapsed().unwrap_or_default());
         let records = Vec::from_iter(sources.iter().flat_map(|it| it.own_records.clone()));
-        let survey = Survey::of_fitting(game, old, snapshots.iter().copied())?.with_order(order_in(&old, &records));
+        let survey_of = if leeway.newest { Survey::of } else { Survey::of_fitting };
+        let survey = survey_of(game, old, snapshots.iter().copied())?.with_order(order_in(&old, &records));
         if let Some(Err(cause)) = survey.order().map(|order| game.opens(order.rules())) {
             bail!("that world's last order needs another release: {cause}. Nothing was changed");
         }
         let mut new = survey.refound(old.succeeded_by(random()), |hash| at_hand.contains(&hash));
+        for source in &sources {
+            new.compare_with(&source.witnessed);
+        }
         let (age, clocks) = (age_of(&new, &records, date), clocks_of(&new, &records, date));
         let mut has_inbox = false;
         let (inherited, providers) = match members {
@@ -141,6 +165,28 @@ impl Refounding {
             is_outdated: false,
             collected: None,
         })
+    }
+
+    /// In sentences, what its founder must agree to first. `named` are the backups and folders that were given.
+    pub fn objection(&self, named: &[PathBuf], leeway: Leeway) -> Option<String> {
+        let NewWorld { losses, set_back_by, follows_a_loss, .. } = &self.new;
+        let has_gaps = !losses.missing_cells.is_empty()
+            || !losses.emptied_cells.is_empty()
+            || !losses.missing_avatars.is_empty() && !follows_a_loss;
+        let why = if leeway.partial || leeway.newest {
+            return None;
+        } else if *set_back_by > LONG_SET_BACK.0 && losses.set_back_cells.values().sum::<u64>() > LONG_SET_BACK.1 {
+            "the last copies that fit together are much older than the newest. --newest would keep those, and empty the \
+             cells that are behind."
+        } else if has_gaps && named.iter().any(|it| it.is_file()) {
+            "these copies are not a whole world."
+        } else {
+            return None;
+        };
+        let lacks = Vec::from_iter(sentences(losses, *set_back_by).into_iter().map(|(_, words)| words)).join(" ");
+        Some(format!(
+            "nothing was changed, since {why} {lacks} More friends' folders or a whole backup may have the rest."
+        ))
     }
 
     pub fn world(&self) -> World {
@@ -267,8 +313,7 @@ pub fn losses_in(report: &str) -> Vec<String> {
             None => sections.push((label.trim(), words.into())),
         }
     }
-    let losses =
-        sections.into_iter().filter(|(label, _)| !["Founded", "Lost", "Avatars", "Friends", "Copies"].contains(label));
+    let losses = sections.into_iter().filter(|(label, _)| LOSSES.contains(label));
     losses.map(|(_, words)| words).collect()
 }
 
@@ -305,10 +350,19 @@ pub fn describe_damage<'a>(
 }
 
 pub fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet) {
+    for (label, words) in sentences(losses, set_back_by) {
+        sheet.section(label, wrap(&words));
+    }
+}
+
+/// Each with its label.
+fn sentences(losses: &Losses, set_back_by: Duration) -> Vec<(&'static str, String)> {
     let Losses {
         missing_cells,
         set_back_cells,
-        traced_cells,
+        behind_cells,
+        seen_events,
+        set_back_avatars,
         emptied_cells,
         emptied_avatars,
         missing_avatars,
@@ -318,8 +372,10 @@ pub fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet) {
         missing_chunks,
     } = losses;
     let players = |players: &BTreeSet<_>| some_of(players.iter().map(|player: &wire::PlayerId| format!("{player:.8}")));
-    let mut say =
-        |label, count: usize, words: String| sheet.section(label, wrap(&words).into_iter().filter(|_| count > 0));
+    let events =
+        |cells: &BTreeMap<_, u64>| some_of(cells.iter().map(|(cell, count)| format!("{count} of cell {cell}")));
+    let mut all = Vec::new();
+    let mut say = |label, count: usize, words: String| all.extend((count > 0).then_some((label, words)));
     say(
         "Missing",
         missing_cells.len(),
@@ -332,15 +388,19 @@ pub fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet) {
     );
     let (count, cells) = (missing_chunks.values().sum(), some_of(missing_chunks.keys()));
     say("Missing", count, format!("{count} chunks of cells {cells} are in no copy."));
+    let words = "Events that had been saved, and shown to a player, are in no copy";
+    say("Missing", seen_events.len(), format!("{words}: at least {}.", events(seen_events)));
     let words = format!(
-        "go back by up to {} s of play, so that all copies fit together. They keep their logbooks, murals, chat and \
-         letters. More friends' folders may save the rest.",
-        set_back_by.as_secs().max(1)
+        "So that all copies fit together, cells go back by up to {} s, and give up their last events: {}. They keep their \
+         logbooks, murals, chat and letters.",
+        set_back_by.as_secs().max(1),
+        events(set_back_cells)
     );
-    say("Set back", set_back_cells.len(), format!("Cells {} {words}", some_of(set_back_cells.iter())));
-    let words = "are older than the others' copies. They lack what was played there since, and keep all but what is \
-                 known to have been carried away.";
-    say("Outdated", traced_cells.len(), format!("The copies of cells {} {words}", some_of(traced_cells.iter())));
+    say("Set back", set_back_cells.len(), words);
+    let words = "are back where they were before their last voyages, with what they had then.";
+    say("Set back", set_back_avatars.len(), format!("Avatars {} {words}", players(set_back_avatars)));
+    let words = "are older than the others' copies. What was played there since is in no copy.";
+    say("Outdated", behind_cells.len(), format!("The copies of cells {} {words}", some_of(behind_cells.iter())));
     let words = "are older than the others' copies. What could be carried away from them may be elsewhere by now, so it \
                  is dropped. A newer backup or folder would keep it.";
     say("Outdated", emptied_cells.len(), format!("The copies of cells {} {words}", some_of(emptied_cells.iter())));
@@ -357,6 +417,7 @@ pub fn describe(losses: &Losses, set_back_by: Duration, sheet: &mut Sheet) {
         *doubled_items,
         format!("An accepted loss had left second copies of items: {doubled_items}. {words}"),
     );
+    all
 }
 
 #[cfg(test)]
@@ -369,7 +430,7 @@ mod tests {
             let mut sheet = Sheet::default();
             sheet.section("Founded", ["world 1234".into(), "2 cells".into()]);
             describe(&losses, Duration::ZERO, &mut sheet);
-            sheet.section("Avatars", ["Yours is in cell 3.".into()]);
+            sheet.section("No avatar", wrap(NEWCOMER));
             losses_in(&format!("{}\nPeer 5678 is hosting world 1234.", sheet.0))
         };
         assert_eq!(report(Losses::default()), [""; 0]);

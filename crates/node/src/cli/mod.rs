@@ -18,7 +18,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 pub use self::plain::Plain;
 use self::reader::Reader;
-use crate::backup::refound::{Members, Refounding, read_sources};
+use crate::backup::refound::{Leeway, Members, Refounding, read_sources};
 use crate::backup::save::save;
 use crate::host::Hosting;
 use crate::host::Start;
@@ -90,6 +90,8 @@ enum Command<P: Play> {
         /// Make it of the best copies in these backups or data folders. Unlike with `refound`, everybody needs a new invite
         #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "cells")]
         from: Vec<PathBuf>,
+        #[command(flatten)]
+        leeway: Leeway,
         // Gains a spread over providers that have many address blocks. Spreading took `blackout` from 502 frozen cells
         // of 3,000 to none, but what a table adds to address blocks was not measured. Off, since the founder must
         // supply the data, and no real data has been tried. Give it for a large world on the internet. See
@@ -229,14 +231,18 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
     }
     match command {
         Command::Launcher(options) => launcher::run(app, &dir, options).await?,
-        Command::New { cells, local, sandbox, thaws, from, providers, options } => {
+        Command::New { cells, local, sandbox, thaws, from, leeway, providers, options } => {
             let providers = providers.as_deref().map(crate::providers::read).transpose()?;
             let admission = if local { wire::Admission::Relaxed } else { wire::Admission::Guarded };
             let start = if from.is_empty() {
                 Start::New { cells, admission, sandbox, thaws, providers }
             } else {
                 let members = Members::New { local, sandbox, thaws, providers };
-                Start::Refound(Box::new(Refounding::of(app.game, read_sources(app.game, &from)?, members)?))
+                let refounding = Refounding::of(app.game, read_sources(app.game, &from)?, members, leeway)?;
+                if let Some(objection) = refounding.objection(&from, leeway) {
+                    anyhow::bail!("{objection} To do without, give `new --from` the option --partial, in a terminal");
+                }
+                Start::Refound(Box::new(refounding))
             };
             Hosting::new(app, &dir, options).run(start).await?
         }

@@ -15,7 +15,7 @@ use wire::{Contact, Identity};
 use super::{Old, moved_to, say_where};
 use crate::Client;
 use crate::backup::collect::{self, Collected};
-use crate::backup::refound::{Members, Refounding, SHUT_OUT, read_sources};
+use crate::backup::refound::{Leeway, Members, Refounding, SHUT_OUT, read_sources};
 use crate::host::{Start, fresh_profile};
 use crate::options::Options;
 use crate::reports::successors;
@@ -40,11 +40,8 @@ pub struct Consent {
     /// Even if a friend has founded one already
     #[arg(long)]
     anyway: bool,
-    // Gains a successor where a friend cannot be waited for; there is nothing to measure. Off, since what it leaves out
-    // is lost for good. Give it once you have read what is lacking. See journal/bug-307-slow-friend.md.
-    /// Even without all that the friends in reach have, or without the old world's members
-    #[arg(long)]
-    partial: bool,
+    #[command(flatten)]
+    leeway: Leeway,
 }
 
 struct Founding<'a> {
@@ -158,7 +155,7 @@ impl Founding<'_> {
             let friends = collect::friends(&client, &inheritance.acquaintances(), Instant::now() + time).await?;
             self.read(None)?;
             let collected = collect::collect(self.game, &client, friends, &sources, &self.collected()).await?;
-            if let Some(lacks) = collected.lacks().filter(|_| !self.consent.partial) {
+            if let Some(lacks) = collected.lacks().filter(|_| !self.consent.leeway.partial) {
                 let advice = "Try again once that is mended, or name that friend's backup with --from";
                 bail!("nothing was changed, since a friend has not given all. {lacks} {advice}. {}", self.overrule());
             }
@@ -173,15 +170,18 @@ impl Founding<'_> {
         let (sources, inheritance) = self.read(Some(self.collected()))?;
         let inheritance = inheritance.given_by(collected.givers.clone());
         let members = Members::Kept(&self.identity, name, inheritance.into(), collected.inboxes.clone());
-        let mut refounding = Refounding::of(self.game, sources, members)?;
+        let mut refounding = Refounding::of(self.game, sources, members, self.consent.leeway)?;
         let has_played = self.holds_the_world || refounding.knows(self.identity.id());
         ensure!(has_played, "this key never played in that world. {}", no_avatar(self.dir));
         ensure!(
-            refounding.has_members() || self.consent.partial,
+            refounding.has_members() || self.consent.leeway.partial,
             "nothing was changed, since these copies do not show your place in the invitation tree. Your successor would have \
              none of the members, moderators or bans, and no friend would hear of it. Let a friend found it. {}",
             self.overrule()
         );
+        if let Some(objection) = refounding.objection(self.from, self.consent.leeway) {
+            bail!("{objection} {}", self.overrule());
+        }
         (refounding.collected, refounding.is_outdated) = (Some(collected), is_outdated && self.holds_the_world);
         Ok(refounding)
     }

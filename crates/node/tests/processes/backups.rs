@@ -173,7 +173,7 @@ async fn an_old_copy_of_one_cell_beside_a_new_copy_of_another_gives_no_item_besi
     let (me, start) = (world.client(0).clone(), fresh(world.client(0)).await.cell);
     gather(&me, "driftwood").await;
     gather(&me, "driftwood").await;
-    let earlier = back_up(&world, 0, "earlier").await;
+    let (earlier, driftwood) = (back_up(&world, 0, "earlier").await, carried(&me).await);
     sail(&me, 7).await;
     save(&me, Action::Craft { kind: kind("plank") }).await;
     let plank = carried(&me).await;
@@ -186,7 +186,23 @@ async fn an_old_copy_of_one_cell_beside_a_new_copy_of_another_gives_no_item_besi
     let others = whole.snapshots.into_iter().filter(|snapshot| snapshot.cell != start).collect();
     store::Draft::create(partial.as_ref()).unwrap().finish(rules::id(), whole.world, others).unwrap();
 
-    for (sources, report) in [(&[&*earlier, &partial][..], "Outdated"), (&[&partial], "Missing")] {
+    let mut refused = World::empty();
+    move_key(&world, 0, &refused, 0).await;
+    for command in [&["new", "--from", &partial][..], &["refound", "--from", &partial]] {
+        let ran = refused.cli(0, command).await;
+        assert!(ran.code == 1 && ran.err.contains("not a whole world") && ran.err.contains("--partial"), "{ran:?}");
+        assert_eq!(store::read_profile(&refused.folder(0), &rules::Driftmoor).unwrap().map(|it| it.world), None);
+    }
+    refused.add(&["new", "--partial", "--from", &partial]).await;
+    assert!(refused.output(0).contains("Missing"), "{}", refused.output(0));
+
+    let cut = refound(&world, &[&earlier, &partial]).await;
+    assert!(cut.output(0).lines().any(|line| line.starts_with("Set back")), "{}", cut.output(0));
+    assert_eq!(carried(cut.client(0)).await, driftwood);
+
+    for (sources, report) in
+        [(&[&*earlier, &partial, "--newest"][..], "Outdated"), (&[&partial, "--newest"], "Missing")]
+    {
         let new = refound(&world, sources).await;
         let output = new.output(0);
         assert!(output.lines().any(|line| line.starts_with(report) && line.contains(&start.to_string())), "{output}");

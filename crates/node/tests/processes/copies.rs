@@ -80,7 +80,7 @@ async fn a_copy_is_renewed_though_its_log_is_longer_with_entries_that_were_never
         let copies = store::Copies::of(&world.folder(peer));
         let copy = copies.snapshots().unwrap().into_iter().rfind(|it| it.cell == cell).unwrap();
         copies.keep(&with_a_dead_end(&copy, was_given_up)).unwrap();
-        copies.drop_earlier().unwrap();
+        copies.drop_earlier(|_| false).unwrap();
         world.start(peer, &["run"]);
     }
     save(world.client(0), Action::Say { text: "saved since".into() }).await;

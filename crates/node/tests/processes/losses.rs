@@ -338,8 +338,7 @@ async fn a_backup_has_nothing_that_was_erased_and_all_else() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the follower's line stays behind")]
-async fn a_follower_brings_what_only_he_holds() {
+async fn what_only_a_follower_holds_is_shown_to_him_and_stays_in_his_folder() {
     let mut world = World::of(2).await;
     let backup = file(&world, "backup");
     world.settled(1).await;
@@ -348,11 +347,37 @@ async fn a_follower_brings_what_only_he_holds() {
     say(&world, 1, "after the backup").await;
     world.stop(1, Signal::TERM).await;
     refound_from(&mut world, &backup).await;
-    come_back_and_follow(&mut world, 1).await;
+    let told = come_back_and_follow(&mut world, 1).await;
+    assert!(told.contains("It lacks the last"), "{told}");
     say(&world, 1, "in the successor").await;
-    let said = chat(&world, 1).await;
-    drop(world);
-    assert!(said.contains(&"after the backup".into()), "the follower's line stays behind");
+
+    let kept = fs::read_dir(world.folder(1).join(store::ANCESTORS_DIR)).unwrap().next().unwrap().unwrap().path();
+    let mut his_own = World::empty();
+    crate::world::move_key(&world, 1, &his_own, 0).await;
+    his_own.add(&["new", "--from", kept.to_str().unwrap()]).await;
+    assert!(chat(&his_own, 0).await.contains(&"after the backup".into()));
+}
+
+/// Bug 560.
+#[tokio::test]
+async fn a_founder_is_told_of_the_events_that_he_was_shown_and_that_no_copy_has() {
+    let mut world = World::of(2).await;
+    let backup = file(&world, "backup");
+    world.settled(1).await;
+    ok(&world, 0, &["backup", &backup]).await;
+    for line in ["one", "two", "three"] {
+        ok(&world, 1, &["say", line]).await;
+    }
+    for peer in [1, 0] {
+        world.stop(peer, Signal::TERM).await;
+    }
+    let _ = fs::remove_dir_all(world.folder(1).join(store::COPIES_DIR));
+    keep_only(&world, 1, is_the_peers_own);
+    world.start(1, &["refound", "--from", &backup]);
+    world.reconnect_in_successor(1).await;
+    let report =
+        eventually("the report", async || Some(one_line(&world.output(1))).filter(|it| it.contains("Copies"))).await;
+    assert!(report.contains("shown to a player") && !report.contains("nothing that the copies show"), "{report}");
 }
 
 #[tokio::test]

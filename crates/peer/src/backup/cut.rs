@@ -7,6 +7,7 @@
 //! of copies that fits. It is found from the newest copies down: a cell that breaks a rule goes back to its last state that
 //! does not, which may make another cell break one.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -15,9 +16,12 @@ use group::Era;
 use wire::{CellId, Index, PlayerId, Tick, World};
 
 use super::survey::Beyond;
-use super::timeline::{Stop, Timeline};
-use super::{Snapshot, Survey, UnreadableCell};
+use super::timeline::{Stop, Timeline, Transfer};
+use super::{Age, Snapshot, Survey, UnreadableCell};
 use crate::cell::{Departure, TransferNumber, Traveller, tree};
+
+/// Of each cell's copies. That is a minute of rounds.
+const KEPT_BEYOND_THE_CUT: usize = 6;
 
 struct Search<'a> {
     newest: &'a Survey,
@@ -28,15 +32,18 @@ struct Search<'a> {
 #[derive(Clone, Copy)]
 enum Sighting<'a> {
     In(CellId),
-    Leaving { from: CellId, number: TransferNumber, to: CellId, traveller: &'a Traveller },
+    Leaving(&'a Transfer<'a>),
 }
 
 /// What a search has found.
+#[derive(Default)]
 struct Cut {
     /// The cells that go back, each with its log up to there. `None` stands for the time before its birth.
     set_back: BTreeMap<CellId, Option<Snapshot>>,
     /// By their sources, which may have forgotten them.
     under_way: Vec<(CellId, TransferNumber, CellId, Traveller)>,
+    /// The copies that it is made of.
+    copies: BTreeSet<(CellId, Age)>,
 }
 
 impl Survey {
@@ -61,12 +68,13 @@ impl Survey {
         Ok(survey)
     }
 
-    fn go_back_to(&mut self, Cut { set_back, under_way }: Cut) -> Result<(), UnreadableCell> {
+    fn go_back_to(&mut self, Cut { set_back, under_way, copies }: Cut) -> Result<(), UnreadableCell> {
         let overtaken = self.states().flat_map(|state| self.overtaken_by(state));
         let mut beyond = Beyond {
             behind: overtaken.filter(|cell| self.cells.contains_key(cell)).collect(),
             missing: self.missing(),
             leads: self.leads(),
+            copies,
             ..Beyond::default()
         };
         for (cell, log) in set_back {
@@ -98,10 +106,10 @@ impl Survey {
         tree::parent(cell).is_some_and(|parent| self.unborn.contains(&cell) || self.shows_unborn(parent))
     }
 
-    /// The last entry of each cell in the cut. `None` if the copies have no consistent cut.
-    pub fn cut(&self) -> Option<BTreeMap<CellId, Index>> {
-        let ends = self.cells.iter().map(|(&cell, it)| (cell, it.log.end()));
-        self.ahead().next().is_none().then(|| ends.collect())
+    /// Whether a copy that ends there has more of its cell than the cut does. Any may help, if there is no cut.
+    pub fn is_beyond_the_cut(&self) -> impl Fn(CellId, Index) -> bool {
+        let is_a_cut = self.ahead().next().is_none();
+        move |cell, end| !is_a_cut || self.cells.get(&cell).is_none_or(|it| it.log.end() < end)
     }
 }
 
@@ -155,10 +163,10 @@ impl<'a> Search<'a> {
             Sighting::In(cell) => {
                 Some((cell, self.cells[&cell].stops.iter().rposition(|it| it.residents.contains_key(&player))?))
             }
-            Sighting::Leaving { from, number, to, traveller } => {
-                let stops = &self.cells.get(&to)?.stops;
-                let last = stops.iter().rposition(|it| !it.border.has_taken(from, number, traveller))?;
-                (last + 1 < stops.len()).then_some((to, last))
+            Sighting::Leaving(transfer) => {
+                let stops = &self.cells.get(&transfer.to)?.stops;
+                let last = stops.iter().rposition(|it| !transfer.has_arrived(it))?;
+                (last + 1 < stops.len()).then_some((transfer.to, last))
             }
         };
         self.absent().into_iter().filter_map(step).collect()
@@ -171,9 +179,8 @@ impl<'a> Search<'a> {
             for (&player, &crossings) in timeline.stops.iter().flat_map(|it| &it.residents) {
                 sightings.push((crossings, player, Sighting::In(cell)));
             }
-            for (number, to, traveller) in timeline.departed() {
-                let sighting = Sighting::Leaving { from: cell, number, to, traveller };
-                sightings.push((traveller.session.crossings, traveller.player, sighting));
+            for it in timeline.transfers() {
+                sightings.push((it.traveller.session.crossings, it.traveller.player, Sighting::Leaving(it)));
             }
         }
         let present = BTreeSet::from_iter(self.cells.values().flat_map(|it| it.last().residents.keys()));
@@ -184,16 +191,18 @@ impl<'a> Search<'a> {
     }
 
     fn finish(&self) -> Cut {
-        let mut cut = Cut { set_back: BTreeMap::new(), under_way: Vec::new() };
+        let mut cut = Cut::default();
         for sighting in self.absent().into_values() {
-            if let Sighting::Leaving { from, number, to, traveller } = sighting
-                && self.cells.get(&to).is_none_or(|it| !it.last().border.has_taken(from, number, traveller))
+            if let Sighting::Leaving(it) = sighting
+                && self.cells.get(&it.to).is_none_or(|to| !it.has_arrived(to.last()))
             {
-                cut.under_way.push((from, number, to, traveller.clone()));
+                cut.under_way.push((it.copy.cell, it.number, it.to, it.traveller.clone()));
+                cut.copies.insert((it.copy.cell, it.copy.age()));
             }
         }
         for (&cell, timeline) in &self.cells {
             let (newest, place) = (&self.newest.cells[&cell].log, timeline.last().place);
+            cut.copies.extend(place.map(|(copy, _)| (cell, copy.age())));
             if place.is_none_or(|(copy, entries)| copy.index(entries) < newest.end()) {
                 let sure = newest.index(newest.committed);
                 cut.set_back.insert(cell, place.map(|(copy, entries)| copy.shortened(entries, sure)));
@@ -201,6 +210,26 @@ impl<'a> Search<'a> {
         }
         cut
     }
+}
+
+/// Which of these copies to keep beside the newest: those that their latest cut is made of, and a few from after it, through
+/// which it may move on.
+pub fn still_needed(
+    rules: &'static dyn Game,
+    world: World,
+    copies: &[Snapshot],
+) -> Result<BTreeSet<(CellId, Age)>, UnreadableCell> {
+    let survey = Survey::of_fitting(rules, world, copies)?;
+    let (is_beyond_the_cut, mut needed) = (survey.is_beyond_the_cut(), survey.beyond.copies.clone());
+    let mut later = Snapshot::not_given_up(copies);
+    later.retain(|it| is_beyond_the_cut(it.cell, it.end()));
+    later.sort_by_key(|it| Reverse((it.cell, it.age())));
+    // The newer of two with one checkpoint has all that the older has.
+    later.dedup_by_key(|it| (it.cell, it.checkpoint.index));
+    for of_one_cell in later.chunk_by(|a, b| a.cell == b.cell) {
+        needed.extend(of_one_cell.iter().take(KEPT_BEYOND_THE_CUT).map(|it| (it.cell, it.age())));
+    }
+    Ok(needed)
 }
 
 /// The cells of which a world made of `new` would lack something that one made of `old` has.

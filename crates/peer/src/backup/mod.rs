@@ -41,7 +41,7 @@ use group::{Checkpoint, Entry, Era, Group, LogHash, LogSnapshot};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, ChunkRef, Epoch, Index};
 
-pub use self::cut::going_back;
+pub use self::cut::{going_back, still_needed};
 pub use self::inbox::InboxCopy;
 pub use self::patch::{Outline, Patch};
 pub use self::refound::{Losses, NewWorld};
@@ -183,11 +183,6 @@ impl Snapshot {
         let (committed, end) = (sure.0.saturating_sub(self.checkpoint.index.0) as usize, self.index(entries));
         let openings = self.openings.as_ref().map(|all| all.iter().copied().filter(|it| it.0 <= end).collect());
         Self { entries: self.entries[..entries].to_vec(), committed: committed.min(entries), openings, ..self.clone() }
-    }
-
-    /// The entry of its checkpoint.
-    pub fn start(&self) -> Index {
-        self.checkpoint.index
     }
 
     /// The last entry that it has, committed or not.

@@ -7,7 +7,7 @@ use game::Game;
 use group::Era;
 use wire::{Bytes, CellId, Hash, Order, Planted, PlayerId, World};
 
-use super::Snapshot;
+use super::{Age, Snapshot};
 use crate::cell::{Applied, Departure, State, Whereabouts, tree};
 
 #[derive(Debug, thiserror::Error)]
@@ -44,6 +44,8 @@ pub(super) struct Beyond {
     pub behind: BTreeSet<CellId>,
     pub missing: BTreeSet<CellId>,
     pub leads: BTreeMap<PlayerId, Whereabouts>,
+    /// Those that the cut is made of.
+    pub copies: BTreeSet<(CellId, Age)>,
 }
 
 pub(super) struct Newest {

@@ -153,11 +153,12 @@ impl History {
 
     /// The recipes of the history that a new world continues, which has any abandoned entries that it took.
     fn recipes_in(&self, new: &NewWorld, copies: &[Snapshot]) -> Recipes {
-        let (mut recipes, (copies, _)) =
-            (self.recipes.clone(), set_back::choose(&Driftmoor, self.world, copies.iter().collect()).unwrap());
+        let (mut recipes, survey) = (self.recipes.clone(), Survey::of_fitting(&Driftmoor, self.world, copies).unwrap());
         for (copy, first, made) in &self.abandoned {
-            let newest = copies.iter().filter(|it| it.cell == copy.cell).max_by_key(|it| it.age());
-            if newest == Some(&copy) && !new.losses.emptied_cells.contains(&copy.cell) {
+            let log = survey.cells.get(&copy.cell).filter(|it| it.tail.is_some()).map(|it| &it.log);
+            let is_taken =
+                log.is_some_and(|it| it.end() > copy.index(copy.committed) && copy.entries.starts_with(&it.entries));
+            if is_taken && !new.losses.emptied_cells.contains(&copy.cell) {
                 recipes.retain(|id, _| id.cell != copy.cell || id.serial < *first);
                 recipes.extend(made.clone());
             }
@@ -348,7 +349,7 @@ fn a_cell_that_was_born_after_a_whole_copy_is_left_out_rather_than_empty_the_oth
         let new = history.refound(&copies);
         judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
         assert!(new.losses.emptied_avatars.iter().all(|it| !before.avatars.contains_key(it)), "seed {seed}");
-        if new.losses.set_back_cells.contains(&newborn) {
+        if new.losses.set_back_cells.contains_key(&newborn) {
             assert_eq!(things(new.cells.values()), things(before.cells.values()), "seed {seed}");
             left_out += 1;
         }
@@ -441,37 +442,6 @@ fn a_new_founders_orders_outrank_the_old_worlds_though_that_had_a_recovery_key()
 }
 
 #[test]
-fn a_cell_is_set_back_by_five_minutes_of_play_at_most_though_it_was_quiet_and_however_long_it_had_slept() {
-    let set_back = |seed, slept: u64, played: u64| {
-        let mut history = History::new(seed, true).play(STEPS);
-        let mut copies = Vec::from_iter(history.cells.iter().map(|log| log.latest.clone()));
-        // An avatar that no copy has sent arrives, in the first entry after those.
-        let (cell, arrival) = (0..200).find_map(|_| {
-            history.take_a_step();
-            let is_ahead = |it: &&Snapshot| {
-                let survey = Survey::of(&Driftmoor, history.world, copies.iter().chain([*it])).unwrap();
-                it.end().0 == copies[it.cell.0 as usize].end().0 + 1 && !survey.outdated().is_empty()
-            };
-            let ahead = history.cells.iter().map(|log| &log.latest).find(is_ahead)?;
-            Some((ahead.cell, ahead.entries.last()?.clone()))
-        })?;
-        let group::Payload::Data(data) = &arrival.payload else { return None };
-        let (Proposal { tick, commands }, mut newer) = (decode(data).unwrap(), copies[cell.0 as usize].clone());
-        let quiet = (2..=played).step_by(2).map(|second| (slept + second, Vec::new()));
-        for (seconds, commands) in [(slept, commands)].into_iter().chain(quiet) {
-            let proposal = Proposal { tick: Tick(tick.0 + seconds * Tick::PER_SECOND), commands };
-            newer.entries.push(Entry { payload: group::Payload::Data(encode(&proposal)), ..arrival });
-        }
-        copies.push(Snapshot { committed: newer.entries.len(), ..newer });
-        let new = history.refound(&copies);
-        Some(new.losses.set_back_cells.contains(&cell).then_some(new.set_back_by.as_secs()))
-    };
-    let seed = (0..200).find(|&seed| set_back(seed, 0, 1).is_some()).unwrap();
-    let outcomes = [(0, 300), (0, 302), (86_400, 20)].map(|(slept, played)| set_back(seed, slept, played).unwrap());
-    assert_eq!(outcomes, [Some(300), None, Some(20)]);
-}
-
-#[test]
 fn events_that_no_copy_knows_to_be_saved_are_kept_and_named() {
     let history = History::new(1, true).play(STEPS);
     let copies = &history.cells[0].copies;
@@ -497,38 +467,16 @@ fn one_arrival_ahead(history: &mut History) -> Option<(Vec<Snapshot>, Snapshot, 
     Some((copies, before, oldest))
 }
 
-/// For each of many histories: whether the log shows an arrival all of whose cargo is in other copies, and whether more is
-/// emptied without a vector clock than with one.
-fn emptied_for_want_of_a_vector_clock() -> impl Iterator<Item = (bool, bool)> {
-    let outcome = |seed, vector_clocks| {
-        let mut history = History::new(seed, vector_clocks).play(STEPS);
-        let (mut copies, before, _) = one_arrival_ahead(&mut history)?;
+#[test]
+fn no_cell_is_emptied_for_want_of_a_vector_clock() {
+    for seed in 0..50 {
+        let mut history = History::new(seed, false).play(STEPS);
+        let Some((mut copies, _, oldest)) = one_arrival_ahead(&mut history) else { continue };
+        copies.push(oldest);
         let new = history.refound(&copies);
         judge(&history, &copies, &new).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-        let ahead = std::mem::replace(&mut copies[before.cell.0 as usize], before.clone());
-        let items = |copies: &[Snapshot]| {
-            let survey = Survey::of(&Driftmoor, history.world, copies).unwrap();
-            BTreeSet::from_iter(things(survey.states()).into_iter().map(|(id, _)| id))
-        };
-        Some((!ahead.entries.is_empty() && items(&[ahead]).is_subset(&items(&copies)), new.losses.emptied_cells))
-    };
-    (0..100).filter_map(move |seed| {
-        let ((is_known, traced), (_, exact)) = outcome(seed, false).zip(outcome(seed, true))?;
-        Some((is_known, !traced.is_subset(&exact)))
-    })
-}
-
-#[test]
-#[should_panic(expected = "known issue K7")]
-fn no_cell_is_emptied_for_want_of_a_vector_clock() {
-    let wider = emptied_for_want_of_a_vector_clock().filter(|&(_, is_wider)| is_wider).count();
-    assert!(wider == 0, "known issue K7: cargo that cannot be traced empties other cells, in {wider} histories");
-}
-
-#[test]
-fn without_a_vector_clock_an_arrival_whose_cargo_is_known_empties_only_the_cells_that_it_came_through() {
-    let known = Vec::from_iter(emptied_for_want_of_a_vector_clock().filter(|&(is_known, _)| is_known));
-    assert!(known.len() >= 10 && known.iter().all(|&(_, is_wider)| !is_wider), "{known:?}");
+        assert_eq!(new.losses.emptied_cells, [].into(), "seed {seed}");
+    }
 }
 
 #[test]

@@ -12,8 +12,22 @@ use crate::cell::{Applied, Border, Fact, State, TransferNumber, Traveller};
 pub(super) struct Timeline<'a> {
     /// The earliest first. The last one stands for the cell in the cut.
     pub stops: Vec<Stop<'a>>,
-    /// All who are seen to depart, and where to. The cell may have forgotten them since.
-    pub travellers: BTreeMap<TransferNumber, (CellId, Traveller)>,
+    /// All that are seen. The cell may have forgotten them since.
+    transfers: BTreeMap<TransferNumber, Transfer<'a>>,
+}
+
+pub(super) struct Transfer<'a> {
+    /// A copy of the source that shows it.
+    pub copy: &'a Snapshot,
+    pub number: TransferNumber,
+    pub to: CellId,
+    pub traveller: Traveller,
+}
+
+impl Transfer<'_> {
+    pub fn has_arrived(&self, at: &Stop) -> bool {
+        at.border.has_taken(self.copy.cell, self.number, &self.traveller)
+    }
 }
 
 /// The state just before an arrival, or at the end of a copy. Any other fits no better than the next of those.
@@ -45,7 +59,7 @@ impl<'a> Stop<'a> {
 impl<'a> Timeline<'a> {
     /// Of those `copies` of a cell that its `newest` continues. `None` if one cannot be read.
     pub fn of(survey: &Survey, newest: &'a Snapshot, copies: &[&'a Snapshot]) -> Option<Self> {
-        let mut timeline = Self { stops: Vec::new(), travellers: BTreeMap::new() };
+        let mut timeline = Self { stops: Vec::new(), transfers: BTreeMap::new() };
         if survey.shows_unborn(newest.cell) {
             timeline.stops.push(Stop::unborn());
         }
@@ -64,13 +78,12 @@ impl<'a> Timeline<'a> {
         let (world, planted) = (&survey.world, Planted::default());
         let mut state =
             State::replay(survey.rules, world, planted, &copy.checkpoint, [].iter(), &mut Applied::default())?;
-        self.travellers.extend(state.border.outbound.clone());
+        self.note_transfers(copy, &state);
         let mut before = Stop::at(copy, 0, &state);
         for (done, entry) in copy.entries.get(..entries)?.iter().enumerate() {
             let mut applied = Applied::default();
             state.apply(world, planted, entry, &mut applied).ok()?;
-            let departed = state.border.sent_since(before.border.last_sent());
-            self.travellers.extend(departed.filter_map(|it| Some((it, state.border.outbound.get(&it)?.clone()))));
+            self.note_transfers(copy, &state);
             let before = std::mem::replace(&mut before, Stop::at(copy, done + 1, &state));
             if applied.facts.iter().any(|fact| matches!(fact, Fact::Arrived(_))) {
                 self.stops.push(before);
@@ -80,13 +93,18 @@ impl<'a> Timeline<'a> {
         Some(())
     }
 
+    fn note_transfers(&mut self, copy: &'a Snapshot, state: &State) {
+        for (&number, &(to, ref traveller)) in &state.border.outbound {
+            self.transfers.entry(number).or_insert_with(|| Transfer { copy, number, to, traveller: traveller.clone() });
+        }
+    }
+
     pub fn last(&self) -> &Stop<'a> {
         self.stops.last().expect("the first stop is never dropped")
     }
 
-    /// Those who had departed by the last stop.
-    pub fn departed(&self) -> impl Iterator<Item = (TransferNumber, CellId, &Traveller)> {
-        let departed = self.travellers.range(..=self.last().border.last_sent());
-        departed.map(|(&number, (to, traveller))| (number, *to, traveller))
+    /// Those that had begun by the last stop.
+    pub fn transfers(&self) -> impl Iterator<Item = &Transfer<'a>> {
+        self.transfers.range(..=self.last().border.last_sent()).map(|(_, transfer)| transfer)
     }
 }

@@ -104,7 +104,7 @@ impl NewWorld {
             if seen > copied {
                 let count = self.losses.seen_events.entry(cell).or_default();
                 *count = (seen.0 - copied.0).max(*count);
-            } else if self.versions.get(&cell) == Some(&seen) {
+            } else if self.versions.get(&cell) <= Some(&seen) {
                 self.unsure_cells.remove(&cell);
             }
         }

@@ -120,18 +120,11 @@ fn a_cell_that_is_set_back_keeps_all_that_was_written_painted_and_said() {
 }
 
 #[test]
-#[should_panic(expected = "what was gathered days ago is gone")]
-fn so_it_does_what_was_gathered_days_ago_by_one_who_came_with_unknown_cargo() {
-    let [old, new] = after_visits_with_unknown_cargo([GATHER; 3]).map(|state| ledger(&state).items.len());
-    assert!(new == old, "what was gathered days ago is gone");
-}
-
-#[test]
-fn visits_over_days_with_known_cargo_are_all_kept_and_empty_no_cell() {
+fn visits_that_rest_on_a_departure_in_no_copy_are_given_up_and_counted_and_nothing_older_is() {
     for (vector_clocks, visits, pause) in [(true, 3, DAY), (false, 3, DAY), (true, 15, 30), (true, 400, 0)] {
         let (mut history, [home, between, abroad]) = History::of_one(vector_clocks);
         let [_stays, item] = [(); 2].map(|()| history.drop_something(home));
-        let backup = history.backup();
+        let (backup, before) = (history.backup(), things([history.state(home)].into_iter()));
         history.act(home, Action::PickUp { item });
         history.act(home, Action::Sail { cell: between });
         history.act(between, Action::Sail { cell: abroad });
@@ -140,23 +133,28 @@ fn visits_over_days_with_known_cargo_are_all_kept_and_empty_no_cell() {
             history.step += pause;
         }
         let new = history.refound_with_latest(abroad, backup);
-        assert_eq!(things(new.cells.values()), things(history.cells.iter().map(|log| &log.state)));
-        assert!(new.losses.emptied_cells.is_empty() && new.losses != Losses::default());
+        assert_eq!(things(new.cells.values()), before);
+        let losses = Losses {
+            set_back_cells: [(abroad, history.state(abroad).version.0)].into(),
+            behind_cells: [between].into(),
+            set_back_avatars: [history.players[0].id()].into(),
+            ..Losses::default()
+        };
+        assert_eq!(new.losses, losses);
     }
 }
 
 #[test]
-fn what_she_put_down_in_no_copy_before_such_visits_is_in_her_satchel_again() {
+fn one_whose_departure_is_forgotten_and_whose_arrival_is_in_no_copy_arrives_with_all_that_she_carried() {
     let (mut history, [home, abroad, _]) = History::of_one(true);
-    let [carried, item] = [(); 2].map(|()| history.drop_something(home));
-    [carried, item].into_iter().for_each(|item| history.act(home, Action::PickUp { item }));
     let backup = history.backup();
-    history.act(home, Action::Drop { item });
+    history.act(home, GATHER);
     history.act(home, Action::Sail { cell: abroad });
-    history.step += DAY;
-    history.act(abroad, Action::Drop { item: carried });
-    let new = history.refound_with_latest(abroad, backup);
-    assert_eq!(things(new.cells.values()), [(carried, None), (item, Some(history.players[0].id()))]);
+    history.forget_the_last_departure(home);
+    history.stay_awake(home, 5);
+    let new = history.refound_with_latest(home, backup);
+    assert_eq!(things(new.cells.values()), things([history.state(abroad)].into_iter()));
+    assert_eq!(new.losses, Losses { behind_cells: [abroad].into(), ..Losses::default() });
 }
 
 /// A day after a backup she takes two things abroad, plays there for some `seconds`, and sails back.
@@ -185,7 +183,6 @@ fn what_was_taken_abroad_and_straight_back_is_kept() {
 }
 
 #[test]
-#[should_panic(expected = "what she took there and back is gone")]
 fn what_was_taken_abroad_and_back_after_long_play_is_kept() {
     make_a_round_trip(0, 400, false);
 }
@@ -223,7 +220,6 @@ fn a_trade_before_a_voyage_is_kept_whole_or_not_at_all() {
 }
 
 #[test]
-#[should_panic(expected = "it has half of a trade")]
 fn a_trade_before_long_play_abroad_is_kept_whole_or_not_at_all() {
     trade_and_sail(0, 400);
 }

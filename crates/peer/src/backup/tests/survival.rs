@@ -76,7 +76,7 @@ fn histories(seeds: u64, steps: u64) -> impl Iterator<Item = (u64, History, Vec<
 #[test]
 fn a_set_that_fits_and_any_later_copies_give_a_state_that_the_world_could_have_been_in() {
     let mut set_back = 0;
-    for (seed, mut history, base) in [20, 80, 300].into_iter().flat_map(|steps| histories(30, steps)) {
+    for (seed, mut history, base) in [20, 80, 300, 1200].into_iter().flat_map(|steps| histories(25, steps)) {
         let before = history.refound(&base).versions;
         for (count, is_a_folder) in [(0, true), (1, false), (3, true)] {
             let copies = history.copies_since(&base, count, is_a_folder);
@@ -87,6 +87,38 @@ fn a_set_that_fits_and_any_later_copies_give_a_state_that_the_world_could_have_b
         }
     }
     assert!(set_back > 100, "only {set_back} went back");
+}
+
+/// Copies each cell once in each of some rounds, while play goes on, and keeps the newest and what is still needed. Returns by how
+/// many events the cut was behind those, after each round.
+fn lag_of_the_cut(seed: u64) -> Vec<u64> {
+    let (_, mut history, mut copies) = histories(seed + 1, 0).last().unwrap();
+    let mut lags = Vec::new();
+    for _ in 0..20 {
+        history = history.play(20);
+        for cell in 0..CELLS as usize {
+            history = history.play(5);
+            copies.push(history.cells[cell].latest.clone());
+        }
+        let (before, needed) =
+            (history.refound(&copies).versions, still_needed(&Driftmoor, history.world, &copies).unwrap());
+        let newest = copies.split_off(copies.len() - CELLS as usize);
+        copies.retain(|it| needed.contains(&(it.cell, it.age())) && !newest.contains(it));
+        copies.extend(newest);
+        let new = history.refound(&copies);
+        judge(&history, &copies, &new).and(history.audit(&new)).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+        assert!(new.versions == before, "seed {seed}");
+        lags.push(new.losses.set_back_cells.values().sum());
+    }
+    lags
+}
+
+#[test]
+fn the_copies_that_are_still_needed_keep_a_fresh_cut_though_a_round_seldom_fits() {
+    let lags = Vec::from_iter((0..10).flat_map(lag_of_the_cut));
+    let (misfits, all) = (lags.iter().filter(|&&it| it > 0).count(), lags.iter().sum::<u64>());
+    println!("{misfits} of {} rounds go back, by {all} events, and {:?} at most", lags.len(), lags.iter().max());
+    assert!(misfits > 20 && lags.iter().all(|&it| it < 60), "{lags:?}");
 }
 
 /// The table in `journal/successor-is-one-cut.md`.
