@@ -104,7 +104,8 @@ impl Group {
             return Time::NEVER;
         };
         let promoted = if let Change::Promote(learner) = waiting.change { self.config().get(learner) } else { None };
-        if promoted.is_some_and(|it| self.is_vacant(it.id) || peers.standing(it.contact.id) != Standing::Up) {
+        let can_serve = |peer| peers.standing(peer) == Standing::Up || peers.quit_after_us(peer);
+        if promoted.is_some_and(|it| self.is_vacant(it.id) || !can_serve(it.contact.id)) {
             return Time::NEVER;
         }
         if self.applied() >= call {

@@ -92,6 +92,10 @@ pub trait Liveness {
     fn is_silent(&self, peer: PeerId) -> bool {
         self.standing(peer) == Standing::Doubtful
     }
+    /// Whether it is saying goodbye, but began after this peer did. It may then still be given a vote.
+    fn quit_after_us(&self, _peer: PeerId) -> bool {
+        false
+    }
     /// Whether its line has a long queue.
     fn is_delayed(&self, _peer: PeerId) -> bool {
         false

@@ -83,6 +83,9 @@ pub enum Condition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
     pub condition: Condition,
+    /// While it is leaving: one more than the highest rank among the partners who were leaving already. Of two leavers,
+    /// both thus know which has quit later.
+    pub goodbye_rank: u8,
     pub reach: Reach,
     /// Its mean round trip to its partners, without queueing, with forwarders at their real cost, and with a handicap if
     /// it is hidden or its disk is slow. `u16::MAX` while unknown.
@@ -164,6 +167,7 @@ impl Default for Vitals {
     fn default() -> Self {
         Self {
             condition: Condition::Well,
+            goodbye_rank: 0,
             reach: Reach::Unknown,
             remoteness_ms: u16::MAX,
             delay_ms: 0,

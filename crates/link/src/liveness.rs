@@ -19,7 +19,7 @@ use crate::link::{Link, Watch};
 use crate::table::Slot;
 use crate::transport::Path;
 use crate::vitals::millis;
-use crate::{Class, Condition, Links, Output};
+use crate::{Class, Condition, Health, Links, Output};
 
 /// The mean time from one ping between two partners to the next.
 const QUIET: Duration = Duration::from_secs(3);
@@ -45,6 +45,7 @@ const FRESH_ANSWER: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct Liveness {
     pub condition: Condition,
+    pub goodbye_rank: u8,
     edition: u32,
     pub partners: Vec<Slot>,
     alarms: Bucket,
@@ -128,6 +129,14 @@ impl Links {
             return;
         }
         self.tell(now, |link| link.is_partner() || link.card.is_some() && link.used_at.is_some());
+    }
+
+    pub fn say_goodbye(&mut self, now: Time) {
+        let partners = self.liveness.partners.iter().map(|&slot| &self.table[slot]);
+        let running = partners.filter(|link| link.health != Health::Down).filter_map(|link| link.card);
+        let leavers = running.filter(|card| card.vitals.condition == Condition::Leaving);
+        self.liveness.goodbye_rank = leavers.map(|card| card.vitals.goodbye_rank.saturating_add(1)).max().unwrap_or(0);
+        self.set_condition(now, Condition::Leaving);
     }
 
     /// Tells our vitals to those who keep an eye on us.

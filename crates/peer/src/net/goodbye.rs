@@ -16,7 +16,7 @@ const SHORTEST: Duration = Duration::from_millis(150);
 const USUAL: Duration = Duration::from_millis(1600);
 /// One that is still needed has twenty.
 const LONGEST: Duration = Duration::from_secs(19);
-/// And so long after it last got rid of a vote.
+/// And so long after it, or an earlier leaver, last got rid of a vote.
 const AFTER_PROGRESS: Duration = Duration::from_secs(12);
 /// Most votes have been taken by then, and nobody need be asked about those.
 const ASKS_AFTER: Duration = Duration::from_millis(400);
@@ -26,10 +26,8 @@ const QUICKEST_CHANGE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Goodbye {
     since: Time,
-    /// The fewest votes that the peer has had, and since when.
+    /// The fewest voters that the groups in which it votes have had together, and since when.
     kept: (usize, Time),
-    /// The fellow members who were saying theirs already. Whoever leaves last is to have the votes.
-    pub earlier: Vec<PeerId>,
     pub overlaps: bool,
     /// When any of its groups last changed, or another goodbye began.
     pub changed_at: Time,
@@ -38,15 +36,8 @@ pub(crate) struct Goodbye {
 }
 
 impl Goodbye {
-    pub fn new(now: Time, earlier: Vec<PeerId>) -> Self {
-        Self {
-            since: now,
-            kept: (usize::MAX, now),
-            overlaps: !earlier.is_empty(),
-            earlier,
-            changed_at: now,
-            seated: Set::default(),
-        }
+    pub fn new(now: Time, overlaps: bool) -> Self {
+        Self { since: now, kept: (usize::MAX, now), overlaps, changed_at: now, seated: Set::default() }
     }
 
     pub fn count_votes(&mut self, now: Time, votes: usize) {

@@ -346,6 +346,15 @@ impl Net {
         self.links.state(peer) == (Health::Up, Condition::Leaving)
     }
 
+    /// Whether both it and this peer are saying goodbye, and it began later.
+    pub fn quit_after_us(&self, peer: PeerId) -> bool {
+        self.goodbye.is_some() && self.is_leaving(peer) && self.goodbye_rank(peer) > self.goodbye_rank(self.me.id)
+    }
+
+    pub fn goodbye_rank(&self, peer: PeerId) -> u8 {
+        self.vitals(peer).goodbye_rank
+    }
+
     /// Until a question is answered: one, and one more for each handshake. A hidden peer's rendezvous peer is dialled first.
     pub fn round_trips_to(&self, peer: &Contact) -> u8 {
         let is_cold = |peer| peer != self.me.id && !self.links.is_warm(self.now, peer);
@@ -436,6 +445,10 @@ impl Liveness for Peers<'_> {
 
     fn is_silent(&self, peer: PeerId) -> bool {
         self.net.links.silent_since(self.net.now, peer).is_some()
+    }
+
+    fn quit_after_us(&self, peer: PeerId) -> bool {
+        self.net.quit_after_us(peer)
     }
 
     fn is_delayed(&self, peer: PeerId) -> bool {

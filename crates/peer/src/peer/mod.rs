@@ -31,7 +31,6 @@ mod waiting;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use link::Condition;
 use wire::{Bug, Time, encode};
 
 use self::allowance::Allowances;
@@ -208,8 +207,8 @@ impl Peer {
             }
             Input::Leave if self.course == Course::Running => {
                 self.course = Course::Leaving;
-                net.goodbye = Some(Goodbye::new(now, self.host.leavers(net)));
-                net.links.set_condition(now, Condition::Leaving);
+                net.goodbye = Some(Goodbye::new(now, self.host.has_a_leaving_partner(net)));
+                net.links.say_goodbye(now);
                 self.host.call_the_absent(net);
                 self.remember(true);
                 self.player.say_goodbye(&mut self.env);

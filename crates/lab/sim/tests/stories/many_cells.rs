@@ -1,5 +1,7 @@
 //! A few friends on thin lines, each of whom hosts every cell of a world that they have explored.
 
+use std::time::Duration;
+
 use driftmoor_sim::Sim;
 use peer::Rare;
 use stage::scenario::DiskFate;
@@ -217,5 +219,58 @@ fn a_lone_voter_who_quits_as_a_friend_joins_stays_until_he_has_every_cell() {
     sim.obey(Order::Terminate(PeerNo(0)));
     sim.within(300, "she has gone", |sim| !sim.is_running(PeerNo(0)));
     settle(&mut sim, &[friend], 10);
+    sim.assert_promises_kept();
+}
+
+/// `order` quits, `gap` apart, and its last comes back alone.
+fn the_last_to_quit_opens_every_cell(order: &[u32], cells: u32, mbit: f32, gap: Duration) {
+    let mut sim = explored(order.len() as u32, cells, mbit);
+    let friends = Vec::from_iter(order.iter().copied().map(PeerNo));
+    for &friend in &friends {
+        sim.obey(Order::Terminate(friend));
+        sim.run_for(gap);
+    }
+    sim.within(300, "all have gone", |sim| friends.iter().all(|&peer| !sim.is_running(peer)));
+    let last = *friends.last().unwrap();
+    sim.restart(last);
+    sim.run_for(secs(10));
+    settle(&mut sim, &[last], 30);
+    sim.assert_promises_kept();
+}
+
+#[test]
+fn the_later_of_two_who_quit_gets_the_votes_though_their_goodbyes_overlap() {
+    for (order, cells, mbit, gap) in [([0, 1], 300, 1.0, 2), ([1, 0], 300, 1.0, 1), ([0, 1], 600, 10.0, 1)] {
+        the_last_to_quit_opens_every_cell(&order, cells, mbit, secs(gap));
+    }
+}
+
+#[test]
+fn so_does_the_last_of_several() {
+    the_last_to_quit_opens_every_cell(&[2, 0, 1], 250, 1.0, secs(1));
+    the_last_to_quit_opens_every_cell(&[0, 1, 2, 3], 300, 1.0, secs(5));
+    the_last_to_quit_opens_every_cell(&[4, 1, 5, 0, 3, 2], 180, 1.5, Duration::from_millis(1300));
+}
+
+#[test]
+fn so_does_one_who_had_no_vote_when_the_other_began_to_leave() {
+    let mut sim = explored(1, 300, 1.0);
+    sim.run_for(secs(180));
+    let (founder, friend) = (PeerNo(0), PeerNo(1));
+    // A peer whose runs have been longer votes alone.
+    sim.crash(founder, DiskFate::Kept);
+    sim.restart(founder);
+    assert_eq!(sim.join(founder), friend);
+    sim.within(600, "he has every cell", |sim| sim.peer(friend).unwrap().status().hosted.len() == 300);
+    sim.run_for(secs(30));
+    assert_eq!(unsettled(&sim, &[founder]), 0, "the scene is not set");
+    for leaver in [founder, friend] {
+        sim.obey(Order::Terminate(leaver));
+        sim.run_for(secs(2));
+    }
+    sim.within(300, "both have gone", |sim| !sim.is_running(founder) && !sim.is_running(friend));
+    sim.restart(friend);
+    sim.run_for(secs(10));
+    settle(&mut sim, &[friend], 30);
     sim.assert_promises_kept();
 }

@@ -497,7 +497,7 @@ impl MembershipController {
             true => Some(0),
             false => must_go.then_some(BEHIND_COST),
         };
-        let fit = |voter: &&Member| voter.id != group.me() && net.standing(voter.contact.id) == Standing::Up;
+        let fit = |voter: &&Member| voter.id != group.me() && leaving::can_succeed(net, group, voter);
         let is_busy = |peer| crowd <= SMALL_CELL && net.vitals(peer).busy_kbit() > BUSY_KBIT;
         // One at its owner's limit would only hand it on again.
         let cost = |peer| {

@@ -18,7 +18,45 @@ pub(super) fn stayers<'a>(net: &'a Net, group: &'a Group) -> impl Iterator<Item 
     group.config().members.iter().filter(stays)
 }
 
-/// Whether those are no majority.
+/// If nobody stays, the highest rank among the members' goodbyes. Whoever has quit last is to have the votes.
+fn last_rank(net: &Net, group: &Group) -> Option<u8> {
+    if net.goodbye.is_none() || stayers(net, group).next().is_some() {
+        return None;
+    }
+    let leavers = group.config().members.iter().filter(|it| is_leaver(net, it) && !group.is_vacant(it.id));
+    leavers.map(|it| net.goodbye_rank(it.contact.id)).max()
+}
+
+fn is_leaver(net: &Net, member: &Member) -> bool {
+    member.contact.id == net.me.id || net.is_leaving(member.contact.id)
+}
+
+/// Whether this peer may give the member its vote or the lead: it is staying, or nobody is and it has quit last.
+pub(in crate::host) fn can_succeed(net: &Net, group: &Group, member: &Member) -> bool {
+    let peer = member.contact.id;
+    net.standing(peer) == Standing::Up
+        || net.quit_after_us(peer) && last_rank(net, group) == Some(net.goodbye_rank(peer))
+}
+
+/// Whether nobody stays, and an earlier leaver's vote has yet to pass to those who quit last. Both wait for that.
+fn is_passing_to_the_last(net: &Net, group: &Group) -> bool {
+    let Some(rank) = last_rank(net, group) else { return false };
+    let config = group.config();
+    let is_last = |it: &Member| is_leaver(net, it) && net.goodbye_rank(it.contact.id) == rank;
+    let has_a_part = config.get(group.me()).is_some_and(|me| me.voter || is_last(me)) && !group.is_defunct();
+    let others = Vec::from_iter(config.voters().filter(|it| !is_last(it)));
+    has_a_part
+        && others.iter().any(|it| is_leaver(net, it))
+        && !is_shed_in_vain(config.voters().count(), others.len())
+        && group.has_majority_up(&Peers { net, crowd: 0 })
+}
+
+/// An odd group that sheds just one voter needs as many as before, and has fewer to choose from.
+pub(super) fn is_shed_in_vain(voters: usize, lost: usize) -> bool {
+    lost == 1 && voters > 1 && voters % 2 == 1
+}
+
+/// Whether the stayers are no majority.
 fn would_stop(net: &Net, group: &Group) -> bool {
     stayers(net, group).filter(|stayer| stayer.voter).count() < group.config().majority()
 }
@@ -88,9 +126,8 @@ impl Host {
         self.replicas.values().any(|it| it.group.config().members.len() > 1 || has_recruit(it))
     }
 
-    /// The fellow members who are saying goodbye.
-    pub fn leavers(&self, net: &Net) -> Vec<PeerId> {
-        self.partners(net, net.me.id).into_iter().map(|it| it.id).filter(|&it| net.is_leaving(it)).collect()
+    pub fn has_a_leaving_partner(&self, net: &Net) -> bool {
+        self.partners(net, net.me.id).iter().any(|it| net.is_leaving(it.id))
     }
 
     /// Whether a group that can still change counts on our vote, and somebody is there to have it. Unless the goodbye
@@ -104,7 +141,7 @@ impl Host {
                 && neighbours(net, cell).any(|it| net.links.partners().any(|partner| partner.id == it.id))
         };
         self.untold().any(|it| !it.group.config().voters().all(has_quit))
-            || self.replicas.values().any(|it| strands_a_pair(net, &it.group))
+            || self.replicas.values().any(|it| strands_a_pair(net, &it.group) || is_passing_to_the_last(net, &it.group))
             || self.voting().any(|replica @ Replica { cell, group, .. }| {
                 let has_successor = stayers(net, group).next().is_some() || has_recruit(replica);
                 group.has_majority_up(&Peers { net, crowd: 0 })
@@ -164,8 +201,9 @@ impl Host {
         Some(Note::KeptVotes { cell: cells.next()?, others: cells.count() as u32 })
     }
 
+    /// The voters of all the groups in which this peer votes. A goodbye makes progress while they get fewer.
     pub fn votes(&self) -> usize {
-        self.voting().count()
+        self.voting().map(|it| it.group.config().voters().count()).sum()
     }
 
     fn untold(&self) -> impl Iterator<Item = &Replica> {

@@ -24,7 +24,7 @@ use link::{Condition, Health};
 use wire::PeerId;
 
 use super::electorate::Electorate;
-use super::leaving::{needs_leavers, stayers};
+use super::leaving::{can_succeed, is_shed_in_vain, needs_leavers, stayers};
 use crate::net::Net;
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
@@ -109,13 +109,13 @@ fn shed_sparing(net: &Net, group: &Group, is_spared: impl Fn(&Member) -> bool) -
 /// The same by a coordinator that is leaving too. It sheds nobody who began to leave after it did, or at the same moment:
 /// that would be to guess who comes back first.
 pub(super) fn shed_before_leaving(net: &Net, group: &Group) -> Option<Change> {
-    let earlier = &net.goodbye.as_ref()?.earlier;
-    let is_later = |it: &Member| net.is_leaving(it.contact.id) && !earlier.contains(&it.contact.id);
-    // An odd group that sheds just one needs as many as before, and has fewer to choose from.
-    let mut lost = group.config().voters().filter(|it| !is_later(it) && loss(net, group, it).is_some());
-    let in_vain = lost.next().filter(|it| {
+    net.goodbye.as_ref()?;
+    let is_later =
+        |it: &Member| net.is_leaving(it.contact.id) && net.goodbye_rank(it.contact.id) >= net.goodbye_rank(net.me.id);
+    let lost = Vec::from_iter(group.config().voters().filter(|it| !is_later(it) && loss(net, group, it).is_some()));
+    let in_vain = lost.first().filter(|it| {
         let is_deserted = stayers(net, group).next().is_none();
-        is_deserted && lost.next().is_none() && group.config().voters().count() % 2 == 1 && !group.is_vacant(it.id)
+        is_deserted && is_shed_in_vain(group.config().voters().count(), lost.len()) && !group.is_vacant(it.id)
     });
     shed_sparing(net, group, |it| is_later(it) || in_vain.is_some_and(|spared| spared.id == it.id))
 }
@@ -176,9 +176,8 @@ fn never_heard<'a>(net: &Net, group: &'a Group) -> Option<&'a Member> {
 
 /// Gives a vote to a learner that is ready for it, or takes one from a branch that has too many, or from a pair.
 pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
-    let is_ready = |member: &&Member| {
-        !member.voter && net.standing(member.contact.id) == Standing::Up && group.keeps_up(net.now, member.id)
-    };
+    let is_ready =
+        |member: &&Member| !member.voter && can_succeed(net, group, member) && group.keeps_up(net.now, member.id);
     let mut ready: Vec<_> = group.config().members.iter().filter(is_ready).collect();
     let electorate = electorate(net, group);
     // Who is withheld depends on who is counted, so one who would get no vote anyway counts even while it lags.
