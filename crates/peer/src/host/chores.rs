@@ -54,7 +54,7 @@ impl Host {
                 replica.controller.is_some() && replica.group.config().voters().count() < GROUP_SIZE
             };
             self.touch_where(short, |replica| {
-                replica.controller.iter_mut().for_each(|controller| controller.recruiter.hurry(net.now))
+                replica.controller.iter_mut().for_each(|controller| controller.members.recruiter.hurry(net.now))
             });
         }
     }

@@ -2,6 +2,7 @@
 
 mod cascade;
 mod chores;
+mod controller;
 mod dispatch;
 mod figures;
 mod leadership;
@@ -214,7 +215,7 @@ impl Host {
         match quest {
             Quest::Recruits(cell) => {
                 if let Some(Replica { controller: Some(controller), group, .. }) = self.touch(cell) {
-                    controller.recruiter.on_found(&mut env.net, group, lookup, &closest);
+                    controller.members.recruiter.on_found(&mut env.net, group, lookup, &closest);
                 }
             }
             Quest::Founders { parent, child } => {
@@ -238,7 +239,7 @@ impl Host {
     pub fn on_peer(&mut self, peer: PeerId, back: bool) {
         let concerned = |replica: &Replica| {
             replica.group.config().on_peer(peer).is_some()
-                || replica.controller.as_ref().is_some_and(|controller| controller.recruiter.has_recruit(peer))
+                || replica.controller.as_ref().is_some_and(|controller| controller.members.recruiter.has_recruit(peer))
         };
         self.touch_where(concerned, |replica| {
             if back && !replica.pacing.to_greet.contains(&peer) {
@@ -263,7 +264,7 @@ impl Host {
     /// This peer's line has become worse, so somebody else may now make a better coordinator.
     pub fn on_strained(&mut self) {
         self.touch_where(Replica::is_coordinating_awake, |replica| {
-            replica.controller.iter_mut().for_each(|it| it.compare_now())
+            replica.controller.iter_mut().for_each(|it| it.lead.compare = true)
         });
     }
 

@@ -102,7 +102,7 @@ impl Turns {
                 replica.pacing.quiet_at = net.now + QUIET + net.slowness() + net.wait();
                 self.running.extend((replica.crowd() == 0).then_some(replica.cell));
                 if self.holds_back(replica.cell) && replica.crowd() == 0 {
-                    replica.controller.iter_mut().for_each(|it| it.recruiter.put_off(net.now + OUT_OF_TURN));
+                    replica.controller.iter_mut().for_each(|it| it.members.recruiter.put_off(net.now + OUT_OF_TURN));
                 }
             } else if !is_awaited(replica, net.now) {
                 let sheds = has_a_voter_to_shed(net, replica);

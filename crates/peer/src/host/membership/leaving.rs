@@ -63,7 +63,7 @@ fn would_stop(net: &Net, group: &Group) -> bool {
 
 /// Whether the group needs its leavers, and every voter who stays has a long queue. Such a one would win the election, whose
 /// messages go first, and be deposed before its first entry had left.
-pub(super) fn are_stayers_swamped(net: &Net, group: &Group) -> bool {
+pub(in crate::host) fn are_stayers_swamped(net: &Net, group: &Group) -> bool {
     let queues = stayers(net, group).filter(|it| it.voter).map(|it| net.vitals(it.contact.id).load_ms);
     queues.min().is_some_and(|ms| ms >= OVERLOADED_MS) && would_stop(net, group)
 }
@@ -81,7 +81,7 @@ fn may_stop(net: &Net, replica @ Replica { group, .. }: &Replica) -> bool {
 }
 
 /// Whether the group can commit only for as long as some goodbyes last.
-pub(super) fn needs_leavers(net: &Net, group: &Group) -> bool {
+pub(in crate::host) fn needs_leavers(net: &Net, group: &Group) -> bool {
     group.config().voters().any(|it| net.is_leaving(it.contact.id)) && would_stop(net, group)
 }
 
@@ -112,7 +112,7 @@ fn neighbours(net: &Net, cell: CellId) -> impl Iterator<Item = Contact> {
 
 /// Whether somebody is copying the cell, or has done so and is not yet a member.
 fn has_recruit(Replica { controller, group, .. }: &Replica) -> bool {
-    controller.as_ref().is_some_and(|controller| controller.recruiter.count() > 0 || group.is_admitting())
+    controller.as_ref().is_some_and(|controller| controller.members.recruiter.count() > 0 || group.is_admitting())
 }
 
 impl Host {

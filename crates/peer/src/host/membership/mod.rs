@@ -1,7 +1,7 @@
 //! Who is in each group, and who votes: the coordinator's choices, and a recruit's side of them.
 
 pub(super) mod bequests;
-pub(super) mod controller;
+pub(super) mod changes;
 pub(super) mod electorate;
 mod housemates;
 pub(super) mod leaving;

@@ -129,10 +129,9 @@ impl Host {
             OfferTalk::Clock(tick) => self.on_clock(env, from.id, cell, tick),
             OfferTalk::Retiring | OfferTalk::Room { .. } if replica.group.config().on_peer(from.id).is_none() => {}
             offer => {
-                replica
-                    .controller
-                    .iter_mut()
-                    .for_each(|controller| controller.on_offer(env, &replica.group, from, offer.clone()));
+                replica.controller.iter_mut().for_each(|controller| {
+                    controller.members.on_offer(&mut env.net, &replica.group, from, offer.clone())
+                });
                 if let OfferTalk::Room { bytes } = offer {
                     self.on_room(env, cell, from.id, bytes);
                 }

@@ -17,7 +17,7 @@ const HEEDED_FOR: Duration = Duration::from_secs(4);
 pub(in crate::host) const STRAINED_COST: u32 = u32::MAX / 2;
 
 #[derive(Default)]
-pub(super) struct Strained {
+pub(in crate::host) struct Strained {
     /// Who has asked to be replaced, and when. The latest is last.
     retiring: Vec<(PeerId, Time)>,
     credits: Credits,

@@ -121,7 +121,7 @@ pub(super) fn shed_before_leaving(net: &Net, group: &Group) -> Option<Change> {
 }
 
 /// The same by one that spares its successor the work. It stops at three, who can still do without any one of them.
-pub(super) fn shed_another(net: &Net, group: &Group) -> Option<Change> {
+pub(in crate::host) fn shed_another(net: &Net, group: &Group) -> Option<Change> {
     shed_sparing(net, group, |it| it.id == group.me() || !it.voter).filter(|_| group.config().voters().count() > 3)
 }
 
@@ -132,7 +132,7 @@ fn removal(group: &Group, member: &Member) -> Change {
 }
 
 /// A group's own messages need no lineage, so its coordinator has to ask, and again after a member's restart.
-pub(super) fn ask_lineages(net: &mut Net, group: &Group) {
+pub(in crate::host) fn ask_lineages(net: &mut Net, group: &Group) {
     for Member { contact, .. } in &group.config().members {
         let is_unknown = net.lineage(contact.id).is_none() || net.lineages.may_have_another(contact.id);
         if is_unknown && net.standing(contact.id) == Standing::Up {

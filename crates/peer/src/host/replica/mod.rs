@@ -24,12 +24,12 @@ use protocol::Hosted;
 use wire::{CellId, ChunkRef, Contact, Epoch, Index, PeerId, Time, prefetch};
 
 use self::stalls::Pulse;
+use super::controller::Controller;
 use super::figures::Newborns;
 use super::leadership::held::HeldRequests;
 use super::leadership::ousting::Ousting;
 use super::leadership::reigns::Reigns;
 use super::leadership::standby::{Standby, mind_silence};
-use super::membership::controller::MembershipController;
 use super::storage::new_chunks::NewChunks;
 use super::turns::{Pacing, is_awaited};
 use crate::cell::{Applied, Clock, DeferredApply, State};
@@ -65,8 +65,8 @@ pub(super) struct Replica {
     /// At most one of these two. With neither, the cell sleeps.
     awake: Option<Box<Awake>>,
     deferring: Option<Box<Deferring>>,
-    pub controller: Option<Box<MembershipController>>,
-    /// Kept from one membership controller for the next.
+    pub controller: Option<Box<Controller>>,
+    /// Kept from one controller for the next.
     overrun_at: Option<Time>,
     reigns: Reigns,
     pub newborns: Newborns,
@@ -355,8 +355,8 @@ impl Replica {
     fn drop_controller(&mut self, env: &mut Env) {
         if let Some(controller) = self.controller.take() {
             env.net.note(Note::SteppedDown { cell: self.cell, epoch: controller.epoch });
-            self.overrun_at = controller.overrun_at;
-            controller.recruiter.disband(&mut env.net);
+            self.overrun_at = controller.lead.overrun_at;
+            controller.members.recruiter.disband(&mut env.net);
         }
     }
 
@@ -446,9 +446,9 @@ impl Replica {
         if let Some(controller) = &mut self.controller {
             let mut coordinator = self.awake.as_mut().and_then(|awake| awake.coordinator.as_mut());
             if let Some(coordinator) = &mut coordinator {
-                coordinator.awaits_relief = controller.expects_relief(&env.net, &self.group);
+                coordinator.awaits_relief = controller.lead.expects_relief(&controller.members, &env.net, &self.group);
                 coordinator.relief =
-                    controller.relief(&env.net).or(coordinator.relief.filter(|_| !self.group.is_open()));
+                    controller.lead.relief(&env.net).or(coordinator.relief.filter(|_| !self.group.is_open()));
             }
             let coordinator = coordinator.as_deref();
             wake = wake.min(controller.tend(env, &mut self.group, self.clock.tick_at(env.net.now), coordinator));

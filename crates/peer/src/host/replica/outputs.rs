@@ -9,7 +9,8 @@ use wire::{Index, MemberId, PeerId, Time};
 use super::{FIRST_GAUGE, Replica, log_bytes};
 use crate::cell::Applied;
 use crate::env::Env;
-use crate::host::membership::controller::MembershipController;
+use crate::host::controller::Controller;
+use crate::host::leadership::handover::Leadership;
 use crate::host::recovery::orphans::ask_about_history;
 use crate::io::diverged_key;
 use crate::message::Message;
@@ -106,8 +107,9 @@ impl Replica {
                 Output::Elected { epoch, handover } => {
                     self.drop_controller(env);
                     let orphans = if handover { 0 } else { self.crowd() };
-                    let mut controller = MembershipController::new(env.net.now, cell, epoch, orphans, self.overrun_at);
-                    controller.follows_a_short_reign = self.reigns.last_was_short();
+                    let mut lead = Leadership::new(env.net.now, cell, orphans, self.overrun_at);
+                    lead.follows_a_short_reign = self.reigns.last_was_short();
+                    let controller = Controller::new(env.net.now, cell, epoch, lead);
                     self.controller = Some(Box::new(controller));
                     env.net.note(Note::Elected { cell, epoch, handover });
                     elected = true;

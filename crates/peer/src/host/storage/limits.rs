@@ -186,7 +186,7 @@ impl Host {
         let CellRequest::Act { action, key, .. } = request else { return false };
         let bytes = cost(env.game, action).div_ceil(LOG_COPIES) as u32;
         let is_barred = self.has_no_room_for_crossing(env, cell, action);
-        // It takes actions from the moment of its election, before it has a membership controller.
+        // It takes actions from the moment of its election, before it has a controller.
         let Some(replica) =
             self.replicas.get(&cell).filter(|it| (bytes > 0 || is_barred) && it.group.role() == Role::Coordinator)
         else {
@@ -286,7 +286,7 @@ impl Host {
         let may_go = |it: &Replica| {
             it.controller
                 .as_ref()
-                .is_none_or(|controller| it.crowd() < CROWD && !controller.would_strain_any(net, &it.group))
+                .is_none_or(|controller| it.crowd() < CROWD && !controller.lead.would_strain_any(net, &it.group))
         };
         let busy = self.replaceable().filter(|it| it.crowd() > 0 && may_go(it));
         busy.max_by_key(|replica| (replica.controller.is_some(), replica.crowd())).map(|replica| replica.cell)
@@ -303,7 +303,7 @@ impl Host {
         }
         self.allowance.hand_over_at = net.now + HAND_OVER_AGAIN;
         if let Some(Replica { controller: Some(controller), group, .. }) = self.touch(cell) {
-            controller.hand_over(net, group, 0, |cost| cost < STRAINED_COST);
+            controller.lead.hand_over(&controller.members, net, group, 0, |cost| cost < STRAINED_COST);
         }
     }
 
