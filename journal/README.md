@@ -19,6 +19,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Two trips: measured, and not kept](two-trips.md)
 - [Fault tests that were changed](changed-tests.md)
 - [Stored worlds keep opening](stored-worlds.md)
+- [574: the last to quit lacked votes](bug-574-overlapping-goodbyes.md)
 - [The checker: strict with evidence, silent without](checker.md)
 - [Congestion beyond our own line: loss must make a peer send less](congestion.md)
 - [What trouble makes a peer send](storms.md)
