@@ -69,10 +69,15 @@ pub trait Game: Send + Sync {
         &[]
     }
 
-    /// The rules of a world that has had no [order](wire::Order). Programs talk only if these are the same, so they never
-    /// change once they have been released.
+    /// The rules that need no [order](wire::Order). Programs talk only if these are the same. So a release that moves them on
+    /// cannot roll through a running world, and every stored cell takes them up by itself.
     fn base(&self) -> RulesId {
         self.earlier().first().copied().unwrap_or(self.id())
+    }
+
+    /// The base that the game had before any release moved it. Stored logs depend on this, so it never changes.
+    fn first_base(&self) -> RulesId {
+        self.base()
     }
 
     /// For rehearsing an upgrade: fields that no release knows yet, with which every request between peers is to end.
@@ -95,8 +100,8 @@ pub trait Game: Send + Sync {
         String::new()
     }
 
-    /// A cell that nobody has entered, under the *first* rules that were released. Its founders each make it, and an
-    /// upgrade may come between two of them.
+    /// A cell that nobody has entered, under the *first* rules that were released. The platform then
+    /// [upgrades](Cell::upgrade) it to those that its birth names.
     fn create(&self, world: &World, cell: CellId) -> Box<dyn Cell>;
 
     /// Undoes [`Cell::save`].
@@ -372,7 +377,7 @@ pub struct Arrival<'a> {
     pub player: PlayerId,
     /// From [`Cell::depart`] or [`Game::avatar`].
     pub avatar: &'a [u8],
-    /// The version of the rules that gave it, or 0 for the [base](Game::base). They are never later than the cell's.
+    /// The version of the rules that gave it, or 0 for the [first base](Game::first_base). They are never later than the cell's.
     pub rules: u16,
     pub from: CellId,
     /// Whose invite a new player came by.
@@ -392,7 +397,7 @@ pub struct Intent {
     pub bulk: usize,
     /// It may store a chunk of its own, of at most this length. However short, that takes a block of every host's disk.
     pub stores: Option<usize>,
-    /// The version of the rules that brought it, if they came after the [base](Game::base). Until then it is refused.
+    /// The version of the rules that brought it, if they came after the [first base](Game::first_base). Until then it is refused.
     pub since: u16,
 }
 

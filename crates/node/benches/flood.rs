@@ -108,7 +108,7 @@ fn call(line: &mut Line, victim: Victim) {
         let (now, socket) = (Time::default() + line.start.elapsed(), number % line.sockets.len());
         let id = &mut ids[number % MAX_CALLERS];
         callers.remove(id);
-        let mut caller = Links::new(&new_identity(line), &victim.world, rules::BASE, Rng::with_seed(1), now);
+        let mut caller = Links::new(&new_identity(line), &victim.world, rules::base(), Rng::with_seed(1), now);
         caller.send(now, &victim.contact, Class::Lookup, vec![0].into(), Blob::default());
         for (to, datagram) in caller.flush(now) {
             *id = session_of(&datagram);

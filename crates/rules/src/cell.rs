@@ -125,7 +125,7 @@ impl Cell {
     pub fn upgrade(&mut self, out: &mut Effects) {
         if let Some(next) = crate::id::after(self.view.rules) {
             self.emit(Event::Upgraded { rules: next.version }, out);
-            if next.version == crate::id::READ_COUNTS {
+            if next.version == crate::legacy::READ_COUNTS {
                 self.mail.name_twins();
             }
         }
@@ -133,7 +133,7 @@ impl Cell {
 
     /// See [`game::Cell::set_tables`]. A craft that has begun keeps its time.
     pub fn set_catalog(&mut self, mut catalog: crate::Overrides, out: &mut Effects) {
-        if self.view.rules >= crate::id::SAFE_PATCHES {
+        if self.view.rules >= crate::legacy::SAFE_PATCHES {
             catalog = catalog.keeping(&self.view.catalog, self.view.buildings.iter().map(|it| it.design));
         }
         if catalog != self.view.catalog {
@@ -229,7 +229,7 @@ impl Cell {
                 *sealed = self.inscribe(player, Some(*building), inscription, out);
             }
             (Event::Wrote { sealed, .. }, Action::Write { data }) => *sealed = self.inscribe(player, None, data, out),
-            (Event::Said { .. }, _) if self.view.rules >= crate::id::PACED_CHAT && !self.view.sandbox => {
+            (Event::Said { .. }, _) if self.view.rules >= crate::legacy::PACED_CHAT && !self.view.sandbox => {
                 self.chat_pace.charge(player, self.tick)?
             }
             _ => {}

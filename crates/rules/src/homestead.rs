@@ -194,12 +194,6 @@ impl View {
         self.homestead.as_ref()?.prices.iter().find(|price| price.stall == stall).map(|price| price.kind)
     }
 
-    /// Earlier rules knew a stall's takings only by their kind.
-    pub(crate) fn presume_takings(&mut self) {
-        let stock = self.buildings.iter().flat_map(|stall| stall.items.iter().map(|item| (stall.id, item)));
-        self.takings = stock.filter(|(stall, it)| self.price(*stall) == Some(it.kind)).map(|(_, it)| it.id).collect();
-    }
-
     /// How many items wait in a building at `tick`.
     pub fn ripe(&self, building: BuildingId, tick: Tick) -> u64 {
         let since = self.crop(building).and_then(|crop| self.season(tick).0.checked_sub(crop.ripe.0));
@@ -224,7 +218,7 @@ impl View {
     /// What harvests will use up, in that order.
     fn to_use_up<'a>(&self, building: &'a Building) -> impl Iterator<Item = &'a Item> {
         let input = self.catalog.design(building.design).input;
-        building.items.iter().filter(move |item| self.rules < crate::id::SAFE_PATCHES || Some(item.kind) == input)
+        building.items.iter().filter(move |item| self.rules < crate::legacy::SAFE_PATCHES || Some(item.kind) == input)
     }
 
     /// How many inputs a building holds, if it is a workshop. Those of finished items count until they are harvested.
@@ -363,7 +357,7 @@ impl View {
                 prices.extend(price.map(|kind| Price { stall, kind }));
             }
             Event::Bought { stall, got, gave, .. } => {
-                self.takings.extend((self.rules >= crate::id::TAKINGS).then_some(gave.id));
+                self.takings.extend((self.rules >= crate::legacy::TAKINGS).then_some(gave.id));
                 let stall = self.building_mut(stall)?;
                 stall.items.retain(|item| *item != got);
                 stall.items.push(gave);

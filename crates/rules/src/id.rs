@@ -4,34 +4,17 @@ use std::sync::LazyLock;
 
 use wire::{Hash, RulesId};
 
+use crate::legacy::RELEASED;
 use crate::limits::RULES_VERSION;
 use crate::{Catalog, catalog};
 
-/// Every cell begins under these rules.
-pub(crate) const FIRST: u16 = RELEASED[0].version;
-/// From these rules on, whatever is said, written or painted has its author's key, and a homestead follows its keepers' names.
-pub(crate) const AUTHORS: u16 = 18;
-/// From these on, chat has a limit.
-pub(crate) const PACED_CHAT: u16 = 18;
-/// From these on, a cell is on [`game::Platform::Second`].
-pub(crate) const SECOND_PLATFORM: u16 = 19;
-/// From these on, a patch leaves what is finished, may lower what it has raised, and lets no harvest use up a stored item.
-pub(crate) const SAFE_PATCHES: u16 = 19;
-/// From these on, a stall knows which items were paid to it.
-pub(crate) const TAKINGS: u16 = 19;
-/// From these on, a mailbox knows which letters have been shown.
-pub(crate) const READ_COUNTS: u16 = SECOND_PLATFORM;
-/// From these on, a new name or home brings back no friend who was forgotten.
-pub(crate) const UPDATE_CARDS: u16 = 19;
+/// The version of the rules that need no order. Raising it cuts a release off from the one before.
+const BASE_VERSION: u16 = 20;
 
-/// The rules of a world that has had no order. The release of rules 17 talks to no other, so nobody need be waited for.
-pub const BASE: RulesId = RulesId { version: 18, fingerprint: [0x23, 0x3d, 0xe8, 0x4d, 0x05, 0x9e] };
-/// The rules of each earlier release.
-pub(crate) const RELEASED: [RulesId; 3] = [
-    RulesId { version: 17, fingerprint: [0xc1, 0xc6, 0xf8, 0x0c, 0xf3, 0xf1] },
-    BASE,
-    RulesId { version: 19, fingerprint: [0x60, 0x6e, 0xc2, 0xc3, 0x94, 0x20] },
-];
+/// See [`game::Game::base`].
+pub fn base() -> RulesId {
+    after(BASE_VERSION - 1).expect("the base is no later than the latest rules")
+}
 
 /// It changes by itself with the catalog's numbers and the limits. A test sees to it that [`RULES_VERSION`] does with the code.
 pub fn id() -> RulesId {

@@ -13,7 +13,7 @@ use ts_rs::TS;
 use wire::{CellId, Hash, PlayerId, encode};
 
 use crate::decide::{nameable, require, sayable};
-use crate::id::{READ_COUNTS, UPDATE_CARDS};
+use crate::legacy::{READ_COUNTS, UPDATE_CARDS};
 use crate::limits::{MAX_CORRESPONDENTS, MAX_LETTERS, MAX_MAIL};
 use crate::receipts::{Novelty, Receipt, Receipts, Thread, beyond_dates};
 use crate::{Action, Breach};

@@ -40,19 +40,19 @@ impl Game for Driftmoor {
     }
 
     fn earlier(&self) -> &[RulesId] {
-        &crate::id::RELEASED
+        &crate::legacy::RELEASED
     }
 
     fn base(&self) -> RulesId {
-        crate::BASE
+        crate::base()
+    }
+
+    fn first_base(&self) -> RulesId {
+        crate::legacy::FIRST_BASE
     }
 
     fn read_tables(&self, in_force: &[u8], text: &str) -> Result<game::Tables, String> {
         revision::read(in_force, text)
-    }
-
-    fn check_tables(&self, rules: u16, in_force: &[u8], tables: &[u8]) -> Result<(), String> {
-        revision::check_under(rules, in_force, tables)
     }
 
     fn write_tables(&self, tables: &[u8]) -> String {
@@ -60,7 +60,7 @@ impl Game for Driftmoor {
     }
 
     fn create(&self, world: &World, cell: CellId) -> Box<dyn game::Cell> {
-        Box::new(Cell::new(world, cell).under(crate::id::FIRST))
+        Box::new(Cell::new(world, cell).under(crate::legacy::FIRST))
     }
 
     fn load(&self, saved: &Saved) -> Result<Box<dyn game::Cell>, Malformed> {
@@ -72,7 +72,7 @@ impl Game for Driftmoor {
     }
 
     fn recall(&self, view: Bytes, private: Bytes) -> Result<(Bytes, Bytes), Malformed> {
-        stored::scene_of_17(&view, &private).or_else(|_| decode::<View>(&view).map(|_| (view, private)))
+        crate::legacy::rules_17::scene(&view, &private).or_else(|_| decode::<View>(&view).map(|_| (view, private)))
     }
 
     fn avatar(&self, player: PlayerId, name: &str) -> Bytes {
@@ -171,7 +171,11 @@ impl game::Cell for Cell {
     }
 
     fn platform(&self) -> game::Platform {
-        if self.as_view().rules >= crate::id::SECOND_PLATFORM { game::Platform::Second } else { game::Platform::First }
+        if self.as_view().rules >= crate::legacy::SECOND_PLATFORM {
+            game::Platform::Second
+        } else {
+            game::Platform::First
+        }
     }
 
     fn upgrade(&mut self, _: Tick, out: &mut game::Effects) {

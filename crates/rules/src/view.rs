@@ -225,7 +225,7 @@ impl View {
 
     /// The key that goes with what the avatar in `slot` says or writes.
     pub(crate) fn author(&self, slot: Slot) -> Option<PlayerId> {
-        self.player_at(slot).filter(|_| self.rules >= crate::id::AUTHORS)
+        self.player_at(slot).filter(|_| self.rules >= crate::legacy::AUTHORS)
     }
 
     /// This searches. A slot stays the same until its avatar leaves or departs, so it can be remembered.
@@ -300,11 +300,11 @@ impl View {
         match event {
             Event::Upgraded { rules } => {
                 self.rules = *rules;
-                if *rules == crate::id::TAKINGS {
+                if *rules == crate::legacy::TAKINGS {
                     self.presume_takings();
                 }
             }
-            Event::Patched { catalog } if self.rules < crate::id::SAFE_PATCHES => self.catalog = catalog.clone(),
+            Event::Patched { catalog } if self.rules < crate::legacy::SAFE_PATCHES => self.catalog = catalog.clone(),
             Event::Patched { catalog } => {
                 let growth = self.growth(tick);
                 self.catalog = catalog.clone();

@@ -126,7 +126,7 @@ impl OrderTerms {
 }
 
 impl Order {
-    /// It goes into every cell's log and checkpoint, and its tables into every view.
+    /// It goes into every cell's log and checkpoint, and its tables into every view. A recovery key adds up to 250 bytes.
     pub const MAX_LEN: usize = 12 << 10;
 
     /// Order 0, with which a new world begins under `rules`.
@@ -173,13 +173,11 @@ impl Order {
         self.terms.charter.takeover().map_or(0, |it| it.number)
     }
 
-    /// The most bytes that it can take once a recovery key has been named and used.
-    pub fn len_with_takeover(&self) -> usize {
-        let (mut longest, (key, signature)) = (self.clone(), self.author);
-        let takeover = Some((Takeover { number: u16::MAX, by: key, is_first_key_stolen: true }, signature));
-        longest.terms.charter.recovery = Some(Box::new(Recovery { key, named: signature, takeover }));
-        (longest.terms.charter.serial, longest.terms.number) = (u32::MAX, u32::MAX);
-        encoded_len(&longest)
+    /// The bytes that count towards [`Self::MAX_LEN`]. A takeover adds none, so no patch can leave it without room.
+    pub fn counted_len(&self) -> usize {
+        let mut terms = OrderTerms { number: 0, ..self.terms.clone() };
+        (terms.charter.serial, terms.charter.recovery) = (0, None);
+        encoded_len(&Self { terms, ..*self })
     }
 
     /// Whether no deputy is to sign on top of it. The encoding has no field for that, so it names a deputy that nobody can be.
@@ -230,7 +228,7 @@ impl Order {
     pub fn supersedes(&self, last: Rank, world: &World) -> bool {
         let rank = self.rank();
         let keeps_recovery_key = last.recovery_key.is_none() || last.recovery_key == rank.recovery_key;
-        encoded_len(self) <= Self::MAX_LEN && rank > last && keeps_recovery_key && self.is_genuine(world)
+        rank > last && self.counted_len() <= Self::MAX_LEN && keeps_recovery_key && self.is_genuine(world)
     }
 
     pub fn rank(&self) -> Rank {

@@ -15,7 +15,7 @@ struct Lone {
 impl Lone {
     fn new(me: usize) -> Self {
         let now = Time::default();
-        let mut links = Links::new(&IDENTITIES[me], &peers::world(), rules::BASE, Rng::with_seed(me as u64), now);
+        let mut links = Links::new(&IDENTITIES[me], &peers::world(), rules::base(), Rng::with_seed(me as u64), now);
         links.set_filter(Some(Box::new(|_, _| false)));
         links.listen_at(now, contact(me).addr);
         (0..CAST).filter(|peer| *peer != me).for_each(|peer| links.hold(now, contact(peer)));

@@ -25,7 +25,7 @@ impl Trio {
     fn new() -> Self {
         let now = Time::default();
         let links = std::array::from_fn(|me| {
-            let mut links = Links::new(&IDENTITIES[me], &peers::world(), rules::BASE, Rng::with_seed(me as u64), now);
+            let mut links = Links::new(&IDENTITIES[me], &peers::world(), rules::base(), Rng::with_seed(me as u64), now);
             (0..3).for_each(|peer| links.hold(now, contact(peer)));
             links
         });

@@ -68,16 +68,16 @@ impl Game for Next {
         Driftmoor.base()
     }
 
+    fn first_base(&self) -> RulesId {
+        Driftmoor.first_base()
+    }
+
     fn later_fields(&self) -> &'static [u8] {
         &[1]
     }
 
     fn read_tables(&self, in_force: &[u8], text: &str) -> Result<Tables, String> {
         Driftmoor.read_tables(in_force, text)
-    }
-
-    fn check_tables(&self, rules: u16, in_force: &[u8], tables: &[u8]) -> Result<(), String> {
-        Driftmoor.check_tables(rules, in_force, tables)
     }
 
     fn letters(&self, private: &[u8]) -> Vec<game::Letter> {

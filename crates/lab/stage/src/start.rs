@@ -134,7 +134,7 @@ impl StartingWorld {
             let chunks: Vec<_> = pages(population, id).into_iter().map(|page| (name(page), page)).collect();
             let mut game = Cell::new(world, id);
             if population.scenario().world.base_rules {
-                game = game.under(rules::BASE.version);
+                game = game.under(rules::base().version);
             }
             let written = chunks.iter().filter(|(_, page)| page.patch().is_none());
             let of_kind = |mural| written.clone().filter(move |(_, page)| (page.index == MURAL) == mural).map(|c| c.0);

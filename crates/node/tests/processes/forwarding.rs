@@ -27,7 +27,7 @@ impl Guest {
         let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
         socket.set_nonblocking(true).unwrap();
         let me = Contact::new(identity.id(), socket.local_addr().unwrap());
-        let links = Links::new(&identity, &invite.world, rules::BASE, Rng::with_seed(number.into()), Time::default());
+        let links = Links::new(&identity, &invite.world, rules::base(), Rng::with_seed(number.into()), Time::default());
         Self { me, socket, links, datagram_bytes: 0, message_bytes: 0 }
     }
 

@@ -14,7 +14,7 @@ use super::cargo;
 use super::survey::{Newest, Survey, latest};
 use crate::Key;
 use crate::cell::{
-    Clocks, Instance, Invites, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, ordered_rules, tree,
+    Clocks, Instance, Invites, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, rules_version, tree,
 };
 
 /// A world that has yet to be given to its founder.
@@ -169,10 +169,10 @@ impl Survey {
         for (cell, mut state) in chosen {
             for (player, at) in state.residents().filter(|(player, at)| places[player] != *at).collect::<Vec<_>>() {
                 let avatar = state.game.depart(player, cell, &mut cells.effects);
-                former.push(Body { player, avatar, rules: state.ordered_rules(), at });
+                former.push(Body { player, avatar, rules: state.rules_version(), at });
                 doubled_avatars.extend(Some(player).filter(|_| shows_a_loss && !outdated.contains(&cell)));
             }
-            order.iter().for_each(|order| state.game.switch(order, &mut cells.effects));
+            state.game.catch_up(order.as_ref(), &mut cells.effects);
             cells.games.insert(cell, state.game);
             versions.insert(cell, state.version);
             invites.insert(cell, state.invites);
@@ -322,7 +322,7 @@ impl Cells {
     }
 
     fn keep_writings(&mut self, later: &mut Instance) {
-        self.order.iter().for_each(|order| later.switch(order, &mut self.effects));
+        later.catch_up(self.order.as_ref(), &mut self.effects);
         self.get(later.id()).0.keep_writings(later);
     }
 
@@ -331,7 +331,7 @@ impl Cells {
     fn return_the_rest(&mut self, at: Whereabouts, former: Body, mut gone: cargo::Items) -> bool {
         let mut game = untouched(self.rules, &self.world, self.order.as_ref(), at.cell);
         former.enter(&mut game, &mut self.effects).expect("it has just departed");
-        let (player, rules, count) = (former.player, ordered_rules(self.rules, self.order.as_ref()), gone.len());
+        let (player, rules, count) = (former.player, rules_version(self.rules, self.order.as_ref()), gone.len());
         cargo::drop_seen(&mut game, &mut gone);
         if gone.len() > count {
             // Two bodies in one cell become one, which is the last to arrive with the things of both.
@@ -348,7 +348,7 @@ impl Cells {
         for (player, at) in state.residents().collect::<Vec<_>>() {
             bodies.push(Body {
                 player,
-                rules: state.ordered_rules(),
+                rules: state.rules_version(),
                 avatar: state.game.depart(player, at.cell, &mut self.effects),
                 at,
             });
@@ -365,7 +365,7 @@ impl Cells {
         game.salvage(&self.world, Loss { movables: true, chunks: &[] });
         Body {
             player,
-            rules: ordered_rules(self.rules, self.order.as_ref()),
+            rules: rules_version(self.rules, self.order.as_ref()),
             avatar: game.depart(player, at.cell, &mut self.effects),
             at,
         }

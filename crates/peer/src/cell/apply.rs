@@ -123,6 +123,7 @@ impl State {
             Command::CreateChild(child, founders) => {
                 if tree::parent(child) == Some(self.id()) && !self.children.contains_key(&child) {
                     self.children.insert(child, Child { era: Era::of(setting.epoch), founders });
+                    self.name_rules_of(child);
                     setting.out.facts.push(Fact::ChildCreated(child));
                 }
             }
@@ -133,6 +134,7 @@ impl State {
             }
             Command::Settle(child) => {
                 self.children.entry(child).and_modify(|child| child.founders.clear());
+                self.additions.births.remove(&child);
             }
             Command::Crew(crew) => self.crew = crew,
             Command::Mail(from, serial, mail) => {
@@ -152,8 +154,10 @@ impl State {
                 self.custody.obey(ward, command, setting.planted);
                 setting.out.facts.push(Fact::Thaw(ward));
             }
-            Command::Upgrade(next) => self.play(setting, None, |game, effects| game.upgrade(next, effects)),
-            Command::Switch(order) => self.switch(setting, *order),
+            Command::Rebase(rules) => self.rebase(setting, rules),
+            Command::Switch { order, signed_on } => self.switch(setting, *order, signed_on.map(|it| *it)),
+            Command::OldUpgrade(next) => self.old_upgrade(setting, next),
+            Command::OldSwitch(order) => self.old_switch(setting, *order),
             Command::Invites(change) => self.invites.apply(change),
             Command::InvitesOfFormat16(change) => self.invites.apply_as_format_16(change),
         }
@@ -208,7 +212,7 @@ impl State {
 
     fn act(&mut self, setting: &mut Setting, player: PlayerId, id: ActionId, action: &[u8]) -> Option<Outcome> {
         let intent = self.game.rules().inspect(action).ok()?;
-        if intent.since > self.ordered_rules() {
+        if intent.since > self.rules_version() {
             return None;
         }
         let result = match intent.way {
@@ -259,7 +263,7 @@ impl State {
         if !self.note_at_home(player, trail) {
             self.border.trails.insert(player, trail);
         }
-        let landing = Landing { beside: None, rules: self.ordered_rules() };
+        let landing = Landing { beside: None, rules: self.rules_version() };
         let number = self.border.send(to, Traveller { player, avatar, session, landing, epoch: setting.epoch });
         setting.out.facts.push(Fact::Departed { player, number });
         Some(())
@@ -267,7 +271,7 @@ impl State {
 
     fn admit(&mut self, setting: &mut Setting, from: CellId, traveller: Traveller) -> Result<(), Malformed> {
         let Traveller { player, avatar, mut session, landing: Landing { beside, rules }, .. } = traveller;
-        if rules > self.ordered_rules() {
+        if rules > self.rules_version() {
             return Err(Malformed);
         }
         // After a loss it may meet a copy of itself, which its home may name.

@@ -106,12 +106,12 @@ pub(crate) enum Command {
     Adopt(CellId),
     /// This copy of the avatar is the one that is played in this era.
     Date(PlayerId, Era),
-    /// The cell goes on under these rules, if they are the next after its own and need no order.
-    Upgrade(wire::RulesId),
+    /// What is now `Rebase`, one version at a time and no further than the first base.
+    OldUpgrade(wire::RulesId),
     /// At the home of an invite's maker.
     Invites(InviteChange),
-    /// The cell goes on under this order, if that is genuine and outranks its last.
-    Switch(Box<wire::Order>),
+    /// What is now `Switch`, with a stricter limit of length.
+    OldSwitch(Box<wire::Order>),
     /// Another cell's word. It counts if its certificate is sound.
     Import(Box<Import>),
     /// The sender knows its request by `serial`. Dates are by the coordinator's clock, and only shown.
@@ -164,6 +164,15 @@ pub(crate) enum Command {
 
     /// Followers check it before they take the entry. Applying ignores it.
     Countersign(Box<super::Countersignature>),
+
+    /// The cell goes on under these rules, if they need no order and are later than its own.
+    Rebase(wire::RulesId),
+    /// The cell goes on under this order, if that is genuine and outranks its last. One that is being put in sequence counts
+    /// only on top of the order that it was signed on.
+    Switch {
+        order: Box<wire::Order>,
+        signed_on: Option<Box<wire::Rank>>,
+    },
 }
 
 impl Command {
@@ -177,7 +186,8 @@ impl Command {
             InvitesOfFormat16(_) | EndSearch(_) | Adopt(_) | Date(..) => true,
             Act { .. } | Depart { .. } | Abort { .. } | Login { .. } | Register { .. } | Logout(_) => false,
             Reserve { .. } | Import(_) | CreateChild(..) | Settle(_) | Crew(_) | Mail(..) | Thaw(..) => false,
-            Upgrade(_) | Invites(_) | Switch(_) | Moderate { .. } | ListNewcomer { .. } => false,
+            OldUpgrade(_) | Invites(_) | OldSwitch(_) | Moderate { .. } | ListNewcomer { .. } => false,
+            Rebase(_) | Switch { .. } => false,
             Countersign(_) => false,
         }
     }

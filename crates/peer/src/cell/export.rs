@@ -193,11 +193,8 @@ mod tests {
     fn under_way() -> (State, State, Box<Delivery>) {
         let player = Contact::new(wire::PeerId([3; 32]), NOWHERE);
         let home = tree::home_of(&world(), player.id);
-        let [mut source, destination] = [home, CellId(1 - home.0)].map(|id| {
-            let mut state = State::new(Instance::create(&rules::Driftmoor, &world(), id));
-            apply(&mut state, Command::Upgrade(game::Game::base(&rules::Driftmoor)));
-            state
-        });
+        let [mut source, destination] =
+            [home, CellId(1 - home.0)].map(|id| State::new(Instance::create(&rules::Driftmoor, &world(), id)));
         let start = Start { name: "Ada".into(), cell: destination.id(), beside: None };
         apply(&mut source, Command::OldRegister { player, login: Login::default(), start });
         let (_, delivery) = source.border.delivery(TransferNumber::FIRST).unwrap();

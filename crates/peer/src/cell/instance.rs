@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use game::{Arrival, Breach, Cell, Effects, Game, Loss, Saved};
 use group::Era;
 use serde::{Serialize, Serializer};
-use wire::{Bytes, CellId, Malformed, PlayerId, RulesId, Tick, World};
+use wire::{Bytes, CellId, Malformed, PlayerId, Tick, World};
 
 pub(crate) struct Instance {
     rules: &'static dyn Game,
@@ -24,8 +24,15 @@ impl Serialize for Instance {
 }
 
 impl Instance {
+    /// An untouched cell under the base rules.
     pub fn create(rules: &'static dyn Game, world: &World, id: CellId) -> Self {
-        Self::resume(rules, id, rules.create(world, id), Tick(0), [])
+        Self::under(rules, world, id, rules.base().version)
+    }
+
+    pub fn under(rules: &'static dyn Game, world: &World, id: CellId, version: u16) -> Self {
+        let mut game = Self::resume(rules, id, rules.create(world, id), Tick(0), []);
+        game.upgrade_to(version, &mut Effects::default());
+        game
     }
 
     pub fn resume(
@@ -79,18 +86,32 @@ impl Instance {
         self.cell.set_era(era.0);
     }
 
-    pub(super) fn upgrade(&mut self, next: RulesId, out: &mut Effects) {
-        if self.cell.next_rules() == Some(next) && next.version <= self.rules.base().version {
-            self.cell.upgrade(self.tick, out);
+    fn is_below(&self, version: u16) -> bool {
+        self.cell.next_rules().is_some_and(|next| next.version <= version)
+    }
+
+    pub(super) fn lacks_base(&self) -> bool {
+        self.is_below(self.rules.base().version)
+    }
+
+    pub(super) fn upgrade_to(&mut self, version: u16, out: &mut Effects) {
+        for _ in self.rules.earlier() {
+            if self.is_below(version) {
+                self.cell.upgrade(self.tick, out);
+            }
+        }
+    }
+
+    /// For a cell that is in no log: it takes up the base rules, and then the world's order.
+    pub fn catch_up(&mut self, order: Option<&wire::Order>, out: &mut Effects) {
+        self.upgrade_to(self.rules.base().version, out);
+        if let Some(order) = order {
+            self.switch(order, out);
         }
     }
 
     pub fn switch(&mut self, order: &wire::Order, out: &mut Effects) {
-        for _ in self.rules.earlier() {
-            if self.cell.next_rules().is_some_and(|next| next.version <= order.rules().version) {
-                self.cell.upgrade(self.tick, out);
-            }
-        }
+        self.upgrade_to(order.rules().version, out);
         self.cell.set_tables(&order.terms.tables, out);
     }
 

@@ -214,15 +214,15 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue 377: avatars are sent home")]
-    fn under_rules_18_an_order_that_adds_nothing_leaves_room_for_as_many() {
-        let cell = Box::new(rules::Cell::new(&world(), HERE).under(18));
+    fn a_cell_of_rules_18_with_an_order_that_adds_nothing_has_room_for_as_many_once_it_is_played() {
         let (mut state, mut elsewhere) =
-            (State::new(Instance::resume(&rules::Driftmoor, HERE, cell, wire::Tick(0), [])), Border::default());
-        let (founder, terms) = (wire::Identity::from_secret([1; 32]), wire::OrderTerms::first(rules::BASE));
+            (State::new(Instance::under(&rules::Driftmoor, &world(), HERE, 18)), Border::default());
+        let first_base = Game::first_base(&rules::Driftmoor);
+        let (founder, terms) = (wire::Identity::from_secret([1; 32]), wire::OrderTerms::first(first_base));
         state.inherit_order(wire::Order::sign(&founder, &world().founded_by(founder.id()), None, terms));
+        obey(&mut state, Command::Rebase(rules::base()));
         players(false).take(MAX_LODGED).for_each(|guest| _ = lodge(&mut state, &mut elsewhere, guest));
-        assert!(state.border.outbound.is_empty(), "known issue 377: avatars are sent home");
+        assert!(state.border.outbound.is_empty(), "avatars are sent home");
     }
 
     #[test]
@@ -231,9 +231,9 @@ mod tests {
             (State::new(Instance::create(&rules::Driftmoor, &world(), HERE)), Border::default());
         let (founder, terms) = (wire::Identity::from_secret([1; 32]), wire::OrderTerms::first(rules::id()));
         state.inherit_order(wire::Order::sign(&founder, &world().founded_by(founder.id()), None, terms));
-        players(false).take(MAX_LODGED).for_each(|guest| _ = lodge(&mut state, &mut elsewhere, guest));
-        let each =
-            wire::encoded_len(&laden_with(founder.id(), "from_a_patch".parse().unwrap())) + 3 * size_of::<PlayerId>();
+        let laden = |player| laden_with(player, "from_a_patch".parse().unwrap());
+        players(false).take(MAX_LODGED).for_each(|guest| _ = lodge_as(&mut state, &mut elsewhere, laden(guest)));
+        let each = wire::encoded_len(&laden(founder.id())) + 3 * size_of::<PlayerId>();
         let beside = group::EpochHistory::BESIDE_A_FULL_STATE + 2 * wire::Order::MAX_LEN;
         assert!((MAX_HOMED + state.sessions.len()) * each + beside < link::MAX_MESSAGE, "{each} bytes each");
     }

@@ -10,7 +10,12 @@ use super::moderation::StoredInbox;
 
 /// The state that came with disk format 19. No command of an earlier format may change it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Additions {}
+pub(crate) struct Additions {
+    /// The version of the base rules that the cell has taken up, or 0 for the game's first base.
+    pub base: u16,
+    /// The same for each child whose founders have yet to wake, as it was at the birth.
+    pub births: std::collections::BTreeMap<wire::CellId, u16>,
+}
 
 #[derive(Default)]
 pub(super) struct Tail<'a> {

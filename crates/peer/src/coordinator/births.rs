@@ -258,7 +258,8 @@ impl Coordinator {
             desk.env.routes.warm(&mut desk.env.net, child);
         }
         for (_, founder) in &founders {
-            let wake = SeatTalk::Wake { parent: self.cell, era, voters: founders.clone() };
+            let wake =
+                SeatTalk::Wake { parent: self.cell, era, rules: desk.state.rules_of(child), voters: founders.clone() };
             desk.env.net.send(founder, Message::Seat(child, wake));
         }
         self.births.get(&child).inspect(|birth| introduce(desk, child, &founders, &birth.askers));

@@ -53,9 +53,10 @@ pub(super) fn countersign(Desk { env, group, state, .. }: &Desk, commands: &mut 
     let is_about_to = || {
         let mut logged = group.entries_after(group.applied()).flat_map(|(_, it)| Proposal::of(env.game, it)).flatten();
         let out = &mut Applied::default();
-        logged.any(|it| matches!(it.commands.first(), Some(Command::Switch(_) | Command::Upgrade(_))))
-            && State::replay(env.game, &env.net.world, env.planted, group.checkpoint(), group.entries(), out)
-                .is_some_and(|it| it.wants_countersignatures())
+        logged.any(|it| {
+            matches!(it.commands.first(), Some(Command::Rebase(_) | Command::Switch { .. } | Command::OldSwitch(_)))
+        }) && State::replay(env.game, &env.net.world, env.planted, group.checkpoint(), group.entries(), out)
+            .is_some_and(|it| it.wants_countersignatures())
     };
     if imports_among(commands).next().is_some()
         && group.proposed_configs().iter().any(|config| config.voters().count() >= SHED_FLOOR)

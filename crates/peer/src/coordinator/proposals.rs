@@ -106,8 +106,10 @@ impl Coordinator {
         desk.group.expect_entries_every(self.tick_interval(&desk.env.net));
         self.draft(desk, &data);
         let index = desk.group.propose(data);
-        if let (Some(_), Some(Command::Switch(order))) = (index, proposal.commands.first()) {
-            self.proposed_order = order.rank();
+        for command in proposal.commands.iter().filter(|_| index.is_some()) {
+            if let Command::Switch { order, .. } = command {
+                self.proposed_order = order.rank();
+            }
         }
         index.is_none().then(|| self.drop_drafts());
         for (.., awaited) in &mut self.questions {

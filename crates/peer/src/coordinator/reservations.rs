@@ -65,7 +65,7 @@ impl Coordinator {
         {
             // The reservation follows all the same, since too few of the others may be able to tell the source.
             if self.seems_fit(desk) {
-                let rules = Some(desk.state.ordered_rules());
+                let rules = Some(desk.state.rules_version());
                 say_fit(desk.env, desk.group, self.cell, (source, asker), (player.id, id), rules);
             }
             self.reserve(desk, player, source, id, 0);
@@ -74,7 +74,7 @@ impl Coordinator {
 
     pub(super) fn reserve(&mut self, desk: &mut Desk, traveller: Contact, from: CellId, id: ActionId, rules: u16) {
         let player = traveller.id;
-        if rules <= desk.state.ordered_rules() && self.can_answer_from_memory(desk) {
+        if rules <= desk.state.rules_version() && self.can_answer_from_memory(desk) {
             self.answer_crossing(desk, player, from, id, true);
         } else if self.under_way.insert(Repeatable::Reservation(player)) {
             self.introduce(desk, traveller);
@@ -87,7 +87,7 @@ impl Coordinator {
     }
 
     pub(super) fn answer_crossing(&self, desk: &mut Desk, player: PlayerId, from: CellId, id: ActionId, room: bool) {
-        self.send_to_cell(desk, from, CellMessage::Reserved { player, id, room, rules: desk.state.ordered_rules() });
+        self.send_to_cell(desk, from, CellMessage::Reserved { player, id, room, rules: desk.state.rules_version() });
     }
 
     fn can_answer_from_memory(&self, desk: &Desk) -> bool {

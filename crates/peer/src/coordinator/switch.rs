@@ -1,4 +1,4 @@
-//! Bringing a cell up to the world's latest order. That heads the next entry, so it costs no trip, and nothing at all
+//! Bringing a cell up to the base rules and the world's latest order. That heads the next entry, so it costs no trip, and nothing at all
 //! in a cell that sleeps.
 //!
 //! The root's log also puts new orders in sequence: it takes one only on top of the order that it was signed on. The
@@ -62,20 +62,24 @@ impl Coordinator {
     }
 
     /// What must come before anything new is done.
-    pub(super) fn heading(&self, desk: &Desk) -> Option<Command> {
+    /// The base rules come first, so that no order's tables are taken up under earlier ones.
+    pub(super) fn heading(&self, desk: &Desk) -> Vec<Command> {
         let orders = &desk.env.net.orders;
         let due = orders.latest().filter(|_| orders.rank() > desk.state.rank().max(self.proposed_order));
-        if let Some(order) = due.filter(|order| can_run(desk, order.rules(), 0)).or_else(|| self.offered_order(desk)) {
-            return Some(Command::Switch(Box::new(order.clone())));
-        }
-        let next = desk.state.game.cell().next_rules();
-        next.filter(|next| next.version <= desk.env.game.base().version).map(Command::Upgrade)
+        let (order, signed_on) = match due.filter(|order| can_run(desk, order.rules(), 0)) {
+            Some(order) => (Some(order), None),
+            None => (self.offered_order(desk), Some(desk.state.rank())),
+        };
+        let rebase = desk.state.lacks_base().then(|| Command::Rebase(desk.env.game.base()));
+        let switch =
+            order.map(|it| Command::Switch { order: Box::new(it.clone()), signed_on: signed_on.map(Box::new) });
+        rebase.into_iter().chain(switch).collect()
     }
 
     /// Whether an avatar of these rules will be able to land. A newborn's voters have yet to say what they run, and will have by then.
     pub(super) fn will_have(&self, desk: &Desk, rules: u16) -> bool {
         let ordered = desk.env.net.orders.latest().map(Order::rules);
-        rules <= desk.state.ordered_rules()
+        rules <= desk.state.rules_version().max(desk.env.game.base().version)
             || ordered.is_some_and(|it| rules <= it.version && can_run(desk, it, it.version))
     }
 }
@@ -87,7 +91,7 @@ fn can_run(desk: &Desk, rules: RulesId, presumed: u16) -> bool {
     if desk.env.game.opens(rules).is_err() {
         return false;
     }
-    if rules.version <= desk.state.ordered_rules().max(desk.env.game.base().version) {
+    if rules.version <= desk.state.rules_version().max(desk.env.game.base().version) {
         return true;
     }
     let (net, config) = (&desk.env.net, desk.group.config());

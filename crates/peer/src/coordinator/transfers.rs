@@ -99,7 +99,7 @@ impl Coordinator {
             player: crossing.player,
             id: crossing.key.id,
             vitals,
-            rules: desk.state.ordered_rules(),
+            rules: desk.state.rules_version(),
         };
         // The voter who has answered our lookup can pass it on sooner than a handshake would end.
         let net = &mut desk.env.net;
@@ -206,7 +206,7 @@ impl Coordinator {
                 self.seek_endorsement(desk, from);
             }
             CellMessage::Hello => {}
-            CellMessage::Reserved { rules, .. } if rules < desk.state.ordered_rules() => {}
+            CellMessage::Reserved { rules, .. } if rules < desk.state.rules_version() => {}
             CellMessage::Reserved { player, id, room, .. } => {
                 if let Some(crossing) = self.crossings.get(&player).filter(|it| it.key.id == id && it.to == from) {
                     if crossing.was_unknown {
@@ -219,7 +219,7 @@ impl Coordinator {
                 if let Some(crossing) = self.crossings.get_mut(&player).filter(|it| it.key.id == id && it.to == from)
                     && let Some(hint) = desk.env.routes.vouched(now, from).filter(|it| it.config == config)
                     && (hint.coordinator.is_some_and(|it| it.id != teller.id)
-                        || rules >= Some(desk.state.ordered_rules()))
+                        || rules >= Some(desk.state.rules_version()))
                     && crossing.count_fit(hint, teller.id, epoch)
                 {
                     self.conclude(now, player, None);

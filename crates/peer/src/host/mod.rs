@@ -38,7 +38,7 @@ use self::thaw::deposits::Deposits;
 use self::thaw::promises::Promises;
 pub(crate) use self::thaw::promises::bond_key;
 use self::turns::Turns;
-use crate::cell::{Clock, Instance, NewClocks, State, tree};
+use crate::cell::{Clock, NewClocks, State, base_version, tree};
 use crate::env::Env;
 use crate::message::{Hint, Message, OfferTalk};
 use crate::net::{Net, Quest};
@@ -74,8 +74,8 @@ pub(crate) struct Host {
 }
 
 /// A cell as it is when born.
-fn newborn(env: &Env, cell: CellId, era: Era, founders: &[(MemberId, Contact)]) -> LogSnapshot {
-    let (state, chunks) = State::new(Instance::create(env.game, &env.net.world, cell)).checkpoint();
+fn newborn(env: &Env, cell: CellId, era: Era, rules: u16, founders: &[(MemberId, Contact)]) -> LogSnapshot {
+    let (state, chunks) = State::newborn(env.game, &env.net.world, cell, rules).checkpoint();
     LogSnapshot::first_in(era, Configuration::of_voters(founders), state, chunks)
 }
 
@@ -101,7 +101,7 @@ impl Host {
     /// Begins a world, as the one voter of its root.
     pub fn found(&mut self, env: &mut Env) {
         let seat = MemberId::draw(&mut env.secrets);
-        let snapshot = newborn(env, tree::ROOT, Era::default(), &[(seat, env.net.me)]);
+        let snapshot = newborn(env, tree::ROOT, Era::default(), base_version(env.game), &[(seat, env.net.me)]);
         self.fill(env, tree::ROOT, seat, Seat { doubt: None, clock: Clock::new(env.net.now) }, snapshot);
     }
 

@@ -14,8 +14,8 @@ pub(crate) enum SeatTalk {
     Invite { chunks: Vec<ChunkRef>, voters: Vec<Contact>, ahead: usize, tick: Tick },
     /// Keep a seat on disk in a cell that `parent` may create.
     Prepare { parent: CellId, account: Box<super::Hint> },
-    /// The parent has committed this founding configuration, whose first voter is to coordinate.
-    Wake { parent: CellId, era: Era, voters: Vec<(MemberId, Contact)> },
+    /// The parent has committed this founding configuration, whose first voter is to coordinate, and the version of its rules.
+    Wake { parent: CellId, era: Era, rules: u16, voters: Vec<(MemberId, Contact)> },
 }
 
 /// The answers to [`SeatTalk`], addressed to the cell that asked.

@@ -167,7 +167,7 @@ impl Peer {
         let (contacts, names) = (self.best_contacts(), self.host_names.all(net.me.id).take(INVITE_NAMES).collect());
         Invite {
             world: net.world,
-            rules: self.terms().charter.rules,
+            rules: self.rules_in_force(),
             code,
             permit: Some(Box::new(permit)),
             cell,

@@ -1,7 +1,7 @@
 //! A client's requests about orders: giving one, and reading what is in force.
 
 use protocol::{Amendment, InForce, Reply, Tag};
-use wire::{Bytes, Charter, Data, Order, OrderTerms, PeerId, decode, encoded_len, printable};
+use wire::{Bytes, Charter, Data, Order, OrderTerms, PeerId, RulesId, decode, printable};
 
 use super::signing::{Change, Draft};
 use crate::disk::Waiter;
@@ -9,6 +9,7 @@ use crate::env::Env;
 use crate::{ClientId, Peer};
 
 const MAX_DOWNLOAD: usize = 200;
+const NOT_LATER: &str = "nothing was ordered: that order is not the founder's, or is no later than the last";
 
 /// An amendment, with what its client knew of the lists that it replaces whole.
 pub(super) struct Patch {
@@ -31,8 +32,16 @@ impl Peer {
         self.env.net.orders.latest().map_or_else(|| OrderTerms::first(self.env.game.base()), Order::unlocked_terms)
     }
 
+    /// The later of the base and those that were ordered.
+    pub(super) fn rules_in_force(&self) -> RulesId {
+        let ordered = self.env.net.orders.latest().map(Order::rules);
+        let base = self.env.game.base();
+        ordered.filter(|it| it.version >= base.version).unwrap_or(base)
+    }
+
     pub fn in_force(&self) -> InForce {
-        let OrderTerms { number, charter: Charter { rules, download, deputies, .. }, .. } = self.terms();
+        let rules = self.rules_in_force();
+        let OrderTerms { number, charter: Charter { download, deputies, .. }, .. } = self.terms();
         InForce { order: number, rules: rules.version, own_rules: self.env.game.id().version, download, deputies }
     }
 
@@ -71,17 +80,31 @@ impl Peer {
         Reply::Ordered { tag, order: number, changes }
     }
 
-    /// Passes on an order that was signed elsewhere, as if another peer had sent it.
+    /// Takes an order that was signed elsewhere. A patch is put in sequence like any other. A release or a takeover cannot wait for that.
     pub(super) fn publish_order(&mut self, client: ClientId, tag: Tag, order: &[u8]) {
-        let message = match decode(order).map(|order| self.env.take_order(order)) {
-            Ok(true) => {
+        let takeovers = self.env.net.orders.latest().map_or(0, Order::takeovers);
+        let message = match decode::<Order>(order) {
+            Ok(order) if !order.supersedes(self.env.net.orders.rank(), &self.env.net.world) => NOT_LATER.into(),
+            Ok(order) if order.rules().version <= self.rules_in_force().version && order.takeovers() == takeovers => {
+                return self.begin_order(client, tag, Change::Published(Box::new(order)));
+            }
+            Ok(order) => {
+                self.env.take_order(order);
                 let reply = Reply::Ordered { tag, order: self.terms().number, changes: Vec::new() };
                 return self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
             }
-            Ok(false) => "nothing was ordered: that order is not the founder's, or is no later than the last".into(),
             Err(why) => why.to_string(),
         };
         self.env.net.reply(client, Reply::Error { tag: Some(tag), message });
+    }
+
+    pub(super) fn draft_published(&self, order: &Order) -> Result<Option<Draft>, String> {
+        let net = &self.env.net;
+        let follows = net.orders.latest().is_none_or(|last| order.may_follow(last));
+        if !follows || !order.supersedes(net.orders.rank(), &net.world) {
+            return Err(NOT_LATER.into());
+        }
+        Ok(Some(Draft { order: order.clone(), changes: Vec::new(), rulings: Vec::new() }))
     }
 
     /// `None` if it would change nothing.
@@ -93,9 +116,10 @@ impl Peer {
             return Err("the founder has begun to order a release. Try again after that, or her next order".into());
         }
         let charter = &mut terms.charter;
-        if release == Some(true) && charter.rules != game.id() {
-            changes.push(format!("rules: were {}, are {}", charter.rules.version, game.id().version));
-            charter.rules = game.id();
+        let mut rules = self.rules_in_force();
+        if release == Some(true) && rules != game.id() {
+            changes.push(format!("rules: were {}, are {}", rules.version, game.id().version));
+            (rules, charter.rules) = (game.id(), game.id());
         }
         if let Some(download) = download.filter(|it| *it != charter.download) {
             if download.len() > MAX_DOWNLOAD || !download.chars().all(printable) {
@@ -122,7 +146,7 @@ impl Peer {
         }
         if let Some(text) = tables {
             let tables = game.read_tables(&terms.tables, &text)?;
-            game.check_tables(terms.charter.rules.version, &terms.tables, &tables.encoded)?;
+            game.check_tables(rules.version, &terms.tables, &tables.encoded)?;
             // A change that it would not make to the tables that its writer saw overwrites somebody else's.
             let meant = game.read_tables(&patch.seen_tables, &text).map(|it| it.changes).unwrap_or_default();
             if let Some(change) = tables.changes.iter().find(|it| !meant.contains(it)) {
@@ -149,13 +173,12 @@ impl Peer {
         open.map(sign).transpose()
     }
 
-    /// It leaves room for a takeover, or at least as much as the last did.
     pub(super) fn sign_order(&self, terms: OrderTerms) -> Result<Order, String> {
         let (net, last) = (&self.env.net, self.env.net.orders.latest());
         let order = Order::sign(&net.identity, &net.world, last, terms)
             .ok_or("that takes the founder's key, or for the tables alone, the key of a deputy")?;
-        let (len, most) = (order.len_with_takeover(), Order::MAX_LEN);
-        if encoded_len(&order) > most || len > most.max(last.map_or(0, Order::len_with_takeover)) {
+        let (len, most) = (order.counted_len(), Order::MAX_LEN);
+        if len > most {
             return Err(format!("with all earlier patches it takes {len} bytes, and {most} is the most"));
         }
         Ok(order)

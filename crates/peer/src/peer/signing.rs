@@ -49,6 +49,8 @@ const UNKNOWN: &str = "the outcome is unknown: cell 0 did not confirm the order,
 pub(super) enum Change {
     Patch(Patch),
     Staff(StaffChange),
+    /// It was signed elsewhere.
+    Published(Box<Order>),
 }
 
 /// An order that nobody has taken yet.
@@ -212,6 +214,7 @@ impl Peer {
                 let reply = match &request.change {
                     Change::Patch(patch) => self.confirm_patch(tag, patch, changes),
                     Change::Staff(_) => Reply::Bans { tag, list: self.ban_list() },
+                    Change::Published(order) => Reply::Ordered { tag, order: order.terms.number, changes },
                 };
                 self.on_rulings_changed();
                 self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
@@ -286,6 +289,7 @@ impl Peer {
         let draft = match &request.change {
             Change::Patch(patch) => self.draft_patch(patch).map_err(|why| format!("nothing was ordered: {why}"))?,
             Change::Staff(change) => self.draft_staff_change(change)?,
+            Change::Published(order) => self.draft_published(order)?,
         };
         let Some(Draft { order, changes, rulings }) = draft else { return Ok(Some(Vec::new())) };
         if matches!(&request.change, Change::Patch(patch) if patch.dry_run) {
@@ -297,7 +301,7 @@ impl Peer {
         if !self.has_rulings_for(request, root)? {
             return Ok(None);
         }
-        let is_release = !request.is_takeover() && order.rules() != self.terms().charter.rules;
+        let is_release = !request.is_takeover() && order.rules().version > self.rules_in_force().version;
         let lock = if is_release { self.draft_lock()? } else { None };
         let (now, last) = (self.env.net.now, self.env.net.orders.rank());
         let root = root.filter(|_| !is_release || lock.is_some());
@@ -319,7 +323,7 @@ impl Peer {
     fn has_rulings_for(&self, request: &Request, root: Option<Root>) -> Result<bool, String> {
         let net = &self.env.net;
         match (&request.change, self.ban_sync.completeness(net, Asker::Signer)) {
-            (Change::Patch(_), _) | (_, Completeness::Whole) => Ok(true),
+            (Change::Patch(_) | Change::Published(_), _) | (_, Completeness::Whole) => Ok(true),
             (Change::Staff(change), _) if !change.adopts_rulings() => Ok(true),
             (_, Completeness::Alone) if root.is_some_and(|it| it.coordinator.id == net.me.id) => Ok(true),
             (Change::Staff(StaffChange::TakeOver { is_stolen: true, .. }), _) => {

@@ -9,7 +9,6 @@ use wire::{Bytes, decode, encode};
 
 use super::file::{File, Row};
 use super::{Catalog, Cost, DesignInfo, Overrides, Stage, catalog};
-use crate::id::SAFE_PATCHES;
 use crate::limits::MAX_CARRIED;
 
 const STRANDS_GIFTS: &str = "would want less or other things in its stages, which would strand what has been given";
@@ -44,20 +43,6 @@ pub(crate) fn read(in_force: &[u8], text: &str) -> Result<Tables, String> {
     }
     let overrides = Overrides::leading_to(new);
     Ok(Tables { encoded: if overrides == *Overrides::NONE { Bytes::new() } else { encode(&overrides) }, changes })
-}
-
-/// What only cells of earlier rules cannot take.
-pub(crate) fn check_under(rules: u16, in_force: &[u8], tables: &[u8]) -> Result<(), String> {
-    let (old, new) = (decode_tables(in_force), decode_tables(tables));
-    for design in old.designs().filter(|_| rules < SAFE_PATCHES) {
-        let (old, new) = (old.design(design), new.design(design));
-        let is_slower = new.every > old.every || old.hastens && !new.hastens;
-        let slowing = is_slower.then_some("would make things more slowly, which takes back what is finished");
-        if let Some(fault) = slowing.or(fault_of_lowering(old, new)) {
-            return Err(format!("under rules {rules}, {design} {fault}. `patch --release` makes that safe"));
-        }
-    }
-    Ok(())
 }
 
 fn differences(before: &Row, after: &Row) -> Vec<String> {

@@ -51,6 +51,13 @@ pub struct Island {
 }
 
 impl Island {
+    /// As the platform has a stored cell do before anything else.
+    pub fn take_up_the_base(&mut self) {
+        while self.view.rules < base().version {
+            self.change(|cell, out| cell.upgrade(out));
+        }
+    }
+
     pub fn at(id: u32) -> Self {
         Self::watch(Cell::new(&world(), CellId(id)).under(RULES.get()))
     }

@@ -172,8 +172,14 @@ fn a_letter_stays_until_it_is_shown_and_a_writer_is_refused_only_for_eight_that_
     }
 }
 
+fn rebased_cell() -> Cell {
+    let mut island = Island::at(6);
+    island.take_up_the_base();
+    island.cell
+}
+
 fn friends_after_the_update_of_one_who_was_forgotten() -> usize {
-    let (mut cell, update) = (Island::at(6).cell, |sent| Letter { festival: Some(CellId(0)), ..letter(sent, "") });
+    let (mut cell, update) = (rebased_cell(), |sent| Letter { festival: Some(CellId(0)), ..letter(sent, "") });
     cell.receive(ADA, BOB, &from("Ada", letter(1, ""))).unwrap();
     cell.receive(ADA, BOB, &from("Adele", update(2))).unwrap();
     assert_eq!(cell.friends_of(BOB)[0].name, "Adele");
@@ -191,23 +197,14 @@ fn an_update_renames_a_friend_and_brings_back_none_who_was_forgotten() {
 }
 
 #[test]
-#[should_panic(expected = "known issue 392: a forgotten friend is back")]
-fn nor_does_it_under_rules_18() {
-    let is_forgotten = || friends_after_the_update_of_one_who_was_forgotten() == 0;
-    under(18, || assert!(is_forgotten(), "known issue 392: a forgotten friend is back"));
+fn nor_does_it_in_a_cell_that_was_stored_under_rules_18() {
+    assert_eq!(under(18, friends_after_the_update_of_one_who_was_forgotten), 0);
 }
 
-/// A coordinator of release 0.1.0 logs each letter without asking whether there is room for it.
 #[test]
-#[should_panic(expected = "known issue 324")]
-fn no_unread_letter_is_pushed_out_by_those_that_an_earlier_release_has_logged() {
-    let lost = || {
-        let mut cell = Island::at(6).cell;
-        let mut taken = Vec::from_iter((0..10).map(|sent| letter(sent, "hello")));
-        taken.retain(|it| cell.receive(ADA, BOB, &from("Ada", it.clone())).is_ok());
-        assert!(taken.len() >= MAX_LETTERS, "the scene is not set");
-        taken.iter().filter(|it| !received(&cell).contains(it)).count()
-    };
-    assert_eq!(lost(), 0, "the scene is not set");
-    assert_eq!(under(18, lost), 0, "known issue 324: unread letters are gone");
+fn no_unread_letter_is_pushed_out_though_a_coordinator_logs_each_unjudged() {
+    let mut cell = under(18, rebased_cell);
+    let mut taken = Vec::from_iter((0..10).map(|sent| letter(sent, "hello")));
+    taken.retain(|it| cell.receive(ADA, BOB, &from("Ada", it.clone())).is_ok());
+    assert_eq!((taken.len(), received(&cell)), (MAX_LETTERS, taken));
 }

@@ -145,20 +145,19 @@ fn what_a_kiln_has_finished_or_begun_outlasts_a_patch_of_its_pace() {
     }
 }
 
-/// Only a peer of an earlier release signs such a patch under rules 18.
 #[test]
-#[should_panic(expected = "known issue 429")]
-fn finished_bricks_outlast_an_earlier_releases_patch_that_slows_their_kiln() {
+fn finished_bricks_outlast_a_patch_that_slows_their_kiln_in_a_cell_that_was_stored_under_rules_18() {
     let bricks = |edit| {
         let mut island = homestead();
         let kiln = raise(&mut island, "kiln");
         stock(&mut island, kiln, 3);
         island.wait(1000);
+        island.take_up_the_base();
         patch(&mut island, &[edit]);
         harvests(&mut island, kiln)
     };
     assert_eq!(under(18, || bricks(SLOWER_PLANKS)), 3, "the scene is not set");
-    assert_eq!(under(18, || bricks(SLOWER_KILNS)), 3, "known issue 429: bricks are taken back");
+    assert_eq!(under(18, || bricks(SLOWER_KILNS)), 3, "bricks are taken back");
 }
 
 #[test]
@@ -178,20 +177,10 @@ fn a_finished_brick_goes_with_its_stone_and_outlasts_its_homestead() {
 }
 
 #[test]
-fn a_slip_in_what_a_stage_wants_or_a_chest_holds_can_be_undone_from_rules_19_on() {
+fn a_slip_in_what_a_stage_wants_or_a_chest_holds_can_be_undone() {
     for slip in [("sunstone = 400", "sunstone = 40000"), ("holds = 12", "holds = 120")] {
         let slip = read(&[], &[slip]).unwrap().encoded;
-        read(&slip, &[]).unwrap();
-        assert_eq!([18, 19].map(|rules| Driftmoor.check_tables(rules, &slip, &[]).is_ok()), [false, true]);
-    }
-}
-
-#[test]
-fn rules_18_take_no_patch_that_slows_a_building() {
-    for edit in [SLOWER_KILNS, ("hastens = true", "hastens = false")] {
-        let slower = read(&[], &[edit]).unwrap().encoded;
-        assert!(Driftmoor.check_tables(18, &[], &slower).unwrap_err().contains("more slowly"));
-        assert_eq!(Driftmoor.check_tables(19, &[], &slower), Ok(()));
+        assert!(read(&slip, &[]).unwrap().encoded.is_empty());
     }
 }
 
@@ -216,14 +205,14 @@ fn barn(change: impl FnOnce(&mut DesignInfo)) -> (Island, BuildingId) {
 fn a_building_that_an_earlier_release_let_both_hold_and_yield_keeps_what_it_holds() {
     let (mut island, barn) = barn(|it| (it.every, it.yields) = (Some(10), Some(kind("plank"))));
     stock(&mut island, barn, 3);
+    island.take_up_the_base();
     island.wait(100);
     assert!(harvests(&mut island, barn) > 3);
     assert_eq!(island.view.building(barn).unwrap().items.len(), 3, "stored items were used up");
 }
 
 #[test]
-#[should_panic(expected = "stored items were used up")]
-fn so_it_does_under_rules_18() {
+fn so_it_does_in_a_cell_that_was_stored_under_rules_18() {
     under(18, a_building_that_an_earlier_release_let_both_hold_and_yield_keeps_what_it_holds);
 }
 

@@ -20,6 +20,11 @@ impl Sim {
         Self::new(&scenario, setup, options).expect("nothing is recorded")
     }
 
+    /// The peer runs this release from its next start on.
+    pub fn install(&mut self, peer: PeerNo, game: &'static dyn Game) {
+        self.engine.with(peer, |host, _| host.guest.iter_mut().for_each(|guest| guest.game = game));
+    }
+
     /// Sends a request to a peer. It is lost if the peer is not running.
     pub fn tell(&mut self, peer: PeerNo, request: Request) {
         self.engine.with(peer, |host, context| host.tell(context, request));

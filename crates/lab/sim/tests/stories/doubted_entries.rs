@@ -56,11 +56,6 @@ fn a_majority_takes_an_arrival_that_only_its_endorser_holds() {
     resumes_with_the_endorsers_arrival("", 8);
 }
 
-#[test]
-fn under_earlier_rules_it_has_to_yield_first() {
-    resumes_with_the_endorsers_arrival("world.base_rules = true", 30);
-}
-
 fn resumes_with_the_endorsers_arrival(world: &str, seconds: u64) {
     for (disk, others) in [(DiskFate::Kept, 4), (DiskFate::UnsyncedLost, 5)] {
         let (mut sim, traveller, cell) = far_apart(world);

@@ -1,4 +1,4 @@
-//! Patches as a peer of release 0.1.0 gives them: it signs, spreads and confirms one without asking the root or leaving room.
+//! Patches that were signed without asking the root or leaving room, as release 0.1.0 did, and are then published.
 
 use api::{Moderation, Request};
 use driftmoor_sim::Sim;
@@ -25,9 +25,9 @@ fn spread(sim: &mut Sim, order: &Order) {
     assert!(sim.peers().all(|peer| sim.status(peer).in_force.order == order.terms.number), "the scene is not set");
 }
 
-/// A world under rules 18, and the order that names its deputy and its recovery key.
+/// A world, and an order of rules 18 that names its deputy and its recovery key.
 fn studio() -> (Sim, Order) {
-    let (mut sim, mut terms) = (Sim::story("peers.online = 5"), OrderTerms::first(rules::BASE));
+    let (mut sim, mut terms) = (Sim::story("peers.online = 5"), OrderTerms::first(Driftmoor.first_base()));
     terms.charter.deputies.push(sim.id(DEPUTY));
     terms.charter.name_recovery_key(sim.population().world(), &sim.population().identity(FOUNDER), recovery_key().id());
     let first = sign(&sim, FOUNDER, None, terms);
@@ -41,7 +41,6 @@ fn with_design(last: &Order, design: &str, about: &str) -> OrderTerms {
 }
 
 #[test]
-#[should_panic(expected = "known issue 304")]
 fn of_two_such_patches_at_once_each_that_is_confirmed_holds() {
     let (mut sim, first) = studio();
     let patches = [(FOUNDER, "hamper"), (DEPUTY, "barrel")];
@@ -53,12 +52,11 @@ fn of_two_such_patches_at_once_each_that_is_confirmed_holds() {
     let in_force = tables(&mut sim, FOUNDER);
     assert!(patches.iter().any(|(_, design)| in_force.contains(design)), "the scene is not set");
     for (signer, design) in patches {
-        assert!(in_force.contains(design) || !is_confirmed(&sim, signer), "known issue 304: the {design} is lost");
+        assert!(in_force.contains(design) || !is_confirmed(&sim, signer), "the {design} is lost");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue 357")]
 fn the_recovery_key_works_after_the_longest_such_patch() {
     let take_over = |spare: usize| {
         let (mut sim, first) = studio();
@@ -68,5 +66,5 @@ fn the_recovery_key_works_after_the_longest_such_patch() {
         moderate(&mut sim, PeerNo(2), Moderation::TakeOver { key: KeyText::of(&recovery_key()), stolen: false })
     };
     take_over(300).expect("the scene is not set");
-    take_over(0).expect("known issue 357");
+    take_over(0).expect("the takeover has room");
 }

@@ -66,11 +66,6 @@ fn nor_while_two_of_its_fellows_are_replaced() {
 }
 
 #[test]
-fn nor_under_rules_18() {
-    keeps_its_group("world.base_rules = true", 0);
-}
-
-#[test]
 #[should_panic(expected = "known issue K51: a promised log names its own voters")]
 fn nor_while_its_group_is_frozen() {
     let (mut sim, cell) = idle_ward("");

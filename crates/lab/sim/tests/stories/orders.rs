@@ -98,7 +98,8 @@ fn a_forged_replayed_or_earlier_order_changes_nothing_and_nor_does_a_dismissed_d
 
     let (world, [founder, forger]) =
         (*sim.population().world(), [FOUNDER, deputy].map(|it| sim.population().identity(it)));
-    let earlier = wire::Order::sign(&founder, &world, None, OrderTerms::first(rules::BASE));
+    let earlier =
+        wire::Order::sign(&founder, &world, None, OrderTerms::first(game::Game::first_base(&rules::Driftmoor)));
     let forged = wire::Order::sign(&forger, &world.founded_by(key), None, OrderTerms::first(next::RULES));
     for order in [earlier, forged].map(|order| Data(encode(&order.unwrap()))) {
         assert!(matches!(sim.ask(PeerNo(7), |tag| Request::Publish { tag, order }), Reply::Error { .. }));

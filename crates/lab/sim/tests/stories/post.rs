@@ -6,8 +6,8 @@ use rules::{Action, Letter};
 use stage::PeerNo;
 use stage::scenario::DiskFate;
 
+use crate::earlier_rules::{under_rules_18, under_rules_18_and_the_latest, update_all};
 use crate::requests::{PLAYER, tell, world};
-use crate::rules_18::{under_rules_18, under_rules_18_and_the_latest};
 use crate::telling::{Telling, secs};
 use crate::transfers::{departure, towards_trouble};
 use crate::unread::{WRITER, read, write};
@@ -56,20 +56,15 @@ fn a_date_that_is_named_once_stands_for_the_first_letter_that_has_it() {
 
 #[test]
 fn letters_that_were_read_make_room_however_much_mail_has_come_since() {
-    assert_eq!(write_long_after_all_was_read(world()), [8]);
+    assert_eq!(write_long_after_all_was_read(world(), |_| ()), [8]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: letters that were read count as unread")]
-fn so_they_do_under_rules_18() {
-    assert_eq!(
-        write_long_after_all_was_read(under_rules_18()),
-        [8],
-        "known issue: letters that were read count as unread"
-    );
+fn so_they_do_if_they_were_read_under_rules_18() {
+    assert_eq!(write_long_after_all_was_read(under_rules_18(), |sim| update_all(sim, 0)), [8]);
 }
 
-fn write_long_after_all_was_read(mut sim: Sim) -> Vec<u64> {
+fn write_long_after_all_was_read(mut sim: Sim, meanwhile: impl FnOnce(&mut Sim)) -> Vec<u64> {
     assert_eq!(write(&mut sim, 0..8), read(&mut sim, PEEK));
     let (to, friend) = (sim.id(PLAYER), sim.id(PeerNo(0)));
     for tag in 1..=1100 {
@@ -77,6 +72,7 @@ fn write_long_after_all_was_read(mut sim: Sim) -> Vec<u64> {
         let replies = tell(&mut sim, 2, [forget]);
         assert!(matches!(replies[..], [Reply::Posted { breach: None, .. }]), "{tag}: {replies:?}");
     }
+    meanwhile(&mut sim);
     write(&mut sim, 8..9)
 }
 

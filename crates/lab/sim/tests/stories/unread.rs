@@ -8,8 +8,8 @@ use rules::{Action, Breach, Letter};
 use stage::PeerNo;
 use stage::scenario::DiskFate;
 
+use crate::earlier_rules::under_rules_18_and_the_latest;
 use crate::requests::{PLAYER, tell};
-use crate::rules_18::under_rules_18_and_the_latest;
 use crate::telling::{Telling, secs};
 
 pub const WRITER: PeerNo = PeerNo(1);

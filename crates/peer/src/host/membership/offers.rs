@@ -94,13 +94,15 @@ impl Host {
             SeatTalk::Prepare { parent, .. } if willing && is_in && tree::parent(cell) == Some(parent) => {
                 self.seats.prepare(env, cell, parent, from)
             }
-            SeatTalk::Wake { parent, era, voters }
-                if tree::parent(cell) == Some(parent) && env.net.condition() != Condition::Sick =>
+            SeatTalk::Wake { parent, era, rules, voters }
+                if tree::parent(cell) == Some(parent)
+                    && rules <= env.game.base().version
+                    && env.net.condition() != Condition::Sick =>
             {
                 let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
                 if let Some((member, seat)) = member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
                 {
-                    let snapshot = newborn(env, cell, era, &voters);
+                    let snapshot = newborn(env, cell, era, rules, &voters);
                     self.fill(env, cell, member, seat, snapshot);
                     if let Some((replica, &(first, _))) = self.touch(cell).zip(voters.first()) {
                         replica.group.begin_with(env.net.now, first);

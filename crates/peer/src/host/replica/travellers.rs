@@ -174,7 +174,7 @@ impl Replica {
         let Import { from, export: Export::Delivery(delivery), .. } = &arriving.import else { return None };
         let state = &self.rouse(env, self.group.applied())?.state;
         if state.border.receipt(*from, delivery.number, &delivery.traveller) != Receipt::New
-            || delivery.traveller.landing.rules > state.ordered_rules()
+            || delivery.traveller.landing.rules > state.rules_version()
             || self.depends_on(env, coordinator.id)
         {
             return None;

@@ -6,7 +6,7 @@
 use group::Era;
 use wire::PlayerId;
 
-use super::{Fact, Login, SessionRecord, Setting, State, Whereabouts};
+use crate::cell::{Fact, Login, SessionRecord, Setting, State, Whereabouts};
 
 /// Room for a crossing a second for 30 years. The rest holds any era that a date gives.
 const COUNT_BITS: u32 = 30;
@@ -38,7 +38,7 @@ impl State {
         Some(here.dated(era)).filter(|&dated| dated != here)
     }
 
-    pub(super) fn date(&mut self, setting: &mut Setting, player: PlayerId, era: Era) {
+    pub(in crate::cell) fn date(&mut self, setting: &mut Setting, player: PlayerId, era: Era) {
         let Some(here) = self.dated(player, era) else { return };
         self.sessions.entry(player).and_modify(|(_, session)| session.crossings = here.crossings);
         if !self.note_at_home(player, here) {

@@ -1,0 +1,44 @@
+//! What is kept only so that the logs and folders of earlier releases come to the bytes that they always did.
+//!
+//! No cell is played under these rules: it takes up the base at the head of its next entry. Where the code elsewhere differs by
+//! rules, it compares with one of the constants here.
+
+pub(crate) mod rules_17;
+
+use wire::RulesId;
+
+use crate::View;
+
+/// The rules of each earlier release.
+pub(crate) const RELEASED: [RulesId; 3] = [
+    RulesId { version: 17, fingerprint: [0xc1, 0xc6, 0xf8, 0x0c, 0xf3, 0xf1] },
+    FIRST_BASE,
+    RulesId { version: 19, fingerprint: [0x60, 0x6e, 0xc2, 0xc3, 0x94, 0x20] },
+];
+/// See [`game::Game::first_base`].
+pub(crate) const FIRST_BASE: RulesId = RulesId { version: 18, fingerprint: [0x23, 0x3d, 0xe8, 0x4d, 0x05, 0x9e] };
+
+/// A cell is created under these rules.
+pub(crate) const FIRST: u16 = RELEASED[0].version;
+/// From these rules on, whatever is said, written or painted has its author's key, and a homestead follows its keepers' names.
+pub(crate) const AUTHORS: u16 = 18;
+/// From these on, chat has a limit.
+pub(crate) const PACED_CHAT: u16 = 18;
+/// From these on, a cell is on [`game::Platform::Second`].
+pub(crate) const SECOND_PLATFORM: u16 = 19;
+/// From these on, a patch leaves what is finished, may lower what it has raised, and lets no harvest use up a stored item.
+pub(crate) const SAFE_PATCHES: u16 = 19;
+/// From these on, a stall knows which items were paid to it.
+pub(crate) const TAKINGS: u16 = 19;
+/// From these on, a mailbox knows which letters have been shown.
+pub(crate) const READ_COUNTS: u16 = SECOND_PLATFORM;
+/// From these on, a new name or home brings back no friend who was forgotten.
+pub(crate) const UPDATE_CARDS: u16 = 19;
+
+impl View {
+    /// Earlier rules knew a stall's takings only by their kind.
+    pub(crate) fn presume_takings(&mut self) {
+        let stock = self.buildings.iter().flat_map(|stall| stall.items.iter().map(|item| (stall.id, item)));
+        self.takings = stock.filter(|(stall, it)| self.price(*stall) == Some(it.kind)).map(|(_, it)| it.id).collect();
+    }
+}
