@@ -725,6 +725,8 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - K109: [K109. The journal cited tests that are gone](bug-k109-tests-that-are-gone.md)
 - [The launcher said of a whole backup that it was not](bug-whole-backup-called-not-whole.md)
 - [Raising the rules to 19](rules-19.md)
+- [Moving every world to rules 20](rules-20.md)
+- 569: [A kiln cancelled a finished brick, and a stall would not sell what it priced](bug-569-kilns-and-stalls.md)
 - [Where the manual contradicted itself or the program](bug-z-contradictions.md)
 - [Leads that were seen and not followed](leads-not-followed.md)
 - [The last changed tests, read again](changed-tests-read-last.md)

@@ -973,3 +973,14 @@ No second reader yet. Those of 531 and K73 lost `should_panic`, and keep their s
 That seed is demanded again, and its expected failure is gone: the judge had erred. It now allows one item for an unseen `Build` of a building that the swarm's orders add, which is its cost. No second reader yet.
 
 The latest of these changes [have since had a second reader](changed-tests-read-last.md).
+
+## With rules 20 as the base
+
+No cell is played under rules 18 any more. No second reader yet.
+
+- The expected failures of 304 and 357 keep their scenes and checks, and pass. Those of 305, 324, 377, 392, 429 and 454 now take up the base before the step that failed, as the platform has a cell do.
+- Gone, since `world.base_rules` now gives the same world as their twins: `doubted_entries::under_earlier_rules_it_has_to_yield_first` and `forged_thaws::nor_under_rules_18`.
+- Gone with the signer's check: `rules_18_take_no_patch_that_slows_a_building`. The story of that refusal now demands that the patch is taken.
+- Gone: the page's two expected failures under rules 18. `stalls.test.ts` has both scenes under later rules.
+- `orders::the_labs_patch_reaches_its_players_…` waits 5 s before it looks, since its two published patches now pass the root in turn.
+- `lodging::nor_do_satchels_full_of_what_a_patch_has_added` lodged ordinary avatars under rules 17. It now lodges the outsize ones that it names.

@@ -23,6 +23,14 @@ test("buying is called so, and names its price before it spends", async () => {
   expect(await actionsSoFar()).toEqual([{ buy: { stall: 1, item: "1.0", price: "amber" } }]);
 });
 
+test("stock of the price's own kind is for sale", async () => {
+  settle("stall", ["amber"], { player: BO, name: "Bo" });
+  peer.commit([price("amber")]);
+  carry("amber");
+  await click("Open Market Stall", "Buy Amber", "Pay one Amber");
+  expect(await actionsSoFar()).toEqual([{ buy: { stall: 1, item: "1.0", price: "amber" } }]);
+});
+
 test("the seller is told of a sale, and of takings that wait when she comes back", async () => {
   settle("stall", ["plank"]);
   peer.arrive(BO, "Bo");

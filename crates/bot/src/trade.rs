@@ -56,7 +56,9 @@ fn offer(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
 
 fn use_chest(outlook: &Outlook, rng: &mut Rng) -> Option<Action> {
     let chest = any(outlook.view.chests(), rng)?;
-    let takes = chest.items.iter().map(|item| Action::Take { chest: chest.id, item: item.id });
+    // What is in a workshop may be spent by the time that the action arrives.
+    let is_workshop = outlook.view.catalog.design(chest.design).input.is_some();
+    let takes = chest.items.iter().filter(|_| !is_workshop).map(|item| Action::Take { chest: chest.id, item: item.id });
     let put = spare(outlook, rng).filter(|_| chest.room(&outlook.view.catalog) > outlook.pending.len());
     give_or_take(outlook, put.map(|item| Action::Put { chest: chest.id, item: item.id }), takes, rng)
 }

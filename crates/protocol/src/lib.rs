@@ -242,7 +242,7 @@ pub enum Request<A = Bytes> {
         #[serde(default)]
         dry_run: bool,
     },
-    /// Publishes an encoded [`wire::Order`] that was signed elsewhere. It is answered in the same way.
+    /// Publishes an encoded [`wire::Order`] that was signed elsewhere. It is put in sequence and answered in the same way.
     #[ts(skip)]
     Publish {
         tag: Tag,

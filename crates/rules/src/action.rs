@@ -355,4 +355,6 @@ pub enum Breach {
     NeedsModerator,
     #[error("that page has no such entry, or has changed. Read the logbook again")]
     NoSuchEntry,
+    #[error("that has been made into something already. Collect what is finished")]
+    AlreadyMade,
 }

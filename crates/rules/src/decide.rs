@@ -62,8 +62,10 @@ impl<'a> Turn<'a> {
                 })
             }
             Action::Take { chest, item } => {
-                let contents = &self.view.chest(*chest).ok_or(Breach::NoSuchChest)?.items;
-                Ok(Event::Took { who, chest: *chest, item: self.lift(contents.iter().copied(), *item)? })
+                let from = self.view.chest(*chest).ok_or(Breach::NoSuchChest)?;
+                let item = self.lift(from.items.iter().copied(), *item)?;
+                require(!view.is_spent(from, item.kind, self.tick), Breach::AlreadyMade)?;
+                Ok(Event::Took { who, chest: *chest, item })
             }
             Action::Offer { to, give, want } => self.offer(*to, give, want),
             Action::Accept { from, offer } => self.accept(*from, *offer),

@@ -62,7 +62,7 @@ pub(crate) struct Growth {
     left: Option<u64>,
 }
 
-/// Each item in the stall costs one of `kind`. Those of that kind are not for sale, and nor are its takings.
+/// Each item in the stall costs one of `kind`. Its takings are not for sale.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Price {
     pub stall: BuildingId,
@@ -161,6 +161,13 @@ impl View {
         Ok((crop.kind, input))
     }
 
+    /// Whether taking an item of this kind out of a workshop would undo something that it has finished.
+    pub fn is_spent(&self, building: &Building, kind: Kind, tick: Tick) -> bool {
+        self.rules >= crate::legacy::SPENT_INPUTS
+            && self.catalog.design(building.design).input == Some(kind)
+            && self.inputs(building.id).is_some_and(|inputs| self.ripe(building.id, tick) >= inputs)
+    }
+
     pub(crate) fn may_price(&self, who: Slot, stall: BuildingId) -> Result<(), Breach> {
         require(self.catalog.design(self.kept_building(who, stall)?.design).sells, Breach::NoSuchBuilding)
     }
@@ -169,7 +176,8 @@ impl View {
     pub(crate) fn for_sale(&self, stall: BuildingId, item: ItemId, price: Kind) -> Result<Item, Breach> {
         let goods = &self.building(stall).ok_or(Breach::NoSuchBuilding)?.items;
         let item = goods.iter().find(|it| it.id == item).ok_or(Breach::Gone)?;
-        let is_goods = item.kind != price && !self.takings.contains(&item.id);
+        let is_goods =
+            (item.kind != price || self.rules >= crate::legacy::ANY_STOCK) && !self.takings.contains(&item.id);
         require(self.price(stall) == Some(price) && is_goods, Breach::NotForSale).map(|()| *item)
     }
 }

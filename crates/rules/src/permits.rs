@@ -103,7 +103,8 @@ impl View {
                 require(self.chest(*chest).is_some_and(fits), "no chest had room")
             }
             Event::Took { chest, item, .. } => {
-                require(self.chest(*chest).is_some_and(|c| c.items.contains(item)), "the item was not in the chest")
+                let holds = |it: &crate::Building| it.items.contains(item) && !self.is_spent(it, item.kind, tick);
+                require(self.chest(*chest).is_some_and(holds), "the item was not in the chest")
             }
             Event::Offered { who, offer, to, give, want } => {
                 require(may_follow(self.serial, offer.0), "the offer does not have the next id")?;

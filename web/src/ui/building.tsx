@@ -185,8 +185,7 @@ function Goods({ game, building: { id: stall, items } }: Part) {
   if (!price) return <em>It is closed.</em>;
   const paid = takings(game.scene.view, stall).map(({ id }) => id);
   const goods = items.filter(
-    ({ id, kind }) =>
-      kind !== price && !paid.includes(id) && !game.attempts.awaited("buy").some(({ item }) => item === id),
+    ({ id }) => !paid.includes(id) && !game.attempts.awaited("buy").some(({ item }) => item === id),
   );
   const purse = count(game.attempts.freeItems(), price);
   return (

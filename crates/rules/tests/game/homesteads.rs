@@ -307,3 +307,17 @@ fn takings_are_what_was_paid_and_are_not_for_sale_at_any_price() {
         island.act(CYD, buy_back).unwrap();
     }
 }
+
+#[test]
+fn stock_of_the_prices_own_kind_is_sold_once_like_any_other() {
+    let mut island = homestead();
+    let stall = raise(&mut island, "stall");
+    let stone = island.gather_many(ADA, "floatstone", 1)[0];
+    island.act(ADA, Action::Put { chest: stall, item: stone.id }).unwrap();
+    island.act(ADA, Action::Price { stall, price: Some(stone.kind) }).unwrap();
+    island.welcome(CYD);
+    island.bestow(CYD, &["floatstone"]);
+    island.act(CYD, Action::Buy { stall, item: stone.id, price: stone.kind }).unwrap();
+    let paid = island.view.takings[0];
+    assert_eq!(island.act(CYD, Action::Buy { stall, item: paid, price: stone.kind }).err(), Some(Breach::NotForSale));
+}

@@ -161,19 +161,33 @@ fn finished_bricks_outlast_a_patch_that_slows_their_kiln_in_a_cell_that_was_stor
 }
 
 #[test]
-fn a_finished_brick_goes_with_its_stone_and_outlasts_its_homestead() {
+fn a_finished_brick_keeps_its_stone_and_outlasts_its_homestead() {
     let mut island = homestead();
     let kiln = raise(&mut island, "kiln");
     stock(&mut island, kiln, 3);
     island.wait(1000);
     patch(&mut island, &[SLOWER_KILNS]);
     let item = island.view.building(kiln).unwrap().items[0].id;
-    for action in [Action::Take { chest: kiln, item }, Action::Put { chest: kiln, item }, Action::Abandon {}] {
-        island.act(ADA, action).unwrap();
-    }
+    assert_eq!(island.act(ADA, Action::Take { chest: kiln, item }).err(), Some(Breach::AlreadyMade));
+    island.act(ADA, Action::Abandon {}).unwrap();
     patch(&mut island, &[]);
     island.wait(9000);
-    assert_eq!(harvests(&mut island, kiln), 2);
+    assert_eq!(harvests(&mut island, kiln), 3);
+}
+
+#[test]
+fn a_kiln_gives_back_only_the_stones_that_it_has_not_made_into_bricks() {
+    for finished in 0..=3 {
+        let mut island = homestead();
+        let kiln = raise(&mut island, "kiln");
+        stock(&mut island, kiln, 3);
+        while island.view.ripe(kiln, island.cell.tick()) < finished {
+            island.wait(50);
+        }
+        let stones = island.view.building(kiln).unwrap().items.clone();
+        let taken = stones.iter().filter(|it| island.act(ADA, Action::Take { chest: kiln, item: it.id }).is_ok());
+        assert_eq!([taken.count(), harvests(&mut island, kiln)].map(|it| it as u64), [3 - finished, finished]);
+    }
 }
 
 #[test]

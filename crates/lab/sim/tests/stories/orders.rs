@@ -246,6 +246,8 @@ fn the_labs_patch_reaches_its_players_who_make_the_new_item() {
     let has_one =
         |sim: &Sim, player| sim.sight(player).is_some_and(|it| it.satchel.all().any(|item| item.kind == gizmo));
     sim.within(60, "somebody has one", |sim| sim.players().any(|player| has_one(sim, player)));
+    // The two go through the root, one after the other.
+    sim.run_for(secs(5));
     assert_eq!(ticks_of_a_plank(&mut sim, FOUNDER), 7);
     sim.assert_promises_kept();
 }

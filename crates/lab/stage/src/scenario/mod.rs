@@ -58,7 +58,7 @@ pub struct World {
     // See journal/thaws-by-default.md.
     /// As `driftmoor new --thaws`.
     pub thaws: bool,
-    /// A seeded world is under the last rules that need no order, as one that an earlier release has founded.
+    /// It is seeded under the base rules, as a world that has had no order, and not under the latest.
     pub base_rules: bool,
 }
 
