@@ -973,3 +973,8 @@ No second reader yet. Those of 531 and K73 lost `should_panic`, and keep their s
 That seed is demanded again, and its expected failure is gone: the judge had erred. It now allows one item for an unseen `Build` of a building that the swarm's orders add, which is its cost. No second reader yet.
 
 The latest of these changes [have since had a second reader](changed-tests-read-last.md).
+
+## A follower brings no ruling
+
+No second reader yet. [The design has changed](rulings-of-one-world.md), so tests that demanded that a follower brings a ban, an expulsion or a takeover now demand that it is listed, does not hold, and holds once it is renewed.
+Those are all of `followers::`, `inheritance::a_takeover_that_no_cell_has_taken_up_…`, and `losses::a_bystander_brings_a_takeover`, which is renamed. The unit tests of what a follower brings, in `succession/tests`, went with that code. `a_follower_brings_no_ban_and_no_expulsion` replaces them.

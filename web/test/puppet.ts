@@ -32,6 +32,8 @@ const NO_BANS = {
   latest: [],
   muted: [],
   screening: "none" as const,
+  left_count: 0,
+  left_behind: [],
 };
 const WORLD: Omit<WorldInfo, "sandbox"> = { id: "0".repeat(64), seed: 7, width: 5, cells: 23 };
 

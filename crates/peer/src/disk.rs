@@ -53,6 +53,8 @@ pub(crate) enum Record {
     Permits,
     /// Where in its cell's history the player has been.
     SeenPosition,
+    /// The order, bans and expulsions of the world that this one succeeds, as followers had them.
+    LeftBehind,
 }
 
 impl Record {

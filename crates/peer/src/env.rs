@@ -43,7 +43,6 @@ impl Env {
         let is_news = self.net.orders.take(&self.net.world, order);
         if is_news {
             self.net.lineages.set_staff(staff);
-            self.net.lineages.bans.merge_inherited(&self.net.world);
             self.disk.put_casually(Record::Order, record);
             self.disk.hurry();
             self.net.spread_order();

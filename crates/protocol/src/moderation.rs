@@ -52,6 +52,11 @@ pub enum Moderation {
     DisownFirstKey {
         key: KeyText,
     },
+    /// Makes rulings that were left behind in the old world hold here: those on these keys as they are listed, or else all.
+    /// A takeover is renewed only by its heir, and by itself.
+    Renew {
+        keys: Option<Vec<String>>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -69,6 +74,34 @@ pub struct BanList {
     pub muted: Vec<PeerId>,
     /// What holds for this player until a moderator approves.
     pub screening: Screening,
+    /// How many rulings of the world that this one succeeds are known here, and do not hold.
+    #[serde(default)]
+    pub left_count: u32,
+    /// Up to a hundred of them.
+    #[serde(default)]
+    pub left_behind: Vec<LeftRuling>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct LeftRuling {
+    pub kind: LeftKind,
+    /// The first 16 digits of the key that it concerns.
+    pub key: String,
+    pub by: PeerId,
+    /// When a ban for a time ends, in seconds since 1970.
+    pub until: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+#[serde(rename_all = "snake_case")]
+pub enum LeftKind {
+    Ban,
+    Unban,
+    Expulsion,
+    /// Of all who came by one invite, whose key it names.
+    ExpelledInvite,
+    /// It had made that key the founder.
+    Takeover,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]

@@ -26,9 +26,7 @@ const GLANCE: Duration = Duration::from_millis(200);
 pub struct Collected {
     pub asked: usize,
     pub inboxes: Vec<InboxCopy>,
-    /// Those who have given all the records of a sound folder.
-    pub givers: Vec<PeerId>,
-    /// Each friend that has not, and the cells of which it has or may have a later copy.
+    /// Each friend that has not given all, and the cells of which it has or may have a later copy.
     shortfalls: BTreeMap<PeerId, (Shortfall, BTreeSet<CellId>)>,
 }
 
@@ -98,17 +96,16 @@ pub async fn collect(
         }
     }
 
-    let Collection { mut draft, snapshots, listings, shortfalls: failures, .. } = all;
-    let (mut inboxes, mut givers) = (Vec::new(), Vec::new());
+    let Collection { mut draft, snapshots, listings, .. } = all;
+    let mut inboxes = Vec::new();
     for (friend, listing) in listings {
         let Listing::Folder(index) = listing else { continue };
         inboxes.extend(index.inbox);
-        givers.extend(Some(friend.id).filter(|it| index.damage.is_empty() && !failures.contains_key(it)));
         index.damage.into_iter().for_each(|it| draft.note(&format!("peer {:.8}", friend.id), it));
     }
     draft.own_records.extend(ask_own::<Option<_>>(client, Collect::Lineage).await?);
     draft.finish(game.id(), sources[0].world, snapshots)?;
-    Ok(Collected { asked, inboxes, givers, shortfalls })
+    Ok(Collected { asked, inboxes, shortfalls })
 }
 
 struct Collection<'a> {

@@ -170,7 +170,6 @@ impl Founding<'_> {
     /// The peer has left by now. Its goodbye may have added to the copies, or brought an expulsion or a rival.
     fn decide(&self, Findings { collected, is_outdated }: Findings, name: &str) -> Result<Refounding> {
         let (sources, inheritance) = self.read(Some(self.collected()))?;
-        let inheritance = inheritance.given_by(collected.givers.clone());
         let members = Members::Kept(&self.identity, name, inheritance.into(), collected.inboxes.clone());
         let mut refounding = Refounding::of(self.game, sources, members)?;
         let has_played = self.holds_the_world || refounding.knows(self.identity.id());

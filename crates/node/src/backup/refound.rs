@@ -26,7 +26,8 @@ const NO_INBOX: &str = "Reports in the moderators' inbox may be gone. Only `refo
     who hosts them has them: no backup does, and friends send them only to the founder and the moderators.";
 const FOLLOW: &str = "They are told when their peers next meet this one, and each may follow with their own avatar. Old \
     invites admit nobody new.";
-const NO_EXPULSIONS: &str = "This backup does not say who was expelled. The first friend to follow brings that.";
+const NO_EXPULSIONS: &str =
+    "This backup does not say who was expelled. `driftmoor bans` lists them once a friend has followed.";
 const NO_SANDBOX: &str =
     "these copies are of a world that is no sandbox, and their islands keep their rules. Leave out --sandbox";
 const INVITE: &str = "Each needs a new invite, and keeps their avatar by joining with it in their old folder.";

@@ -25,6 +25,9 @@ const HEAR_NEWS: Duration = Duration::from_secs(15);
 const PEER_WITHIN: Duration = Duration::from_secs(30);
 const GLANCE: Duration = Duration::from_millis(100);
 
+const RULINGS_STAY: &str = "Following brings no ban, expulsion or takeover along. `driftmoor bans` lists any that the successor \
+    lacks, to you and to its founder and moderators, and `driftmoor renew` makes them hold there.";
+
 /// A folder that holds a world, and its player.
 pub(super) struct Old<'a> {
     pub app: App,
@@ -273,6 +276,7 @@ impl<'a> Old<'a> {
         self.check_room_to_follow()?;
         let (records, profile) = (inheritance.follow(&profile.world), Profile { rules: self.app.game.id(), ..profile });
         let write = |_: &Path| write_log(folder.path(), &self.identity, &profile, records, &self.marks);
+        sheet.section("Rulings", wrap(RULINGS_STAY).into_iter().filter(|_| inheritance.has_rulings()));
         folder.replace_world(&profile, write).map(|kept| say_where(&kept, sheet))
     }
 

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
-use protocol::{Ban, BanList, Inbox, Moderation, Newcomer, PlayerReport, STILL_FETCHING};
+use protocol::{Ban, BanList, Inbox, LeftKind, LeftRuling, Moderation, Newcomer, PlayerReport, STILL_FETCHING};
 use wire::{KeyText, Screening};
 
 use super::players::{Digits, shown};
@@ -37,6 +37,15 @@ pub enum Command {
         /// Print one JSON object
         #[arg(long)]
         json: bool,
+    },
+    /// In a successor, make rulings of the old world hold that `bans` lists as left behind
+    Renew {
+        /// The keys that they concern, by their first digits
+        #[arg(value_name = "KEY", required_unless_present = "all", conflicts_with = "all")]
+        keys: Vec<Digits>,
+        /// All of them
+        #[arg(long)]
+        all: bool,
     },
     /// As the founder, name a moderator, who can ban, approve, erase and read the inbox
     Appoint {
@@ -164,6 +173,12 @@ impl Command {
                 }
                 (format!("Approved: {}", players.len()), Moderation::Approve { players })
             }
+            Self::Renew { keys, all } => {
+                let listed = client.moderate(None).await?.left_behind;
+                let keys = keys.iter().map(|it| it.among_left(&listed)).collect::<Result<Vec<_>>>()?;
+                let done = "Renewed. `driftmoor bans` lists any that are still left behind";
+                (done.into(), Moderation::Renew { keys: Some(keys).filter(|_| !all) })
+            }
             Self::Unban { key } => ("The ban is lifted".into(), Moderation::Unban { key }),
             Self::Appoint { player } => ("Appointed".into(), Moderation::Appoint { player: one(player).await? }),
             Self::Dismiss { player, undo } => {
@@ -230,7 +245,8 @@ fn describe_inbox(Inbox { reports, newcomers }: Inbox) -> String {
     sheet.0
 }
 
-fn describe(BanList { founder, recovery_key, moderators, count, latest, muted, screening, .. }: BanList) -> String {
+fn describe(list: BanList) -> String {
+    let BanList { founder, recovery_key, moderators, count, latest, muted, screening, left_count, .. } = list;
     let mut sheet = Sheet::default();
     if screening == Screening::Probation {
         sheet.line("You are on probation, until a moderator approves of you.");
@@ -244,6 +260,22 @@ fn describe(BanList { founder, recovery_key, moderators, count, latest, muted, s
     sheet.line(&format!("Banned keys: {count}"));
     for Ban { key, by, until } in latest {
         sheet.line(&format!("  {key} by {by:.8}, {}", term(until)));
+    }
+    if left_count > 0 {
+        sheet.line(&format!("Left behind in the old world: {left_count}"));
+        for LeftRuling { kind, key, by, until } in list.left_behind {
+            let what = match kind {
+                LeftKind::Ban => format!("was banned by {by:.8}, {}", term(until)),
+                LeftKind::Unban => format!("had its ban ended by {by:.8}"),
+                LeftKind::Expulsion => format!("was expelled by {by:.8}"),
+                LeftKind::ExpelledInvite => format!("is an invite whose guests were expelled by {by:.8}"),
+                LeftKind::Takeover => "had taken the world over, and alone can renew that".into(),
+            };
+            sheet.line(&format!("  {key} {what}"));
+        }
+        sheet.line(
+            "None of those holds here until the founder or a moderator runs `driftmoor renew KEY`, or `renew --all`.",
+        );
     }
     sheet.0
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use protocol::Ban;
+use protocol::{Ban, LeftRuling};
 use tokio::time::timeout;
 use wire::{KeyText, PeerId};
 
@@ -47,6 +47,12 @@ impl Digits {
     /// A key that begins as the listed ban's does. It will do for another ban, and for nothing else.
     pub fn among_banned(&self, bans: &[Ban]) -> Result<PeerId> {
         self.among(bans.iter().filter_map(|it| format!("{:0<64}", it.key).parse().ok()))
+    }
+
+    /// The key of a ruling that was left behind, as such are listed.
+    pub fn among_left(&self, listed: &[LeftRuling]) -> Result<String> {
+        let key = self.among(listed.iter().filter_map(|it| format!("{:0<64}", it.key).parse().ok()))?;
+        Ok(format!("{key:.16}"))
     }
 
     pub fn among(&self, known: impl IntoIterator<Item = PeerId>) -> Result<PeerId> {

@@ -1,10 +1,12 @@
-//! What a follower brings from the old world undoes nothing that was decided in the successor.
+//! A follower brings no ruling from the old world. The successor's staff are shown what is missing, and renew what they choose.
 
 use std::time::Duration;
 
+use protocol::{LeftKind, LeftRuling};
 use rustix::process::Signal;
 use wire::{Identity, PeerId};
 
+use crate::command_line::assert_fails;
 use crate::inheritance::file;
 use crate::losses::{refound_from, shuts_out};
 use crate::moderation::ok;
@@ -20,8 +22,20 @@ async fn let_the_date_change() {
     tokio::time::sleep(Duration::from_secs(2)).await;
 }
 
+/// Until that peer lists just these as left behind.
+pub async fn until_left(world: &World, peer: usize, expected: &[(LeftKind, PeerId)]) {
+    let mut expected = Vec::from_iter(expected.iter().map(|(kind, key)| (format!("{key:.16}"), *kind)));
+    expected.sort_by(|a, b| a.0.cmp(&b.0));
+    let is_listed = async || {
+        let mut left = world.client(peer).moderate(None).await.ok()?.left_behind;
+        left.sort_by(|a, b| a.key.cmp(&b.key));
+        left.into_iter().map(|LeftRuling { kind, key, .. }| (key, kind)).eq(expected.iter().cloned()).then_some(())
+    };
+    eventually("the list of what was left behind", is_listed).await;
+}
+
 #[tokio::test]
-async fn a_follower_brings_the_bans_that_a_backup_lacked_and_takes_the_successors_orders() {
+async fn a_follower_shows_the_founder_a_ban_that_her_backup_lacked_and_takes_the_successors_orders() {
     let mut world = World::of(2).await;
     let file = |name| world.folder(0).with_file_name(name).to_str().unwrap().to_owned();
     let [backup, key, old_recovery, new_recovery] = ["backup", "key", "old.txt", "new.txt"].map(file);
@@ -47,33 +61,43 @@ async fn a_follower_brings_the_bans_that_a_backup_lacked_and_takes_the_successor
     ok(&world, 0, &["appoint", &stranger(3).to_string()]).await;
     world.start(1, &["follow"]);
     world.reconnect_in_successor(1).await;
+    until_left(&world, 0, &[(LeftKind::Ban, stranger(2))]).await;
+    let shown = ok(&world, 0, &["bans"]).await;
+    assert!(shown.contains("Banned keys: 0") && shown.contains(&format!("{:.16} was banned", stranger(2))), "{shown}");
+    assert_fails(world.cli(1, &["renew", "--all"]).await, 1, "only the founder and its moderators");
+    ok(&world, 0, &["renew", "--all"]).await;
     for peer in [0, 1] {
         let list = async || world.client(peer).moderate(None).await.ok().filter(|it| has_all(it, 3));
         eventually("the old ban and the new moderator", list).await;
+        until_left(&world, peer, &[]).await;
     }
 }
 
 #[tokio::test]
-async fn a_moderator_who_has_ruled_again_since_the_founding_brings_his_earlier_ban() {
+async fn a_moderator_renews_the_bans_and_lifts_that_he_chooses_and_the_rest_stay_behind() {
     let mut world = World::of(2).await;
     let backup = file(&world, "backup");
     world.settled(0).await;
     ok(&world, 0, &["appoint", &world.client(1).player().to_string()]).await;
+    ok(&world, 0, &["ban", &stranger(3).to_string()]).await;
     ok(&world, 0, &["backup", &backup]).await;
-    ok(&world, 1, &["ban", &stranger(1).to_string()]).await;
+    eventually("her ban", async || world.client(1).moderate(None).await.ok().filter(|it| it.count == 1)).await;
+    ok(&world, 1, &["ban", &stranger(1).to_string(), &stranger(2).to_string()]).await;
+    ok(&world, 1, &["unban", &stranger(3).to_string()]).await;
     for peer in [1, 0] {
         world.stop(peer, Signal::TERM).await;
     }
     refound_from(&mut world, &backup).await;
-    let_the_date_change().await;
     world.start(1, &["run"]);
     news(&world, 1).await;
-    let earlier = world.client(1).moderate(None).await.unwrap();
-    ok(&world, 1, &["ban", &stranger(2).to_string()]).await;
-    succeed(&mut world, 1, &["follow"]).await;
+    assert!(succeed(&mut world, 1, &["follow"]).await.contains("driftmoor renew"));
+    let left = [(LeftKind::Ban, stranger(2)), (LeftKind::Ban, stranger(1)), (LeftKind::Unban, stranger(3))];
+    until_left(&world, 1, &left).await;
+    ok(&world, 1, &["renew", &format!("{:.8}", stranger(1)), &stranger(3).to_string()]).await;
+    until_left(&world, 1, &left[..1]).await;
     for peer in [0, 1] {
-        let list = async || world.client(peer).moderate(None).await.ok().filter(|it| it.count > 0);
-        assert!(eventually("a ban", list).await.latest.contains(&earlier.latest[0]));
+        let is_the_chosen = |it: &api::BanList| it.count == 1 && it.latest[0].key == format!("{:.16}", stranger(1));
+        eventually("one ban", async || world.client(peer).moderate(None).await.ok().filter(is_the_chosen)).await;
     }
 }
 
@@ -112,21 +136,27 @@ async fn with_expulsions_around_a_founding(is_ada_away: bool) -> (World, String)
     (world, invite)
 }
 
-/// Both come to have the earlier one. Returns whether either has the later.
-async fn is_the_later_brought(world: &World) -> bool {
-    let folders = [ADA, BO].map(|it| world.folder(it));
-    for folder in &folders {
-        eventually("the earlier expulsion", async || shuts_out(folder, world, EARLY).then_some(())).await;
+/// Ada has followed. The later one is only listed, and so is the earlier if the founding lacked it. She renews that one.
+async fn assert_the_later_stays_behind(world: &World, is_earlier_left: bool) {
+    let key = |peer| store::read_identity(&world.folder(peer)).unwrap().unwrap().id();
+    let left = [LATE, EARLY].map(|it| (LeftKind::Expulsion, key(it)));
+    if is_earlier_left {
+        until_left(world, ADA, &left).await;
+        ok(world, ADA, &["renew", &key(EARLY).to_string()]).await;
     }
-    folders.iter().any(|it| shuts_out(it, world, LATE))
+    until_left(world, ADA, &left[..1]).await;
+    for folder in [ADA, BO].map(|it| world.folder(it)) {
+        eventually("the earlier expulsion", async || shuts_out(&folder, world, EARLY).then_some(())).await;
+        assert!(!shuts_out(&folder, world, LATE));
+    }
 }
 
 #[tokio::test]
-async fn one_who_gave_her_folder_brings_only_the_expulsions_from_before_the_founding() {
+async fn one_who_gave_her_folder_brings_no_later_expulsion() {
     let (mut world, _) = with_expulsions_around_a_founding(false).await;
     world.start(BO, &["run"]);
     succeed(&mut world, ADA, &["follow"]).await;
-    assert!(!is_the_later_brought(&world).await);
+    assert_the_later_stays_behind(&world, false).await;
 }
 
 #[tokio::test]
@@ -140,25 +170,23 @@ async fn she_brings_no_more_to_the_successors_successor() {
     let second = world.client(BO).world().id.to_string();
     world.start(ADA, &["follow", &second[..8]]);
     world.reconnect_in_successor(ADA).await;
-    assert!(!is_the_later_brought(&world).await);
+    assert_the_later_stays_behind(&world, false).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 469: it is brought")]
-async fn one_who_was_away_brings_only_the_expulsions_from_before_the_founding() {
+async fn nor_does_one_who_was_away() {
     let (mut world, _) = with_expulsions_around_a_founding(true).await;
     world.start(BO, &["run"]);
     succeed(&mut world, ADA, &["follow"]).await;
-    assert!(!is_the_later_brought(&world).await, "known issue 469: it is brought");
+    assert_the_later_stays_behind(&world, true).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 469: it is brought")]
-async fn one_who_follows_by_an_invite_without_the_news_brings_the_same() {
+async fn nor_does_one_who_follows_by_an_invite_without_the_news() {
     let (mut world, invite) = with_expulsions_around_a_founding(true).await;
     world.stop(ADA, Signal::TERM).await;
     world.start(BO, &["run"]);
     world.start(ADA, &["join", &invite]);
     world.reconnect_in_successor(ADA).await;
-    assert!(!is_the_later_brought(&world).await, "known issue 469: it is brought");
+    assert_the_later_stays_behind(&world, true).await;
 }

@@ -22,7 +22,7 @@ async fn until_admission(world: &World, peer: usize, is_it: fn(&Admission) -> bo
 }
 
 #[tokio::test]
-async fn a_takeover_that_no_cell_has_taken_up_holds_in_a_successor_whether_its_signer_founds_that_or_follows() {
+async fn a_takeover_that_no_cell_has_taken_up_holds_in_a_successor_that_its_signer_founds_or_renews_it_in() {
     for founder in [1, 2] {
         let mut world = World::of(3).await;
         let (key, heir) = (file(&world, "recovery.txt"), world.client(1).player());
@@ -35,7 +35,12 @@ async fn a_takeover_that_no_cell_has_taken_up_holds_in_a_successor_whether_its_s
 
         world.start(founder, &["refound"]);
         world.reconnect_in_successor(founder).await;
-        (founder != 1).then(|| world.start(1, &["follow"]));
+        if founder != 1 {
+            world.start(1, &["follow"]);
+            world.reconnect_in_successor(1).await;
+            say(&world, 1, "in the successor").await;
+            ok(&world, 1, &["renew", &heir.to_string()]).await;
+        }
         let staff = async || world.client(founder).moderate(None).await.ok();
         eventually("the takeover", async || staff().await.filter(|it| (it.founder, it.count) == (Some(heir), 1))).await;
     }

@@ -356,8 +356,7 @@ async fn a_follower_brings_what_only_he_holds() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the takeover stays behind")]
-async fn a_bystander_brings_a_takeover() {
+async fn a_takeover_that_only_a_bystander_holds_is_shown_to_the_successors_founder() {
     let mut world = World::of(3).await;
     let ([backup, key], heir) = (["backup", "recovery.txt"].map(|it| file(&world, it)), world.client(1).player());
     let has_heir = async |world: &World| Some(world.client(2).moderate(None).await.ok()?.founder? == heir);
@@ -373,9 +372,8 @@ async fn a_bystander_brings_a_takeover() {
     refound_from(&mut world, &backup).await;
     come_back_and_follow(&mut world, 2).await;
     say(&world, 2, "in the successor").await;
-    let is_brought = eventually("the staff", async || has_heir(&world).await).await;
-    drop(world);
-    assert!(is_brought, "the takeover stays behind");
+    crate::followers::until_left(&world, 0, &[(protocol::LeftKind::Takeover, heir)]).await;
+    assert_eq!(has_heir(&world).await, Some(false));
 }
 
 #[tokio::test]

@@ -24,8 +24,6 @@ pub(crate) enum Asker {
     Signer,
     /// It needs the expulsions too. Each has a poll of its own, since no answer from before it began will do.
     Backup(u64),
-    /// It has pages of an old world that must not end a ban of this one.
-    Follower,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

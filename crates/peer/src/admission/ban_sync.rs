@@ -136,6 +136,7 @@ impl BanSync {
                 self.spread(news.into_iter().filter(|_| is_news));
                 return has_changed;
             }
+            BanTalk::LeftBehind(_) | BanTalk::Noted => {}
             BanTalk::IsApproved(key) => {
                 if let Some(page) = bans.approval_of(key).filter(|page| bans.passes_on(page)).cloned() {
                     (key == from.id).then(|| show_moderators(net, &from));

@@ -6,7 +6,7 @@
 //!
 //! This file keeps the signed facts. What follows from them is in [`standing`].
 
-mod inherited;
+mod legacy;
 mod outgoing;
 mod standing;
 
@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::Serialize;
 use wire::{Bytes, Hash, Identity, Lineage, Map, PeerId, Screening, Staff, World, decode, encode};
 
+pub(crate) use self::legacy::Inherited;
 use crate::Key;
 use crate::io::PEER_SHELF;
 use crate::message::{BanPage, KeyPrefix, Ruling};
@@ -33,6 +34,7 @@ const STAFF: u8 = BUCKETS;
 const MUTED: u8 = BUCKETS + 1;
 /// Like no other, it is of no use outside this folder.
 const PREPARED: u8 = BUCKETS + 2;
+/// Only earlier releases wrote it.
 const INHERITED: u8 = BUCKETS + 3;
 const OUTGOING: u8 = BUCKETS + 4;
 const SIGNED_PAGE: &str = "driftmoor bans";
@@ -43,7 +45,6 @@ pub(crate) struct Bans {
     pub date: u32,
     /// This player's own choice, which no other peer is told.
     pub muted: BTreeSet<PeerId>,
-    pub inherited: inherited::Inherited,
     /// As the latest order has it. It is stored with the pages, which a successor needs before it has had that order.
     staff: Option<Staff>,
     is_staff_unstored: bool,
@@ -71,6 +72,11 @@ pub(crate) fn approval(key: PeerId) -> KeyPrefix {
     key.0.as_chunks().0[1]
 }
 
+/// As players are shown it.
+pub(crate) fn digits(key: KeyPrefix) -> String {
+    format!("{:016x}", u64::from_be_bytes(key))
+}
+
 fn id_of(page: &BanPage) -> u64 {
     Hash::of(&encode(page)).short()
 }
@@ -83,7 +89,7 @@ fn record_key(bucket: u8) -> Key {
     Key { shelf: PEER_SHELF, slot: FIRST_SLOT + u64::from(bucket) }
 }
 
-/// It names the tree of invites and not the world, so that bans hold in a successor as lineages do.
+/// It names the tree of invites and not the world, so that a successor's founder, who may be of no staff, can take pages along.
 fn signed_form(world: &World, founder: PeerId, contents: impl Serialize) -> Option<Bytes> {
     Some(encode(&(Lineage::of_founder(world, founder)?.root(), contents)))
 }
@@ -127,8 +133,9 @@ impl Bans {
         // Of several folders, some may be from before a dismissal.
         refused.retain(|page| bans.outgoing.contains(&page.by) || staffs.iter().any(|it| it.includes(page.by)));
         bans.heed_until_copied(world, refused);
-        bans.inherited = each(INHERITED).find_map(|it| decode(it).ok()).unwrap_or_default();
-        bans.merge_inherited(world);
+        if let Some(inherited) = Inherited::among(records) {
+            bans.merge_inherited(world, inherited);
+        }
         bans
     }
 
@@ -183,6 +190,11 @@ impl Bans {
         }
     }
 
+    pub fn is_of_staff(&self, key: KeyPrefix) -> bool {
+        let mut staff = self.staff.iter().flat_map(|it| it.moderators.iter().chain([&it.founder]));
+        staff.any(|&it| prefix(it) == key)
+    }
+
     /// This peer and those above it, up to the nearest moderator or founder.
     fn below_staff<'a>(&self, lineage: &'a Lineage) -> impl Iterator<Item = &'a Lineage> {
         lineage.ancestry().take_while(move |&it| match &self.staff {
@@ -223,6 +235,16 @@ impl Bans {
     pub fn bucket(&self, bucket: u8) -> impl Iterator<Item = (u64, &BanPage)> {
         let pages = self.pages.range((bucket, 0)..=(bucket, u64::MAX)).map(|(&(_, id), (page, _))| (id, page));
         pages.filter(|(_, page)| self.passes_on(page))
+    }
+
+    /// With their ids.
+    pub fn every_page(&self) -> impl Iterator<Item = (u64, &BanPage)> {
+        self.pages.iter().map(|(&(_, id), (page, _))| (id, page))
+    }
+
+    /// Whether it has each ruling of this page, or its signer's later one.
+    pub fn has_all_of(&self, page: &BanPage) -> bool {
+        page.rulings.iter().all(|&(name, ruling)| self.signed_by(page.by, name) >= Some(ruling))
     }
 
     /// Zero for an empty bucket.

@@ -96,8 +96,7 @@ pub(crate) struct Expulsions {
     digest: Option<Hash>,
     /// A key that has been stolen, and whose expulsions no longer count.
     disowned: Option<PeerId>,
-    /// Those that say nothing more than one of a higher signer. They are stored, and count again if that signer is disowned,
-    /// or its expulsion stays behind in an old world.
+    /// Those that say nothing more than one of a higher signer. They are stored, and count again if that signer is disowned.
     covered: BTreeMap<Key, Verified>,
 }
 

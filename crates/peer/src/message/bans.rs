@@ -1,7 +1,9 @@
 //! Bans as they are signed, sent and stored.
 
 use serde::{Deserialize, Serialize};
-use wire::{PeerId, Signature};
+use wire::{Order, PeerId, Signature};
+
+use super::Expulsion;
 
 /// The first bytes of a key. A million players and 100,000 bans share one by chance once in 200 million worlds.
 pub(crate) type KeyPrefix = [u8; 8];
@@ -52,4 +54,16 @@ pub(crate) enum BanTalk {
     },
     /// Send me the page that approves of this key, if you have one.
     IsApproved(PeerId),
+    /// From a follower to one of a successor's staff.
+    LeftBehind(Box<LeftPart>),
+    /// Its answer.
+    Noted,
+}
+
+/// Some of the old world's rulings, with the order that says whose counted there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LeftPart {
+    pub order: Option<Box<Order>>,
+    pub pages: Vec<BanPage>,
+    pub expulsions: Vec<Expulsion>,
 }

@@ -33,7 +33,7 @@ pub(crate) use self::admission::{
 pub(crate) use self::answer::{Answer, Greeting, SessionReply, ShowsLogins};
 pub(crate) use self::append::{AppendTalk, SIGNED_APPEND};
 pub(crate) use self::appended::Appended;
-pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, Ruling};
+pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, LeftPart, Ruling};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
@@ -48,7 +48,7 @@ pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
 pub(crate) use self::route::{Assertion, Footing, Hint, MarksRead, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
 pub(crate) use self::signing::{SigningRequest, SigningTalk};
-pub(crate) use self::successor::{Detail, Inventory, News, Notice, Parting, SuccessorTalk};
+pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 pub(crate) use self::vetting::VettingTalk;
 
@@ -174,6 +174,7 @@ impl Message {
             Self::Bans(talk) => match talk {
                 BanTalk::Pages { .. } => Needs::Nothing,
                 BanTalk::IsApproved(_) => Needs::Lineage,
+                BanTalk::LeftBehind(_) | BanTalk::Noted => Needs::Admission,
                 // A banned peer must be able to learn that its ban has been lifted.
                 BanTalk::Digest(_) | BanTalk::Compare { .. } | BanTalk::Want { .. } => Needs::Lineage,
             },

@@ -3,13 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Chain, Contact, Hash, Identity, Lineage, PeerId, Signature, Version, World, encode};
+use wire::{CellId, Chain, Contact, Hash, Identity, Lineage, Signature, Version, World, encode};
 
 const PURPOSE: &str = "driftmoor successor";
-/// An inventory's [`Parting`] has the keys from the first of these to the last: its date, and then its givers.
-const DATE: u64 = 1 << 32;
-const GIVERS: u64 = 1 << 40;
-const AFTER_GIVERS: u64 = 2 * GIVERS;
+/// An inventory's lower keys are a count of reports, or what an earlier release listed and nothing reads.
+const FIRST_HASHED: u64 = 1 << 41;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SuccessorTalk {
@@ -45,8 +43,7 @@ pub(crate) struct News {
 pub(crate) struct Inventory {
     pub cells: BTreeMap<CellId, Version>,
     pub emptied_cells: BTreeSet<CellId>,
-    /// By the beginning of its key, whether each avatar has kept its things. Each [`Detail`] is here too, and the [`Parting`]:
-    /// peers that know of neither look up only their own key, and still check, store and pass on the whole.
+    /// By the beginning of its key, whether each avatar has kept its things. Each [`Detail`] is here too.
     pub avatars: BTreeMap<u64, bool>,
 }
 
@@ -66,41 +63,6 @@ impl Detail {
             Self::LastReport(number) => number.into(),
             _ => Hash::of(&encode(&self)).short(),
         }
-    }
-}
-
-/// When a line of successors left a world, and whose folders its founder had collected by then: the *givers*.
-///
-/// A follower leaves behind only what a giver has dated later. A date alone may be of a wrong clock, and a later signature may
-/// stand for an earlier one too. But the successor has all that a giver had signed, so none of that is lost.
-pub(crate) struct Parting {
-    /// In seconds since 1970.
-    pub date: u32,
-    givers: BTreeSet<u64>,
-}
-
-impl Parting {
-    /// For one who follows without the news.
-    pub const UNKNOWN: Self = Self { date: u32::MAX, givers: BTreeSet::new() };
-
-    pub fn new(date: u64, givers: &[PeerId]) -> Self {
-        Self { date: date.try_into().unwrap_or(u32::MAX), givers: givers.iter().copied().map(Self::key_of).collect() }
-    }
-
-    /// Whether it is known to have come before what `signer` has given that date.
-    pub fn precedes(&self, signer: PeerId, date: u32) -> bool {
-        self.date < date && self.givers.contains(&Self::key_of(signer))
-    }
-
-    fn key_of(giver: PeerId) -> u64 {
-        GIVERS + Inventory::key_of(giver) % GIVERS
-    }
-}
-
-impl News {
-    /// From the world for which it is signed. An earlier release names no givers, nor does a large world.
-    pub fn parting(&self) -> Parting {
-        self.inventory.as_ref().and_then(Inventory::parting).unwrap_or_else(|| Parting::new(self.date, &[]))
     }
 }
 
@@ -140,18 +102,7 @@ impl Inventory {
         self.cells.retain(|cell, _| next.cells.contains_key(cell));
         self.emptied_cells.extend(&next.emptied_cells);
         let fate = |(&key, &is_whole)| (key, is_whole && self.avatars.get(&key) != Some(&false));
-        let (parting, hashed) = (self.avatars.range(DATE..AFTER_GIVERS), next.avatars.range(AFTER_GIVERS..));
-        Self { avatars: parting.chain(hashed).map(fate).collect(), ..self }.with(details)
-    }
-
-    pub fn with_parting(mut self, Parting { date, givers }: Parting) -> Self {
-        self.avatars.extend(givers.into_iter().chain([DATE + u64::from(date)]).map(|key| (key, true)));
-        self
-    }
-
-    fn parting(&self) -> Option<Parting> {
-        let mut keys = self.avatars.range(DATE..AFTER_GIVERS).map(|(&key, _)| key);
-        Some(Parting { date: u32::try_from(keys.next()? - DATE).ok()?, givers: keys.collect() })
+        Self { avatars: next.avatars.range(FIRST_HASHED..).map(fate).collect(), ..self }.with(details)
     }
 
     pub fn with(mut self, details: impl IntoIterator<Item = Detail>) -> Self {

@@ -405,7 +405,7 @@ fn class_of(message: &Message) -> Class {
         Message::Overlay(_) | Message::HostName(_) | Message::Seat(_, SeatTalk::PollCandidate { .. }) => Class::Lookup,
         // Recruiting is how a coordinator that is overloaded gets relief.
         Message::Seat(..) | Message::Offer(..) => Class::Commit,
-        Message::Bans(BanTalk::Pages { is_news: false, .. }) => Class::Repair,
+        Message::Bans(BanTalk::Pages { is_news: false, .. } | BanTalk::LeftBehind(_)) => Class::Repair,
         Message::Bans(_) => Class::Lookup,
         Message::Admission(AdmissionTalk::Who) => Class::Event,
         Message::Friends { .. } | Message::Admission(_) | Message::Providers(None) | Message::Deposit { .. } => {

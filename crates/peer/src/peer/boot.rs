@@ -26,7 +26,7 @@ use crate::net::{Net, Providers, RendezvousPeers};
 use crate::player::{ARRIVING, Player};
 use crate::routes::Routes;
 use crate::sizes::SMALL_WORLD;
-use crate::succession::{Announcer, Heard};
+use crate::succession::{Announcer, Heard, LeftBehind};
 use crate::{Boot, Origin};
 
 impl Peer {
@@ -173,6 +173,7 @@ impl Peer {
             greeter: Default::default(),
             gossip: Gossip::default(),
             ban_sync: Default::default(),
+            old_rulings: super::left_behind::OldRulings::new(LeftBehind::load(&world, me.id, own)),
             requests: Requests::load(record(Record::Spared), record(Record::Permits)),
             overviews: Default::default(),
             listening: addr,

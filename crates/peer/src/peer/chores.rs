@@ -22,7 +22,7 @@ const ROUNDS_A_WEIGHING: u32 = 10;
 impl Peer {
     pub(super) fn do_chores(&mut self) {
         self.env.alter(|lie, env| lie.tends(env));
-        self.bring_inherited();
+        self.show_left_behind();
         self.tend_bans();
         self.overviews.forget_old_sums(self.env.net.now);
         let Env { net, disk, chunks, feeds, routes, .. } = &mut self.env;

@@ -7,7 +7,7 @@ use wire::{Blob, CellId, Contact, NamedPeer};
 use super::Peer;
 use crate::cell::tree::ROOT;
 use crate::feed::WithReceipt;
-use crate::message::{Answer, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk};
+use crate::message::{Answer, BanTalk, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk};
 use crate::net::Signal;
 use crate::{Effect, admission};
 
@@ -168,6 +168,8 @@ impl Peer {
                 elsewhere.inspect(|&cell| self.direct_newcomer(from, cell));
             }
             Message::Successor(talk) => self.successors.on_talk(&mut self.env, &self.host, from, talk),
+            Message::Bans(BanTalk::LeftBehind(part)) => self.on_left_behind(from, *part),
+            Message::Bans(BanTalk::Noted) => self.on_left_behind_noted(from.id),
             Message::Bans(talk) => self.on_ban_talk(from, talk),
             Message::Admission(talk) => self.on_admission_talk(from, talk),
             Message::Answer(cell, Answer::Queued(ticket)) => self.on_queued(cell, *ticket),

@@ -11,8 +11,8 @@ mod greeter;
 pub(crate) mod habit;
 pub mod hostile;
 mod inbox;
-mod inherited;
 mod invites;
+mod left_behind;
 mod lookups;
 mod moderation;
 mod orders;
@@ -80,6 +80,7 @@ pub struct Peer {
     greeter: Greeter,
     gossip: Gossip,
     ban_sync: BanSync,
+    old_rulings: left_behind::OldRulings,
     signer: signing::Signer,
     requests: Requests,
     overviews: Overviews,

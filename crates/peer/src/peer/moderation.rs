@@ -6,7 +6,7 @@ use wire::{Contact, Lineage, PeerId};
 use super::signing::Change;
 use super::staff::StaffChange;
 use crate::disk::Waiter;
-use crate::lineages::bans::{approval, prefix};
+use crate::lineages::bans::{approval, digits, prefix};
 use crate::message::{BanPage, BanTalk, KeyPrefix, Ruling};
 use crate::{ClientId, Edit, Peer, admission};
 
@@ -60,6 +60,10 @@ impl Peer {
         let Some(change) = change else {
             return self.env.net.reply(client, Reply::Bans { tag, list: self.ban_list() });
         };
+        let takeover = match &change {
+            Moderation::Renew { keys } => self.own_takeover(keys.as_deref()),
+            _ => None,
+        };
         let mut order = |change| self.begin_order(client, tag, Change::Staff(change));
         let result = match change {
             Moderation::Appoint { player } => return order(StaffChange::Appoint(player)),
@@ -67,14 +71,16 @@ impl Peer {
             Moderation::NameRecoveryKey { key } => return order(StaffChange::NameRecoveryKey(key)),
             Moderation::TakeOver { key, stolen } => return order(StaffChange::TakeOver { key, is_stolen: stolen }),
             Moderation::DisownFirstKey { key } => return order(StaffChange::DisownFirstKey(key)),
+            Moderation::Renew { .. } if let Some(old) = takeover => return order(StaffChange::RenewTakeover(old)),
             Moderation::Mute { player } => self.set_muted(player, true),
             Moderation::Unmute { player } => self.set_muted(player, false),
             _ if !self.is_moderator() => {
-                Err("only the founder and its moderators can ban, lift a ban, or approve".into())
+                Err("only the founder and its moderators can ban, lift a ban, approve or renew".into())
             }
             Moderation::Approve { players } => self.rule(players.into_iter().map(approval), 0),
             Moderation::Ban { players, seconds } => self.ban(players, seconds),
             Moderation::Unban { key } => self.unban(&key),
+            Moderation::Renew { keys } => self.renew(keys.as_deref()),
         };
         let reply = match result {
             Ok(()) => Reply::Bans { tag, list: self.ban_list() },
@@ -129,7 +135,11 @@ impl Peer {
 
     fn rule(&mut self, keys: impl IntoIterator<Item = KeyPrefix>, until: u32) -> Result<(), String> {
         let (net, bans) = (&self.env.net, &self.env.net.lineages.bans);
-        let rulings = keys.into_iter().flat_map(|key| bans.decide(net.me.id, key, until)).collect();
+        self.sign_rulings(keys.into_iter().flat_map(|key| bans.decide(net.me.id, key, until)).collect())
+    }
+
+    pub(super) fn sign_rulings(&mut self, rulings: Vec<(KeyPrefix, Ruling)>) -> Result<(), String> {
+        let (net, bans) = (&self.env.net, &self.env.net.lineages.bans);
         let pages = bans.sign(&net.world, &net.identity, rulings).ok_or(NO_ROOM)?;
         self.on_ban_talk(net.me, BanTalk::Pages { pages, is_news: true });
         Ok(())
@@ -162,6 +172,7 @@ impl Peer {
         let mut banned = Vec::from_iter(bans.all().filter(|(_, ruling, _)| bans.date < ruling.until));
         banned.sort_unstable_by_key(|&(key, ruling, _)| (ruling, key));
         let describe = |&(key, ruling, by): &(_, Ruling, _)| Ban { key: digits(key), by, until: ruling.end() };
+        let left_behind = self.left_behind();
         BanList {
             founder: self.founder(),
             recovery_key: self.terms().charter.recovery.map(|it| it.key),
@@ -171,10 +182,8 @@ impl Peer {
             latest: banned.iter().rev().take(LISTED).map(describe).collect(),
             muted: bans.muted.iter().copied().collect(),
             screening: net.lineages.screening_of(net.me.id),
+            left_count: left_behind.len() as u32,
+            left_behind: left_behind.into_iter().take(LISTED).collect(),
         }
     }
-}
-
-fn digits(key: KeyPrefix) -> String {
-    format!("{:016x}", u64::from_be_bytes(key))
 }

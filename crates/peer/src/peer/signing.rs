@@ -65,13 +65,10 @@ pub(super) struct Signer {
     requests: VecDeque<Request>,
     /// The tables as this peer's clients last read or wrote them, or else as they were at the start.
     pub seen_tables: Bytes,
-    /// When to try to renew the takeover that this key had made in the world which this one succeeds.
-    renew_at: Time,
 }
 
 struct Request {
-    /// `None` if it is the peer's own.
-    client: Option<(ClientId, Tag)>,
+    client: (ClientId, Tag),
     change: Change,
     began: Time,
     /// When the root was last known to have this peer's latest order.
@@ -113,13 +110,11 @@ type Progress = Result<Option<Vec<String>>, String>;
 impl Signer {
     pub fn new(net: &Net) -> Self {
         let seen_tables = net.orders.latest().map(|it| it.terms.tables.clone()).unwrap_or_default();
-        let has_had_takeover = net.orders.latest().is_some_and(|it| it.takeovers() > 0);
-        let is_due = net.lineages.bans.inherited.takeover.is_some() && !has_had_takeover;
-        Self { requests: VecDeque::new(), seen_tables, renew_at: if is_due { net.now } else { Time::NEVER } }
+        Self { requests: VecDeque::new(), seen_tables }
     }
 
     pub fn wake(&self) -> Time {
-        self.requests.front().map_or(self.renew_at, |it| it.ask_at.min(it.began + DEADLINE))
+        self.requests.front().map_or(Time::NEVER, |it| it.ask_at.min(it.began + DEADLINE))
     }
 
     pub fn awaits(&self, serial: Tag) -> bool {
@@ -128,7 +123,7 @@ impl Signer {
 }
 
 impl Request {
-    fn new(client: Option<(ClientId, Tag)>, change: Change, began: Time) -> Self {
+    fn new(client: (ClientId, Tag), change: Change, began: Time) -> Self {
         let step = Step::Reading;
         Self { client, change, began, heard_root: began, step, serial: None, ask_at: began, maybe_old: None }
     }
@@ -150,18 +145,10 @@ impl Peer {
             let message = format!("nothing was ordered: {why}");
             return self.env.net.reply(client, Reply::Error { tag: Some(tag), message });
         }
-        // The peer's own may wait for a frozen root, and can begin again.
-        self.signer.requests.retain(|it| it.client.is_some() || !matches!(it.step, Step::Reading));
-        self.signer.requests.push_back(Request::new(Some((client, tag)), change, self.env.net.now));
+        self.signer.requests.push_back(Request::new((client, tag), change, self.env.net.now));
     }
 
     pub(super) fn tend_signing(&mut self) {
-        let (net, signer) = (&self.env.net, &mut self.signer);
-        if signer.requests.is_empty() && net.now >= signer.renew_at {
-            let renewal = net.lineages.bans.inherited.takeover.clone().map(StaffChange::RenewTakeover);
-            signer.requests.extend(renewal.map(|it| Request::new(None, Change::Staff(it), net.now)));
-            signer.renew_at = net.now + DEADLINE;
-        }
         self.advance(|peer, request| {
             let waited = peer.env.net.now - request.began;
             if waited >= DEADLINE {
@@ -203,12 +190,7 @@ impl Peer {
         let Some(mut request) = self.signer.requests.pop_front() else { return };
         match (work(self, &mut request), request.client) {
             (Ok(None), _) => return self.signer.requests.push_front(request),
-            (Ok(Some(_)), None) => {
-                self.signer.renew_at = Time::NEVER;
-                self.on_rulings_changed();
-            }
-            (Err(message), None) => tracing::debug!(message, "the old world's takeover has yet to be renewed"),
-            (Ok(Some(changes)), Some((client, tag))) => {
+            (Ok(Some(changes)), (client, tag)) => {
                 let reply = match &request.change {
                     Change::Patch(patch) => self.confirm_patch(tag, patch, changes),
                     Change::Staff(_) => Reply::Bans { tag, list: self.ban_list() },
@@ -216,7 +198,7 @@ impl Peer {
                 self.on_rulings_changed();
                 self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
             }
-            (Err(message), Some((client, tag))) => self.env.net.reply(client, Reply::Error { tag: Some(tag), message }),
+            (Err(message), (client, tag)) => self.env.net.reply(client, Reply::Error { tag: Some(tag), message }),
         }
         self.ban_sync.end_poll(Asker::Signer);
     }

@@ -6,6 +6,7 @@ use wire::{Charter, KeyText, Order, OrderTerms, PeerId};
 use super::signing::Draft;
 use crate::lineages::bans::{MAX_MODERATORS, prefix};
 use crate::message::{KeyPrefix, Ruling};
+use crate::succession::can_take_over;
 use crate::{ClientId, Peer};
 
 const FOUNDER_ALREADY: &str =
@@ -129,19 +130,17 @@ impl Peer {
         }
     }
 
-    /// A successor that has had a takeover, or has named another recovery key, is left as it is.
     fn renew_takeover(&self, old: &Order) -> Drafted {
         let (net, mut terms, staff) = (&self.env.net, self.terms(), old.staff());
-        let named = std::mem::replace(&mut terms.charter.recovery, old.terms.charter.recovery.clone());
-        let is_another = named.zip(terms.charter.recovery.as_ref()).is_some_and(|(new, old)| new.key != old.key);
-        if is_another || net.orders.latest().is_some_and(|it| it.takeovers() > 0) {
-            return Ok(None);
+        if !can_take_over(old, net.orders.latest()) {
+            return Err("nothing was renewed: this world has had a takeover, or has another recovery key".into());
         }
+        terms.charter.recovery.clone_from(&old.terms.charter.recovery);
         let order =
             Order::sign(&net.identity, &net.world, Some(old), terms).ok_or("that takeover does not count here")?;
         let (bans, first_key) = (&net.lineages.bans, prefix(staff.first_key));
         let mut rulings = self.rulings_in_place_of(staff.first_key, staff.is_first_key_stolen);
-        if staff.is_first_key_stolen && !bans.inherited.has_ruling(net.me.id, first_key) {
+        if staff.is_first_key_stolen {
             rulings.push(bans.next_ruling(first_key, u32::MAX));
         }
         Ok(Some(Draft { order, changes: Vec::new(), rulings }))

@@ -1,4 +1,5 @@
-//! What a peer takes into a successor beside the cells: its lineage, the expulsions, and whom it knows.
+//! What a peer takes into a successor beside the cells: its lineage, and whom it knows. Only the founder takes the
+//! order, the bans and the expulsions.
 
 use std::time::Duration;
 
@@ -9,14 +10,13 @@ use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, Order, PeerId, Set, 
 use super::announcer::{Announcement, MAX_PEERS};
 use super::heard::{Heard, Verified, describe};
 use super::rivals::Ancestors;
-use super::{Holdings, Sharing, age_of};
+use super::{Holdings, LeftBehind, Sharing, age_of};
 use crate::Key;
 use crate::authority::Authority;
 use crate::backup::{MAX_COPIED_CELLS, NewWorld};
 use crate::cell::tree;
 use crate::disk::Record;
-use crate::lineages::{Expulsions, Lineages};
-use crate::message::{Inventory, News, Notice, Parting};
+use crate::message::{Inventory, News, Notice};
 use crate::net::Orders;
 
 /// A friend who has missed more successions than this needs an invite.
@@ -34,7 +34,6 @@ pub struct Inheritance {
     authority: Authority,
     /// The bans, as they are stored.
     bans: Records,
-    givers: Vec<PeerId>,
 }
 
 impl Inheritance {
@@ -42,19 +41,14 @@ impl Inheritance {
     pub fn of(world: World, me: PeerId, records: Records, date: Duration) -> Self {
         let mut authority = Authority::load(&world, me, &records);
         authority.lineages.bans.set_date(date);
-        Self { world, me, records, bans: authority.lineages.bans.take_records(), authority, givers: Vec::new() }
+        Self { world, me, records, bans: authority.lineages.bans.take_records(), authority }
     }
 
     /// Adds the records of backups and of other folders.
     pub fn with<'a>(self, others: impl IntoIterator<Item = &'a (Key, Bytes)>) -> Self {
         let date = Duration::from_secs(self.authority.lineages.bans.date.into());
         let records = [self.records, Sharing::BackedUp.select(others)].concat();
-        Self::of(self.world, self.me, records, date).given_by(self.givers)
-    }
-
-    /// These friends have just given all their records, and so all that they have signed.
-    pub fn given_by(self, givers: Vec<PeerId>) -> Self {
-        Self { givers, ..self }
+        Self::of(self.world, self.me, records, date)
     }
 
     fn lineage(&self) -> Option<&Lineage> {
@@ -63,6 +57,12 @@ impl Inheritance {
 
     pub fn is_out(&self) -> bool {
         self.lineage().is_some_and(|own| self.authority.lineages.is_out(own))
+    }
+
+    /// Whether anybody has been banned or expelled, or has taken the world over.
+    pub fn has_rulings(&self) -> bool {
+        let Authority { orders, lineages } = &self.authority;
+        lineages.may_anybody_be_out() || orders.latest().is_some_and(|it| it.takeovers() > 0)
     }
 
     /// The cell that keeps the moderators' inbox.
@@ -101,7 +101,7 @@ impl Inheritance {
             name: self.name().unwrap_or(name.into()),
             date: date.as_secs(),
             last_played: age_of(new, &self.records, date).map(|age| date.saturating_sub(age).as_secs()),
-            inventory: inventory_of(new).map(|it| it.with_parting(Parting::new(date.as_secs(), &self.givers))),
+            inventory: inventory_of(new),
         };
         // Whoever is still in an earlier world comes straight here, and loses what the first successor of that lacked.
         let earlier = self.announcements().into_iter().map(|earlier| {
@@ -145,15 +145,7 @@ impl Inheritance {
             None if self.is_member_of(world) => self.own_records(&[]),
             None => return Vec::new(),
         };
-        // The old world may have expelled the successor's founder since, which hides the news.
-        let news = self.notices_for(&Lineages::default()).into_iter().find(|it| it.notice.news.successor == *world);
-        let parting = news.map_or(Parting::UNKNOWN, |it| it.notice.news.parting());
-        let takeover = self.authority.orders.latest().filter(|it| it.takeovers() > 0 && it.staff().founder == self.me);
-        let Lineages { bans, expulsions, .. } = &self.authority.lineages;
-        let mut brought = Expulsions::default();
-        brought.merge(&self.world, &expulsions.bequeath(&parting));
-        records.push(bans.bequeath(takeover, &parting).record());
-        records.push((Record::Expulsions.key(), encode(&brought.stored())));
+        records.push(LeftBehind::record_of(&self.authority));
         records
     }
 
@@ -204,14 +196,10 @@ impl Inheritance {
     }
 
     fn notices(&self) -> Vec<Verified> {
-        self.notices_for(&self.authority.lineages)
-    }
-
-    fn notices_for(&self, lineages: &Lineages) -> Vec<Verified> {
         let announcements = self.each(Record::Announcements).next();
         let heard =
             Vec::from_iter(self.each(Record::Successors).map(|it| Heard::load(&self.world, Some(it), announcements)));
-        let (all, mut seen) = (heard.iter().flat_map(|it| it.notices(lineages)), Set::default());
+        let (all, mut seen) = (heard.iter().flat_map(|it| it.notices(&self.authority.lineages)), Set::default());
         all.filter(|it| seen.insert(it.notice.news.successor.id())).cloned().collect()
     }
 

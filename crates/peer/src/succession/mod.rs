@@ -12,6 +12,7 @@
 //! | --- | --- |
 //! | `records` | Says which of a peer's own records go into a successor, a backup, or a friend's collection. |
 //! | `inheritance` | Makes a founder's or a follower's own records in the successor from those in the old world. |
+//! | `left_behind` | Lists the old world's rulings that a follower holds and the successor lacks. |
 //! | `clocks` | Lets each cell's clock run on. |
 //! | `announcer` | In the successor: speaks the old world's handshake, for the news alone. |
 //! | `heard` | In the old world: keeps the news, and passes it on. |
@@ -25,6 +26,7 @@ mod clocks;
 mod heard;
 mod holdings;
 mod inheritance;
+mod left_behind;
 mod records;
 mod rivals;
 #[cfg(test)]
@@ -37,6 +39,7 @@ pub use clocks::{age_of, as_offered, as_received, clocks_of, clocks_record, tick
 pub(crate) use heard::Heard;
 pub use holdings::Witnessed;
 pub use inheritance::{Inheritance, order_in};
+pub(crate) use left_behind::{LeftBehind, Missing, can_take_over};
 pub use records::{Sharing, merge_backed_up};
 
 pub use crate::inquiries::{Collect, Standings};

@@ -34,6 +34,7 @@ impl Sharing {
                 | Record::SeenPosition
                 | Record::Spared
                 | Record::Permits
+                | Record::LeftBehind
                 | Record::Habit
                 | Record::Hidden,
             ) => Self::Dropped,

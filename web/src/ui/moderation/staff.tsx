@@ -4,6 +4,43 @@ import { useState } from "preact/hooks";
 import { Twice } from "../parts";
 import { Key, type TabProps, term } from "./parts";
 
+const LEFT = {
+  ban: "was banned",
+  unban: "had its ban ended",
+  expulsion: "was expelled",
+  expelled_invite: "is an invite whose guests were expelled",
+  takeover: "had taken the world over, and alone can renew that",
+};
+
+/** What the world that this one succeeds had decided, and this one has not. */
+function LeftBehind({ game, list: { left_behind, left_count, may_ban }, change }: TabProps) {
+  if (left_count === 0) return null;
+  return (
+    <section>
+      <h3>Left behind in the old world: {left_count.toLocaleString("en-GB")}</h3>
+      <p>None of these holds here until it is renewed.</p>
+      <ul>
+        {left_behind.map(({ kind, key, by, until }) => (
+          <li key={kind + key} class="row">
+            <span>
+              <code>{key.slice(0, 8)}</code> {LEFT[kind]}
+              {kind === "ban" && ` ${term(until)}`}
+              {kind !== "takeover" && (
+                <>
+                  , by <Key of={by} />
+                </>
+              )}
+            </span>
+            {(kind === "takeover" ? by === game.player : may_ban) && (
+              <Twice label="Renew" again="Here too?" onClick={() => change({ renew: { keys: [key] } }, "Renewed.")} />
+            )}
+          </li>
+        ))}
+      </ul>
+    </section>
+  );
+}
+
 export function Bans({ list: { latest, count }, change }: TabProps) {
   return (
     <section>
@@ -60,6 +97,7 @@ export function Staff(props: TabProps) {
           </li>
         )}
       </ul>
+      <LeftBehind {...props} />
       {isFounder && !recovery_key && <NewRecoveryKey {...props} />}
       {!isFounder && recovery_key && <TakeOver {...props} />}
     </>

@@ -98,6 +98,12 @@ impl Bans {
         with_reach(key, Ruling { date, until }, self.reach(signer, key))
     }
 
+    /// What `signer` is to sign so that another world's ruling holds here, in place of all on that key so far.
+    pub fn replace(&self, signer: PeerId, key: KeyPrefix, old: Ruling) -> impl Iterator<Item = (KeyPrefix, Ruling)> {
+        let date = self.next_ruling(key, old.until).1.date.max(self.void_before(signer));
+        with_reach(key, Ruling { date, ..old }, date)
+    }
+
     /// What the founder is to sign to void all that `signer` has decided so far, whoever holds it.
     pub fn undo(&self, signer: PeerId) -> (KeyPrefix, Ruling) {
         let (name, next) = self.next_ruling(undo_name(signer), 0);

@@ -10,7 +10,7 @@
 use wire::{Branch, Hash, Identity, Lineage, PeerId, encode};
 
 use super::{Expulsions, Target, Verified, targets_of};
-use crate::message::{Expulsion, Parting};
+use crate::message::Expulsion;
 
 const STAMP: [u8; 8] = *b"dated at";
 /// An undated filter pardons only if the chance of a false hit is less.
@@ -77,12 +77,18 @@ impl Expulsions {
         self.all.values().filter_map(|it| it.dates(signer, target)).max()
     }
 
-    /// All but those that are known to be later. One that is covered may have replaced an earlier one, and so is brought.
-    pub fn bequeath(&self, parting: &Parting) -> Vec<Expulsion> {
-        let is_later = |it: &&Verified| it.stamped().is_some_and(|date| parting.precedes(it.signed.by, date));
-        let (later, mut rest): (Vec<_>, Vec<_>) = self.all.values().partition(is_later);
-        rest.retain(|it| later.iter().all(|stamp| stamp.dates(it.signed.by, it.named).is_none()));
-        rest.into_iter().chain(self.covered.values()).map(|it| it.signed.with(it.signed.maker.chain())).collect()
+    /// Those that would shut out somebody whom `other` does not, each with its stamp.
+    pub fn missing_from<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Expulsion, Option<Expulsion>)> {
+        let whole = |it: &Verified| it.signed.with(it.signed.maker.chain());
+        let is_missing = |it: &&Verified| {
+            let mut targets = targets_of(&it.signed.maker).chain([(it.named.0, None), it.named]);
+            let is_disowned = other.disowned == Some(it.signed.by);
+            it.stamped().is_none() && !is_disowned && targets.all(|target| other.taking(target).next().is_none())
+        };
+        self.all.values().filter(is_missing).map(move |it| {
+            let stamp = self.all.values().find(|stamp| stamp.dates(it.signed.by, it.named).is_some());
+            (whole(it), stamp.map(whole))
+        })
     }
 
     /// An expulsion that keeps a key from coming in by an invite: one of that key or of an invite that it came by, which is
