@@ -83,7 +83,15 @@ latest: Array<Ban>, muted: Array<PeerId>,
 /**
  * What holds for this player until a moderator approves.
  */
-screening: Screening, };
+screening: Screening,
+/**
+ * How many rulings of the world that this one succeeds are known here, and do not hold.
+ */
+left_count: number,
+/**
+ * Up to a hundred of them.
+ */
+left_behind: Array<LeftRuling>, };
 
 /**
  * What an island is like, such as `"meadow"`.
@@ -520,6 +528,18 @@ avatars: Array<PeerId>,
  */
 items: Array<[Item, Place]>, pages: Array<ChunkRef>, open_page: Data, mural: ChunkRef | null, terrain: Array<ChunkRef>, };
 
+export type LeftKind = "ban" | "unban" | "expulsion" | "expelled_invite" | "takeover";
+
+export type LeftRuling = { kind: LeftKind,
+/**
+ * The first 16 digits of the key that it concerns.
+ */
+key: string, by: PeerId,
+/**
+ * When a ban for a time ends, in seconds since 1970.
+ */
+until: number | null, };
+
 export type Letter = {
 /**
  * In milliseconds since 1970, by the writer's clock. It is shown, and decides nothing about which are kept.
@@ -558,7 +578,7 @@ player: PeerId | null, };
  */
 export type Litter = { item: Item, at: Spot, };
 
-export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } } | { "approve": { players: Array<PeerId>, } } | { "mute": { player: PeerId, } } | { "unmute": { player: PeerId, } } | { "name_recovery_key": { key: KeyText, } } | { "take_over": { key: KeyText, stolen: boolean, } } | { "disown_first_key": { key: KeyText, } };
+export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } } | { "approve": { players: Array<PeerId>, } } | { "mute": { player: PeerId, } } | { "unmute": { player: PeerId, } } | { "name_recovery_key": { key: KeyText, } } | { "take_over": { key: KeyText, stolen: boolean, } } | { "disown_first_key": { key: KeyText, } } | { "renew": { keys: Array<string> | null, } };
 
 /**
  * A player who is on probation, or waits for approval.
