@@ -984,3 +984,7 @@ No cell is played under rules 18 any more. No second reader yet.
 - Gone: the page's two expected failures under rules 18. `stalls.test.ts` has both scenes under later rules.
 - `orders::the_labs_patch_reaches_its_players_…` waits 5 s before it looks, since its two published patches now pass the root in turn.
 - `lodging::nor_do_satchels_full_of_what_a_patch_has_added` lodged ordinary avatars under rules 17. It now lodges the outsize ones that it names.
+## A follower brings no ruling
+
+No second reader yet. [The design has changed](rulings-of-one-world.md), so tests that demanded that a follower brings a ban, an expulsion or a takeover now demand that it is listed, does not hold, and holds once it is renewed.
+Those are all of `followers::`, `inheritance::a_takeover_that_no_cell_has_taken_up_…`, and `losses::a_bystander_brings_a_takeover`, which is renamed. The unit tests of what a follower brings, in `succession/tests`, went with that code. `a_follower_brings_no_ban_and_no_expulsion` replaces them.
