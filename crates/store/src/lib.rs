@@ -7,7 +7,7 @@
 //! | `profile.founding` | the profile, until a new world has cells; the folder holds no world meanwhile | |
 //! | `invite.new` | an invite that has yet to admit this peer, or be refused | ignored |
 //! | `log` | every record ([`Log`]) | written again by a running peer; else set aside as `log.damaged`, whose chunks stay; the peer starts with no replicas |
-//! | `lineage` | in a successor that the peer has no invite to, a spare of its lineage and first contacts | made again |
+//! | `lineage` | in a successor, a spare of the peer's lineage and first contacts | made again |
 //! | `damaged/` | any damaged log that was set aside before that one | |
 //! | `chunks/HASH` | one chunk each ([`Chunks`]) | set aside as `HASH.damaged` when it is read, and fetched again |
 //! | `copies/` | in a small world, every cell ([`Copies`]) | made again |

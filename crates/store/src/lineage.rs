@@ -1,6 +1,7 @@
-//! A spare copy of a peer's lineage and first contacts, for one who is in a successor without an invite.
+//! A spare copy of a peer's lineage and first contacts, for one who is in a successor.
 //!
-//! Any other peer that loses its log gets both back with the invite in its profile.
+//! Any other peer that loses its log gets both back with the invite in its profile. But a successor withdraws every invite, and
+//! then knows only the guests whom those had listed.
 
 use std::path::Path;
 
@@ -12,11 +13,11 @@ use crate::{LINEAGE_FILE, PROFILE_FILE, Profile, files};
 
 type Spare = (World, Vec<(Key, Bytes)>);
 
-/// Unless there is a sound one. After a failure, the next start tries again.
+/// Unless there is a sound one of this lineage. After a failure, the next start tries again.
 pub fn keep_spare(folder: &Path, records: &[(Key, Bytes)]) {
-    if let Some(world) = uninvited_successor(folder)
-        && spare(folder).is_none()
-        && records.iter().any(|(key, _)| *key == stored::lineage_key())
+    if let Some(world) = successor_in(folder)
+        && let Some(lineage) = records.iter().find(|(key, _)| *key == stored::lineage_key())
+        && spare(folder).is_none_or(|spare| !spare.contains(lineage))
     {
         let needed = records.iter().filter(|(key, _)| [stored::lineage_key(), stored::contacts_key()].contains(key));
         let bytes = files::redundant::<Spare>(&(world, needed.cloned().collect()));
@@ -37,11 +38,11 @@ pub fn restore(folder: &Path, remains: &mut Vec<(Key, Bytes)>) {
 
 fn spare(folder: &Path) -> Option<Vec<(Key, Bytes)>> {
     let (world, records): Spare = files::read_triplicate(&folder.join(LINEAGE_FILE)).ok()??;
-    (uninvited_successor(folder)? == world).then_some(records)
+    (successor_in(folder)? == world).then_some(records)
 }
 
-fn uninvited_successor(folder: &Path) -> Option<World> {
+fn successor_in(folder: &Path) -> Option<World> {
     let read = |name| files::read_triplicate(&folder.join(name)).ok()?;
-    let Profile { world, invite, .. } = read(PROFILE_FILE).or_else(|| read(FOUNDING_FILE))?;
-    (world.ancestor.is_some() && invite.is_none()).then_some(world)
+    let Profile { world, .. } = read(PROFILE_FILE).or_else(|| read(FOUNDING_FILE))?;
+    world.ancestor.is_some().then_some(world)
 }

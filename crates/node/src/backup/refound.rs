@@ -26,7 +26,8 @@ const NO_INBOX: &str = "Reports in the moderators' inbox may be gone. Only `refo
     who hosts them has them: no backup does, and friends send them only to the founder and the moderators.";
 const FOLLOW: &str = "They are told when their peers next meet this one, and each may follow with their own avatar. Old \
     invites admit nobody new.";
-const NO_EXPULSIONS: &str = "This backup does not say who was expelled. The first friend to follow brings that.";
+const NO_EXPULSIONS: &str =
+    "This backup does not say who was expelled. `driftmoor bans` lists them once a friend has followed.";
 const NO_SANDBOX: &str =
     "these copies are of a world that is no sandbox, and their islands keep their rules. Leave out --sandbox";
 const INVITE: &str = "Each needs a new invite, and keeps their avatar by joining with it in their old folder.";
@@ -44,7 +45,7 @@ pub struct Leeway {
     /// Even if a backup is not whole, the world goes far back, or not all friends in reach have given all
     #[arg(long)]
     pub partial: bool,
-    // Gains the play since a stale cut: 52% of its events against 2%, in one trial. Off, since half of the older things
+    // Gains the play since a stale cut: 52% of its events against 1%, in one trial. Off, since half of the older things
     // were then lost. Give it if the copies that fit are much older than the newest. See journal/successor-is-one-cut.md.
     /// Take each cell's newest copy though they do not fit together, and empty the cells that are behind
     #[arg(long)]

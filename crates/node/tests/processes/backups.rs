@@ -28,7 +28,7 @@ async fn back_up(world: &World, peer: usize, name: &str) -> String {
 }
 
 /// Puts the key of a peer of `old` into a folder of `new`.
-async fn move_key(old: &World, from: usize, new: &World, to: usize) {
+pub async fn move_key(old: &World, from: usize, new: &World, to: usize) {
     let file = path(old.folder(from).with_extension("key"));
     fs::write(&file, old.cli(from, &["key", "export", "--anyway"]).await.out).unwrap();
     assert_eq!(new.cli(to, &["key", "import", &file]).await.code, 0);

@@ -22,7 +22,7 @@ async fn until_admission(world: &World, peer: usize, is_it: fn(&Admission) -> bo
 }
 
 #[tokio::test]
-async fn a_takeover_that_no_cell_has_taken_up_holds_in_a_successor_whether_its_signer_founds_that_or_follows() {
+async fn a_takeover_that_no_cell_has_taken_up_holds_in_a_successor_that_its_signer_founds_or_renews_it_in() {
     for founder in [1, 2] {
         let mut world = World::of(3).await;
         let (key, heir) = (file(&world, "recovery.txt"), world.client(1).player());
@@ -35,7 +35,12 @@ async fn a_takeover_that_no_cell_has_taken_up_holds_in_a_successor_whether_its_s
 
         world.start(founder, &["refound"]);
         world.reconnect_in_successor(founder).await;
-        (founder != 1).then(|| world.start(1, &["follow"]));
+        if founder != 1 {
+            world.start(1, &["follow"]);
+            world.reconnect_in_successor(1).await;
+            say(&world, 1, "in the successor").await;
+            ok(&world, 1, &["renew", &heir.to_string()]).await;
+        }
         let staff = async || world.client(founder).moderate(None).await.ok();
         eventually("the takeover", async || staff().await.filter(|it| (it.founder, it.count) == (Some(heir), 1))).await;
     }
@@ -183,6 +188,32 @@ async fn a_guest_who_has_founded_a_successor_with_only_a_key_and_a_backup_is_let
     ok(&world, 1, &["backup", &backup]).await;
     world.stop(1, Signal::TERM).await;
     refound_as(&mut world, 1, &backup).await;
+    for peer in [0, 2] {
+        succeed(&mut world, peer, &["follow"]).await;
+    }
+    world.settled(0).await;
+    world.stop(1, Signal::TERM).await;
+    let log = world.folder(1).join(store::LOG_FILE);
+    let mut bytes = fs::read(&log).unwrap();
+    bytes[100] ^= 1;
+    fs::write(log, bytes).unwrap();
+    world.start(1, &["run"]);
+    say(&world, 1, "back").await;
+}
+
+/// Bug 529. His invite is one that has no record of him, as a public link has none of its later guests.
+#[tokio::test]
+async fn an_unlisted_guest_who_has_founded_a_successor_is_let_in_after_losing_his_log() {
+    let mut world = World::of(3).await;
+    world.settled(0).await;
+    let link: wire::Invite = ok(&world, 0, &["invite", "--for", "everybody"]).await.trim().parse().unwrap();
+    until_contacts_are_stored(&world, 1).await;
+    world.stop(1, Signal::TERM).await;
+    let profile = store::read_profile(&world.folder(1), &rules::Driftmoor).unwrap().unwrap();
+    let profile = store::Profile { invite: Some(link), ..profile };
+    store::Folder::lock(&world.folder(1)).unwrap().save_profile(&profile).unwrap();
+    world.start(1, &["refound"]);
+    world.reconnect_in_successor(1).await;
     for peer in [0, 2] {
         succeed(&mut world, peer, &["follow"]).await;
     }

@@ -353,7 +353,7 @@ async fn what_only_a_follower_holds_is_shown_to_him_and_stays_in_his_folder() {
 
     let kept = fs::read_dir(world.folder(1).join(store::ANCESTORS_DIR)).unwrap().next().unwrap().unwrap().path();
     let mut his_own = World::empty();
-    crate::world::move_key(&world, 1, &his_own, 0).await;
+    crate::backups::move_key(&world, 1, &his_own, 0).await;
     his_own.add(&["new", "--from", kept.to_str().unwrap()]).await;
     assert!(chat(&his_own, 0).await.contains(&"after the backup".into()));
 }
@@ -381,8 +381,7 @@ async fn a_founder_is_told_of_the_events_that_he_was_shown_and_that_no_copy_has(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the takeover stays behind")]
-async fn a_bystander_brings_a_takeover() {
+async fn a_takeover_that_only_a_bystander_holds_is_shown_to_the_successors_founder() {
     let mut world = World::of(3).await;
     let ([backup, key], heir) = (["backup", "recovery.txt"].map(|it| file(&world, it)), world.client(1).player());
     let has_heir = async |world: &World| Some(world.client(2).moderate(None).await.ok()?.founder? == heir);
@@ -398,9 +397,8 @@ async fn a_bystander_brings_a_takeover() {
     refound_from(&mut world, &backup).await;
     come_back_and_follow(&mut world, 2).await;
     say(&world, 2, "in the successor").await;
-    let is_brought = eventually("the staff", async || has_heir(&world).await).await;
-    drop(world);
-    assert!(is_brought, "the takeover stays behind");
+    crate::followers::until_left(&world, 0, &[(protocol::LeftKind::Takeover, heir)]).await;
+    assert_eq!(has_heir(&world).await, Some(false));
 }
 
 #[tokio::test]

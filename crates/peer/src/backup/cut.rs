@@ -37,7 +37,7 @@ enum Sighting<'a> {
 
 /// What a search has found.
 #[derive(Default)]
-struct Cut {
+struct Choice {
     /// The cells that go back, each with its log up to there. `None` stands for the time before its birth.
     set_back: BTreeMap<CellId, Option<Snapshot>>,
     /// By their sources, which may have forgotten them.
@@ -68,7 +68,7 @@ impl Survey {
         Ok(survey)
     }
 
-    fn go_back_to(&mut self, Cut { set_back, under_way, copies }: Cut) -> Result<(), UnreadableCell> {
+    fn go_back_to(&mut self, Choice { set_back, under_way, copies }: Choice) -> Result<(), UnreadableCell> {
         let overtaken = self.states().flat_map(|state| self.overtaken_by(state));
         let mut beyond = Beyond {
             behind: overtaken.filter(|cell| self.cells.contains_key(cell)).collect(),
@@ -127,7 +127,7 @@ impl<'a> Search<'a> {
     }
 
     /// `None` if some cell would have to go back beyond its earliest state.
-    fn run(mut self, keeps_avatars: bool) -> Option<Cut> {
+    fn run(mut self, keeps_avatars: bool) -> Option<Choice> {
         loop {
             let mut steps = self.steps_for_arrivals()?;
             if steps.is_empty() && keeps_avatars {
@@ -190,8 +190,8 @@ impl<'a> Search<'a> {
         sightings.into_iter().map(|(_, player, sighting)| (player, sighting)).collect()
     }
 
-    fn finish(&self) -> Cut {
-        let mut cut = Cut::default();
+    fn finish(&self) -> Choice {
+        let mut cut = Choice::default();
         for sighting in self.absent().into_values() {
             if let Sighting::Leaving(it) = sighting
                 && self.cells.get(&it.to).is_none_or(|to| !it.has_arrived(to.last()))

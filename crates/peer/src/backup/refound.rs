@@ -13,7 +13,7 @@ use wire::{
 use super::survey::{Beyond, Newest, Survey, latest};
 use crate::Key;
 use crate::cell::{
-    Clocks, Instance, Invites, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, ordered_rules, tree,
+    Clocks, Instance, Invites, Login, NOWHERE, SessionRecord, State, Traveller, Whereabouts, rules_version, tree,
 };
 
 /// A world that has yet to be given to its founder.
@@ -158,7 +158,7 @@ impl Survey {
                 state.game.depart(player, cell, &mut cells.effects);
                 doubled_avatars.extend(Some(player).filter(|_| shows_a_loss && !outdated.contains(&cell)));
             }
-            order.iter().for_each(|order| state.game.switch(order, &mut cells.effects));
+            state.game.catch_up(order.as_ref(), &mut cells.effects);
             cells.games.insert(cell, state.game);
             versions.insert(cell, state.version);
             invites.insert(cell, state.invites);
@@ -293,7 +293,7 @@ impl Cells {
     }
 
     fn keep_writings(&mut self, later: &mut Instance) {
-        self.order.iter().for_each(|order| later.switch(order, &mut self.effects));
+        later.catch_up(self.order.as_ref(), &mut self.effects);
         self.get(later.id()).0.keep_writings(later);
     }
 
@@ -302,7 +302,7 @@ impl Cells {
         for (player, at) in state.residents().collect::<Vec<_>>() {
             bodies.push(Body {
                 player,
-                rules: state.ordered_rules(),
+                rules: state.rules_version(),
                 avatar: state.game.depart(player, at.cell, &mut self.effects),
                 at,
             });
@@ -319,7 +319,7 @@ impl Cells {
         game.salvage(&self.world, Loss { movables: true, chunks: &[] });
         Body {
             player,
-            rules: ordered_rules(self.rules, self.order.as_ref()),
+            rules: rules_version(self.rules, self.order.as_ref()),
             avatar: game.depart(player, at.cell, &mut self.effects),
             at,
         }

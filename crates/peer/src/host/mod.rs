@@ -2,6 +2,7 @@
 
 mod cascade;
 mod chores;
+mod controller;
 mod dispatch;
 mod figures;
 mod leadership;
@@ -38,7 +39,7 @@ use self::thaw::deposits::Deposits;
 use self::thaw::promises::Promises;
 pub(crate) use self::thaw::promises::bond_key;
 use self::turns::Turns;
-use crate::cell::{Clock, Instance, NewClocks, State, tree};
+use crate::cell::{Clock, NewClocks, State, base_version, tree};
 use crate::env::Env;
 use crate::message::{Hint, Message, OfferTalk};
 use crate::net::{Net, Quest};
@@ -74,8 +75,8 @@ pub(crate) struct Host {
 }
 
 /// A cell as it is when born.
-fn newborn(env: &Env, cell: CellId, era: Era, founders: &[(MemberId, Contact)]) -> LogSnapshot {
-    let (state, chunks) = State::new(Instance::create(env.game, &env.net.world, cell)).checkpoint();
+fn newborn(env: &Env, cell: CellId, era: Era, rules: u16, founders: &[(MemberId, Contact)]) -> LogSnapshot {
+    let (state, chunks) = State::newborn(env.game, &env.net.world, cell, rules).checkpoint();
     LogSnapshot::first_in(era, Configuration::of_voters(founders), state, chunks)
 }
 
@@ -101,7 +102,7 @@ impl Host {
     /// Begins a world, as the one voter of its root.
     pub fn found(&mut self, env: &mut Env) {
         let seat = MemberId::draw(&mut env.secrets);
-        let snapshot = newborn(env, tree::ROOT, Era::default(), &[(seat, env.net.me)]);
+        let snapshot = newborn(env, tree::ROOT, Era::default(), base_version(env.game), &[(seat, env.net.me)]);
         self.fill(env, tree::ROOT, seat, Seat { doubt: None, clock: Clock::new(env.net.now) }, snapshot);
     }
 
@@ -214,7 +215,7 @@ impl Host {
         match quest {
             Quest::Recruits(cell) => {
                 if let Some(Replica { controller: Some(controller), group, .. }) = self.touch(cell) {
-                    controller.recruiter.on_found(&mut env.net, group, lookup, &closest);
+                    controller.members.recruiter.on_found(&mut env.net, group, lookup, &closest);
                 }
             }
             Quest::Founders { parent, child } => {
@@ -238,7 +239,7 @@ impl Host {
     pub fn on_peer(&mut self, peer: PeerId, back: bool) {
         let concerned = |replica: &Replica| {
             replica.group.config().on_peer(peer).is_some()
-                || replica.controller.as_ref().is_some_and(|controller| controller.recruiter.has_recruit(peer))
+                || replica.controller.as_ref().is_some_and(|controller| controller.members.recruiter.has_recruit(peer))
         };
         self.touch_where(concerned, |replica| {
             if back && !replica.pacing.to_greet.contains(&peer) {
@@ -263,7 +264,7 @@ impl Host {
     /// This peer's line has become worse, so somebody else may now make a better coordinator.
     pub fn on_strained(&mut self) {
         self.touch_where(Replica::is_coordinating_awake, |replica| {
-            replica.controller.iter_mut().for_each(|it| it.compare_now())
+            replica.controller.iter_mut().for_each(|it| it.lead.compare = true)
         });
     }
 

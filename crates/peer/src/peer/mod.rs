@@ -11,8 +11,8 @@ mod greeter;
 pub(crate) mod habit;
 pub mod hostile;
 mod inbox;
-mod inherited;
 mod invites;
+mod left_behind;
 mod lookups;
 mod moderation;
 mod orders;
@@ -31,7 +31,6 @@ mod waiting;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use link::Condition;
 use wire::{Bug, Time, encode};
 
 use self::allowance::Allowances;
@@ -80,6 +79,7 @@ pub struct Peer {
     greeter: Greeter,
     gossip: Gossip,
     ban_sync: BanSync,
+    old_rulings: left_behind::OldRulings,
     signer: signing::Signer,
     requests: Requests,
     overviews: Overviews,
@@ -208,8 +208,8 @@ impl Peer {
             }
             Input::Leave if self.course == Course::Running => {
                 self.course = Course::Leaving;
-                net.goodbye = Some(Goodbye::new(now, self.host.leavers(net)));
-                net.links.set_condition(now, Condition::Leaving);
+                net.goodbye = Some(Goodbye::new(now, self.host.has_a_leaving_partner(net)));
+                net.links.say_goodbye(now);
                 self.host.call_the_absent(net);
                 self.remember(true);
                 self.player.say_goodbye(&mut self.env);

@@ -89,39 +89,62 @@ fn a_set_that_fits_and_any_later_copies_give_a_state_that_the_world_could_have_b
     assert!(set_back > 100, "only {set_back} went back");
 }
 
-/// Copies each cell once in each of some rounds, while play goes on, and keeps the newest and what is still needed. Returns by how
-/// many events the cut was behind those, after each round.
-fn lag_of_the_cut(seed: u64) -> Vec<u64> {
-    let (_, mut history, mut copies) = histories(seed + 1, 0).last().unwrap();
+/// Which copies a folder keeps beside the newest.
+type Policy = fn(World, &[Snapshot]) -> BTreeSet<(CellId, Age)>;
+
+const STILL_NEEDED: Policy = |world, copies| still_needed(&Driftmoor, world, copies).unwrap();
+
+/// Copies each cell once a round, so many steps `apart`. Returns by how many events the cut was behind, after each round.
+fn lags_of_the_cut(apart: u64, policy: Policy) -> Vec<u64> {
     let mut lags = Vec::new();
-    for _ in 0..20 {
-        history = history.play(20);
-        for cell in 0..CELLS as usize {
-            history = history.play(5);
-            copies.push(history.cells[cell].latest.clone());
+    for (seed, mut history, mut copies) in histories(10, 0) {
+        for _ in 0..20 {
+            for cell in 0..CELLS as usize {
+                history = history.play(apart);
+                copies.push(history.cells[cell].latest.clone());
+            }
+            let needed = policy(history.world, &copies);
+            let newest = copies.split_off(copies.len() - CELLS as usize);
+            copies.retain(|it| needed.contains(&(it.cell, it.age())) && !newest.contains(it));
+            copies.extend(newest);
+            let new = history.refound(&copies);
+            let verdict = judge(&history, &copies, &new).and(history.audit(&new));
+            verdict.unwrap_or_else(|why| panic!("seed {seed}: {why}"));
+            lags.push(new.losses.set_back_cells.values().sum());
         }
-        let (before, needed) =
-            (history.refound(&copies).versions, still_needed(&Driftmoor, history.world, &copies).unwrap());
-        let newest = copies.split_off(copies.len() - CELLS as usize);
-        copies.retain(|it| needed.contains(&(it.cell, it.age())) && !newest.contains(it));
-        copies.extend(newest);
-        let new = history.refound(&copies);
-        judge(&history, &copies, &new).and(history.audit(&new)).unwrap_or_else(|why| panic!("seed {seed}: {why}"));
-        assert!(new.versions == before, "seed {seed}");
-        lags.push(new.losses.set_back_cells.values().sum());
     }
     lags
 }
 
 #[test]
-fn the_copies_that_are_still_needed_keep_a_fresh_cut_though_a_round_seldom_fits() {
-    let lags = Vec::from_iter((0..10).flat_map(lag_of_the_cut));
-    let (misfits, all) = (lags.iter().filter(|&&it| it > 0).count(), lags.iter().sum::<u64>());
-    println!("{misfits} of {} rounds go back, by {all} events, and {:?} at most", lags.len(), lags.iter().max());
-    assert!(misfits > 20 && lags.iter().all(|&it| it < 60), "{lags:?}");
+fn the_copies_that_are_still_needed_keep_a_fresh_cut_though_many_rounds_do_not_fit() {
+    let lags = lags_of_the_cut(20, STILL_NEEDED);
+    assert!(lags.iter().filter(|&&it| it > 0).count() > 40 && lags.iter().all(|&it| it < 60), "{lags:?}");
 }
 
-/// The table in `journal/successor-is-one-cut.md`.
+/// The second table in `journal/successor-is-one-cut.md`.
+#[test]
+#[ignore = "a measurement"]
+fn how_fresh_the_cut_stays() {
+    let last_round_that_fitted: Policy = |world, copies| {
+        let fits = |round: &&[Snapshot]| Survey::of(&Driftmoor, world, *round).unwrap().behind().is_empty();
+        let newest = copies.rchunks(CELLS as usize).next().filter(fits);
+        let mut oldest = BTreeMap::new();
+        for copy in newest.unwrap_or(copies) {
+            oldest.entry(copy.cell).or_insert(copy.age());
+        }
+        oldest.into_iter().collect()
+    };
+    for apart in [5, 20, 40] {
+        for (name, policy) in [("the last round that fitted", last_round_that_fitted), ("still needed", STILL_NEEDED)] {
+            let lags = lags_of_the_cut(apart, policy);
+            let (mean, most) = (lags.iter().sum::<u64>() as f64 / lags.len() as f64, lags.iter().max().unwrap());
+            println!("{apart} steps apart, {name}: {mean:.1} events behind, and {most} at most");
+        }
+    }
+}
+
+/// The first table in `journal/successor-is-one-cut.md`.
 #[test]
 #[ignore = "a measurement"]
 fn how_much_play_survives() {

@@ -94,13 +94,15 @@ impl Host {
             SeatTalk::Prepare { parent, .. } if willing && is_in && tree::parent(cell) == Some(parent) => {
                 self.seats.prepare(env, cell, parent, from)
             }
-            SeatTalk::Wake { parent, era, voters }
-                if tree::parent(cell) == Some(parent) && env.net.condition() != Condition::Sick =>
+            SeatTalk::Wake { parent, era, rules, voters }
+                if tree::parent(cell) == Some(parent)
+                    && rules <= env.game.base().version
+                    && env.net.condition() != Condition::Sick =>
             {
                 let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
                 if let Some((member, seat)) = member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
                 {
-                    let snapshot = newborn(env, cell, era, &voters);
+                    let snapshot = newborn(env, cell, era, rules, &voters);
                     self.fill(env, cell, member, seat, snapshot);
                     if let Some((replica, &(first, _))) = self.touch(cell).zip(voters.first()) {
                         replica.group.begin_with(env.net.now, first);
@@ -129,10 +131,9 @@ impl Host {
             OfferTalk::Clock(tick) => self.on_clock(env, from.id, cell, tick),
             OfferTalk::Retiring | OfferTalk::Room { .. } if replica.group.config().on_peer(from.id).is_none() => {}
             offer => {
-                replica
-                    .controller
-                    .iter_mut()
-                    .for_each(|controller| controller.on_offer(env, &replica.group, from, offer.clone()));
+                replica.controller.iter_mut().for_each(|controller| {
+                    controller.members.on_offer(&mut env.net, &replica.group, from, offer.clone())
+                });
                 if let OfferTalk::Room { bytes } = offer {
                     self.on_room(env, cell, from.id, bytes);
                 }
