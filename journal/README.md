@@ -93,6 +93,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Spread: peers that fail together](spread.md)
 - [Why players stalled in ordinary homes](stalls.md)
 - [Knowing who speaks for a cell](strangers.md)
+- [A successor is one cut](successor-is-one-cut.md)
 - [A successor world, in place of rollback](successor-worlds.md)
 - [Suspects that are no bugs](suspects.md)
 - [The swarm: routers, crowds, and what a lost cell excuses](swarm.md)

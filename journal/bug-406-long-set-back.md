@@ -30,3 +30,7 @@ That limit was on play, not on its age, so a few visits could be set back though
 An arrival may carry an item that no earlier copy has, or a checkpoint may have replaced its entry. The platform cannot tell a gathered item from one that was made of what the older copy
 still holds. So either that copy is emptied, or what followed the arrival is dropped, and up to five minutes of play is taken for the smaller loss.
 A game could say which items need no ingredients. That would narrow it again, and was not tried. `so_it_does_what_was_gathered_days_ago_…` is the expected failure.
+
+## Since then
+
+Tracing and the limit of five minutes are gone, with the tests of them that this page names: [a successor is one cut](successor-is-one-cut.md).

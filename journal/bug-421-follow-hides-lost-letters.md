@@ -19,3 +19,5 @@ Both may have used one item, and then his events cannot be added without undoing
 
 Letters and lines conflict with nothing, but each was signed for the old world, and a mailbox keeps no signatures. Once those entries have left his log, the successor would have to take one member's word for what others wrote.
 His peer could sign his own anew, which is not built. He can write them again, or found another successor from `ancestors/`. `losses::a_follower_brings_what_only_he_holds` is the expected failure.
+
+That is now the rule, and no known issue: a successor is one cut. The expected failure became `losses::what_only_a_follower_holds_is_shown_to_him_and_stays_in_his_folder`.

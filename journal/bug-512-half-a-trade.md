@@ -29,3 +29,7 @@ On real processes the trade was still split if the founder stood on her island, 
 **Test.** `a_trade_is_not_split_because_the_cell_abroad_was_long_awake_before_the_voyage`.
 
 **Left.** By reading, if a checkpoint has replaced the arrival's entry, all play since the older copy still counts.
+
+## Since then
+
+Tracing and the limit of five minutes are gone, with the tests of them that this page names: [a successor is one cut](successor-is-one-cut.md).

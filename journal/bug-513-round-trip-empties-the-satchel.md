@@ -19,3 +19,7 @@ The older copy could keep an item that has left the chosen copies as often as it
 
 The founder's island had been awake since the backup. The cause and the fix are [those of 512](bug-512-half-a-trade.md#the-first-mend-missed-the-testers-scene).
 The test is `a_round_trip_loses_nothing_because_the_cell_abroad_was_long_awake_before_it`.
+
+## Since then
+
+Tracing and the limit of five minutes are gone, with the tests of them that this page names: [a successor is one cut](successor-is-one-cut.md).

@@ -4,4 +4,8 @@
 
 **Cause,** by reading. A successor withdraws every invite, and the spare lineage of 351 is kept only for a profile that has none.
 
-**Not mended,** and it has no test. To keep the spare for everybody may do, but it is never renewed after a later join.
+**Fix.** Everybody in a successor keeps the spare, and each start renews it if the lineage has changed.
+
+**Test.** `inheritance::an_unlisted_guest_who_has_founded_a_successor_is_let_in_after_losing_his_log`. It gives him an invite that has no record of him, in place of 40 earlier guests.
+
+**Cost.** One small file in each follower's folder.

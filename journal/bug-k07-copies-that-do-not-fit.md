@@ -15,3 +15,7 @@ allows none, and `no_cell_is_emptied_for_want_of_a_vector_clock` is an expected 
 Cells could: by keeping the latest 256 departures with their Lamport clocks, and the clock of the last that was dropped. That changes what every transfer carries, and was not tried.
 
 Since then a cell that is set back keeps its writings, and cargo that can be traced empties nothing: see [bug 406](bug-406-long-set-back.md#short-visits-over-days).
+
+## Since then
+
+Tracing and the limit of five minutes are gone, with the tests of them that this page names: [a successor is one cut](successor-is-one-cut.md).

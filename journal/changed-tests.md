@@ -988,3 +988,17 @@ No cell is played under rules 18 any more. No second reader yet.
 
 No second reader yet. [The design has changed](rulings-of-one-world.md), so tests that demanded that a follower brings a ban, an expulsion or a takeover now demand that it is listed, does not hold, and holds once it is renewed.
 Those are all of `followers::`, `inheritance::a_takeover_that_no_cell_has_taken_up_…`, and `losses::a_bystander_brings_a_takeover`, which is renamed. The unit tests of what a follower brings, in `succession/tests`, went with that code. `a_follower_brings_no_ban_and_no_expulsion` replaces them.
+
+## A successor is one cut
+
+No second reader yet. [The design](successor-is-one-cut.md) has changed, so these did:
+
+| test | change |
+| --- | --- |
+| `misfits::visits_over_days_with_known_cargo_…`, `what_she_put_down_in_no_copy_…`, `tests::without_a_vector_clock_an_arrival_whose_cargo_is_known_…` | Deleted: they demanded tracing. The first one's scenes are in `visits_that_rest_on_a_departure_in_no_copy_…`, which demands the exact cut and report. |
+| `misfits::so_it_does_what_was_gathered_days_ago_…`, an expected failure | Deleted. A cut gives up play that rests on a departure in no copy, and counts it. |
+| `tests::a_cell_is_set_back_by_five_minutes_…` | Deleted with the limit. |
+| `tests::no_cell_is_emptied_for_want_of_a_vector_clock` | Passes, with the earlier copy at hand. Its scene without that copy is the expected failure `nor_is_one_if_the_copies_have_no_cut`. |
+| `backups::an_old_copy_of_one_cell_beside_…` | Its old checks run under `--newest`. It also demands the cut, and the refusal without `--partial`. |
+| `losses::a_follower_brings_what_only_he_holds`, an expected failure | Now demands that he is told, and that his folder still has the line. |
+| The swarm's comparison of a successor | Stricter: a cell whose copy is behind is no longer excused. |

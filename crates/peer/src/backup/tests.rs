@@ -480,6 +480,19 @@ fn no_cell_is_emptied_for_want_of_a_vector_clock() {
 }
 
 #[test]
+#[should_panic(expected = "known issue K7")]
+fn nor_is_one_if_the_copies_have_no_cut() {
+    let emptied = |seed, vector_clocks| {
+        let mut history = History::new(seed, vector_clocks).play(STEPS);
+        let (copies, ..) = one_arrival_ahead(&mut history)?;
+        Some(history.refound(&copies).losses.emptied_cells)
+    };
+    for seed in 0..100 {
+        assert!(emptied(seed, false) == emptied(seed, true), "known issue K7: more is emptied, at seed {seed}");
+    }
+}
+
+#[test]
 fn a_cell_that_is_set_back_keeps_what_was_saved_before_the_entry_that_does_not_fit() {
     let mut cases = 0;
     for seed in 0..100 {

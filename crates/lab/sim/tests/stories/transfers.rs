@@ -275,6 +275,21 @@ fn a_new_world_from_folders_that_have_not_noted_the_end_of_a_transfer_loses_noth
     }
 }
 
+/// Why known issue K9 stays: to leave out what no folder knows to be committed would lose this line.
+#[test]
+fn a_new_world_has_a_line_that_was_saved_though_no_folder_knows_that_yet() {
+    let (mut sim, me) = (Sim::story("peers.online = 3"), PeerNo(0));
+    assert!(is_saved(sim.say(me, "the last line")));
+    let (world, cell) = (*sim.population().world(), sim.cell_of(me).unwrap());
+    let shelves = sim.peers().flat_map(|peer| (0..world.cells).map(move |cell| (peer, CellId(cell))));
+    let copies =
+        Vec::from_iter(shelves.flat_map(|(peer, cell)| Vec::from_iter(Snapshot::all_in(&sim.shelf(peer, cell)))));
+    let new =
+        Survey::of_fitting(&rules::Driftmoor, world, &copies).unwrap().refound(world.succeeded_by([2; 32]), |_| true);
+    let view: rules::View = wire::decode(&new.audit(cell).unwrap().view).unwrap();
+    assert!(new.unsure_cells.contains(&cell) && view.chat.len() == 1, "{:?}", view.chat);
+}
+
 /// Bug 293. Every cell keeps its majority, but voters behind symmetric routers reach each other only through an open peer.
 #[test]
 fn a_transfer_between_cells_whose_voters_cannot_meet_ends_once_one_open_peer_is_back() {
