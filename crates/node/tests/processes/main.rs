@@ -35,13 +35,13 @@ mod permissions;
 mod players;
 mod proxy;
 mod releases;
+mod releases_files;
 mod restores;
 mod rivals;
 mod scribe;
 mod successors;
 mod survival;
 mod thaws;
-mod this_release;
 mod waiting;
 mod world;
 
