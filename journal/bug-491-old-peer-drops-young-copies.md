@@ -14,4 +14,4 @@ Today's program did the same against the next release: after eight seconds its f
 
 **Cost.** In a small world, each start decodes the replicas once more.
 
-**Left.** The released program deletes and founds by itself, and nothing later can bring that back. The expected failure, `losses::a_folder_whose_replica_an_earlier_release_has_dropped_…`, only imitates the folder that it leaves.
+**Later.** Since [560](bug-560-too-old-is-absent.md) a peer is not removed for its age, and the programs that dropped their replicas no longer talk to this one.

@@ -974,6 +974,13 @@ That seed is demanded again, and its expected failure is gone: the judge had err
 
 The latest of these changes [have since had a second reader](changed-tests-read-last.md).
 
+## Peers that are too old, and the cut of the wire
+
+| the change | why it was made |
+| --- | --- |
+| `orders::three_friends_update_on_different_evenings` expects the old rules and three voters after one of three has updated, and the new rules once all have. | It demanded the switch that left one voter, which is bug 560. |
+| `readiness::tests::a_friend_who_stays_offline_holds_up_no_release` is replaced. | Two of five who were offline did not count at all. They now count as last seen. |
+| The expected failure `losses::a_folder_whose_replica_an_earlier_release_has_dropped_…` is gone. | It deleted a folder's records by hand, as a program would that no longer talks to this one. `too_old::a_friend_who_is_too_old_keeps_every_log_…` holds this one to keeping them. |
 ## A follower brings no ruling
 
 No second reader yet. [The design has changed](rulings-of-one-world.md), so tests that demanded that a follower brings a ban, an expulsion or a takeover now demand that it is listed, does not hold, and holds once it is renewed.

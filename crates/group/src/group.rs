@@ -74,8 +74,8 @@ pub struct Group {
     /// And for each whose member was unconfirmed when it last asked anything.
     pub(crate) unconfirmed: u32,
     pub(crate) excuses: Excuses,
-    /// If this member has halted, when it next asks whether it has been removed.
-    pub(crate) halted: Option<Time>,
+    /// If this member has halted, when it next asks whether it has been removed, and how long it will have waited.
+    pub(crate) halted: Option<(Time, std::time::Duration)>,
     /// It has promised a custodian to take no part.
     pub(crate) is_suspended: bool,
     pub(crate) renunciation: Option<Box<Renunciation>>,
@@ -308,7 +308,7 @@ impl Group {
 
     pub fn next_wake(&self) -> Time {
         match &self.phase {
-            _ if let Some(due) = self.halted => due,
+            _ if let Some((due, _)) = self.halted => due,
             Phase::Unconfirmed(confirmation) => confirmation.wake,
             Phase::Member(candidacy) => candidacy.wake().min(self.next_claim_due()),
             Phase::Coordinating(reign) => reign.wake.min(self.next_call()).min(self.next_claim_due()),

@@ -12,8 +12,10 @@ use wire::Time;
 use crate::Group;
 use crate::message::Body;
 
-/// How often a halted member asks whether it has been removed.
+/// How soon a halted member asks whether it has been removed.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
+/// It asks ever more seldom, since one that only lacks the rules is kept for as long as it takes to update.
+const ASK_AT_LEAST: Duration = Duration::from_secs(180);
 
 impl Group {
     /// For as long as this replica stays in memory.
@@ -27,7 +29,7 @@ impl Group {
         self.node.drop_unsent();
         self.outbox.clear();
         self.held.iter_mut().for_each(|held| held.messages.clear());
-        self.halted = Some(now + ASK_AGAIN);
+        self.halted = Some((now + ASK_AGAIN, ASK_AGAIN));
         self.others().into_iter().for_each(|member| self.tell(member, Body::Vacant));
     }
 
@@ -36,8 +38,9 @@ impl Group {
     }
 
     pub(crate) fn await_removal(&mut self, now: Time) {
-        if self.halted.is_some_and(|due| now >= due) {
-            self.halted = Some(now + ASK_AGAIN);
+        if let Some((_, waited)) = self.halted.filter(|&(due, _)| now >= due) {
+            let wait = (waited + waited / 4).min(ASK_AT_LEAST);
+            self.halted = Some((now + wait, wait));
             let committed = self.committed();
             for member in self.others() {
                 // The first may have been lost, or have overtaken entries that made this member the coordinator again.

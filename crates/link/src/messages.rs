@@ -105,6 +105,11 @@ impl Links {
         }
     }
 
+    /// The peers that have lately turned out to run another release, and its protocol if they have named it.
+    pub fn other_releases(&self, now: Time) -> impl Iterator<Item = (PeerId, Option<u16>)> {
+        self.transport.other_releases(now)
+    }
+
     /// Whether another machine than the one that was last heard may be running under this key.
     pub fn may_have_a_twin(&self, now: Time, peer: PeerId) -> bool {
         self.table.get(peer).is_some_and(|link| link.twins.may_be_two(now))

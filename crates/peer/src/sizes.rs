@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// How many voters a whole group has.
 pub const GROUP_SIZE: usize = 9;
+/// The smallest group that can spare a voter.
+pub(crate) const FEWEST_VOTERS: usize = 3;
 /// Suspicion alone never shrinks a group below this while there are recruits: a wrong guess must not leave a cell on one or two disks.
 pub const SHED_FLOOR: usize = 5;
 /// A group that is down to this many voters gets recruits who have no room for others. It takes seven losses in a row

@@ -41,9 +41,9 @@ pub fn cells_that_depend_on(records: &[(Key, Bytes)]) -> usize {
 /// Whether a folder has a world that it has shared with nobody.
 pub fn is_only_copy(records: &[(Key, Bytes)]) -> bool {
     let friends = records.iter().find(|(key, _)| *key == friends_key());
-    let friends = friends.and_then(|(_, known)| wire::decode::<Vec<protocol::Friend>>(known).ok());
+    let friends = friends.and_then(|(_, known)| crate::friends::read_record(known));
     let members = groups(records).map(|(_, it)| it.voters.len() + it.learners.len()).max();
-    members == Some(1) && friends.is_none_or(|with_itself| with_itself.len() <= 1)
+    members == Some(1) && friends.is_none_or(|(with_itself, _)| with_itself.len() <= 1)
 }
 
 /// Whether a folder has no replica, and its player has never been in play.

@@ -26,7 +26,8 @@ pub use outcome::{Outcome, Refusal};
 pub use overview::{CellList, Overview, PlayerCount, RefusalCount, ReleaseCount, Timings};
 use serde::{Deserialize, Serialize};
 pub use status::{
-    Alarm, Cause, Dominated, Friend, Hosted, Limit, NO_ROLLBACK, Restored, Role, Status, Thaw, Trouble, Uplink, Waiting,
+    Alarm, Cause, Dominated, Friend, FriendsRelease, Hosted, Limit, NO_ROLLBACK, Restored, Role, Status, Thaw, Trouble,
+    Uplink, Waiting,
 };
 pub use successor::{AvatarFate, Obstacle, Successor, SuccessorLoss};
 use ts_rs::TS;

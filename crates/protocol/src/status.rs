@@ -75,6 +75,9 @@ pub struct Status {
     /// The avatar is in play, or this peer has seen it set out on the crossing that it is on.
     #[serde(default)]
     pub knows_homestead: bool,
+    /// What the other members of a small world run. In a large one, only those who cannot talk to this peer.
+    #[serde(default)]
+    pub friends: Vec<FriendsRelease>,
 }
 
 /// Cells in which most voters came by one invite, or by invites of those who did. They freeze if those all leave.
@@ -143,6 +146,19 @@ pub struct Friend {
     /// In seconds since 1970.
     #[ts(type = "number | null")]
     pub last_seen: Option<u64>,
+}
+
+/// What a friend is known to run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct FriendsRelease {
+    pub friend: Friend,
+    pub is_online: bool,
+    /// The latest that their program had when it was last seen. None if it has never been seen with this peer's protocol.
+    pub rules: Option<u16>,
+    /// Their peer runs, but with a release that cannot talk to this one. So it does not count as online.
+    pub cannot_talk: bool,
+    /// That release's, if it has called.
+    pub protocol: Option<u16>,
 }
 
 /// A sign that a cell's replicas are not all the same.

@@ -55,5 +55,5 @@ pub use secret_key::{BadKey, KeyText};
 pub use secrets::Secrets;
 pub use text::printable;
 pub use time::Time;
-pub use versions::{DISK_VERSION, DISK_VERSIONS, OLDEST_WIRE_VERSION, OtherRules, RulesId, WIRE_VERSION};
+pub use versions::{DISK_VERSION, DISK_VERSIONS, OtherRules, RulesId, WIRE_VERSION, release_with};
 pub use world::{BadInvite, Invite, World};

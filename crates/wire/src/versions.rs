@@ -7,11 +7,9 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-/// Raised whenever a message between peers changes its encoding or meaning.
+/// Raised whenever a message between peers changes its encoding or meaning. The handshake names it, and a peer talks only to those
+/// that have the same. A release that changes only the rules leaves it alone, and so can roll through a running world.
 pub const WIRE_VERSION: u16 = 24;
-/// The handshake names this one, so all releases since it talk. They may add kinds of message, which the earlier drop, and
-/// fields at a message's end, which the earlier pass over. Any other change must raise this too, and then cannot roll.
-pub const OLDEST_WIRE_VERSION: u16 = 22;
 /// Raised whenever a record in the data folder changes its encoding or meaning.
 pub const DISK_VERSION: u16 = 19;
 /// The protocol that an invite names: the last in which its encoding changed, so that all releases since can read it.
@@ -20,6 +18,16 @@ pub const INVITE_VERSION: u16 = 22;
 pub const INVITE_VERSIONS: RangeInclusive<u16> = 21..=WIRE_VERSION;
 /// The formats of the folders and backups that are read. Those of a release never drop out.
 pub const DISK_VERSIONS: RangeInclusive<u16> = 16..=DISK_VERSION;
+
+/// In words, the release whose handshake names this protocol.
+pub fn release_with(protocol: u16) -> String {
+    match protocol {
+        // The later of the two named the earlier, in order to talk to it.
+        22 => "protocol 22 or 23".into(),
+        WIRE_VERSION => "other base rules".into(),
+        _ => format!("protocol {protocol}"),
+    }
+}
 
 /// Names a game's rules. A log holds actions, not their results, so under other rules it tells another history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -32,6 +32,8 @@ export interface World {
     losses: string[];
     turned_away: string | null;
     waiting: string[];
+    /** Who has yet to update. */
+    updates: string[];
     is_joining: boolean;
     has_forked: boolean;
     problems: string[];

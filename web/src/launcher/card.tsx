@@ -119,7 +119,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
             <strong>The backup was not whole.</strong> {words}
           </p>
         ))}
-        {hosting?.waiting.map((words) => (
+        {hosting?.waiting.concat(hosting.updates).map((words) => (
           <p class="note">{sentence(words)}</p>
         ))}
         {hosting?.problems.map((words) => (

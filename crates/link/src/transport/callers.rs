@@ -226,7 +226,7 @@ impl Transport {
                 self.serve(now, id, Class::Lookup);
             }
             Err(why) => {
-                self.explain(now, source.addr, why);
+                self.explain(now, source.addr, source.claimed, why);
                 if !refusal.is_empty() {
                     self.reply(now, source, id, Reply::Quic(refusal));
                 }
@@ -234,17 +234,10 @@ impl Transport {
         }
     }
 
-    pub(super) fn explain(&mut self, now: Time, addr: SocketAddr, why: Failure) {
-        /// A peer of another release keeps calling, and once in a while is enough to say so.
-        const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
-        if let Failure::Other(why) = why {
-            tracing::debug!(%addr, %why, "a connection ended");
-        } else if self.complaints.admit(now, COMPLAIN_EVERY, Duration::ZERO) {
-            tracing::warn!(
-                "the peer at {addr} has another protocol version or other game rules than this one ({}), so the two \
-                 cannot talk. Run the same release on both",
-                self.release
-            );
+    pub(super) fn explain(&mut self, now: Time, addr: SocketAddr, peer: Option<PeerId>, why: Failure) {
+        match why {
+            Failure::OtherRelease(protocol) => self.note_other_release(now, addr, peer, protocol),
+            Failure::Other(why) => tracing::debug!(%addr, %why, "a connection ended"),
         }
     }
 }

@@ -90,7 +90,7 @@ pub enum Event {
 }
 
 pub enum Failure {
-    /// The two sides have different protocol versions or game rules.
-    OtherRelease,
+    /// The two sides have different protocol versions or game rules. Only a caller names its version.
+    OtherRelease(Option<u16>),
     Other(String),
 }

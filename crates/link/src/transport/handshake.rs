@@ -5,10 +5,11 @@
 //! - **The world.** What each side signs is not the TLS transcript but its hash, keyed by the world's secret. Only a
 //!   holder of both the key and the secret can make that signature, and it is good for this one connection. A dial's
 //!   first connection id also carries a tag from the secret, so that a stranger costs no signature and gets no answer.
-//! - **The release.** The application protocol names the oldest wire version and rules that the program still has.
+//! - **The release.** The application protocol names the wire version and the base rules. Peers that differ in either do not talk.
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use data_encoding::BASE32_DNSSEC;
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
@@ -79,6 +80,7 @@ impl Credentials {
         &mut self,
         release: &str,
         clock: Arc<quic::RetryClock>,
+        offered: Arc<Offered>,
     ) -> Result<(Endpoint, ClientConfig), Box<dyn std::error::Error>> {
         #[expect(deprecated, reason = "a post-quantum key exchange would double the bytes of every handshake")]
         let crypto = Arc::new(CryptoProvider {
@@ -102,7 +104,7 @@ impl Credentials {
         let mut answer = rustls::ServerConfig::builder_with_provider(crypto)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(ours.clone())
-            .with_cert_resolver(Arc::new(rustls::server::AlwaysResolvesServerRawPublicKeys::new(key)));
+            .with_cert_resolver(Arc::new(OwnKey { key, offered }));
         answer.alpn_protocols = vec![release.into()];
         answer.send_tls13_tickets = 0;
         answer.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
@@ -140,6 +142,34 @@ pub fn name_of(peer: PeerId) -> String {
 pub fn peer_of(connection: &Connection) -> Option<PeerId> {
     let keys = connection.crypto_session().peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
     key_in(keys.first()?).ok()
+}
+
+/// The protocol that the last caller has named. TLS refuses a stranger's without saying which it was.
+#[derive(Debug, Default)]
+pub struct Offered(AtomicU16);
+
+impl Offered {
+    pub fn get(&self) -> Option<u16> {
+        Some(self.0.load(Ordering::Relaxed)).filter(|&protocol| protocol > 0)
+    }
+}
+
+#[derive(Debug)]
+struct OwnKey {
+    key: Arc<CertifiedKey>,
+    offered: Arc<Offered>,
+}
+
+impl rustls::server::ResolvesServerCert for OwnKey {
+    fn resolve(&self, hello: rustls::server::ClientHello) -> Option<Arc<CertifiedKey>> {
+        let protocol = hello.alpn().and_then(|mut names| super::releases::protocol_in(names.next()?));
+        self.offered.0.store(protocol.unwrap_or(0), Ordering::Relaxed);
+        Some(self.key.clone())
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
 }
 
 /// Whether a handshake failed, on either side, because the releases differ.

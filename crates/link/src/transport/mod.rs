@@ -30,6 +30,7 @@ mod mtu;
 mod quic;
 mod quinn;
 mod refusals;
+mod releases;
 mod scheduler;
 mod sending;
 mod session;
@@ -60,10 +61,7 @@ pub use session::HANDSHAKE_TIMEOUT;
 use session::{Handshake, Load, Session, Stage};
 use smallvec::{SmallVec, smallvec};
 use tokens::Tokens;
-use wire::{
-    Admission, Blob, Contact, Identity, Lane, Malformed, Map, OLDEST_WIRE_VERSION, Packet, PeerId, RulesId, Set, Time,
-    World,
-};
+use wire::{Admission, Blob, Contact, Identity, Lane, Malformed, Map, Packet, PeerId, RulesId, Set, Time, World};
 pub use world_filter::WorldFilter;
 
 use crate::bucket::Bucket;
@@ -146,6 +144,7 @@ pub struct Transport {
     key_rule: Admission,
     /// What two peers must agree on in order to talk.
     release: String,
+    other_releases: Vec<releases::OtherRelease>,
 
     sessions: Map<SessionId, Box<Session>>,
     /// The sessions of each peer: one dial, or else a few open ones. The last is used for sending.
@@ -174,7 +173,7 @@ pub struct Transport {
 impl Transport {
     /// `entropy` must differ from boot to boot.
     pub fn new(identity: &Identity, world: &World, rules: RulesId, entropy: u64, pace: Pace) -> Self {
-        let release = format!("driftmoor/{OLDEST_WIRE_VERSION}/{rules}");
+        let release = releases::name(rules);
         let mut credentials = Credentials::new(identity, world, entropy);
         let endpoint = Box::new(QuinnEndpoint::new(&mut credentials, &release));
         Self {
@@ -194,6 +193,7 @@ impl Transport {
             admission: world.admission,
             key_rule: world.admission,
             release,
+            other_releases: Vec::new(),
             stand_ins: false,
             endpoint,
             sessions: Map::default(),
@@ -588,7 +588,8 @@ impl Transport {
                 Some(Event::Failed(why)) => {
                     let was_dialling = !session.is_open() && session.quic.is_dialler();
                     let stage = std::mem::replace(&mut session.stage, Stage::Refused(Vec::new()));
-                    self.explain(now, source.addr, why);
+                    let peer = session.peer;
+                    self.explain(now, source.addr, peer, why);
                     was_dialling.then(|| self.rule_out(now, id, stage, source.path));
                     return if was_dialling { Ok(false) } else { Err(Malformed) };
                 }

@@ -11,7 +11,7 @@ use ring::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use wire::{Bytes, Malformed, PeerId, Time};
 
 use super::connection::{Caller, Connection, Endpoint, Event, Failure, SessionId, TAG};
-use super::handshake::{self, Credentials};
+use super::handshake::{self, Credentials, Offered};
 use super::quic::{self, RetryClock, instant};
 use crate::Class;
 
@@ -30,14 +30,15 @@ pub struct QuinnEndpoint {
     shared: Shared,
     dial_config: ClientConfig,
     clock: Arc<RetryClock>,
+    offered: Arc<Offered>,
 }
 
 impl QuinnEndpoint {
     pub fn new(credentials: &mut Credentials, release: &str) -> Self {
-        let clock = Arc::<RetryClock>::default();
+        let (clock, offered) = (Arc::<RetryClock>::default(), Arc::<Offered>::default());
         let (endpoint, dial_config) =
-            credentials.endpoint(release, clock.clone()).expect("our own TLS settings are sound");
-        Self { shared: Shared(Arc::new(Mutex::new(endpoint))), dial_config, clock }
+            credentials.endpoint(release, clock.clone(), offered.clone()).expect("our own TLS settings are sound");
+        Self { shared: Shared(Arc::new(Mutex::new(endpoint))), dial_config, clock, offered }
     }
 }
 
@@ -55,7 +56,11 @@ impl Endpoint for QuinnEndpoint {
         let addr = quic::made_up_address(session, origin);
         let event = self.shared.lock().handle(instant(now), addr, None, None, packet.into(), &mut Vec::new());
         let Some(DatagramEvent::NewConnection(incoming)) = event else { return None };
-        Some(Box::new(QuinnCaller { shared: self.shared.clone(), incoming: Some(incoming) }))
+        Some(Box::new(QuinnCaller {
+            shared: self.shared.clone(),
+            offered: self.offered.clone(),
+            incoming: Some(incoming),
+        }))
     }
 
     #[cfg(test)]
@@ -66,6 +71,7 @@ impl Endpoint for QuinnEndpoint {
 
 struct QuinnCaller {
     shared: Shared,
+    offered: Arc<Offered>,
     /// `None` once it has been answered.
     incoming: Option<Incoming>,
 }
@@ -88,7 +94,11 @@ impl Caller for QuinnCaller {
     fn accept(mut self: Box<Self>, now: Time, refusal: &mut Vec<u8>) -> Result<Box<dyn Connection>, Failure> {
         let incoming = self.incoming.take().expect("a caller is answered once");
         let begun = self.shared.lock().accept(incoming, instant(now), refusal, None);
-        Ok(QuinnConnection::boxed(&self.shared, begun.map_err(|error| failure(&error.cause))?))
+        match begun {
+            Ok(begun) => Ok(QuinnConnection::boxed(&self.shared, begun)),
+            Err(error) if handshake::releases_differ(&error.cause) => Err(Failure::OtherRelease(self.offered.get())),
+            Err(error) => Err(failure(&error.cause)),
+        }
     }
 }
 
@@ -245,7 +255,7 @@ impl Drop for QuinnConnection {
 }
 
 fn failure(why: &ConnectionError) -> Failure {
-    if handshake::releases_differ(why) { Failure::OtherRelease } else { Failure::Other(why.to_string()) }
+    if handshake::releases_differ(why) { Failure::OtherRelease(None) } else { Failure::Other(why.to_string()) }
 }
 
 fn nonce(serial: u32) -> Nonce {

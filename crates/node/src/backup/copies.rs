@@ -46,7 +46,7 @@ fn is_small(survey: &Survey) -> bool {
 }
 
 /// The replicas among a starting peer's records, if it keeps copies. Their groups may have removed it meanwhile, and a peer
-/// that is too old for the world's rules then has nowhere to copy them from.
+/// that is banned then has nowhere to copy them from.
 pub fn replicas_at_start(records: &[(Key, Bytes)]) -> Vec<Snapshot> {
     if stored::contacts(records) < peer::SMALL_WORLD { stored::copies(records).collect() } else { Vec::new() }
 }

@@ -44,7 +44,7 @@ pub struct Patch {
     /// Only check it, and show what would change
     #[arg(long)]
     dry_run: bool,
-    /// Switch though fewer than four in five of those online have the release
+    /// Switch though fewer than four in five of those who have lately been online have the release
     #[arg(long, requires = "release")]
     anyway: bool,
 }

@@ -25,8 +25,7 @@ use crate::key::Exported;
 use crate::picked_ports::PickedPorts;
 use crate::reports::silence::Silence;
 use crate::reports::status::{alarms, stalled};
-use crate::reports::successors;
-use crate::reports::waiting;
+use crate::reports::{successors, updates, waiting};
 use crate::sockets;
 use crate::words::reader::{Reader, Setting};
 
@@ -68,6 +67,8 @@ struct Hosting {
     /// Why the world does not let this player in.
     turned_away: Option<String>,
     waiting: Vec<String>,
+    /// Who has yet to update.
+    updates: Vec<String>,
     is_joining: bool,
     has_forked: bool,
     /// A stalled disk, and alarms.
@@ -160,6 +161,7 @@ impl Launcher {
             losses: losses_in(&output),
             turned_away: is_turned_away.then(|| status.admission.to_string()),
             waiting,
+            updates: updates::sentences(&status),
             has_forked: status.waiting.iter().any(|it| it.cause == Cause::TwoHistories)
                 || status.alarms.iter().any(|it| it.trouble == Trouble::Forked),
             is_joining: matches!(status.admission, Admission::Applying { .. }),

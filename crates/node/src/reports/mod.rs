@@ -4,4 +4,5 @@ pub mod overview;
 pub mod silence;
 pub mod status;
 pub mod successors;
+pub mod updates;
 pub mod waiting;

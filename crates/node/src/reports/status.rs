@@ -22,6 +22,7 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
     sheet.section("Reach", reach(status));
     sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
     sheet.section("Waiting", super::waiting::sentences(status, silence, reader).iter().flat_map(|it| wrap(it)));
+    sheet.section("Updates", super::updates::sentences(status).iter().flat_map(|it| wrap(it)));
     for successor in &status.successors {
         sheet.section("Successor", wrap(&super::successors::with_advice(successor, reader)));
     }

@@ -124,7 +124,7 @@ fn explain(cause: Cause, status: &Status, reader: &Reader) -> Option<String> {
     })
 }
 
-fn describe(Friend { peer, name, last_seen }: &Friend, now: u64) -> String {
+pub(super) fn describe(Friend { peer, name, last_seen }: &Friend, now: u64) -> String {
     let name = name.clone().unwrap_or_else(|| format!("peer {peer:.8}"));
     let Some(seconds) = last_seen.map(|then| now.saturating_sub(then)) else { return name };
     format!("{name} (last seen {})", crate::words::text::ago(seconds))

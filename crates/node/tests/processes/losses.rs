@@ -383,7 +383,7 @@ async fn a_replica_that_had_no_copy_yet_outlasts_its_peers_removal_from_the_grou
     let cell = world.settled(0).await.cell;
     world.stop(3, Signal::TERM).await;
     let _ = fs::remove_dir_all(folder.join(store::COPIES_DIR));
-    // Like one that is too old for the rules, it loses its seats and is given no copies.
+    // It loses its seats, and is given no copies.
     ok(&world, 0, &["ban", &key.to_string()]).await;
     eventually("its removal", async || (!fresh(world.client(0)).await.voters.contains(&key)).then_some(())).await;
     world.start(3, &["run"]);
@@ -391,21 +391,4 @@ async fn a_replica_that_had_no_copy_yet_outlasts_its_peers_removal_from_the_grou
     eventually("the replica to go", async || has_replica().filter(|has| !has)).await;
     let copies = || store::Copies::of(&folder).snapshots().unwrap();
     eventually("a copy", async || copies().into_iter().find(|it| it.cell == cell)).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "the island is gone")]
-async fn a_folder_whose_replica_an_earlier_release_has_dropped_still_gives_that_island() {
-    let mut world = World::of(1).await;
-    say(&world, 0, "saved").await;
-    world.stop(0, Signal::TERM).await;
-    // As that release leaves it.
-    let _ = fs::remove_dir_all(world.folder(0).join(store::COPIES_DIR));
-    keep_only(&world, 0, |key| key.shelf == 0 || is_the_peers_own(key));
-    world.start(0, &["refound"]);
-    world.reconnect_in_successor(0).await;
-    say(&world, 0, "in the successor").await;
-    let said = chat(&world, 0).await;
-    drop(world);
-    assert!(said.contains(&"saved".into()), "the island is gone");
 }

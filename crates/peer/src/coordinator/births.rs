@@ -18,7 +18,7 @@ use super::outbox::OutboxItem;
 use super::{Coordinator, Desk};
 use crate::cell::{Child, Command, tree};
 use crate::message::{Answer, Hint, Message, SeatTalk};
-use crate::net::{Costs, Net, Peers, Quest};
+use crate::net::{Costs, Net, Peers, Quest, age};
 use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
 
 /// For the lookup, and again for the founders and for the commit.
@@ -70,7 +70,7 @@ impl Call {
     fn has_enough(&self, desk: &Desk) -> bool {
         let (net, have) = (&desk.env.net, self.founders.len());
         let is_awaited =
-            |it: &&Contact| may_host(net, it.id) && self.founders.iter().all(|(_, other)| other.id != it.id);
+            |it: &&Contact| may_host(desk, it.id) && self.founders.iter().all(|(_, other)| other.id != it.id);
         let silent = self.asked.iter().filter(is_awaited).count();
         match (net.now - self.since).saturating_sub(net.slowness()) {
             _ if have == 0 => false,
@@ -91,8 +91,14 @@ fn find_founders(net: &mut Net, parent: CellId, child: CellId) -> LookupId {
     running.map(|(&lookup, _)| lookup).unwrap_or_else(|| net.look_up(Quest::Founders { parent, child }))
 }
 
-fn may_host(net: &Net, peer: PeerId) -> bool {
-    net.standing(peer) != Standing::Down && net.vitals(peer).condition != Condition::Leaving && !net.is_unfit(peer)
+/// A parent that is [held back](age) has children that are too, or whoever sailed there could not return.
+fn may_host(desk: &Desk, peer: PeerId) -> bool {
+    let net = &desk.env.net;
+    let is_needed = || net.is_small_world() && age::is_held_back(net, desk.group);
+    net.standing(peer) != Standing::Down
+        && net.vitals(peer).condition != Condition::Leaving
+        && !net.is_barred(peer)
+        && (!net.is_too_old(peer) || is_needed())
 }
 
 /// Those who could found the cell, the best first, given who has answered its lookup. `None` if that cannot be the whole
@@ -106,13 +112,13 @@ fn candidates(desk: &Desk, child: CellId, mut found: Vec<Contact>, askers: &[Con
     }
     // Among few, the table has all who have been admitted. Others answer lookups too.
     let is_in = |peer| !is_few || net.lineages.is_admitted(peer) || known.iter().any(|known| known.id == peer);
-    found.retain(|it| is_in(it.id) && may_host(net, it.id));
+    found.retain(|it| is_in(it.id) && may_host(desk, it.id));
     let voters = desk.group.config().voters().map(|voter| net.freshen(voter.contact));
     // The table also has friends who have long gone, if this peer or one that it has asked has just started.
     let others = known.iter().copied().filter(|it| net.links.heard(it.id)).chain(voters).filter(|_| is_few);
     // A coordinator is well placed, so it would win a seat in most of its 512 children, however far from their keys.
     let me = Some(net.me).filter(|_| is_few || !net.is_outlying(child, net.me.id));
-    for peer in me.into_iter().chain(others).filter(|it| may_host(net, it.id)) {
+    for peer in me.into_iter().chain(others).filter(|it| may_host(desk, it.id)) {
         if found.iter().all(|it| it.id != peer.id)
             && (found.is_empty() || net.world.admission.has_room(peer, found.iter().copied()))
         {
@@ -123,7 +129,7 @@ fn candidates(desk: &Desk, child: CellId, mut found: Vec<Contact>, askers: &[Con
     let mut candidates = net.candidates(child, &found);
     candidates.retain(|it| {
         found.contains(&it.peer)
-            || may_host(net, it.peer.id) && net.world.admission.has_room(it.peer, found.iter().copied())
+            || may_host(desk, it.peer.id) && net.world.admission.has_room(it.peer, found.iter().copied())
     });
     Some(net.founders(child, candidates, askers))
 }

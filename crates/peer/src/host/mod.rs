@@ -247,6 +247,10 @@ impl Host {
         });
     }
 
+    pub fn on_restart(&mut self, peer: PeerId) {
+        self.touch_where(|it| it.group.config().on_peer(peer).is_some(), |it| it.group.on_restart_of(peer));
+    }
+
     /// A crowd's recruit is most likely its next coordinator, for whom all its players wait. So a follower may fill its line.
     pub fn class_of_copy(&self, net: &Net, chunk: Hash, ahead: usize) -> Class {
         // A follower sees nothing of those who wait outside. But only they make a whole group's copy so urgent.

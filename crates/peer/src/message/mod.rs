@@ -66,9 +66,9 @@ pub(crate) enum Message {
     Compare(CellId, Comparison),
     /// With the poll's nonce.
     Poll(u64, PollTalk),
-    /// Whom I know, myself included. With `answer`, tell me the same.
+    /// Whom I know, myself included, and the rules that each was last seen with. With `answer`, tell me the same.
     Friends {
-        known: Vec<protocol::Friend>,
+        known: Vec<(protocol::Friend, Option<u16>)>,
         answer: bool,
     },
     /// The sender's own.

@@ -1,6 +1,7 @@
 //! The peer's voice: sending to others and to itself, lookups, and effects for the shell.
 
 mod acquaintances;
+pub(crate) mod age;
 mod backlog;
 mod census;
 mod costs;

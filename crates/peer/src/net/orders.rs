@@ -47,9 +47,14 @@ impl Net {
         self.orders.latest().is_some_and(|order| (1..order.rules().version).contains(&self.vitals(peer).rules))
     }
 
-    /// Whether it is to be given no seat, and is to lose those that it has as soon as its groups can do without it.
+    /// Whether it is to lose its seats as soon as its groups can do without it.
+    pub fn is_barred(&self, peer: PeerId) -> bool {
+        self.lineages.is_expelled(peer) || self.lineages.is_unapproved(peer)
+    }
+
+    /// Whether it is to be given no new seat, and is to lose its votes as soon as its groups can do without them.
     pub fn is_unfit(&self, peer: PeerId) -> bool {
-        self.lineages.is_expelled(peer) || self.lineages.is_unapproved(peer) || self.is_too_old(peer)
+        self.is_barred(peer) || self.is_too_old(peer)
     }
 
     pub fn date_bans(&mut self) {

@@ -241,6 +241,7 @@ impl Peer {
                 .map(|it| it.addr)
                 .collect(),
             homestead: self.player.private().and_then(|private| self.env.game.homestead(private)),
+            friends: self.friends.releases(net),
             knows_homestead: self.player.private().is_some(),
             home_is_full: !net
                 .world

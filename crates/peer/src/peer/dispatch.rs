@@ -108,6 +108,7 @@ impl Peer {
                     self.friends.on_restart(peer);
                     self.successors.on_restart(peer);
                     net.lineages.on_restart(peer);
+                    self.host.on_restart(peer);
                     self.host.on_peer(peer, true)
                 }
                 link::Output::Moved(contact) if contact.id == net.me.id => {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use protocol::{Friend, Successor};
+use protocol::Successor;
 use serde::de::DeserializeOwned;
 use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, Order, PeerId, Set, World, decode, encode};
 
@@ -192,7 +192,8 @@ impl Inheritance {
 
     /// That of this key's avatar, when its peer last saw it.
     fn name(&self) -> Option<String> {
-        self.decoded::<Vec<Friend>>(Record::Friends).concat().into_iter().find(|it| it.peer == self.me)?.name
+        let known = self.each(Record::Friends).filter_map(|record| crate::friends::read_record(record));
+        known.flat_map(|(friends, _)| friends).find(|it| it.peer == self.me)?.name
     }
 
     fn notices(&self) -> Vec<Verified> {

@@ -3,12 +3,11 @@
 use driftmoor_sim::Sim;
 use rules::Action;
 use stage::scenario::{Direction, DiskFate, Nat};
-use stage::{FOUNDER, Order, PeerNo};
+use stage::{FOUNDER, PeerNo};
 use wire::CellId;
 
 use crate::custodians::{kill, restart, runs, world};
 use crate::doubted_entries::drop_where;
-use crate::orders::update;
 use crate::small_worlds::founded;
 use crate::telling::{Telling, busy_world, is_saved, secs};
 use crate::thaws::ROOT;
@@ -73,26 +72,6 @@ fn players_behind_symmetric_routers_play_on_while_the_only_open_peer_sags() {
     sim.condition(open[0], |line| line.uplink_mbit = 0.5);
     let counts = [(); 4].map(|()| saved(&mut sim, 10, &players, greeting));
     assert_eq!(counts, [players.len(); 4], "known issue K45: they are cut off");
-}
-
-#[test]
-#[should_panic(expected = "known issue K47")]
-fn an_updated_player_sails_to_an_island_whose_voters_have_not_updated() {
-    let mut sim = Sim::story("seed = 1\npeers.online = 30\nworld.cells_per_peer = 0.5\nworld.cell_kb = 10");
-    sim.run_for(secs(10));
-    let mut updated = sim.voters(sim.cell_of(FOUNDER).unwrap());
-    updated.extend((!updated.contains(&FOUNDER)).then_some(FOUNDER));
-    for &peer in &updated {
-        update(&mut sim, peer);
-        sim.run_for(secs(2));
-    }
-    let able = |cell: &CellId| sim.voters(*cell).iter().filter(|voter| updated.contains(voter)).count();
-    let cell = (0..15).map(CellId).min_by_key(able).unwrap();
-    sim.obey(Order::Switch(FOUNDER));
-    sim.run_for(secs(10));
-    assert_eq!(sim.look(FOUNDER).view.rules, next::RULES.version, "the scene is not set");
-    let outcome = sim.act(FOUNDER, Action::Sail { cell });
-    assert!(is_saved(outcome), "known issue K47: it ended as {outcome:?}");
 }
 
 #[test]

@@ -34,7 +34,7 @@ pub fn update(sim: &mut Sim, peer: PeerNo) {
     sim.within(30, "it plays again", |sim| sim.is_in_play(peer));
 }
 
-fn empty_cell(sim: &Sim) -> CellId {
+pub fn empty_cell(sim: &Sim) -> CellId {
     let is_empty = |cell: &CellId| sim.peers().all(|peer| sim.cell_of(peer) != Some(*cell));
     (0..sim.population().world().cells).map(CellId).rfind(is_empty).unwrap()
 }
@@ -182,14 +182,14 @@ fn three_friends_update_on_different_evenings() {
     sim.obey(Order::Switch(ann));
     sim.run_for(secs(20));
     sim.travel(ann, empty_cell(&sim));
-    assert_eq!(sim.look(ann).view.rules, NEW);
+    assert_eq!((sim.look(ann).view.rules, sim.voters(CellId(0)).len()), (OLD, 3));
     for (friend, satchel) in [bo, cy].into_iter().zip(satchels) {
         assert_told_too_old(&mut sim, friend);
         evening(&mut sim, friend);
         assert_eq!(sim.look(friend).satchel, satchel);
         sim.travel(friend, empty_cell(&sim));
     }
-    assert_eq!(sim.voters(CellId(0)).len(), 3);
+    assert_eq!((sim.look(ann).view.rules, sim.voters(CellId(0)).len()), (NEW, 3));
     sim.assert_promises_kept();
 }
 

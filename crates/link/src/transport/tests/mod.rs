@@ -292,6 +292,13 @@ fn peers_of_different_releases_both_say_so() {
     assert!(
         network.peers.iter().all(|peer| !peer.complaints.level(network.now).is_zero() && peer.usage.handshakes == 0)
     );
+    // Only a dial shows who it is, and only a call what it runs.
+    network.say(1, 0, 1);
+    network.run(SECOND);
+    for (peer, other) in [(0, 1), (1, 0)] {
+        let known = Vec::from_iter(network.peers[peer].other_releases(network.now));
+        assert_eq!(known, [(contact(other).id, Some(wire::WIRE_VERSION))]);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use group::{Change, Group, Member, Standing};
 use wire::PeerId;
 
 use crate::net::Net;
+use crate::net::age::is_sidelined;
 use crate::placement::minority::FEWEST;
 
 pub(super) struct Electorate<'a> {
@@ -61,7 +62,9 @@ impl<'a> Electorate<'a> {
     }
 
     fn running_learners(&self) -> impl Iterator<Item = &'a Member> {
-        self.group.config().members.iter().filter(|it| !it.voter && self.net.standing(it.contact.id) == Standing::Up)
+        let Self { net, group, .. } = *self;
+        let learners = group.config().members.iter().filter(|it| !it.voter);
+        learners.filter(move |it| net.standing(it.contact.id) == Standing::Up && !is_sidelined(net, group, it))
     }
 
     /// The lost go first, then learners, and the coordinator last.

@@ -9,12 +9,15 @@ use crate::Note;
 use crate::host::Host;
 use crate::host::replica::Replica;
 use crate::host::turns::OVERLOADED_MS;
+use crate::net::age::is_sidelined;
 use crate::net::{Net, Peers};
 use crate::sizes::GROUP_SIZE;
 
 /// The other members that are staying.
 pub(super) fn stayers<'a>(net: &'a Net, group: &'a Group) -> impl Iterator<Item = &'a Member> {
-    let stays = |it: &&Member| net.standing(it.contact.id) == Standing::Up && !group.is_vacant(it.id);
+    let stays = |it: &&Member| {
+        net.standing(it.contact.id) == Standing::Up && !group.is_vacant(it.id) && !is_sidelined(net, group, it)
+    };
     group.config().members.iter().filter(stays)
 }
 

@@ -16,6 +16,7 @@ use super::moving::Moving;
 use super::offers::WITHOUT_CHUNKS;
 use super::votes::{electorate, loss};
 use crate::message::{Message, OfferTalk, SeatTalk};
+use crate::net::age::is_sidelined;
 use crate::net::{Net, Peers, Quest};
 use crate::placement::{Candidate, Excess, PROVIDER_QUOTA, Spread, WIDER_NEIGHBOURHOOD};
 use crate::sizes::{AWAITED, ENDANGERED, GROUP_SIZE, NEIGHBOURHOOD};
@@ -149,7 +150,8 @@ impl Recruiter {
 
     /// Those on their way to a vote.
     pub fn coming(&self, net: &Net, group: &Group) -> impl Iterator<Item = PeerId> {
-        let is_running_learner = |it: &&Member| !it.voter && net.standing(it.contact.id) != Standing::Down;
+        let is_running_learner =
+            |it: &&Member| !it.voter && net.standing(it.contact.id) != Standing::Down && !is_sidelined(net, group, it);
         let learners = group.config().members.iter().filter(is_running_learner);
         let bystanders = learners.clone().next().map_or(Vec::new(), |_| electorate(net, group).bystanders());
         let bystanders: Vec<_> = bystanders.iter().map(|bystander| bystander.id).collect();

@@ -25,15 +25,13 @@ use wire::PeerId;
 
 use super::electorate::Electorate;
 use super::leaving::{needs_leavers, stayers};
-use crate::net::Net;
-use crate::sizes::{GROUP_SIZE, SHED_FLOOR};
+use crate::net::{Net, age};
+use crate::sizes::{FEWEST_VOTERS, GROUP_SIZE, SHED_FLOOR};
 
 /// After a start, how long a member that has not been heard yet is waited for. The whole world may be starting.
 const STARTING_UP: std::time::Duration = std::time::Duration::from_secs(20);
 /// The absent are kept as long as the configuration has room for a recruit for every seat.
 const MOST_MEMBERS: usize = group::Configuration::MAX - GROUP_SIZE;
-/// The smallest group that can spare a voter.
-const FEWEST_VOTERS: usize = 3;
 
 pub(super) enum Loss {
     /// It may yet come back, so where there are recruits it is not shed from a small group until it has been replaced.
@@ -47,7 +45,8 @@ pub(super) fn loss(net: &Net, group: &Group, member: &Member) -> Option<Loss> {
     if peer == net.me.id {
         return None;
     }
-    if group.is_vacant(member.id) || net.links.state(peer).1 == Condition::Leaving {
+    let is_leaving = net.links.state(peer).1 == Condition::Leaving;
+    if group.is_vacant(member.id) || is_leaving || age::is_sidelined(net, group, member) {
         return Some(Loss::Certain);
     }
     let may_be_starting = || !net.links.heard(peer) && waits_for_starters(net, group);
@@ -85,7 +84,8 @@ fn shed_sparing(net: &Net, group: &Group, is_spared: impl Fn(&Member) -> bool) -
     let keeps_its_copy = |member: &Member| {
         let is_of_no_use = group.is_vacant(member.id) || group.is_stuck(net.now, member.id);
         let is_wanted = is_small || serving < FEWEST_VOTERS;
-        is_wanted && !is_of_no_use && (member.voter || config.members.len() <= MOST_MEMBERS)
+        (is_wanted && !is_of_no_use || age::keeps_its_log(net, group, member))
+            && (member.voter || config.members.len() <= MOST_MEMBERS)
     };
     let (silent, leavers) =
         (config.members.iter().filter(|it| !is_leaving(it)), config.members.iter().filter(|it| is_leaving(it)));
@@ -141,8 +141,8 @@ pub(super) fn ask_lineages(net: &mut Net, group: &Group) {
     }
 }
 
-/// Removes a member that is out, unapproved or too old, as soon as the others can do without it. Until then its vote counts,
-/// since a group cannot change without its majority.
+/// Removes a member that is out or unapproved, and takes the vote of one that is [too old](age), as soon as the others can do
+/// without it. Until then its vote counts, since a group cannot change without its majority.
 pub(super) fn replace_unfit(net: &Net, group: &Group) -> Option<Change> {
     if !net.lineages.may_anybody_be_out() && net.orders.latest().is_none() {
         return None;
@@ -153,11 +153,16 @@ pub(super) fn replace_unfit(net: &Net, group: &Group) -> Option<Change> {
     let (all, up) = (voters().count(), voters().filter(|it| is_up(it)).count());
     let remaining = voters().filter(|it| is_up(it) && !is_unfit(it)).count();
     let are_enough = remaining >= if net.is_small_world() { 1 } else { FEWEST_VOTERS };
-    let can_go = |it: &&Member| !it.voter || are_enough && up - usize::from(is_up(it)) > (all - 1) / 2;
+    let leaves_a_majority = |it: &Member| up - usize::from(is_up(it)) > (all - 1) / 2;
+    let can_go = |it: &&Member| match net.is_barred(it.contact.id) {
+        true => !it.voter || are_enough && leaves_a_majority(it),
+        false => it.voter && age::can_spare_a_voter(net, group) && leaves_a_majority(it),
+    };
     let unfit = group.config().members.iter().filter(|it| is_unfit(it) && it.id != group.me());
     let member = unfit.filter(can_go).min_by_key(|it| is_up(it))?;
     let staying = Electorate::new(net, group, |voter| !is_up(voter) || is_unfit(voter));
-    staying.demotion_before_shedding().filter(|_| member.voter).or(Some(removal(group, member)))
+    let change = if net.is_barred(member.contact.id) { removal(group, member) } else { Change::Demote(member.id) };
+    staying.demotion_before_shedding().filter(|_| member.voter).or(Some(change))
 }
 
 /// A third voter that still runs, as with a full disk, if the other two are equals. They could spare neither as a pair.
@@ -177,7 +182,11 @@ fn never_heard<'a>(net: &Net, group: &'a Group) -> Option<&'a Member> {
 /// Gives a vote to a learner that is ready for it, or takes one from a branch that has too many, or from a pair.
 pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
     let is_ready = |member: &&Member| {
-        !member.voter && net.standing(member.contact.id) == Standing::Up && group.keeps_up(net.now, member.id)
+        !member.voter
+            && net.standing(member.contact.id) == Standing::Up
+            && group.keeps_up(net.now, member.id)
+            && !group.is_vacant(member.id)
+            && !age::is_sidelined(net, group, member)
     };
     let mut ready: Vec<_> = group.config().members.iter().filter(is_ready).collect();
     let electorate = electorate(net, group);
@@ -214,6 +223,6 @@ pub(super) fn share_out(net: &Net, group: &Group) -> Option<Change> {
 
 /// How its stay compares with ours, once it has said. Whoever has been expelled is about to go, whatever its habits.
 fn outstays(net: &Net, peer: PeerId) -> Option<Ordering> {
-    let stay = |peer, vitals: link::Vitals| (!net.is_unfit(peer), vitals.stay);
+    let stay = |peer, vitals: link::Vitals| (!net.is_barred(peer), vitals.stay);
     Some(stay(peer, net.links.vitals(peer)?).cmp(&stay(net.me.id, net.links.own_vitals())))
 }

@@ -208,6 +208,10 @@ impl Host {
         let is_second = superseded_by.replace(Box::new(teller.id)).is_some_and(|first| *first != teller.id);
         let (recruiter, is_fellow) =
             (wanted_by.take().map_or(teller, |it| *it), group.config().on_peer(teller.id).is_some());
+        // It is adrift only until it has updated, and keeps its seat meanwhile.
+        if env.net.is_too_old(env.net.me.id) && !group.is_dismissed() {
+            return;
+        }
         if is_second && group.is_dismissed() && ancestry == Ancestry::Shared {
             self.erase(env, cell);
             self.search_again(cell);
