@@ -47,8 +47,6 @@ pub(crate) struct Figures {
     pub joins: Tally<u32>,
     /// `None` for an outcome that is unknown.
     pub failures: Tally<Option<Refusal>>,
-    /// It travels beside the rest, since protocol 22 has none.
-    #[serde(skip)]
     pub attendance: Attendance,
 }
 
@@ -58,8 +56,6 @@ pub(crate) struct Attendance {
     /// By the word of their parents' voters. A sum leaves out those that are present.
     pub born: BTreeSet<CellId>,
     pub present: BTreeSet<CellId>,
-    /// A peer of protocol 22 was counted, and has named none of its cells.
-    pub is_partial: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,7 +142,7 @@ impl Figures {
     }
 
     fn has_every_cell(&self) -> bool {
-        self.missed == 0 && !self.attendance.is_partial
+        self.missed == 0
     }
 
     /// Makes it fit for a message.
@@ -250,7 +246,6 @@ impl<K: Ord + Copy> FromIterator<(K, u32)> for Tally<K> {
 
 impl Attendance {
     fn add(&mut self, other: &Self, world: &World) {
-        self.is_partial |= other.is_partial;
         self.present.extend(other.present.iter().filter(|cell| world.contains(**cell)));
         self.born.extend(other.born.iter().filter(|cell| world.contains(**cell)));
         self.born.retain(|cell| !self.present.contains(cell));
@@ -299,13 +294,13 @@ mod tests {
 
     #[test]
     fn an_absent_cell_counts_as_frozen_only_if_every_peer_has_named_its_cells() {
-        for (missed, is_partial) in [(0, false), (1, false), (0, true)] {
+        for missed in [0, 1] {
             let (born, present) = ([CellId(1), CellId(2)].into(), [ROOT, CellId(1)].into());
-            let part = Figures { missed, attendance: Attendance { born, present, is_partial }, ..Figures::default() };
+            let part = Figures { missed, attendance: Attendance { born, present }, ..Figures::default() };
             let mut sum = Figures::default();
             sum.add(&part, &World::new([0; 32], 1, 9));
             sum.count_absent_cells_as_frozen();
-            let (seen, is_whole) = (sum.overview(Duration::ZERO), missed == 0 && !is_partial);
+            let (seen, is_whole) = (sum.overview(Duration::ZERO), missed == 0);
             assert_eq!(seen.counts_offline_cells, is_whole);
             assert_eq!(seen.frozen.cells, Vec::from_iter(is_whole.then_some(CellId(2))));
         }

@@ -28,7 +28,7 @@ pub struct Overview {
     pub working: u32,
     /// Cells that save nothing, by the word of a voter, or because none of their voters has answered.
     pub frozen: CellList,
-    /// Whether `frozen` has the latter. That takes full coverage, and that no peer of protocol 22 is online.
+    /// Whether `frozen` has the latter. That takes full coverage.
     #[serde(default)]
     pub counts_offline_cells: bool,
     /// Cells that one more loss would freeze, and in a large world all that are down to seven voters.

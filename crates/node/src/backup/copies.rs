@@ -29,7 +29,7 @@ const ROUND: Duration = Duration::from_secs(10);
 const MAX_AVATARS: usize = 200;
 /// Chunks are fetched no faster than this, which is a fifth of a slow uplink.
 const BYTES_A_SECOND: u32 = 25_000;
-/// A friend of an earlier release never answers. The next round begins with another.
+/// If friends take longer, the next round begins with another.
 const ASK_FOR_CLOCKS: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 

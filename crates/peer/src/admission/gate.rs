@@ -79,8 +79,7 @@ pub(crate) fn read(env: &mut Env, host: &Host, from: Contact, head: &[u8]) -> Op
         env.net.ask_lineage(&from);
         return None;
     }
-    let message = wire::decode_head(head).map(|(message, _later_fields)| message);
-    message.inspect_err(|error| tracing::debug!(from = ?from.id, %error, "dropped a message")).ok()
+    wire::decode(head).inspect_err(|error| tracing::debug!(from = ?from.id, %error, "dropped a message")).ok()
 }
 
 /// Whether the sender may say this at all. Whether it has the seat that it claims is for the group, or the route, to tell.

@@ -140,7 +140,7 @@ impl Audience {
             if let Some(watcher) = self.watchers.get_mut(&player).filter(|watcher| watcher.vitals.is_none()) {
                 watcher.until = net.now + WATCH_LEASE;
                 budget.charge_call(net, player);
-                net.answer(&watcher.contact, self.cell, Answer::lead(self.epoch));
+                net.answer(&watcher.contact, self.cell, Answer::Lead(self.epoch));
             }
         }
         if self.roll.is_empty() { Time::NEVER } else { budget.next_call(net) }
@@ -234,7 +234,7 @@ impl Audience {
     /// The same, and a watcher without a parent is told to enter.
     pub fn hear(&mut self, net: &mut Net, contact: Contact) {
         if !self.touch(net.now, contact) && !net.is_backed_up() {
-            net.answer(&contact, self.cell, Answer::lead(self.epoch));
+            net.answer(&contact, self.cell, Answer::Lead(self.epoch));
         }
     }
 

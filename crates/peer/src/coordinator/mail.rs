@@ -4,7 +4,7 @@ use protocol::Tag;
 use wire::{Contact, PlayerId};
 
 use super::{Coordinator, Desk, Question, Repeatable};
-use crate::cell::{Command, Login, Mail, last_of_each};
+use crate::cell::{Command, Login, Mail};
 use crate::message::Answer;
 
 impl Coordinator {
@@ -50,18 +50,6 @@ impl Coordinator {
             }
             Some(breach) if has_waited => desk.env.net.answer(&from, self.cell, Answer::Posted(serial, breach)),
             _ => self.ask(now, from, Question::Mail(serial, mail)),
-        }
-    }
-
-    /// A peer of an earlier release posts no read marks. So what it is sent counts as shown, or its friends would be refused for good.
-    pub fn mark_read_for(&mut self, desk: &mut Desk, reader: PlayerId) {
-        if desk.state.game_counts_read_letters() {
-            return;
-        }
-        let (net, letters) = (&desk.env.net, desk.state.letters_to(reader));
-        for letter in last_of_each(&letters).filter(|&it| !desk.state.has_read_mark(net.me.id, reader, it)) {
-            let mark = Mail::read_mark(&net.identity, &net.world, reader, letter);
-            self.submit(net.now, Command::Mail(net.me, 0, Box::new(mark)));
         }
     }
 }

@@ -258,7 +258,7 @@ impl Coordinator {
                     crossing.count_in(&desk.env.net, waited);
                 }
             }
-            CellRequest::Goodbye(login) => self.on_goodbye(desk, from, login.0),
+            CellRequest::Goodbye(login) => self.on_goodbye(desk, from, login),
             CellRequest::Stay if desk.state.session(from.id).is_none() => self.redirect(desk, from),
             CellRequest::Stay => self.audience.hear(&mut desk.env.net, from),
             CellRequest::Enter(entrance) if self.costs_nothing(desk, from, &entrance) => {
@@ -285,7 +285,7 @@ impl Coordinator {
                     >= MAX_AUDITS => {}
             CellRequest::Audit(tag) => self.ask(now, from, Question::Audit(tag)),
             CellRequest::Snapshot(tag) => self.on_snapshot_request(&desk.env.net, from, tag),
-            CellRequest::Mail(serial, mail, login) => self.on_mail(desk, from, serial, mail, login.0),
+            CellRequest::Mail(serial, mail, login) => self.on_mail(desk, from, serial, mail, login),
             CellRequest::Thaw(ward, ThawTalk::Ask) if ward == self.cell => {
                 if desk.group.config().on_peer(from.id).is_some() {
                     self.propose_by = now;

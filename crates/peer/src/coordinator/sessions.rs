@@ -7,7 +7,7 @@ use super::budget::{ARRIVAL_BYTES, SESSION_BYTES};
 use super::{Coordinator, Desk, FULL_QUEUE, Question, Repeatable};
 use crate::cell::{Command, Login, SessionRecord, State, tree as family};
 use crate::env::Env;
-use crate::message::{Answer, Entrance, Hint, SessionReply, ShowsLogins};
+use crate::message::{Answer, Entrance, Hint, SessionReply};
 
 /// About how big a view is: in itself, and for each avatar in it.
 const VIEW_BYTES: (usize, usize) = (4_000, 75);
@@ -26,7 +26,7 @@ impl Coordinator {
     pub(super) fn on_enter(&mut self, desk: &mut Desk, player: Contact, entrance: Entrance) {
         let (now, stays_put) = (desk.env.net.now, self.costs_nothing(desk, player, &entrance));
         let Entrance { login, signature, asked, vitals, perch, config, start, seen, fresh_at, reached } = entrance;
-        let lacks_sequel = |seen| reached.0.is_some_and(|index| desk.group.lacks_sequel(&seen, index));
+        let lacks_sequel = |seen| reached.is_some_and(|index| desk.group.lacks_sequel(&seen, index));
         if seen.is_some_and(|seen| desk.group.lacks(&seen) || lacks_sequel(seen)) {
             desk.env.raise(self.cell, protocol::Trouble::Forked, Some(player.id));
             return desk.env.net.answer(&player, self.cell, Answer::Forked);
@@ -94,10 +94,8 @@ impl Coordinator {
         }
     }
 
-    /// An earlier release names no login, and is known by its address.
-    pub(super) fn on_goodbye(&mut self, desk: &mut Desk, player: Contact, login: Option<Login>) {
-        let is_its_own = |session: &SessionRecord| login.map_or(session.addr == player.addr, |it| it == session.login);
-        if desk.state.session(player.id).is_none_or(|(_, session)| is_its_own(session)) {
+    pub(super) fn on_goodbye(&mut self, desk: &mut Desk, player: Contact, login: Login) {
+        if desk.state.session(player.id).is_none_or(|(_, session)| session.login == login) {
             self.audience.on_goodbye(&mut desk.env.net, player.id);
             self.log_out(desk, player.id);
         }
@@ -216,6 +214,5 @@ pub(super) fn reply_in(
         private: state.game.cell().private(player),
         last_action: session.last_action(),
         hint: desk.env.net.hint_of(desk.group).beyond(config),
-        shows_logins: ShowsLogins.into(),
     }
 }

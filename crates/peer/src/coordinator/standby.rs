@@ -54,7 +54,7 @@ impl Coordinator {
             return;
         }
         for player in desk.state.present() {
-            desk.env.net.answer(&player, self.cell, Answer::lead(self.epoch));
+            desk.env.net.answer(&player, self.cell, Answer::Lead(self.epoch));
             self.enrol(desk, player, desk.env.net.vitals(player.id), None);
             let (net, feeds) = (&mut desk.env.net, &mut desk.env.feeds);
             if player.id != net.me.id {

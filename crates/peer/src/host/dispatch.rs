@@ -215,14 +215,6 @@ impl Host {
         }
     }
 
-    pub fn mark_read_for(&mut self, env: &mut Env, reader: wire::PlayerId, cell: CellId) {
-        if cell == crate::cell::tree::home_of(&env.net.world, reader)
-            && let Some(replica) = self.touch(cell)
-        {
-            replica.coordinate(env, |coordinator, desk| coordinator.mark_read_for(desk, reader));
-        }
-    }
-
     /// Whether this is the offer of a player for whom there is no room just now, and has been answered so.
     pub fn puts_off(&mut self, env: &mut Env, from: Contact, message: &Message) -> bool {
         let Message::Request(cell, CellRequest::FromCell { body: CellMessage::Offer { .. }, .. }) = *message else {

@@ -31,7 +31,7 @@ pub enum Collect {
     IsOut(PeerId),
     /// The [`Standings`]. Each new number begins a poll of the peers in reach, which goes on while it is asked about.
     Standings(u64),
-    /// The cell and the tick of each of its replicas. A peer of protocol 22 does not answer.
+    /// The cell and the tick of each of its replicas.
     Clocks(Contact),
 }
 

@@ -21,7 +21,7 @@ use crate::ClientId;
 use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{Mail, tree};
 use crate::env::Env;
-use crate::message::{Appended, CellRequest, ChunkTalk, CopyTalk, MarksRead, Message, ModerationRequest, RouteTalk};
+use crate::message::{CellRequest, ChunkTalk, CopyTalk, Message, ModerationRequest, RouteTalk};
 use crate::net::Net;
 use crate::player::{Clearance, Player};
 
@@ -263,10 +263,7 @@ impl Inquiries {
                 Subject::Audit => _ = env.request(inquiry.cell, CellRequest::Audit(inquiry.serial)),
                 Subject::Snapshot => _ = env.request(inquiry.cell, CellRequest::Snapshot(inquiry.serial)),
                 Subject::Mail(ref mail) => {
-                    _ = env.request(
-                        inquiry.cell,
-                        CellRequest::Mail(inquiry.serial, mail.clone(), Appended(player.login())),
-                    )
+                    _ = env.request(inquiry.cell, CellRequest::Mail(inquiry.serial, mail.clone(), player.login()))
                 }
                 Subject::Moderation(ref request) => {
                     _ = env.request(inquiry.cell, CellRequest::Moderation(inquiry.serial, request.clone()))
@@ -279,8 +276,7 @@ impl Inquiries {
                     let named = voters.iter().copied().find(|voter| Some(voter.id) == inquiry.named);
                     let ahead = named.or(env.routes.coordinator(inquiry.cell)).filter(|_| wants_latest);
                     let voter = ahead.unwrap_or(voters[turn % voters.len()]);
-                    env.net
-                        .send(&voter, Message::Route(inquiry.cell, RouteTalk::Afar(inquiry.serial, MarksRead.into())));
+                    env.net.send(&voter, Message::Route(inquiry.cell, RouteTalk::Afar(inquiry.serial)));
                 }
                 Subject::Chunk(hash) if env.chunks.has(hash) => {
                     let me = env.net.me;

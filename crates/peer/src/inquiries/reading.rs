@@ -9,7 +9,7 @@ use wire::{CellId, Hash, PlayerId, Time};
 use super::{ASK_AGAIN, DEADLINE, MAX_OPEN};
 use crate::cell::{Mail, last_of_each, tree};
 use crate::env::Env;
-use crate::message::{Appended, CellRequest};
+use crate::message::CellRequest;
 use crate::net::Net;
 use crate::player::Player;
 
@@ -83,7 +83,7 @@ impl ReadMarks {
                 *last_serial
             });
             let mark = Box::new(Mail::read_mark(&env.net.identity, &env.net.world, me, letter));
-            env.request(tree::home_of(&env.net.world, me), CellRequest::Mail(serial, mark, Appended(player.login())));
+            env.request(tree::home_of(&env.net.world, me), CellRequest::Mail(serial, mark, player.login()));
             unsaved.next = now + ASK_AGAIN;
         }
     }

@@ -28,7 +28,6 @@ impl Altered for Unguarded {
                 && env.tells(cell, Falsehood::InflateCrossings)
             {
                 let reply = SessionReply {
-                    shows_logins: crate::message::ShowsLogins.into(),
                     login,
                     asked,
                     crossings: u64::MAX / 2,

@@ -5,7 +5,7 @@ use protocol::{Outcome, Rejection, Tag};
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Epoch, Tick, Version};
 
-use super::{Admittance, Appended, Hint, ModerationAnswer, Ticket, Wants};
+use super::{Admittance, Hint, ModerationAnswer, Ticket, Wants};
 use crate::backup::{Patch, Snapshot};
 use crate::cell::{Listing, Login, Report, RequestKey, Whereabouts};
 
@@ -18,7 +18,7 @@ pub(crate) enum Answer {
     /// This copy of the action was not proposed, for want of room.
     Overloaded(RequestKey),
     /// I coordinate, and you are not among my watchers: enter.
-    Lead(Epoch, Appended<ShowsLogins>),
+    Lead(Epoch),
     /// Your avatar has gone there, or with `None`, this cell knows nothing of it.
     Elsewhere(Option<(Whereabouts, Hint)>),
     /// You are about to cross into that cell, and these are its voters.
@@ -29,7 +29,7 @@ pub(crate) enum Answer {
     StaleRead {
         crossings: u64,
         scene: Box<protocol::Scene>,
-        login: Appended<Login>,
+        login: Login,
     },
     Audit(Tag, Epoch, Box<protocol::Audit>),
     /// To a newcomer: I am in this cell.
@@ -41,12 +41,7 @@ pub(crate) enum Answer {
     Posted(Tag, Option<game::Breach>),
     /// One member's last committed state, for somebody who is not in the cell, and how many proposals led to it.
     /// Last come the hashes of the asker's letters, if the scene does not give them.
-    Afar(
-        Tag,
-        u64,
-        Box<protocol::Scene>,
-        #[serde(skip_serializing_if = "Appended::is_absent")] Appended<Vec<wire::Hash>>,
-    ),
+    Afar(Tag, u64, Box<protocol::Scene>, Option<Vec<wire::Hash>>),
     /// From a custodian.
     Thaw {
         ward: CellId,
@@ -84,12 +79,6 @@ pub(crate) enum Answer {
     MayHaveGone(CellId, Hint),
 }
 
-impl Answer {
-    pub fn lead(epoch: Epoch) -> Self {
-        Self::Lead(epoch, ShowsLogins.into())
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Greeting {
     pub hint: Hint,
@@ -112,9 +101,4 @@ pub(crate) struct SessionReply {
     pub private: Bytes,
     pub last_action: ActionId,
     pub hint: Hint,
-    pub shows_logins: Appended<ShowsLogins>,
 }
-
-/// Under this coordinator, an avatar leaves and returns whenever another login takes it over.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct ShowsLogins;

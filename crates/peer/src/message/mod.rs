@@ -30,7 +30,7 @@ use wire::{Bytes, CellId, Hash};
 pub(crate) use self::admission::{
     AdmissionTalk, Admittance, Application, Expulsion, ExpulsionId, InviteRequest, MAX_EXPULSION_BYTES, Ticket, Turn,
 };
-pub(crate) use self::answer::{Answer, Greeting, SessionReply, ShowsLogins};
+pub(crate) use self::answer::{Answer, Greeting, SessionReply};
 pub(crate) use self::append::{AppendTalk, SIGNED_APPEND};
 pub(crate) use self::appended::Appended;
 pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, LeftPart, Ruling};
@@ -45,7 +45,7 @@ pub(crate) use self::order::OrderTalk;
 pub(crate) use self::overview::{OverviewTalk, Walk};
 pub(crate) use self::poll::{Known, PollTalk};
 pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
-pub(crate) use self::route::{Assertion, Footing, Hint, MarksRead, RouteTalk, Stall};
+pub(crate) use self::route::{Assertion, Footing, Hint, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
 pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};

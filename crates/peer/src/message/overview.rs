@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Appended;
-use crate::figures::{Attendance, Figures};
+use crate::figures::Figures;
 
 /// Each is about the peers whose keys share `depth` leading bits with that of the peer who is asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,8 +19,6 @@ pub(crate) enum OverviewTalk {
         depth: u8,
         age_ms: u16,
         figures: Box<Figures>,
-        #[serde(skip_serializing_if = "Appended::is_absent")]
-        attendance: Appended<Box<Attendance>>,
     },
 }
 

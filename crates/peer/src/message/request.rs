@@ -8,7 +8,7 @@ use protocol::Tag;
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature, Version};
 
-use super::{Appended, Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
+use super::{Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
 use crate::cell::{Complaint, Delivery, Departure, Export, Login, RequestKey, Start, TransferNotice, Whereabouts};
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
@@ -34,7 +34,7 @@ pub(crate) enum CellRequest {
     },
     /// Still watching.
     Stay,
-    Goodbye(Appended<Login>),
+    Goodbye(Login),
     /// This relay has gone quiet.
     Starved(PeerId),
     Audit(Tag),
@@ -51,7 +51,7 @@ pub(crate) enum CellRequest {
     Gauged(Vitals),
     Snapshot(Tag),
     /// With the sender's login, unless it has yet to log in.
-    Mail(Tag, Box<crate::cell::Mail>, Appended<Login>),
+    Mail(Tag, Box<crate::cell::Mail>, Option<Login>),
     /// To the home of an invite's maker: let me in.
     Apply(Box<Application>),
     /// With a number that comes back in the answer.
@@ -136,8 +136,7 @@ pub(crate) struct Entrance {
     /// In a crowd, how far the player's view has got, if that is fresh. Then only a cell that has not got so far need reply.
     pub fresh_at: Option<Version>,
     /// The epoch of `seen` has committed at least so far.
-    #[serde(skip_serializing_if = "Appended::is_absent")]
-    pub reached: Appended<Index>,
+    pub reached: Option<Index>,
 }
 
 /// Between cells. Each may be repeated at any time.

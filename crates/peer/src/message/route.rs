@@ -99,7 +99,7 @@ pub(crate) enum RouteTalk {
         sought: Option<CellId>,
     },
     /// To any member: show me what a stranger may see of your last committed state.
-    Afar(Tag, super::Appended<MarksRead>),
+    Afar(Tag),
     /// Follows `Here` if the asker has doubts, and the cell saves nothing.
     Stalled(Box<Stall>),
     /// From a member that sees no cause. One that is stalled too answers `Stalled`.
@@ -147,10 +147,6 @@ impl Stall {
         (self.config, self.cause != Cause::FormerVoters, self.cause != Cause::Unknown)
     }
 }
-
-/// The sender posts [read marks](crate::cell::Mail::read_mark) for the letters that it shows.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct MarksRead;
 
 #[cfg(test)]
 mod tests {

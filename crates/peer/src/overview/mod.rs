@@ -26,7 +26,7 @@ use self::part::{Part, Stage, Sum};
 pub(crate) use self::range::ONE_PEER;
 use self::range::{Range, divide};
 use crate::ClientId;
-use crate::figures::{Attendance, Figures, MAX_ACTIONS};
+use crate::figures::{Figures, MAX_ACTIONS};
 use crate::message::{Hint, Message, OverviewTalk, Walk};
 use crate::net::Net;
 use crate::routes::Routes;
@@ -103,9 +103,7 @@ impl Overviews {
             OverviewTalk::Counting { depth } => {
                 parts.filter(|part| part.awaits(from.id, depth)).for_each(|part| part.on_counting(net))
             }
-            OverviewTalk::Sum { depth, age_ms, mut figures, attendance } => {
-                figures.attendance =
-                    attendance.0.map_or(Attendance { is_partial: true, ..Attendance::default() }, |it| *it);
+            OverviewTalk::Sum { depth, age_ms, figures } => {
                 let sum =
                     Sum { figures, expires: net.now + SUM_LASTS.saturating_sub(Duration::from_millis(age_ms.into())) };
                 parts.filter(|part| part.awaits(from.id, depth)).for_each(|part| part.on_sum(net, from, sum.clone()))
@@ -303,6 +301,5 @@ impl Sum {
 
 pub(crate) fn sum_message(depth: u8, age_ms: u16, mut figures: Box<Figures>) -> Message {
     figures.shorten();
-    let attendance = Box::new(std::mem::take(&mut figures.attendance)).into();
-    Message::Overview(OverviewTalk::Sum { depth, age_ms, figures, attendance })
+    Message::Overview(OverviewTalk::Sum { depth, age_ms, figures })
 }

@@ -179,9 +179,6 @@ impl Peer {
             Message::Answer(cell, Answer::Moderation(serial, answer)) => self.on_moderation(cell, serial, *answer),
             Message::Answer(cell, Answer::Listed(is_listed)) => self.on_listed(cell, is_listed),
             Message::Answer(ROOT, Answer::Order(serial, answer)) => self.on_roots_order(from, serial, *answer),
-            Message::Answer(ROOT, Answer::Snapshot(serial, snapshot)) if self.signer.awaits(serial) => {
-                self.on_roots_snapshot(from, &snapshot)
-            }
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
             Message::Order(OrderTalk::Rank(rank)) => env.net.on_rank(&from, rank),
             Message::Order(OrderTalk::Latest(order)) => _ = env.take_order(*order),
@@ -209,7 +206,7 @@ impl Peer {
             }
             Message::Answer(cell, Answer::Copy(serial, it)) => self.inquiries.on_copy(&mut env.net, serial, cell, &it),
             Message::Answer(cell, Answer::Afar(serial, proposals, scene, hashes)) if scene.cell == cell => {
-                self.inquiries.on_stale_read(env, &mut self.player, from.id, serial, proposals, (scene, hashes.0))
+                self.inquiries.on_stale_read(env, &mut self.player, from.id, serial, proposals, (scene, hashes))
             }
             Message::Answer(cell, Answer::Posted(serial, breach)) => {
                 self.inquiries.on_posted(&mut env.net, serial, cell, breach)
@@ -238,10 +235,7 @@ impl Peer {
                 self.player.on_checked(env.net.now, from.id, (cell, *assertion), holds)
             }
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
-            Message::Route(cell, RouteTalk::Afar(tag, marks_read)) => {
-                host.on_peek(env, from, cell, Some(tag));
-                marks_read.0.is_none().then(|| host.mark_read_for(env, from.id, cell));
-            }
+            Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
             Message::Route(cell, RouteTalk::Here(hint)) => {
                 let is_hearsay = hint.config == wire::Index(0);
                 self.overviews.on_hint(&env.net, &env.routes, from.id, cell, &hint);

@@ -514,7 +514,7 @@ impl Peer {
                         start: None,
                         seen: None,
                         fresh_at: None,
-                        reached: crate::message::Appended(None),
+                        reached: None,
                     })),
                 )
             }

@@ -7,7 +7,7 @@ use super::standby::Standby;
 use super::{Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequest, TRIMMINGS};
 use crate::cell::Whereabouts;
 use crate::env::Env;
-use crate::message::{Answer, Appended, Assertion, SessionReply};
+use crate::message::{Answer, Assertion, SessionReply};
 
 impl Player {
     pub fn on_answer(&mut self, env: &mut Env, from: Contact, cell: CellId, answer: Answer) {
@@ -38,8 +38,7 @@ impl Player {
             Answer::Neighbours(coordinators) if self.cell() == Some(cell) => {
                 self.actions.surroundings.learn(env, from.id, coordinators)
             }
-            Answer::Lead(epoch, shows_logins) if self.cell() == Some(cell) => {
-                self.are_logins_shown &= shows_logins.0.is_some();
+            Answer::Lead(epoch) if self.cell() == Some(cell) => {
                 env.routes.learn_coordinator(&mut env.net, cell, epoch, from);
                 env.feeds.recognise(&mut env.net, cell, epoch, from.id);
                 if self
@@ -74,7 +73,6 @@ impl Player {
                 }
                 self.seen.on_session_reply(cell, &reply);
                 self.clearances.on_session_reply(reply.asked);
-                self.are_logins_shown = reply.shows_logins.0.is_some();
                 if reply.asked == self.asked {
                     let seen = match &self.place {
                         Place::In(visit) if visit.cell == cell => visit.counted(),
@@ -123,7 +121,7 @@ impl Player {
                     *request = SessionRequest { at: now, unanswered: REQUESTS_A_HOME - 1 };
                 }
             }
-            Answer::Fenced(login) | Answer::StaleRead { login: Appended(Some(login)), .. }
+            Answer::Fenced(login) | Answer::StaleRead { login, .. }
                 if concerned && login.fences(self.login) && self.logged_in =>
             {
                 self.check(env, self.cell().unwrap_or(cell), from, Assertion::Fenced(self.login))

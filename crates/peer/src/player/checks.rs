@@ -1,7 +1,7 @@
 //! Getting a second voter's word before the player acts on one that cannot be taken back.
 //!
 //! An assertion holds as soon as two voters bear it out. If time runs out, it is dropped if any voter has denied it. Otherwise
-//! it holds too: the others may be out of reach, or of a release that does not answer, and the one may be honest.
+//! it holds too: the others may be out of reach, and the one may be honest.
 
 use std::mem::discriminant;
 use std::time::Duration;

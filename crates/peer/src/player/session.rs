@@ -10,7 +10,7 @@ use super::{LastSeen, Place, Player, REQUEST_AGAIN, REQUESTS_A_HOME, SessionRequ
 use crate::cell::{Consent, Whereabouts};
 use crate::disk::Record;
 use crate::env::Env;
-use crate::message::{Appended, CellRequest, Entrance, Message, RouteTalk, SessionReply};
+use crate::message::{CellRequest, Entrance, Message, RouteTalk, SessionReply};
 
 const SLOWEST_REQUEST: Duration = Duration::from_secs(2);
 const REQUESTS_A_COMPLAINT: u32 = 2;
@@ -168,7 +168,7 @@ impl Player {
             (env.feeds.perch(cell), env.routes.vouched(env.net.now, cell).map_or(Index(0), |hint| hint.config));
         let shown = if let Place::In(visit) = &self.place { Some(visit).filter(|it| it.cell == cell) } else { None };
         self.seen.on_session_request(cell, self.asked, shown.map(|visit| visit.version));
-        let (seen, reached) = (self.seen.position(cell), Appended(self.seen.reached(cell)));
+        let (seen, reached) = (self.seen.position(cell), self.seen.reached(cell));
         let is_fresh = |it: &&Visit| it.fresh >= self.asked && it.stale.is_none() && !it.needs_reply();
         // Only a call or an assignment tells the feed whose batches to believe.
         let is_called = env.routes.hint(cell).is_some_and(|hint| env.feeds.believes_coordinator_of(cell, hint));

@@ -68,7 +68,6 @@ impl Visit {
         replicated: &ReplicatedView,
         actions: &mut Actions,
         viewers: &mut Viewers,
-        are_logins_shown: bool,
     ) -> Progress {
         let Some(missed) = replicated.since(self.version) else { return Progress::Gap };
         for recent in missed {
@@ -94,7 +93,7 @@ impl Visit {
             viewers.pass_on(net, self.cell, replicated.epoch, recent.tick, &shown);
             (self.tick, self.heard, self.moved) = (recent.tick, net.now, net.now);
             for (id, committed) in own.into_iter().filter_map(|it| Some((it.action?, it))) {
-                actions.witness(game, net, self.cell, id, committed, are_logins_shown && self.doubt.is_none());
+                actions.witness(game, net, self.cell, id, committed, self.doubt.is_none());
             }
             if let Some((_, to)) = departure {
                 return Progress::Departed(to);

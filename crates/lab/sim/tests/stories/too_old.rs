@@ -30,7 +30,7 @@ fn age_takes_no_group_below_three_voters_nor_is_one_born_with_fewer() {
         sim.run_for(secs(40));
         let home = sim.cell_of(FOUNDER).unwrap();
         let unborn =
-            (0..sim.population().world().cells).map(CellId).rfind(|cell| *cell != home && !sim.voters(*cell).is_empty()).unwrap();
+            (0..sim.population().world().cells).map(CellId).rfind(|cell| sim.voters(*cell).is_empty()).unwrap();
         for cell in [unborn, home] {
             sim.travel(FOUNDER, cell);
             assert_eq!((sim.voters(cell).len(), sim.look(FOUNDER).view.rules), (friends as usize, OLD));

@@ -9,7 +9,7 @@ use wire::{Contact, PlayerId};
 use super::{Awake, Replica};
 use crate::cell::{Command, FencingToken, Proposal, Whereabouts, tree};
 use crate::env::Env;
-use crate::message::{Answer, Appended};
+use crate::message::Answer;
 
 /// A newcomer whose view is late asks every voter for a stale one, and in a crowd those would make all views later still. So while
 /// a crowd's log has moved within this long, a member gives only one in this long.
@@ -60,13 +60,13 @@ impl Replica {
         let game = state.game.cell();
         let answer = match afar {
             Some(tag) => game.glimpse(player.id).map(|seen| {
-                let hashes = Appended(state.hashes_beyond(player.id, &seen.1));
+                let hashes = state.hashes_beyond(player.id, &seen.1);
                 Answer::Afar(tag, state.proposals, scene(seen, Default::default()).into(), hashes)
             }),
             None => state.session(player.id).map(|(_, session)| Answer::StaleRead {
                 crossings: session.crossings,
                 scene: scene((game.view(), game.private(player.id)), session.last_action()).into(),
-                login: session.login.into(),
+                login: session.login,
             }),
         };
         answer.into_iter().for_each(|answer| env.net.answer(&player, cell, answer));
