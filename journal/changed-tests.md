@@ -981,6 +981,16 @@ The latest of these changes [have since had a second reader](changed-tests-read-
 | `orders::three_friends_update_on_different_evenings` expects the old rules and three voters after one of three has updated, and the new rules once all have. | It demanded the switch that left one voter, which is bug 560. |
 | `readiness::tests::a_friend_who_stays_offline_holds_up_no_release` is replaced. | Two of five who were offline did not count at all. They now count as last seen. |
 | The expected failure `losses::a_folder_whose_replica_an_earlier_release_has_dropped_…` is gone. | It deleted a folder's records by hand, as a program would that no longer talks to this one. `too_old::a_friend_who_is_too_old_keeps_every_log_…` holds this one to keeping them. |
+## With rules 20 as the base
+
+No cell is played under rules 18 any more. No second reader yet.
+
+- The expected failures of 304 and 357 keep their scenes and checks, and pass. Those of 305, 324, 377, 392, 429 and 454 now take up the base before the step that failed, as the platform has a cell do.
+- Gone, since `world.base_rules` now gives the same world as their twins: `doubted_entries::under_earlier_rules_it_has_to_yield_first` and `forged_thaws::nor_under_rules_18`.
+- Gone with the signer's check: `rules_18_take_no_patch_that_slows_a_building`. The story of that refusal now demands that the patch is taken.
+- Gone: the page's two expected failures under rules 18. `stalls.test.ts` has both scenes under later rules.
+- `orders::the_labs_patch_reaches_its_players_…` waits 5 s before it looks, since its two published patches now pass the root in turn.
+- `lodging::nor_do_satchels_full_of_what_a_patch_has_added` lodged ordinary avatars under rules 17. It now lodges the outsize ones that it names.
 ## A follower brings no ruling
 
 No second reader yet. [The design has changed](rulings-of-one-world.md), so tests that demanded that a follower brings a ban, an expulsion or a takeover now demand that it is listed, does not hold, and holds once it is renewed.

@@ -108,7 +108,7 @@ export type Branch = Hash;
 /**
  * Why an action is against the rules, in words for the player.
  */
-export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale" | "too_far" | "still_working" | "needs_tool" | "hiding" | "needs_workshop" | "becalmed" | "not_wanted" | "unsettled" | "already_settled" | "mailbox_full" | "needs_posting" | "letter_too_old" | "not_in_catalog" | "too_talkative" | "needs_moderator" | "no_such_entry";
+export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale" | "too_far" | "still_working" | "needs_tool" | "hiding" | "needs_workshop" | "becalmed" | "not_wanted" | "unsettled" | "already_settled" | "mailbox_full" | "needs_posting" | "letter_too_old" | "not_in_catalog" | "too_talkative" | "needs_moderator" | "no_such_entry" | "already_made";
 
 /**
  * The first three change heights. Each of the rest lays a colour, whose number is its place among them.
@@ -751,7 +751,7 @@ cell: CellId | null, text: string, };
 export type Position = { cell: CellId, version: Version, };
 
 /**
- * Each item in the stall costs one of `kind`. Those of that kind are not for sale, and nor are its takings.
+ * Each item in the stall costs one of `kind`. Its takings are not for sale.
  */
 export type Price = { stall: BuildingId, kind: Kind, };
 
