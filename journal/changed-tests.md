@@ -981,6 +981,8 @@ The latest of these changes [have since had a second reader](changed-tests-read-
 | `orders::three_friends_update_on_different_evenings` expects the old rules and three voters after one of three has updated, and the new rules once all have. | It demanded the switch that left one voter, which is bug 560. |
 | `readiness::tests::a_friend_who_stays_offline_holds_up_no_release` is replaced. | Two of five who were offline did not count at all. They now count as last seen. |
 | The expected failure `losses::a_folder_whose_replica_an_earlier_release_has_dropped_…` is gone. | It deleted a folder's records by hand, as a program would that no longer talks to this one. `too_old::a_friend_who_is_too_old_keeps_every_log_…` holds this one to keeping them. |
+| `order_races::the_founder_alone_patches_and_releases_through_a_root_that_does_not_know_the_request` now expects that nothing is ordered. | It held the way round a root of protocol 22, which is gone. |
+| The stand-in for the next release adds no field to its requests. | A release that changes a message now raises the protocol, and does not roll. |
 ## With rules 20 as the base
 
 No cell is played under rules 18 any more. No second reader yet.

@@ -108,8 +108,6 @@ pub(crate) struct Net {
     pub distrusted: Vec<(PeerId, Time)>,
     pub lineages: Lineages,
     pub orders: Orders,
-    /// See [`game::Game::later_fields`].
-    pub later_fields: &'static [u8],
     /// Once this peer has been asked to quit.
     pub goodbye: Option<Goodbye>,
     /// Until when a recruit that was invited may yet ask for its first chunk.
@@ -140,10 +138,7 @@ impl Net {
             return self.signals.push_back(Signal::Own(Box::new(message), body));
         }
         self.sent += 1;
-        let mut head = encode(&message);
-        if !self.later_fields.is_empty() && matches!(message, Message::Request(..)) {
-            head = [&head, self.later_fields].concat().into();
-        }
+        let head = encode(&message);
         let longest = if matches!(message, Message::Group(..) | Message::Append(..)) {
             LONGEST_FOR_GROUP
         } else {
@@ -347,6 +342,15 @@ impl Net {
         self.links.state(peer) == (Health::Up, Condition::Leaving)
     }
 
+    /// Whether both it and this peer are saying goodbye, and it began later.
+    pub fn quit_after_us(&self, peer: PeerId) -> bool {
+        self.goodbye.is_some() && self.is_leaving(peer) && self.goodbye_rank(peer) > self.goodbye_rank(self.me.id)
+    }
+
+    pub fn goodbye_rank(&self, peer: PeerId) -> u8 {
+        self.vitals(peer).goodbye_rank
+    }
+
     /// Until a question is answered: one, and one more for each handshake. A hidden peer's rendezvous peer is dialled first.
     pub fn round_trips_to(&self, peer: &Contact) -> u8 {
         let is_cold = |peer| peer != self.me.id && !self.links.is_warm(self.now, peer);
@@ -439,6 +443,10 @@ impl Liveness for Peers<'_> {
         self.net.links.silent_since(self.net.now, peer).is_some()
     }
 
+    fn quit_after_us(&self, peer: PeerId) -> bool {
+        self.net.quit_after_us(peer)
+    }
+
     fn is_delayed(&self, peer: PeerId) -> bool {
         self.net.vitals(peer).is_slow()
     }
@@ -478,7 +486,6 @@ impl Net {
             wall_clock: (now, booted_on),
             lineages,
             orders: Orders::default(),
-            later_fields: &[],
             me,
             identity: identity.into(),
             world,
