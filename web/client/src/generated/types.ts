@@ -353,6 +353,23 @@ export type Friend = { peer: PeerId, name: string | null,
  */
 last_seen: number | null, };
 
+/**
+ * What a friend is known to run.
+ */
+export type FriendsRelease = { friend: Friend, is_online: boolean,
+/**
+ * The latest that their program had when it was last seen. None if it has never been seen with this peer's protocol.
+ */
+rules: number | null,
+/**
+ * Their peer runs, but with a release that cannot talk to this one. So it does not count as online.
+ */
+cannot_talk: boolean,
+/**
+ * That release's, if it has called.
+ */
+protocol: number | null, };
+
 export type Guest = { peer: PeerId,
 /**
  * Of its own choosing, so two may have the same.
@@ -671,7 +688,7 @@ working: number,
  */
 frozen: CellList,
 /**
- * Whether `frozen` has the latter. That takes full coverage, and that no peer of protocol 22 is online.
+ * Whether `frozen` has the latter. That takes full coverage.
  */
 counts_offline_cells: boolean,
 /**
@@ -1030,7 +1047,11 @@ homestead: CellId | null,
 /**
  * The avatar is in play, or this peer has seen it set out on the crossing that it is on.
  */
-knows_homestead: boolean, };
+knows_homestead: boolean,
+/**
+ * What the other members of a small world run. In a large one, only those who cannot talk to this peer.
+ */
+friends: Array<FriendsRelease>, };
 
 export type Successor = { world: Hash,
 /**

@@ -33,7 +33,8 @@ fn age_takes_no_group_below_three_voters_nor_is_one_born_with_fewer() {
             (0..sim.population().world().cells).map(CellId).rfind(|cell| sim.voters(*cell).is_empty()).unwrap();
         for cell in [unborn, home] {
             sim.travel(FOUNDER, cell);
-            assert_eq!((sim.voters(cell).len(), sim.look(FOUNDER).view.rules), (friends as usize, OLD));
+            let scene = sim.look(FOUNDER);
+            assert_eq!((scene.voters.len(), scene.view.rules), (friends as usize, OLD));
         }
         sim.saves(FOUNDER, Action::Gather { node: None });
         sim.crash(FOUNDER, DiskFate::Kept);
