@@ -85,7 +85,7 @@ fn read_up_to(limit: usize, file: Option<PathBuf>) -> Result<String> {
     let mut text = Vec::new();
     source.take(limit as u64 + 1).read_to_end(&mut text).context("cannot read the key")?;
     ensure!(text.len() <= limit, BadKey::TooLong);
-    Ok(crate::text_file::decode(&text))
+    Ok(crate::text_file::decode_for_ascii(&text))
 }
 
 /// Refuses if cells would wait for ever once this folder is given up, and otherwise says what the move takes beside the key.

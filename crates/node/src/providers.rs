@@ -11,7 +11,8 @@ use wire::{Block, ProviderTable};
 const WIDEST: u32 = 16 - 1;
 
 pub fn read(path: &Path) -> Result<ProviderTable> {
-    let table = crate::text_file::read(path).map_err(Into::into).and_then(|text| parse(&text));
+    let table =
+        std::fs::read(path).map_err(Into::into).and_then(|bytes| parse(&crate::text_file::decode_for_ascii(&bytes)));
     table.with_context(|| format!("cannot use {} as a table of providers", path.display()))
 }
 

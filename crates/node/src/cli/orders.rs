@@ -70,9 +70,8 @@ impl Command {
 impl Patch {
     async fn run(self, client: &Client, in_force: InForce) -> Result<String> {
         let Self { file, release, download, deputy, dismiss, dry_run, anyway } = self;
-        let read = |file: PathBuf| {
-            crate::text_file::read_exactly(&file).with_context(|| format!("cannot read {}", file.display()))
-        };
+        let read =
+            |file: PathBuf| crate::text_file::read(&file).with_context(|| format!("cannot read {}", file.display()));
         let names_deputies = !deputy.is_empty() || !dismiss.is_empty();
         let mut deputies = std::collections::BTreeSet::from_iter(in_force.deputies.iter().copied().chain(deputy));
         for key in dismiss {

@@ -174,6 +174,9 @@ fn read_config(dir: &Path) -> Result<Table> {
     let path = dir.join(CONFIG_FILE);
     match crate::text_file::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Table::new()),
-        read => read?.parse().with_context(|| format!("correct {}", path.display())),
+        read => read
+            .map_err(anyhow::Error::from)
+            .and_then(|text| Ok(text.parse()?))
+            .with_context(|| format!("correct {}", path.display())),
     }
 }

@@ -26,6 +26,8 @@ pub fn report_lost_output() -> bool {
         .is_some()
 }
 
+/// A parser's message has several lines. They are indented, so that none can pass for other output.
 pub fn complain(message: &str) {
-    let _ = writeln!(io::stderr(), "error: {}", super::text::plain(message));
+    let lines = Vec::from_iter(message.trim_end().lines().map(|line| super::text::plain(&line.replace('\t', " "))));
+    let _ = writeln!(io::stderr(), "error: {}", lines.join("\n       "));
 }

@@ -35,7 +35,7 @@ pub fn wrap(text: &str) -> Vec<String> {
     let mut is_in_command = false;
     let is_gap = |c| {
         is_in_command ^= c == '`';
-        c == ' ' && !is_in_command
+        matches!(c, ' ' | '\n') && !is_in_command
     };
     for word in text.split(is_gap) {
         match rows.last_mut().filter(|row| row.len() + word.len() < WIDTH) {

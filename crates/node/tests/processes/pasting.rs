@@ -90,3 +90,11 @@ async fn an_invite_may_be_pasted_with_a_hyphen_before_it() {
         world.add(&["join", &format!("{lead}{invite}")]).await;
     }
 }
+
+#[tokio::test]
+async fn a_setting_in_a_windows_code_page_is_refused_and_not_garbled() {
+    let world = World::empty();
+    fs::create_dir(world.folder(0)).unwrap();
+    fs::write(world.folder(0).join("config.toml"), b"dht = 'off'\r\nname = 'Zo\xeb'\r\n").unwrap();
+    crate::command_line::assert_fails(world.cli(0, &["run"]).await, 1, "line 2 is not in UTF-8");
+}

@@ -21,6 +21,10 @@ async fn a_new_item_is_crafted_without_a_restart_cannot_be_taken_back_and_outliv
     let in_1252 = before.replace("before", "1252");
     std::fs::write(&in_1252, [b"# Cr\xe8me\n", tables.as_bytes()].concat()).unwrap();
     assert_fails(world.cli(0, &["patch", &in_1252]).await, 1, "UTF-8");
+    let misspelt = before.replace("before", "misspelt");
+    std::fs::write(&misspelt, tables.replacen("takes =", "tkaes\t=", 1).replace('\n', "\r\n")).unwrap();
+    let said = world.cli(0, &["patch", &misspelt]).await.err;
+    assert!(said.contains("tkaes") && said.lines().count() > 1 && !said.contains('\u{fffd}'), "{said}");
     assert!(world.cli(0, &["patch", &before]).await.out.contains("nothing was ordered"));
     assert_fails(world.cli(1, &["patch", &after]).await, 1, "the founder's key");
     assert!(world.cli(0, &["patch", &after, "--dry-run"]).await.out.contains("glider: new among the items"));
