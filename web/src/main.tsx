@@ -1,7 +1,7 @@
 /** The game's page: `world/` draws on a canvas, and `ui/` lays elements over it. Both only read the {@link Game}. */
 
 import { render } from "preact";
-import { guardDoubleClicks } from "./clicks";
+import { guardClicks } from "./clicks";
 import { connect, token } from "./connect";
 import { Game } from "./game/game";
 import { listenToKeys } from "./game/keys";
@@ -40,7 +40,7 @@ async function play(): Promise<void> {
     due = true;
   });
   setInterval(() => game.changed(), RENDER_AT_LEAST_EVERY_MS);
-  guardDoubleClicks();
+  guardClicks(element("page"));
   listenToKeys(game);
   sound.listen(game);
   await raiseStage(game, element("world"), element("overlay"));

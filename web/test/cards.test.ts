@@ -58,7 +58,7 @@ test("the card of a world that has moved says so, and plays only once the move i
 });
 
 test("the invite for another machine is shown again, and is refused without its key", async () => {
-  const [[, bo], other] = [await twoFriends(), await new Machine(3).start()];
+  const [[ada, bo], other] = [await twoFriends(), await new Machine(3).start()];
   const { player } = await bo.say("before the move");
   const { invite, key } = await bo.post("worlds/1/move", null);
   await other.fill("Join a world", { Invite: invite, "Your name": "Bo" });
@@ -70,6 +70,25 @@ test("the invite for another machine is shown again, and is refused without its 
   await other.page.getByLabel("Secret key").fill(key);
   await other.submit();
   expect((await other.say("after the move")).player).toBe(player);
+
+  // Neither a friend's invite nor the one that took the avatar away brings it back.
+  await bo.page.setViewportSize({ width: 390, height: 844 });
+  for (const pasted of [await ada.invite("Skyhaven"), invite]) {
+    await bo.fill("Join a world", { Invite: pasted });
+    await bo.page.locator("dialog form .primary").click();
+    await bo.page.getByRole("alert").getByText("has moved to another machine").waitFor();
+    await bo.screenshot("still-moved");
+    await button(bo.page, "Close").click();
+  }
+  expect(await bo.card("Ada's").locator(".state").innerText()).toBe("Moved to another machine");
+  const back = await other.post("worlds/1/move", null);
+  await bo.post("worlds", {
+    origin: { invite: back.invite },
+    name: "Bo",
+    key: back.key,
+    settings: { title: "", "always-on": false },
+  });
+  expect((await bo.say("home again")).chat).toEqual(["before the move", "after the move", "home again"]);
 });
 
 test("a move just after the last friend has gone takes the way of a backup", async () => {

@@ -276,6 +276,34 @@ test("the words of a refused letter outlast the tab, until they are sent again",
   await expect.poll(() => peer.kept("refused ")).toEqual([]);
 });
 
+test.each(["sent in one, it leaves the other", "sent in both, it is one letter"])(
+  "a refused letter comes back in two tabs: %s",
+  async (how) => {
+    receive();
+    mailboxes({ [BO]: "mailbox_full" });
+    await click("Friends");
+    await write("Hello");
+    await expect.poll(() => peer.kept("refused ")).toHaveLength(1);
+    await expect.poll(() => peer.kept("post ")).toEqual([]);
+    const other = await page.context().newPage();
+    await other.goto(peer.page);
+    await button(other, "Friends").click();
+    const words = () => other.getByLabel("Your letter").inputValue();
+    await expect.poll(words).toBe("Hello");
+    mailboxes({ [BO]: null, [ME]: null });
+    if (how.startsWith("sent in one")) {
+      await click("Send");
+      return expect.poll(words).toBe("");
+    }
+    // Neither tab hears what the other has done.
+    peer.disk = new Promise(() => {});
+    const before = postsTo(BO).length;
+    for (const tab of [page, other]) await button(tab, "Send").click();
+    await expect.poll(() => postsTo(BO).length).toBeGreaterThanOrEqual(before + 2);
+    expect(postsTo(BO).at(-1)).toEqual(postsTo(BO)[before]);
+  },
+);
+
 test("a muted friend is not offered as a stranger", async () => {
   peer.arrive(BO, "Bo");
   peer.arrive("3".repeat(64), "Cy");

@@ -3,7 +3,19 @@
 import type { Locator } from "playwright-core";
 import { expect, test } from "vitest";
 import { button, toggleOverview } from "./browser";
-import { actionsSoFar, BO, carry, click, outcome, page, peer, picture, playWithPuppet, settle } from "./scripted";
+import {
+  actionsSoFar,
+  BO,
+  carry,
+  click,
+  outcome,
+  page,
+  peer,
+  picture,
+  playWithPuppet,
+  reopen,
+  settle,
+} from "./scripted";
 
 playWithPuppet();
 
@@ -92,6 +104,62 @@ test("two clicks on Accept that come before the page is redrawn accept once", as
   await click("Trade");
   await button(page, "Accept").evaluate((it: HTMLElement) => (it.click(), it.click()));
   expect(await actionsSoFar()).toEqual([{ accept: { from: 1, offer: 1 } }]);
+});
+
+/** Puts the pointer on it, and returns a click at that spot. */
+async function aimAt(target: Locator): Promise<() => Promise<void>> {
+  await target.click({ trial: true });
+  const { x, y, width, height } = (await target.boundingBox())!;
+  await page.waitForTimeout(300);
+  return () => page.mouse.click(x + width / 2, y + height / 2);
+}
+
+test.each([
+  ["is withdrawn", 1024, 576],
+  ["is withdrawn", 390, 844],
+  ["has another put before it", 1024, 576],
+])("an offer that %s keeps its row under the pointer, %i pixels wide", async (change, width, height) => {
+  await page.setViewportSize({ width, height });
+  const offer = (id: number, to: number | null = null) => {
+    peer.scene.view.avatars[id]!.offer = { id, to, give: [{ id: `3.${id}`, kind: "amber" }], want: [], lapses: 9999 };
+    peer.show(peer.scene);
+  };
+  for (const id of [1, 2, 3]) peer.arrive(`${id + 1}`.repeat(64), `Seller ${id}`);
+  [1, 2].forEach((id) => offer(id));
+  await click("Trade");
+  const press = await aimAt(button(page, "Accept"));
+  if (change === "is withdrawn") {
+    peer.scene.view.avatars[1]!.offer = null;
+    peer.show(peer.scene);
+  } else offer(3, 0);
+  await page.waitForTimeout(1500);
+  await picture(`trade-${change.length}-${width}`);
+  await press();
+  await page.keyboard.press("Escape");
+  expect(await actionsSoFar()).toEqual(change === "is withdrawn" ? [] : [{ accept: { from: 1, offer: 1 } }]);
+});
+
+test("a button that slides into another's place takes no click until it can have been seen", async () => {
+  settle("cairn");
+  const CY = "3".repeat(64);
+  peer.arrive(BO, "Bo");
+  peer.arrive(CY, "Cy");
+  // Whatever the machine's speed, the click comes before the player could have reacted.
+  await page.clock.install();
+  await reopen();
+  await click("Home");
+  const press = await aimAt(button(page, "Share"));
+  await page.clock.pauseAt(Date.now() + 60_000);
+  const { avatars } = peer.scene.view;
+  [avatars[1], avatars[2]] = [avatars[2]!, avatars[1]!];
+  peer.show(peer.scene);
+  const first = async () => (await page.clock.runFor(20), page.locator(".keepers .guest").first().innerText());
+  await expect.poll(first).toContain("Cy");
+  await press();
+  await page.clock.resume();
+  expect(await actionsSoFar()).toEqual([]);
+  await click("Share");
+  expect(await actionsSoFar()).toEqual([{ share: { player: CY } }]);
 });
 
 test("a refused line of chat comes back, and waits for one that is being typed", async () => {

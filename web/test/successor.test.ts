@@ -82,6 +82,9 @@ test("an invite to a successor says what following would leave behind, and the p
   const choice = bo.page.getByRole("dialog", { name: "Follow to the successor?" });
   await choice.getByText(/It lacks the last .*that you have/).waitFor();
   await bo.screenshot("successor-choice");
+  await bo.page.keyboard.press("Enter");
+  await bo.page.waitForTimeout(300);
+  expect(await choice.locator("form .primary").allInnerTexts()).toEqual(["Follow"]);
   await button(bo.page, "Close").click();
   await bo.post("worlds/1/play", null);
   expect((await bo.say("still here")).chat).toEqual(["ours", "played on", "still here"]);

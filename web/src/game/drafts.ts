@@ -36,6 +36,12 @@ export class Drafts {
     this.changed();
   }
 
+  /** For words that came back, and have been dealt with elsewhere. They stay if the player has changed them. */
+  takeBack(field: string, text: string, onDone: () => void): void {
+    const others = this.all(field).filter((draft) => draft.onDone !== onDone || draft.text !== text);
+    this.texts.set(field, others);
+  }
+
   private all(field: string): Draft[] {
     return this.texts.get(field) ?? [];
   }

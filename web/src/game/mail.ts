@@ -34,6 +34,8 @@ export class Mail {
   private busy = false;
   /** The home that each friend was last sent a card about, so that one which fails is not sent for ever. */
   private readonly told = new Map<PeerId, CellId | null>();
+  /** Refused letters whose words are back in the drafts, perhaps in other tabs too, and what ends each one's stay. */
+  private readonly returned = new Map<Outgoing, () => void>();
 
   constructor(private readonly game: Game) {
     this.outbox = new Outbox(game.client, game.player);
@@ -44,7 +46,10 @@ export class Mail {
       }
       left.forEach((outgoing) => this.send(outgoing));
     });
-    preferences.onNews(() => game.changed());
+    preferences.onNews(() => {
+      this.takeBackWhatIsDone();
+      game.changed();
+    });
     evenWhileHidden(() => this.check(), 500);
   }
 
@@ -94,9 +99,13 @@ export class Mail {
 
   /** With no text it is a calling card, which makes the two friends. */
   write(friend: Person, text = "", festival: CellId | null = null): void {
-    const letter: Letter = { sent: Date.now(), text, home: this.homeToTell(), festival };
+    // A refused letter goes again as the very same, so a mailbox files it once however many tabs send it.
+    const again = [...this.returned.keys()].find((it) => it.friend.player === friend.player && typed(it) === text);
+    if (again) this.returned.get(again)!();
+    const same = again?.isTooOld ? undefined : again;
+    const letter: Letter = same?.letter ?? { sent: Date.now(), text, home: this.homeToTell(), festival };
     this.told.set(friend.player, letter.home);
-    const outgoing = this.outbox.add(friend, this.game.lastName || "A drifter", letter);
+    const outgoing = this.outbox.add(friend, this.game.lastName || "A drifter", letter, same?.nonce);
     // The words come back once the form has emptied its field.
     if (typed(outgoing) && this.game.attempts.whyBarred) queueMicrotask(() => this.refuse(outgoing));
     else void this.send(outgoing);
@@ -146,7 +155,19 @@ export class Mail {
   }
 
   private giveBack(outgoing: Outgoing): void {
-    this.game.drafts.giveBack(letterTo(outgoing.friend.player), typed(outgoing), () => this.outbox.discard(outgoing));
+    if (!typed(outgoing) || [...this.returned.keys()].some(({ nonce }) => nonce === outgoing.nonce)) return;
+    const onDone = () => void (this.returned.delete(outgoing) && this.outbox.discard(outgoing));
+    this.returned.set(outgoing, onDone);
+    this.game.drafts.giveBack(letterTo(outgoing.friend.player), typed(outgoing), onDone);
+  }
+
+  /** Another tab may have sent a refused letter again, or thrown it away. */
+  private takeBackWhatIsDone(): void {
+    for (const [outgoing, onDone] of this.returned) {
+      if (!outgoing.isShelved || this.outbox.isRefused(outgoing)) continue;
+      this.returned.delete(outgoing);
+      this.game.drafts.takeBack(letterTo(outgoing.friend.player), typed(outgoing), onDone);
+    }
   }
 
   /** A stale scene may be from before the key moved, and friends may have been told of another home since. */

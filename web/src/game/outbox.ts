@@ -19,6 +19,10 @@ export interface Outgoing {
   nonce: number;
   /** Once it is `delivered`, only the copy is left to save. */
   stage: "sending" | "delivered" | "saved";
+  /** It has been refused, and kept for its writer. */
+  isShelved?: boolean;
+  /** It was refused for its date, so only a new letter can take its place. */
+  isTooOld?: boolean;
 }
 
 /** A mailbox is read from afar, so it shows what is saved a little late. */
@@ -72,15 +76,20 @@ export class Outbox {
   }
 
   refused(): Outgoing[] {
-    return this.stored("refused");
+    return this.stored("refused").map((outgoing) => ({ ...outgoing, isShelved: true }));
+  }
+
+  /** Whether no tab has dealt with it yet. */
+  isRefused(outgoing: Outgoing): boolean {
+    return preferences.get(this.preference(outgoing, "refused")) !== undefined;
   }
 
   discard(refused: Outgoing): void {
     preferences.set(this.preference(refused, "refused"), null);
   }
 
-  add({ player, name: theirs }: Person, name: string, letter: Letter): Outgoing {
-    const outgoing: Outgoing = { friend: { player, name: theirs }, name, letter, nonce: drawNonce(), stage: "sending" };
+  add({ player, name: theirs }: Person, name: string, letter: Letter, nonce = drawNonce()): Outgoing {
+    const outgoing: Outgoing = { friend: { player, name: theirs }, name, letter, nonce, stage: "sending" };
     this.letters.push(outgoing);
     this.store(outgoing);
     return outgoing;
@@ -102,13 +111,16 @@ export class Outbox {
       outgoing.stage = stage === "sending" ? "delivered" : "saved";
       this.store(outgoing);
       if (outgoing.stage === "saved") setTimeout(() => this.drop(outgoing), MAILBOX_LAG_MS);
-    } else if (posted !== "unknown") this.refuse(outgoing);
+    } else if (posted !== "unknown") {
+      outgoing.isTooOld = "against_rules" in posted && posted.against_rules.why === "letter_too_old";
+      this.refuse(outgoing);
+    }
     return posted;
   }
 
   refuse(outgoing: Outgoing): void {
-    if (outgoing.stage === "sending" && typed(outgoing))
-      preferences.set(this.preference(outgoing, "refused"), JSON.stringify(outgoing));
+    outgoing.isShelved = outgoing.stage === "sending" && typed(outgoing) !== "";
+    if (outgoing.isShelved) preferences.set(this.preference(outgoing, "refused"), JSON.stringify(outgoing));
     this.drop(outgoing);
   }
 

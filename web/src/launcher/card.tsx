@@ -75,8 +75,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
     };
     const body = (
       <>
-        {/* It takes the focus, so that a second press of Enter gives no word. */}
-        <p tabIndex={0}>{NOT_A_COPY}</p>
+        <p>{NOT_A_COPY}</p>
         <button class="plain danger" onClick={act(give)}>
           It is no old copy: go on
         </button>
@@ -88,7 +87,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
   function stay() {
     const body = (
       <>
-        <p tabIndex={0}>{NOT_MOVED}</p>
+        <p>{NOT_MOVED}</p>
         <button class="plain danger" onClick={act(() => api.stay(number).then(close))}>
           Take the move back
         </button>

@@ -113,9 +113,11 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
           <select value={avatar} onChange={({ currentTarget }) => setAvatar(currentTarget.value)}>
             <option value="">Mine, if I played that world here</option>
             {way === "backup" && <option value="new">A new one</option>}
-            {worlds.map((world) => (
-              <option value={world.number}>The one I had in {titleOf(world)}</option>
-            ))}
+            {worlds
+              .filter((world) => way === "backup" || !world.has_moved)
+              .map((world) => (
+                <option value={world.number}>The one I had in {titleOf(world)}</option>
+              ))}
             <option value="key">One from another machine</option>
           </select>
         </Field>

@@ -2,7 +2,7 @@
 
 import { render } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { guardDoubleClicks } from "../clicks";
+import { guardClicks } from "../clicks";
 import * as api from "./api";
 import { Card } from "./card";
 import { NewWorld, type Way } from "./forms";
@@ -85,6 +85,6 @@ function Launcher() {
 }
 
 addEventListener("hashchange", () => location.reload());
-guardDoubleClicks();
+guardClicks(document.getElementById("page")!);
 await api.enter();
 render(<Launcher />, document.getElementById("page")!);

@@ -1,7 +1,7 @@
 /** What the launcher's cards and forms are made of. */
 
 import type { ComponentChildren } from "preact";
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { World } from "./api";
 
 export function titleOf({ settings, about, number }: World): string {
@@ -36,10 +36,14 @@ export function Failure({ words }: { words: string | null }) {
 
 export function Dialog({ title, close, children }: { title: string; close: () => void; children: ComponentChildren }) {
   const dialog = useRef<HTMLDialogElement>(null);
-  useEffect(() => dialog.current!.showModal(), []);
+  useLayoutEffect(() => {
+    dialog.current!.showModal();
+    // A second press of the key that opened it must agree to nothing that has yet to be read.
+    if (document.activeElement?.matches("button")) dialog.current!.querySelector("h2")!.focus();
+  }, []);
   return (
     <dialog ref={dialog} onClose={close} aria-label={title}>
-      <h2>{title}</h2>
+      <h2 tabIndex={-1}>{title}</h2>
       {children}
       <button class="close" aria-label="Close" onClick={close}>
         ×

@@ -68,7 +68,7 @@ export function Successors({ world, refresh }: { world: api.World; refresh: () =
       {(offersAny || !hosting) && <Failure words={error} />}
       {isAsking && (
         <Dialog title="Found a successor?" close={() => setAsking(false)}>
-          <p tabIndex={0}>{AGREE}</p>
+          <p>{AGREE}</p>
           {button("Found it", "refound")}
         </Dialog>
       )}

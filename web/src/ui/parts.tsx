@@ -54,6 +54,8 @@ export function Twice(props: { label: string; again: string; name?: string; disa
     const timer = setTimeout(() => setState("armed"), DOUBLE_CLICK_MS);
     return () => clearTimeout(timer);
   }, [state]);
+  // The first press agreed to other words.
+  useLayoutEffect(() => setState("idle"), [props.again]);
   const press = ({ currentTarget }: { currentTarget: HTMLElement }) => {
     // Safari gives a button no focus by itself, and so no blur.
     currentTarget.focus();
@@ -64,10 +66,9 @@ export function Twice(props: { label: string; again: string; name?: string; disa
     <button
       class={`plain ${state}`}
       aria-label={state === "idle" ? props.name : undefined}
-      aria-disabled={state === "asking"}
+      aria-disabled={state === "asking" || undefined}
       disabled={props.disabled}
       onClick={press}
-      onKeyDown={(event) => event.repeat && event.key === "Enter" && event.preventDefault()}
       onBlur={() => setState("idle")}
     >
       {state === "idle" ? props.label : props.again}

@@ -11,7 +11,7 @@ import {
   type Slot,
   TICKS_PER_SECOND,
 } from "@driftmoor/client";
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import { biomeInfo } from "../game/names";
 import { nameOf, withKey } from "../game/people";
 import { kindsOf, type Props, Stacks, Window } from "./parts";
@@ -20,6 +20,27 @@ import { portrait } from "./pictures";
 
 /** In a crowd, this many offers are listed at first. */
 const LISTED = 30;
+/** The list keeps its order for so long after an offer has gone, and for as long as the pointer is on it. */
+const STEADY_MS = 4000;
+
+interface Row {
+  slot: Slot;
+  figure: Figure;
+  offer: Offer;
+  goneAt?: number;
+}
+
+/** While a player may be aiming at a row, none moves: an offer that has gone leaves its row, and new ones come last. */
+function useSteadyRows(standing: Row[]) {
+  const [section, shown, now] = [useRef<HTMLElement>(null), useRef<Row[]>([]), performance.now()];
+  const fresh = new Map(standing.map((row) => [row.offer.id, row]));
+  const rows = shown.current.map((row) => fresh.get(row.offer.id) ?? { goneAt: now, ...row });
+  for (const { offer } of rows) fresh.delete(offer.id);
+  const isSteady =
+    section.current?.matches(":hover") || rows.some(({ goneAt }) => goneAt !== undefined && now - goneAt < STEADY_MS);
+  shown.current = isSteady ? [...rows, ...fresh.values()] : standing;
+  return [shown.current, section] as const;
+}
 
 export function Trade({ game }: Props) {
   const [{ view }, [listed, list]] = [game.scene, useState(LISTED)];
@@ -29,22 +50,23 @@ export function Trade({ game }: Props) {
       ? [{ slot, figure, offer }]
       : [];
   });
-  // Oldest first, so that a new offer does not take the place of the one under the pointer.
+  // The player's own and those made to them, and then the oldest.
   standing.sort(
     (a, b) =>
       Number(a.offer.to === null && a.slot !== game.me) - Number(b.offer.to === null && b.slot !== game.me) ||
       a.offer.id - b.offer.id,
   );
+  const [rows, section] = useSteadyRows(standing);
   return (
     <Window game={game} title="Trade" about="Both sides change hands at once, or neither does.">
       <Proposal game={game} />
-      <section class="offers">
+      <section class="offers" ref={section}>
         <h3>Offers</h3>
-        {standing.length === 0 && <em>Nobody has an offer for you just now. Make one!</em>}
-        {standing.slice(0, listed).map((it) => (
+        {rows.length === 0 && <em>Nobody has an offer for you just now. Make one!</em>}
+        {rows.slice(0, listed).map((it) => (
           <Standing key={it.offer.id} game={game} {...it} />
         ))}
-        {standing.length > listed && (
+        {rows.length > listed && (
           <button class="plain" onClick={() => list(listed + LISTED)}>
             Show more
           </button>
@@ -130,8 +152,8 @@ function Proposal({ game }: Props) {
   );
 }
 
-function Standing({ game, slot, figure, offer }: Props & { slot: Slot; figure: Figure; offer: Offer }) {
-  const mine = slot === game.me;
+function Standing({ game, slot, figure, offer, goneAt }: Props & Row) {
+  const [mine, isGone] = [figure.player === game.player, goneAt !== undefined];
   const pending = [...game.attempts.awaited("accept"), ...game.attempts.awaited("cancel")].some(
     (it) => it.offer === offer.id,
   );
@@ -140,20 +162,26 @@ function Standing({ game, slot, figure, offer }: Props & { slot: Slot; figure: F
   const partner = game.scene.view.avatars[offer.to ?? -1];
   const to = !partner ? "anybody" : offer.to === game.me ? "you" : nameOf(partner);
   return (
-    <article>
+    <article class={isGone ? "gone" : ""}>
       <img src={portrait(figure.player)} alt="" />
       <p>
         {mine ? "You" : <Who person={figure} />}
         <small>
-          to <bdi>{to}</bdi> · {Math.ceil((offer.lapses - game.tick) / TICKS_PER_SECOND)} s
+          {isGone ? (
+            "No longer offered"
+          ) : (
+            <>
+              to <bdi>{to}</bdi> · {Math.ceil((offer.lapses - game.tick) / TICKS_PER_SECOND)} s
+            </>
+          )}
         </small>
       </p>
       <button
         class={mine ? "plain" : "primary"}
-        disabled={pending || !able}
+        disabled={isGone || pending || !able}
         onClick={() => game.act(mine ? { cancel: { offer: offer.id } } : { accept: { from: slot, offer: offer.id } })}
       >
-        {pending ? "Pending…" : mine ? "Withdraw" : "Accept"}
+        {isGone ? "Gone" : pending ? "Pending…" : mine ? "Withdraw" : "Accept"}
       </button>
       <div class="terms">
         give <Stacks kinds={give} empty="nothing" /> get <Stacks kinds={get} empty="nothing" />

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use serde::Serialize;
 use store::Folder;
+use wire::Invite;
 
 use super::Launcher;
 use super::folders::Number;
@@ -23,6 +24,9 @@ const FOR_MY_KEY: &str = "with-my-key:";
 pub const HAS_MOVED: &str = "your avatar has moved to another machine, so this copy of the world is outdated";
 pub const NEEDS_ITS_KEY: &str = "this invite is for moving an avatar, and goes only with that avatar's secret key. Under \
     “Avatar”, choose “One from another machine”, and paste the key that was shown with the invite";
+const STILL_MOVED: &str = "your avatar in this world has moved to another machine, and two machines with one key stall each \
+    other. To bring it back, press “Move my avatar to another machine” in that machine's settings, and join here with \
+    what it shows. If you never played there, press “What if I did not move?” on this world's card";
 
 /// What the other machine needs.
 #[derive(Serialize)]
@@ -106,6 +110,15 @@ pub fn take_the_move_back(dir: &Path) -> std::io::Result<()> {
 
 pub fn is_for_a_move(pasted_invite: &str) -> bool {
     pasted_invite.to_lowercase().contains(FOR_MY_KEY)
+}
+
+/// An avatar that has moved comes back only by a move from the other machine, which gives its key or an invite of its own.
+pub fn check_way_back(dir: &Path, pasted_invite: &str, has_key: bool) -> Result<()> {
+    let Ok(given) = std::fs::read_to_string(dir.join(MOVED_FILE)) else { return Ok(()) };
+    let text_of = |pasted: &str| pasted.parse::<Invite>().ok().map(|invite| invite.to_string());
+    let is_the_way_out = text_of(&given) == text_of(pasted_invite);
+    ensure!(!is_the_way_out && (has_key || is_for_a_move(pasted_invite)), STILL_MOVED);
+    Ok(())
 }
 
 pub fn is_unused(dir: &Path) -> bool {

@@ -193,6 +193,7 @@ impl Launcher {
                 let is_its_maker = player.or_else(|| self.folders.player(known?)) == invite.maker();
                 ensure!(is_its_maker || !parting::is_for_a_move(pasted), parting::NEEDS_ITS_KEY);
                 if let Some(number) = known.or_else(|| self.folders.ancestor_of(&invite.world, game, player)) {
+                    parting::check_way_back(&self.folders.path(number), pasted, key.is_some())?;
                     if known.is_none() && !matches!(new.origin, Origin::Follow(_)) {
                         bail!(self.cost_of_following(number, &invite.world).await);
                     }

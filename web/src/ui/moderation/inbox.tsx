@@ -32,7 +32,11 @@ export function Inbox({ game: { client }, attempt, change, edition, inspect }: T
         <div class="row">
           <h3>Reports: {reports.length}</h3>
           {reports.length > 1 && (
-            <Twice label="Resolve all" again="Read or not?" onClick={resolve(reports.map((it) => it.number))} />
+            <Twice
+              label="Resolve all"
+              again={`All ${reports.length}, read or not?`}
+              onClick={resolve(reports.map((it) => it.number))}
+            />
           )}
         </div>
         <ul>
