@@ -116,6 +116,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The game in the browser](web-client.md)
 - [What the bug fixes cost](what-the-fixes-cost.md)
 - [Who coordinates](who-coordinates.md)
+- [The floors of `node`](node-floors.md)
 
 ## Bugs
 
@@ -651,6 +652,13 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 541: [541. Fresh seeds that fail](bug-541-fresh-seeds-that-fail.md)
 - 550: [550. A coordinator dies just as a leaver has logged its demotion](bug-550-coordinator-dies-in-a-goodbye.md)
 - 556: [556. A key is refused beside the words "driftmoor letters"](bug-556-words-beside-a-key.md)
+- 565: [565. A row slid under the pointer, and one click paid for it](bug-565-a-row-slides-under-the-pointer.md)
+- 566: [566. A second Enter followed to a successor](bug-566-a-second-enter.md)
+- 567: [567. An invite took the move of an avatar back](bug-567-an-invite-takes-a-move-back.md)
+- 569: [569. A refused letter came back in two tabs, and was sent twice](bug-569-a-refused-letter-sent-twice.md)
+- 570: [570. The atlas called all well after a majority had died](bug-570-the-atlas-lags.md)
+- 571, 583: [571 and 583. A setting and an error were garbled](bug-571-583-garbled-text.md)
+- 572: [572. False words](bug-572-false-words.md)
 - K1: [The checker was wrong](bug-k01-a-promotion-that-the-checker-saw-late.md)
 - K4: [K4. A folder that was restored by renaming opened](bug-k04-renamed-twin.md)
 - K12: [A takeover lost the rulings that it had not fetched](bug-k12-takeover-loses-rulings.md)

@@ -28,3 +28,24 @@ test("it calls a homestead by its title, and can still break the world after a r
   await expect.poll(() => world.survey?.news).toMatch(/^Restarted/);
   expect(faults).toEqual([]);
 });
+
+test("with no launcher to tell it, it shows who has died, and never calls all well beside a stopped cell", async () => {
+  const [world, browser, faults] = [await World.start(5), await launch(), []];
+  onTestFinished(async () => {
+    world.signal([2, 3, 4], "SIGCONT");
+    await browser.close();
+    await world.stop();
+  });
+  const page = await newPage(browser, faults, { width: 1280, height: 1000 });
+  await page.goto(world.page(0).replace("/#", "/atlas#"));
+  const allIsWell = page.getByText("No cell is frozen");
+  await expect.poll(() => page.locator(".ring :is(.good, .warn)").count()).toBe(5);
+  await allIsWell.waitFor();
+  await page.getByText(/counted [3-9] s ago/).waitFor();
+  world.signal([2, 3, 4], "SIGSTOP");
+  await page.getByText("no majority, with").first().waitFor();
+  expect([await allIsWell.count(), await page.locator(".ring .bad").count()]).toEqual([0, 3]);
+  await page.getByText("Frozen: cell").waitFor();
+  if (process.env.SCREENS) await page.screenshot({ path: `${process.env.SCREENS}/atlas-frozen.png` });
+  expect(faults).toEqual([]);
+});

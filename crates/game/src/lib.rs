@@ -230,6 +230,7 @@ pub trait Cell: Send + Sync {
     fn view(&self) -> Bytes;
 
     /// What only this player sees.
+    /// It is no secret: see [`audit`](Self::audit).
     fn private(&self, player: PlayerId) -> Bytes;
 
     /// What is shown to a player who looks from afar, and whose avatar may be anywhere: a [`view`](Self::view), cut down

@@ -54,6 +54,8 @@ pub struct Outside {
     sighting: Option<(PeerId, SocketAddr)>,
     /// Whether the last two helpers saw different addresses.
     is_fickle: Option<bool>,
+    /// Whether two helpers have seen us on this network. Until then a router is taken for a cone, as most are.
+    has_compared: bool,
     step: Step,
     /// The callers of the last trials that failed. Their calls may only be slow.
     overdue: [Option<PeerId>; 4],
@@ -85,6 +87,7 @@ impl Outside {
             score: 0,
             sighting: None,
             is_fickle: None,
+            has_compared: false,
             step: Step::Resting,
             overdue: [None; _],
             wake: Time::NEVER,
@@ -121,6 +124,7 @@ impl Links {
     pub fn listen_at(&mut self, now: Time, addr: SocketAddr) {
         let outside = &mut self.outside;
         (outside.listening, outside.reach, outside.doubted_at) = (Some(addr), Reach::Unknown, None);
+        outside.has_compared = false;
         self.transport.own_addr = Some(addr);
         self.doubt_reach(now);
         self.move_to(now, Some(addr), self.outside.via);
@@ -130,6 +134,12 @@ impl Links {
     /// and would come in through an old hole as a stranger.
     pub fn distrust_old_holes(&mut self, now: Time) {
         self.outside.old_holes_until = now + HOLE;
+    }
+
+    /// For this peer's owner, who is not told the kind of a router while that is only a guess.
+    pub fn proven_reach(&self) -> Reach {
+        let Outside { reach, has_compared, .. } = self.outside;
+        if reach == Reach::Cone && !has_compared { Reach::Unknown } else { reach }
     }
 
     /// What to give others, once [`listen_at`](Self::listen_at) has been called.
@@ -291,7 +301,7 @@ impl Links {
                     && let Some((helper, seen)) = outside.sighting.replace((from.id, at))
                     && helper != from.id
                 {
-                    outside.is_fickle = Some(seen != at);
+                    (outside.is_fickle, outside.has_compared) = (Some(seen != at), true);
                 }
                 match caller {
                     Some(caller) => (outside.step, outside.wake) = (Step::Awaiting(caller), now + patience),

@@ -38,7 +38,7 @@ impl WayIn {
         }
     }
 
-    pub fn verdict(&self, addr: SocketAddr, port: u16, reader: &Reader) -> String {
+    pub fn verdict(&self, addr: SocketAddr, port: u16, uses_dht: bool, reader: &Reader) -> String {
         let check = format!("If a friend cannot join, look at this machine's firewall, and {}.", reader.check());
         let (restart, ask) = (reader.restart(), reader.set(Setting::MAP_PORT, "always"));
         let forward = format!(
@@ -47,6 +47,14 @@ impl WayIn {
             addr.ip(),
             reader.set(Setting::ADVERTISE, format!("ADDRESS:{port}"))
         );
+        // Two peers that find each other in the DHT call at once, which opens most routers.
+        let (outlook, meanwhile) = match uses_dht {
+            true => (
+                "may not reach you",
+                " Until then they can often get in by way of the DHT, which may take a minute or two.",
+            ),
+            false => ("cannot reach you", ""),
+        };
         let words = match self {
             Self::Loopback => {
                 format!(
@@ -67,17 +75,17 @@ impl WayIn {
                 format!("Friends can reach you: your router now forwards {outside} to this peer. {check}")
             }
             Self::Router(Some(Err(error))) if error.is::<SecondRouter>() => format!(
-                "Friends outside your home cannot reach you: your router {error}. If that one is yours too, forward UDP \
+                "Friends outside your home {outlook}: your router {error}. If that one is yours too, forward UDP \
                  port {port} on both. If it is your provider's, ask them for a public address, or let a friend found \
-                 the world: those who join need none."
+                 the world: those who join need none.{meanwhile}"
             ),
             Self::Router(Some(Err(_))) => format!(
-                "Friends outside your home cannot reach you yet: your router did not open a port when asked. Turn on \
-                 UPnP or NAT-PMP in it, and {restart}. Or {forward}"
+                "Friends outside your home {outlook} yet: your router did not open a port when asked. Turn on \
+                 UPnP or NAT-PMP in it, and {restart}. Or {forward}{meanwhile}"
             ),
             Self::Router(None) => format!(
-                "Friends outside your home cannot reach you yet: you are behind a router. To have it open a port, \
-                 {ask}. Or {forward}"
+                "Friends outside your home {outlook} yet: you are behind a router. To have it open a port, \
+                 {ask}. Or {forward}{meanwhile}"
             ),
         };
         wrap(&words).into_iter().map(|line| line + "\n").collect()
@@ -101,11 +109,12 @@ mod tests {
     fn a_founder_is_told_to_forward_a_port_only_where_that_would_help() {
         let told = |mapping| {
             WayIn::Router(Some(mapping))
-                .verdict(([192, 168, 1, 2], 7470).into(), 7470, &Reader::Terminal("world".into()))
+                .verdict(([192, 168, 1, 2], 7470).into(), 7470, true, &Reader::Terminal("world".into()))
                 .replace('\n', " ")
         };
         assert!(told(Ok(([203, 0, 113, 7], 7471).into())).starts_with("Friends can reach you"));
         assert!(told(Err(anyhow::anyhow!("silence"))).contains("forward UDP port 7470 to 192.168.1.2"));
+        assert!(told(Err(anyhow::anyhow!("silence"))).starts_with("Friends outside your home may not reach you"));
         let carriers = told(Err(SecondRouter([100, 72, 0, 7].into()).into()));
         assert!(carriers.contains("let a friend found") && !carriers.contains("--advertise"), "{carriers}");
     }

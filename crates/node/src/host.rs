@@ -272,7 +272,8 @@ fn open_the_way_in(
     mail: mpsc::Sender<Mail>,
 ) {
     let (port, reader, marker) = (profile.listen.port(), Reader::of(dir), dir.join(port_mapping::MAPPED_FILE));
-    let tell = move |way: WayIn| _ = writeln!(std::io::stdout(), "{}", way.verdict(addr, port, &reader));
+    let uses_dht = profile.discovery.dht != store::Dht::Off;
+    let tell = move |way: WayIn| _ = writeln!(std::io::stdout(), "{}", way.verdict(addr, port, uses_dht, &reader));
     let mut awaits_verdict = false;
     if is_founder && profile.world.admission == Admission::Guarded {
         match WayIn::of(profile, addr) {

@@ -16,6 +16,9 @@ pub struct Status {
     /// Where other peers see this one, and whether strangers can call it there.
     pub addr: SocketAddr,
     pub reach: Reach,
+    /// Whether a router stands in the way. That may be known before its kind is, which takes two other peers.
+    #[serde(default)]
+    pub is_hidden: bool,
     /// Through whom they call if they cannot.
     pub go_between: Option<PeerId>,
     /// The address that the router forwards to this peer because it asked.
@@ -125,6 +128,8 @@ pub enum Cause {
     Isolated,
     /// This program does not have the world's rules.
     TooOld,
+    /// Many cells need upkeep at once, and this one has yet to have its turn. It goes first if somebody wants it.
+    Queued,
 }
 
 /// A custodian is collecting promises from a frozen cell's voters, in order to give the cell a new group.
@@ -225,6 +230,9 @@ pub struct Hosted {
     pub learners: Vec<PeerId>,
     /// Voters that this peer can reach, itself included.
     pub voters_up: u32,
+    /// The others.
+    #[serde(default)]
+    pub voters_down: Vec<PeerId>,
     pub awake: bool,
 }
 

@@ -111,6 +111,10 @@ async fn story(root: &Path) {
     assert!(dropped.status.success(), "{dropped:?}");
     ada.until(|scene| scene.private.is_empty() && scene.view.ground.contains(&marble)).await;
 
+    let not_carried = marbles(FIRST, &folder(2), &["act", &format!(r#"{{"drop": [{home}, 0]}}"#)]).output().await;
+    let with_no_peer = marbles(FIRST, &folder(0), &["act", &format!(r#"{{"drop": [{home}, 0]}}"#)]).output().await;
+    assert_eq!([not_carried, with_no_peer].map(|ran| ran.unwrap().status.code()), [Some(1), Some(3)]);
+
     let left_behind = bob.audit(home).await.unwrap();
     assert_eq!(left_behind.view.ground, [(home, 1), (home, 2)].into());
     assert_eq!(bob.read(home, left_behind.view.sign.unwrap().hash).await.unwrap(), "Bring it back!");

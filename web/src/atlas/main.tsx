@@ -34,7 +34,7 @@ function Atlas({ watch }: { watch: Watch }) {
         <a href={linkTo("/")}>Play</a>
       </header>
       {survey && <Orders watch={watch} survey={survey} />}
-      <Everybody overview={watch.overview} world={client.hello?.world} />
+      <Everybody watch={watch} />
       <div class="row upper">
         <Group watch={watch} status={status} />
         {survey ? <WholeWorld survey={survey} /> : <Hosting status={status} />}

@@ -3,6 +3,7 @@
 import type { CellId, CellList, Overview, Timings, WorldInfo } from "@driftmoor/client";
 import { islandName } from "../game/names";
 import { Figures } from "./parts";
+import type { Watch } from "./watch";
 
 /** So many cells are named in words. The map has more. */
 const NAMED = 12;
@@ -12,7 +13,8 @@ const LEAST_AREAS = 9;
 
 const number = (value: number) => value.toLocaleString("en");
 
-export function Everybody({ overview, world }: { overview: Overview | null; world?: WorldInfo }) {
+export function Everybody({ watch }: { watch: Watch }) {
+  const [{ overview, stoppedSinceCount: stopped }, world] = [watch, watch.client.hello?.world];
   if (!overview || !world)
     return (
       <section class="everybody">
@@ -25,7 +27,7 @@ export function Everybody({ overview, world }: { overview: Overview | null; worl
   return (
     <section class="everybody" aria-label="Everybody">
       <h2>
-        Everybody <small>in the whole world, counted {Math.round(overview.age_ms / 1000)} s ago</small>
+        Everybody <small>in the whole world, counted {Math.round(watch.overviewAgeMs / 1000)} s ago</small>
         {frozen.count > 0 && <b class="pill bad">{number(frozen.count)} frozen</b>}
         {answered < 100 && <b class="pill warn">Only {answered}% of the world has answered</b>}
       </h2>
@@ -42,9 +44,12 @@ export function Everybody({ overview, world }: { overview: Overview | null; worl
           />
           <ul class="list">
             {frozen.count > 0 && <li class="bad">Frozen: {cellWords(frozen)}</li>}
+            {stopped.length > 0 && (
+              <li class="bad">Stopped since that count: {cellWords({ count: stopped.length, cells: stopped })}</li>
+            )}
             {endangered.count > 0 && <li class="warn">Endangered: {cellWords(endangered)}</li>}
             {!overview.counts_offline_cells && <li class="warn">Cells with no voter online could not be counted</li>}
-            {overview.counts_offline_cells && frozen.count + endangered.count === 0 && (
+            {overview.counts_offline_cells && frozen.count + endangered.count + stopped.length === 0 && (
               <li class="good">No cell is frozen or endangered</li>
             )}
             {busiest.map(({ cell, players }) => (

@@ -27,10 +27,18 @@ export function Group({ watch, status }: Props) {
   const learners = [...(survey?.cells ?? []), ...status.hosted].find((it) => it.cell === cell)?.learners ?? [];
   const others = [...new Set([...voters, ...learners])].filter((peer) => peer !== coordinator);
   const awaited = status.waiting.find(({ cells }) => cells.includes(cell))?.absent ?? [];
+  const toneOf = (peer: PeerId): Tone | "unknown" => {
+    const state = survey?.peers.find(({ id }) => id === peer)?.state;
+    const isDown = awaited.some((it) => it.peer === peer) || status.hosted.some((it) => it.voters_down.includes(peer));
+    if (state ? state !== "up" : isDown) return "bad";
+    if (!voters.includes(peer)) return "calm";
+    // A peer watches only those with whom it shares a group.
+    const isWatched = client.connected && status.hosted.some((it) => it.voters.includes(peer));
+    const hasAnswered = peer === coordinator && !live.stale && watch.reads.at(-1) !== null;
+    return !state && !isWatched && !hasAnswered ? "unknown" : peer === coordinator ? "warn" : "good";
+  };
   const member = (peer: PeerId, x: number, y: number) => {
-    const away =
-      awaited.some((it) => it.peer === peer) || survey?.peers.some(({ id, state }) => id === peer && state !== "up");
-    const tone = away ? "bad" : peer === coordinator ? "warn" : voters.includes(peer) ? "good" : "calm";
+    const tone = toneOf(peer);
     return (
       <g key={peer} class={tone} transform={`translate(${x} ${y})`}>
         {coordinator && <line x2={-x} y2={-y} />}
@@ -64,6 +72,9 @@ export function Group({ watch, status }: Props) {
         {others.map((peer, index) => member(peer, Math.sin(angle(index)) * 160, -Math.cos(angle(index)) * 70))}
         {coordinator && member(coordinator, 0, 0)}
       </svg>
+      {voters.some((peer) => toneOf(peer) === "unknown") && (
+        <small>Your peer cannot tell whether the grey ones are online.</small>
+      )}
     </section>
   );
 }
@@ -82,6 +93,7 @@ function waitsFor(watch: Watch, { cells, cause, needed, absent, thaw }: Waiting)
   const subject = cells.length === 1 ? `Cell ${cells[0]} waits` : `Cells ${cells.join(", ")} wait`;
   if (needed === 0) return `${subject}: ${causes[cause] ?? cause.replaceAll("_", " ")}`;
   const names = absent.map(({ peer, name }) => watch.nameOf(peer, name)).join(", ");
+  if (cause === "former_voters" && needed > 1 && !thaw) return `${subject} for one or more of ${names}`;
   const how = thaw
     ? `, together or not. Cell ${thaw.custodian} has ${thaw.promised} ${thaw.promised === 1 ? "promise" : "promises"}`
     : needed > 1

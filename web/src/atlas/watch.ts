@@ -1,12 +1,14 @@
 /** What the atlas knows. It asks the peer as any client may, and listens to the launcher if there is one. */
 
-import type { Client, Overview, Scene, Status } from "@driftmoor/client";
+import type { CellId, Client, Overview, Scene, Status } from "@driftmoor/client";
 import { nameOf, shortKey } from "../game/people";
 import type { Order, Survey } from "./generated/launcher";
 
 const ASK_EVERY_MS = 500;
 /** In a small world each of these is a question to every peer. */
 const OVERVIEW_EVERY_MS = 10_000;
+/** While this peer sees that the last one is out of date. It answers no sooner with a new one. */
+const RECOUNT_EVERY_MS = 2000;
 /** A minute of them. */
 export const SAMPLES = 120;
 /** The uplink's rates are means over this many statuses. */
@@ -28,6 +30,9 @@ export class Watch {
   recruited = 0;
 
   private readonly sent: { at: number; bytes: Record<string, number> }[] = [];
+  private overviewCame = -Infinity;
+  /** How many of this peer's partners were down when the overview was asked for. */
+  private downAtCount = 0;
   private desk: WebSocket | null = null;
 
   constructor(
@@ -36,12 +41,28 @@ export class Watch {
   ) {
     this.keepAsking(() => this.askStatus());
     this.keepAsking(() => this.look());
-    this.keepAsking(() => this.askOverview(), OVERVIEW_EVERY_MS);
+    this.keepAsking(() => this.askOverview());
     this.listen();
   }
 
   order(order: Order): void {
     this.desk?.send(JSON.stringify(order));
+  }
+
+  get overviewAgeMs(): number {
+    return (this.overview?.age_ms ?? 0) + performance.now() - this.overviewCame;
+  }
+
+  /** The cells that this peer sees to save nothing just now, and that the overview does not call frozen. */
+  get stoppedSinceCount(): CellId[] {
+    const { status, overview, client } = this;
+    const stopped = new Set([
+      ...(status?.hosted.filter((it) => 2 * it.voters_up <= it.voters.length).map(({ cell }) => cell) ?? []),
+      ...(status?.waiting.filter((it) => it.needed > 0).flatMap(({ cells }) => cells) ?? []),
+      ...(client.scene?.stale === "no_majority" ? [client.scene.cell] : []),
+    ]);
+    overview?.frozen.cells.forEach((cell) => stopped.delete(cell));
+    return [...stopped].sort((a, b) => a - b);
   }
 
   /** Kilobits a second, by kind. */
@@ -61,16 +82,20 @@ export class Watch {
     return name ? nameOf({ player: peer, name }) : shortKey(peer);
   }
 
-  private async keepAsking(ask: () => Promise<void>, everyMs = ASK_EVERY_MS): Promise<void> {
+  private async keepAsking(ask: () => Promise<void>): Promise<void> {
     for (;;) {
       // A question that fails leaves the last answer, and the page says that the peer is not answering.
       if (this.client.connected) await ask().catch(() => {});
-      await new Promise((resolve) => setTimeout(resolve, this.client.connected ? everyMs : ASK_EVERY_MS));
+      await new Promise((resolve) => setTimeout(resolve, ASK_EVERY_MS));
     }
   }
 
   private async askOverview(): Promise<void> {
+    const down = this.status?.partners_down ?? 0;
+    const isOutdated = down !== this.downAtCount || this.stoppedSinceCount.length > 0;
+    if (performance.now() - this.overviewCame < (isOutdated ? RECOUNT_EVERY_MS : OVERVIEW_EVERY_MS)) return;
     this.overview = await this.client.overview();
+    [this.overviewCame, this.downAtCount] = [performance.now(), down];
   }
 
   private async askStatus(): Promise<void> {

@@ -7,6 +7,8 @@ import { meet, nameOf, shortKey } from "../game/people";
 
 const ASK_EVERY_MS = 2000;
 const CHECK_UP = "For more, press Check-up in the launcher, or run `driftmoor doctor`.";
+const OUT_OF_REACH = "A friend who is online may be kept out by your routers.";
+const ONE_MAY_DO = "One may do, but your peer cannot tell which: begin with whoever left last.";
 const UNITS = [
   [24 * 3600, "days"],
   [3600, "hours"],
@@ -29,6 +31,7 @@ export const causes: Partial<Record<Cause, string>> = {
   disk: "a host's disk is full or stalled",
   lost: "most of its hosts have lost their copies",
   isolated: "no other peer answers. Your friends may be offline, or your network may be down or block UDP",
+  queued: "many cells are catching up, a few at a time",
   unknown: "the reason is unknown",
 };
 
@@ -44,10 +47,12 @@ export function awaited(status: Status | undefined): string | undefined {
   const friends = new Intl.ListFormat("en-GB", { type: needed === 1 ? "disjunction" : "conjunction" }).format(
     absent.map(describe),
   );
-  if (needed === 1) return `Play starts by itself when ${friends} comes online.`;
+  const routers = status?.is_hidden && !status.go_between ? ` ${OUT_OF_REACH} ${CHECK_UP}` : "";
+  if (needed === 1) return `Play starts by itself when ${friends} comes online.${routers}`;
+  if (cause === "former_voters" && !thaw)
+    return `Play starts by itself when enough of ${friends} are online. ${ONE_MAY_DO}${routers}`;
   const online = thaw ? "have each been online, together or not" : "are online together";
-  const fewer = cause === "former_voters" ? " Fewer may do." : "";
-  return `Play starts by itself when ${needed < absent.length ? `${needed} of ` : ""}${friends} ${online}.${fewer}`;
+  return `Play starts by itself when ${needed < absent.length ? `${needed} of ` : ""}${friends} ${online}.${routers}`;
 }
 
 function describe({ peer, name, last_seen }: Friend): string {

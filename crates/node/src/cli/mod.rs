@@ -16,7 +16,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
-pub use self::plain::Plain;
+pub use self::plain::{Plain, exit_status};
 use self::reader::Reader;
 use crate::backup::refound::{Members, Refounding, read_sources};
 use crate::backup::save::save;

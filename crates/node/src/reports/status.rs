@@ -147,6 +147,7 @@ pub fn at_limit(limit: Limit, reader: &Reader) -> String {
 
 fn reach(status: &Status) -> impl Iterator<Item = String> {
     let kind = match status.reach {
+        Reach::Unknown if status.is_hidden => "behind a router, of a kind that is not known yet",
         Reach::Unknown => "not known yet",
         Reach::Open => "open: anybody can call this peer",
         Reach::Cone => "behind a router through which holes can be punched",

@@ -12,6 +12,7 @@ use crate::words::text::{list, term};
 /// `--json` has them all.
 const MAX_CELLS_LISTED: usize = 6;
 const MAX_SENTENCES: usize = 3;
+const OUT_OF_REACH: &str = "A friend who is online may be kept out by your routers.";
 
 /// None if nothing waits.
 pub fn sentences(status: &Status, silence: Option<Silence>, reader: &Reader) -> Vec<String> {
@@ -23,7 +24,19 @@ pub fn sentences(status: &Status, silence: Option<Silence>, reader: &Reader) -> 
     {
         first.extend([" ", &silence.advice(reader)]);
     }
+    if let Some(at) = status.waiting.iter().take(MAX_SENTENCES).position(|it| !it.absent.is_empty())
+        && may_be_out_of_reach(status)
+    {
+        sentences[at].extend([" ", OUT_OF_REACH, " For what to do about that, ", &reader.check(), "."]);
+    }
     sentences
+}
+
+/// Two routers may keep their peers apart, unless an open peer forwards for them.
+fn may_be_out_of_reach(status: &Status) -> bool {
+    let ip = status.addr.ip();
+    let is_untried = status.reach == wire::Reach::Unknown && wire::is_local(ip) && !ip.is_loopback();
+    (status.is_hidden || is_untried) && status.go_between.is_none() && status.mapped.is_none()
 }
 
 /// A cell that has taken up later rules cannot be read by this program, though nothing is wrong with it.
@@ -52,14 +65,15 @@ fn sentence(waiting: &Waiting, why: Option<String>, now: u64) -> String {
     let sentence = match (why, friends.is_empty()) {
         (Some(why), _) if *cause == Cause::Isolated => why,
         (Some(why), true) => format!("{has_stopped}: {why}"),
-        (Some(why), false) => format!("{has_stopped}: {why} Not online: {}.", list(friends)),
+        (Some(why), false) => format!("{has_stopped}: {why} Not heard from: {}.", list(friends)),
+        (None, _) if *cause == Cause::FormerVoters && friends.len() > 1 && thaw.is_none() => format!(
+            "{resumes} when enough of {} are online. One may do, but this peer cannot tell which: begin with whoever left last.",
+            list(friends)
+        ),
         (None, _) => format!("{resumes} when {}.", awaited(friends, *needed as usize, thaw.is_some())),
     };
     match thaw {
         Some(Thaw { custodian, promised }) => format!("{sentence} Cell {custodian} holds the promises of {promised}."),
-        None if *cause == Cause::FormerVoters && *needed > 1 => {
-            format!("{sentence} Fewer may do: this peer cannot tell who left last.")
-        }
         None => sentence,
     }
 }
@@ -117,6 +131,10 @@ fn explain(cause: Cause, status: &Status, reader: &Reader) -> Option<String> {
             reader.join_afresh(),
             reader.refound()
         ),
+        Cause::Queued => {
+            "this peer has many cells to catch up, and takes a few at a time. One that a player wants goes first."
+                .into()
+        }
         Cause::Unknown => format!(
             "the reason is unknown. Ask your friends to come online, and what their {check} says. If that finds nothing, \
              {restart}, and report a bug."
@@ -163,6 +181,10 @@ mod tests {
             say(2, 3, false),
             format!("Cell 4 resumes when 2 of {bo}, {cy} and peer abababab are online together.")
         );
+        let (cells, cause) = (vec![CellId(4)], Cause::FormerVoters);
+        let unsure = Waiting { cells, stops_play: true, cause, needed: 2, absent: absent[..2].into(), thaw: None };
+        let unsure = sentence(&unsure, None, 1_000_000);
+        assert!(unsure.contains("One may do") && !unsure.contains("together"), "{unsure}");
         let thaw = Some(Thaw { custodian: CellId(0), promised: 4 });
         assert_eq!(
             sentence(

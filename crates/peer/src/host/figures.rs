@@ -74,7 +74,10 @@ impl Replica {
 
     fn is_frozen(&self, env: &Env, is_large: bool) -> bool {
         let patience = if is_large && !self.pulse.is_in_touch { HAS_LOOKED } else { OVERDUE };
-        self.has_stalled_for(&env.net, patience) && self.speaks_for_its_cell(env)
+        // One that has been following its group need not wait to see that most of it has gone.
+        let has_lost_majority =
+            self.pulse.is_in_touch && !self.group.has_majority_up(&Peers { net: &env.net, crowd: 0 });
+        (has_lost_majority || self.has_stalled_for(&env.net, patience)) && self.speaks_for_its_cell(env)
     }
 
     fn speaks_for_its_cell(&self, env: &Env) -> bool {

@@ -61,7 +61,9 @@ impl Peer {
                     let cause = if *needed > 0 { Cause::Voters } else { Cause::Promised };
                     (cause, *needed, awaited.clone(), Some(Thaw { custodian, promised: promised.len() as u32 }))
                 }
-                None if matches!(cause, Cause::Unknown | Cause::Lost) && self.may_wait_for_a_fork(cell) => {
+                None if matches!(cause, Cause::Unknown | Cause::Queued | Cause::Lost)
+                    && self.may_wait_for_a_fork(cell) =>
+                {
                     (Cause::TwoHistories, 0, Vec::new(), None)
                 }
                 None if cause == Cause::Unknown && self.is_isolated(cell) => (Cause::Isolated, 0, absent, None),

@@ -128,7 +128,7 @@ export type BuildingId = number;
 
 export type Catalog = { kinds: Array<KindInfo>, recipes: Array<Recipe>, biomes: Array<BiomeInfo>, designs: Array<DesignInfo>, surfaces: Array<SurfaceInfo>, };
 
-export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown" | "isolated" | "too_old";
+export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown" | "isolated" | "too_old" | "queued";
 
 /**
  * A cell's place in the world's grid, counted row by row.
@@ -385,7 +385,11 @@ export type Hosted = { cell: CellId, role: Role, epoch: Epoch, coordinator: Peer
 /**
  * Voters that this peer can reach, itself included.
  */
-voters_up: number, awake: boolean, };
+voters_up: number,
+/**
+ * The others.
+ */
+voters_down: Array<PeerId>, awake: boolean, };
 
 export type Hours = "day" | "night";
 
@@ -935,6 +939,10 @@ lineage: Array<Friend>,
  * Where other peers see this one, and whether strangers can call it there.
  */
 addr: string, reach: Reach,
+/**
+ * Whether a router stands in the way. That may be known before its kind is, which takes two other peers.
+ */
+is_hidden: boolean,
 /**
  * Through whom they call if they cannot.
  */

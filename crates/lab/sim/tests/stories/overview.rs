@@ -207,3 +207,14 @@ fn a_cell_with_no_voter_online_shows_as_frozen() {
     assert!(shown.contains(&cell), "a frozen cell does not show");
     assert!(shown.iter().all(|it| truth.contains(it)), "{shown:?} show, and only {truth:?} are frozen");
 }
+
+#[test]
+fn among_friends_a_cell_shows_as_frozen_as_soon_as_a_voter_misses_its_majority() {
+    let mut sim = world_of(5);
+    sim.all_but(&[WATCHER, PeerNo(1)]).into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.within(7, "the deaths are noticed", |sim| {
+        sim.status(WATCHER).hosted.iter().all(|it| it.voters_down.len() == 3)
+    });
+    let seen = overview(&mut sim, WATCHER);
+    assert_eq!((seen.frozen.cells, seen.working), (frozen(&mut sim), 0));
+}

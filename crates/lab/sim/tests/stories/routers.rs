@@ -355,3 +355,14 @@ fn nor_when_all_restart_in_their_first_seconds() {
     let mistaken = hidden.into_iter().filter(|&peer| sim.status(peer).reach == Reach::Open).count();
     assert_eq!(mistaken, 0, "known issue K38: hidden peers take themselves for open");
 }
+
+#[test]
+fn a_router_that_only_one_peer_has_seen_is_of_no_known_kind() {
+    let pair =
+        |seed| Sim::story(&format!("seed = {seed}\npeers.nat = [[0.5, 'open'], [0.5, 'symmetric']]\npeers.online = 2"));
+    let is_mixed = |sim: &Sim| sim.peers().filter(|peer| nat(sim, *peer) == Nat::Open).count() == 1;
+    let mut sim = (0..).map(pair).find(is_mixed).unwrap();
+    sim.run_for(secs(30));
+    let status = sim.status(behind(&sim, Nat::Symmetric));
+    assert_eq!((status.is_hidden, status.reach), (true, Reach::Unknown));
+}

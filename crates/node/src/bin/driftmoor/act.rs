@@ -10,7 +10,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 
 use api::{Admission, Outcome, Refusal, Scene, Staleness};
-use driftmoor::cli::{complain, print, report_lost_output};
+use driftmoor::cli::{complain, exit_status, print, report_lost_output};
 use rules::{
     Action, Approach, Breach, Brush, BuildingId, Design, Direction, Item, ItemId, Kind, Letter, NodeId, OfferId, Spot,
     Surface, Tile,
@@ -211,14 +211,14 @@ async fn act_and_tell(dir: &Path, verb: Verb, json: bool) -> ExitCode {
         Err(Unsent::Stale(why)) => return refuse(&why.to_string(), json),
         Err(Unsent::Unreachable(why)) => return refuse(&driftmoor::cli::reader::explain(&why.into(), dir), json),
     };
-    let (code, words) = match outcome {
-        Outcome::Saved { cell, version } => (0, format!("Saved, as version {version} of cell {cell}.")),
-        Outcome::AgainstRules { why } => (1, format!("Against the rules: {why}.")),
-        Outcome::Refused { why } => (3, format!("Refused: {why}.")),
-        Outcome::Unknown => (4, "Unknown: it may have been saved, or may yet be. Check with `driftmoor look`.".into()),
+    let words = match outcome {
+        Outcome::Saved { cell, version } => format!("Saved, as version {version} of cell {cell}."),
+        Outcome::AgainstRules { why } => format!("Against the rules: {why}."),
+        Outcome::Refused { why } => format!("Refused: {why}."),
+        Outcome::Unknown => "Unknown: it may have been saved, or may yet be. Check with `driftmoor look`.".into(),
     };
     print(&if json { serde_json::json!({ "outcome": outcome }).to_string() } else { words });
-    code.into()
+    exit_status(&outcome)
 }
 
 /// For an action that was never sent.

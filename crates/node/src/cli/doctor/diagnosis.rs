@@ -183,7 +183,7 @@ pub fn reach(status: &Status, others: &[IpAddr], listen: SocketAddr, reader: &Re
         let advice =
             format!("Connect it to the internet, or {}", reader.set(Setting::ADVERTISE, format!("ITS_ADDRESS:{port}")));
         (Notable, format!("Others are told to call {addr}, which only this machine can reach. {advice}."))
-    } else if reach.is_hidden() && status.go_between.is_none() {
+    } else if status.is_hidden && status.go_between.is_none() {
         (
             Problem,
             format!("Your router lets no stranger in, and no open peer is known to speak for this one. {forward}"),
@@ -191,7 +191,7 @@ pub fn reach(status: &Status, others: &[IpAddr], listen: SocketAddr, reader: &Re
     } else if *reach == Reach::Symmetric {
         let words = "Your router is symmetric, so most traffic goes through other peers, which slows your actions.";
         (Notable, format!("{words} {forward}"))
-    } else if *reach == Reach::Cone {
+    } else if status.is_hidden {
         let words = "Your router lets no stranger in, so another peer introduces them. You can play as it is";
         (Notable, format!("Others see you at {addr}. {words}, but the world needs open peers too. {forward}"))
     } else if !is_local(addr.ip()) {
@@ -201,7 +201,13 @@ pub fn reach(status: &Status, others: &[IpAddr], listen: SocketAddr, reader: &Re
     } else if !others.iter().copied().all(is_local) {
         (Problem, format!("Peers on the internet are told to call {addr}, which is behind your router. {forward}"))
     } else {
-        (Notable, format!("Only your own network can reach {addr}. Do friends elsewhere want to join? {forward}"))
+        (
+            Notable,
+            format!(
+                "Only your own network can call {addr}. Friends elsewhere may still get in through the DHT, if that is on and \
+             your routers allow it. To be sure that they can: {forward}"
+            ),
+        )
     };
     Finding::about("Reach", said)
 }
@@ -288,6 +294,7 @@ mod tests {
             world: wire::Hash([2; 32]),
             addr: addr.parse().unwrap(),
             reach: Reach::Unknown,
+            is_hidden: false,
             go_between: None,
             admission: protocol::Admission::Admitted,
             lineage: Vec::new(),
@@ -334,7 +341,8 @@ mod tests {
 
     #[test]
     fn being_hidden_is_a_problem_only_without_a_go_between() {
-        let hidden = |go_between| Status { reach: Reach::Cone, go_between, ..status("198.51.100.4:7470") };
+        let hidden =
+            |go_between| Status { reach: Reach::Cone, is_hidden: true, go_between, ..status("198.51.100.4:7470") };
         let gravity = |go_between| reach(&hidden(go_between), &[], listen(), READER).gravity;
         assert_eq!([None, Some(wire::PeerId([3; 32]))].map(gravity), [Problem, Notable]);
     }
@@ -357,6 +365,7 @@ mod tests {
             voters: Vec::new(),
             learners: Vec::new(),
             voters_up: 1,
+            voters_down: Vec::new(),
             awake: false,
         };
         Status { partners: 1, partners_down: 1, hosted: vec![hosted], ..status("198.51.100.4:7470") }

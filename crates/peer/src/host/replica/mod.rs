@@ -246,6 +246,7 @@ impl Replica {
             voters: peers(true),
             learners: peers(false),
             voters_up: self.group.voters_up(&Peers { net: &env.net, crowd: 0 }) as u32,
+            voters_down: peers(true).into_iter().filter(|&it| env.net.standing(it) == group::Standing::Down).collect(),
             awake: self.is_awake(),
         }
     }
