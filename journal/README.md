@@ -648,7 +648,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 533: [533. A voter is still behind long after a burst](bug-533-voter-behind-after-a-burst.md)
 - 534: [534. Honest peers raise `forked` beside a lying follower](bug-534-forked-beside-a-lying-follower.md)
 - 535: [535: an avatar lacks an item after most peers crash](bug-535-item-missing-after-crashes.md)
-- 540: [540. A player is held up, and is not told](bug-540-held-up-and-not-told.md)
+- 540: [540. A player was held up, and was not told](bug-540-held-up-and-not-told.md)
 - 541: [541. Fresh seeds that fail](bug-541-fresh-seeds-that-fail.md)
 - 550: [550. A coordinator dies just as a leaver has logged its demotion](bug-550-coordinator-dies-in-a-goodbye.md)
 - 556: [556. A key is refused beside the words "driftmoor letters"](bug-556-words-beside-a-key.md)

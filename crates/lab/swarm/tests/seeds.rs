@@ -105,11 +105,10 @@ fn worlds_with_a_far_voter_keep_their_promises_and_play_on_after_many_megabytes(
     assert!(failures.values().all(is_known) && failures.len() <= 2, "{failures:?}");
 }
 
-/// Known issue 540.
 #[test]
-#[should_panic(expected = "and is not told")]
 fn a_player_who_is_held_up_among_faults_is_told_so() {
     recovers(&draw(37_101_148));
+    recovers(&draw(2_037_100_039));
 }
 
 /// Known issue 533.

@@ -162,6 +162,13 @@ impl Shown {
         self.held.iter_mut().filter(|held| held.client == client).for_each(|held| held.read.clear());
     }
 
+    /// Whether the news that a subscriber is in play waits behind an answer, which waits for the disk.
+    pub fn holds_up_a_view(&self) -> bool {
+        self.held.iter().any(|held| {
+            matches!(held.reply, Reply::View { .. } | Reply::Resumed { .. } | Reply::Stale { why: None, .. })
+        })
+    }
+
     pub fn must_write(&self) -> bool {
         self.has_news && self.held.iter().any(|held| held.batch.is_none())
     }

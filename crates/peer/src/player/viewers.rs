@@ -138,7 +138,7 @@ impl Viewers {
     /// Whether a subscriber has yet to be given a current view, and can still hope for one.
     pub fn keeps_a_subscriber_waiting(&self) -> bool {
         let waits = |feed: &Feed| matches!(feed, Feed::Wanting { told, .. } if *told != Some(Wait::SetBack));
-        self.subscribers.values().any(|subscriber| waits(&subscriber.feed))
+        self.subscribers.values().any(|subscriber| waits(&subscriber.feed)) || self.shown.holds_up_a_view()
     }
 
     pub fn forget(&mut self, client: ClientId) {
