@@ -170,16 +170,13 @@ impl Refounding {
 
     /// In sentences, what its founder must agree to first. `named` are the backups and folders that were given.
     pub fn objection(&self, named: &[PathBuf], leeway: Leeway) -> Option<String> {
-        let NewWorld { losses, set_back_by, follows_a_loss, .. } = &self.new;
-        let has_gaps = !losses.missing_cells.is_empty()
-            || !losses.emptied_cells.is_empty()
-            || !losses.missing_avatars.is_empty() && !follows_a_loss;
+        let NewWorld { losses, set_back_by, is_partial, .. } = &self.new;
         let why = if leeway.partial || leeway.newest {
             return None;
         } else if *set_back_by > LONG_SET_BACK.0 && losses.set_back_cells.values().sum::<u64>() > LONG_SET_BACK.1 {
             "the last copies that fit together are much older than the newest. --newest would keep those, and empty the \
              cells that are behind."
-        } else if has_gaps && named.iter().any(|it| it.is_file()) {
+        } else if *is_partial && named.iter().any(|it| it.is_file()) {
             "these copies are not a whole world."
         } else {
             return None;

@@ -73,6 +73,7 @@ impl Survey {
         let mut beyond = Beyond {
             behind: overtaken.filter(|cell| self.cells.contains_key(cell)).collect(),
             missing: self.missing(),
+            lacks_a_used_cell: self.lacks_a_used_cell(),
             leads: self.leads(),
             copies,
             ..Beyond::default()

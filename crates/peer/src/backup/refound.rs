@@ -22,6 +22,8 @@ pub struct NewWorld {
     /// Where each avatar is.
     pub avatars: BTreeMap<PlayerId, CellId>,
     pub losses: Losses,
+    /// Whether the copies were no whole world: a cell that was used or an avatar is in none, or a cell had to be emptied.
+    pub is_partial: bool,
     /// The most by which a cell's clock has been set back.
     pub set_back_by: Duration,
     /// These have events that no copy knows to have been committed.
@@ -114,6 +116,7 @@ impl Survey {
     /// `world` is a [successor](World::succeeded_by) of the old one. `has` says which chunks can be had.
     pub fn refound(self, world: World, has: impl Fn(Hash) -> bool) -> NewWorld {
         let (outdated, missing_cells) = (self.outdated(), &self.missing() | &self.beyond.missing);
+        let lacks_a_used_cell = self.lacks_a_used_cell() || self.beyond.lacks_a_used_cell;
         let known = latest(self.leads().into_iter().chain(self.beyond.leads.clone()));
         let newest = self.states().chain(self.beyond.states.values());
         let reached = BTreeMap::from_iter(newest.map(|it| (it.id(), (self.eras[&it.id()], it.version))));
@@ -214,6 +217,9 @@ impl Survey {
         if shows_a_loss {
             losses.doubled_items = drop_doubles(&mut games);
         }
+        // An avatar that a rollback took is missing from the old world too.
+        let lacks_an_avatar = !losses.missing_avatars.is_empty() && !shows_a_loss;
+        let is_partial = lacks_a_used_cell || lacks_an_avatar || !losses.emptied_cells.is_empty();
         let avatars = places.into_iter().map(|(player, at)| (player, at.cell)).collect();
         NewWorld {
             world,
@@ -221,6 +227,7 @@ impl Survey {
             order,
             avatars,
             losses,
+            is_partial,
             set_back_by,
             unsure_cells,
             follows_a_loss: shows_a_loss,

@@ -43,6 +43,7 @@ pub(super) struct Beyond {
     /// These are known to have gone further than their newest copies.
     pub behind: BTreeSet<CellId>,
     pub missing: BTreeSet<CellId>,
+    pub lacks_a_used_cell: bool,
     pub leads: BTreeMap<PlayerId, Whereabouts>,
     /// Those that the cut is made of.
     pub copies: BTreeSet<(CellId, Age)>,
@@ -204,17 +205,30 @@ impl Survey {
 
     /// The cells that are known to have been born, and are in no snapshot.
     pub fn missing(&self) -> BTreeSet<CellId> {
-        let mut born = BTreeSet::from([tree::ROOT]);
-        for state in self.states() {
-            born.extend(state.children.keys().copied().chain([state.id()]));
-            born.extend(state.border.last_taken().map(|(from, _)| from));
-            born.extend(state.border.past.departures.iter().flat_map(|departures| departures.keys()));
-            born.extend(state.residents().map(|(player, _)| tree::home_of(&self.world, player)));
-        }
-        let awaited = self.awaited();
-        born.extend(self.leads().values().map(|lead| lead.cell).filter(|cell| !awaited.contains(cell)));
+        let mut born = self.visited();
+        born.insert(tree::ROOT);
+        born.extend(self.states().flat_map(|state| state.children.keys().copied().chain([state.id()])));
         let lineages = born.into_iter().flat_map(|cell| std::iter::successors(Some(cell), |&it| tree::parent(it)));
         lineages.filter(|cell| self.world.contains(*cell) && !self.cells.contains_key(cell)).collect()
+    }
+
+    /// The cells that an avatar is known to have been in, or made in.
+    fn visited(&self) -> BTreeSet<CellId> {
+        let mut visited = BTreeSet::new();
+        for state in self.states() {
+            visited.extend(state.border.last_taken().map(|(from, _)| from));
+            visited.extend(state.border.past.departures.iter().flat_map(|departures| departures.keys()));
+            visited.extend(state.residents().map(|(player, _)| tree::home_of(&self.world, player)));
+        }
+        let awaited = self.awaited();
+        visited.extend(self.leads().values().map(|lead| lead.cell).filter(|cell| !awaited.contains(cell)));
+        visited
+    }
+
+    /// Whether a cell is missing that may have had anything. Cells are born ahead of need, but a successor's may have come whole.
+    pub(super) fn lacks_a_used_cell(&self) -> bool {
+        let missing = self.missing();
+        if self.world.generation == 0 { !missing.is_disjoint(&self.visited()) } else { !missing.is_empty() }
     }
 
     /// The cells to which avatars are on their way. They may have yet to be born.

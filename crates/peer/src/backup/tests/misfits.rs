@@ -278,3 +278,16 @@ fn a_successor_of_a_deposed_coordinators_folder_has_nothing_that_was_never_saved
     copies[home.0 as usize].committed -= 1;
     assert!(things(history.refound(&copies).cells.values()).is_empty(), "it has what was never saved");
 }
+
+#[test]
+fn copies_are_partial_if_they_lack_a_cell_that_was_visited_and_not_for_one_that_was_only_born() {
+    let (mut history, [home, abroad, unvisited]) = History::of_one(true);
+    history.act(home, Action::Sail { cell: abroad });
+    history.act(abroad, Action::Sail { cell: home });
+    for (cell, is_partial) in [(abroad, true), (unvisited, false)] {
+        let mut copies = history.backup();
+        copies.remove(cell.0 as usize);
+        let new = history.refound(&copies);
+        assert_eq!((new.is_partial, new.losses.missing_cells), (is_partial, [cell].into()));
+    }
+}

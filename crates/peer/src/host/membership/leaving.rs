@@ -9,13 +9,18 @@ use crate::Note;
 use crate::host::Host;
 use crate::host::replica::Replica;
 use crate::host::turns::OVERLOADED_MS;
+use crate::net::age::is_sidelined;
 use crate::net::{Net, Peers};
 use crate::sizes::GROUP_SIZE;
 
 /// The other members that are staying.
 pub(super) fn stayers<'a>(net: &'a Net, group: &'a Group) -> impl Iterator<Item = &'a Member> {
-    let stays = |it: &&Member| net.standing(it.contact.id) == Standing::Up && !group.is_vacant(it.id);
+    let stays = |it: &&Member| net.standing(it.contact.id) == Standing::Up && could_vote(net, group, it);
     group.config().members.iter().filter(stays)
+}
+
+pub(super) fn could_vote(net: &Net, group: &Group, member: &Member) -> bool {
+    !group.is_vacant(member.id) && !is_sidelined(net, group, member)
 }
 
 /// If nobody stays, the highest rank among the members' goodbyes. Whoever has quit last is to have the votes.
@@ -23,7 +28,7 @@ fn last_rank(net: &Net, group: &Group) -> Option<u8> {
     if net.goodbye.is_none() || stayers(net, group).next().is_some() {
         return None;
     }
-    let leavers = group.config().members.iter().filter(|it| is_leaver(net, it) && !group.is_vacant(it.id));
+    let leavers = group.config().members.iter().filter(|it| is_leaver(net, it) && could_vote(net, group, it));
     leavers.map(|it| net.goodbye_rank(it.contact.id)).max()
 }
 
