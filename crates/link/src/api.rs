@@ -199,6 +199,9 @@ pub struct Usage {
     pub bytes_sent: u64,
     pub bytes_received: u64,
     pub dials: u64,
+    /// Those of others that this peer has begun to answer.
+    pub calls: u64,
+    /// Those of both kinds that have opened a session.
     pub handshakes: u64,
     /// As of now.
     pub sessions: usize,

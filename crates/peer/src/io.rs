@@ -261,6 +261,13 @@ pub enum Note {
         cell: CellId,
         path: Rare,
     },
+    /// Each second, from a peer that coordinates a crowd or has lately: the sessions that it holds, and the handshakes that
+    /// have begun at either end since the last second.
+    HostedCrowd {
+        cell: CellId,
+        sessions: u32,
+        handshakes: u32,
+    },
     /// Only a simulated peer does.
     Lied {
         cell: CellId,

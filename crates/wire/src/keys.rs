@@ -1,6 +1,6 @@
 //! Who is who: a peer, and the player at it, are one Ed25519 key.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, OnceLock, PoisonError};
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,7 @@ impl PeerId {
         }
         let bound = bind(purpose, message);
         let claim = Hash::of([self.0, bound, signature.0, signature.1].as_flattened());
+        report(SignatureWork::Checked(claim.short()));
         let place = || PROVEN[claim.short() as usize % PROVEN.len()].lock().unwrap_or_else(PoisonError::into_inner);
         if *place() == Some(claim) {
             return true;
@@ -44,6 +45,26 @@ impl PeerId {
 /// how long one takes. A peer checks a log's signatures again whenever it wakes the cell, and in a simulation all of a
 /// group or a crowd check the same one. There is room for the few seconds in which a large world does that.
 static PROVEN: [Mutex<Option<Hash>>; 4096] = [const { Mutex::new(None) }; _];
+
+#[derive(Clone, Copy, Debug)]
+pub enum SignatureWork {
+    Made,
+    /// With a hash of the claim, by which a repeat can be told.
+    Checked(u64),
+}
+
+static METER: OnceLock<fn(SignatureWork)> = OnceLock::new();
+
+/// From now on `meter` hears of each signature, on the thread that makes or checks it. The simulator charges for them so.
+pub fn meter_signatures(meter: fn(SignatureWork)) {
+    METER.get_or_init(|| meter);
+}
+
+fn report(work: SignatureWork) {
+    if let Some(meter) = METER.get() {
+        meter(work);
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature([u8; 32], [u8; 32]);
@@ -67,6 +88,7 @@ impl Identity {
 
     /// Signs `message`. The signature is good for no other `purpose`.
     pub fn sign(&self, purpose: &str, message: &[u8]) -> Signature {
+        report(SignatureWork::Made);
         let signature = self.0.sign(&bind(purpose, message));
         Signature(*signature.r_bytes(), *signature.s_bytes())
     }

@@ -146,6 +146,12 @@ pub enum Happening {
     Outage(Option<Outage>),
     /// The true names of the pages that a cell began with, if it was seeded with stand-ins.
     PagesNamed(CellId, Vec<ChunkRef>),
+    /// Follows `Crowd`: its players are called over this span.
+    Gathering {
+        cell: CellId,
+        over: Duration,
+    },
+    Degraded(PeerId),
 }
 
 /// What can befall one machine of several. No scenario orders it: its lab notices.
@@ -229,4 +235,5 @@ pub(crate) enum HostFact {
     Lied(CellId, peer::Falsehood),
     Convicted(CellId, PeerId),
     Rebooted { is_set_back: bool },
+    HostedCrowd { cell: CellId, sessions: u32, handshakes: u32 },
 }

@@ -317,8 +317,19 @@ impl Judge {
             }
             Happening::Mark { label, lasts } => self.marks.push(Mark { label, lasts: at..at + lasts }),
             Happening::Crowd { cell, lasts } => {
-                self.tally.crowds.gather(cell, at..at + lasts);
+                self.tally.crowds.stay(cell, at..at + lasts);
                 self.share_crowds();
+            }
+            Happening::Gathering { cell, over } => {
+                self.tally.crowds.gather(cell, at, over);
+                self.share_crowds();
+            }
+            Happening::Degraded(peer) => {
+                for cell in self.coordinated_by(peer) {
+                    if self.tally.crowds.degrade(cell, at) {
+                        self.share_crowds();
+                    }
+                }
             }
             Happening::Cut { kind: CutKind::Partial, .. } => {}
             Happening::Cut { id, who, .. } => {

@@ -19,6 +19,7 @@ mod at;
 mod breakdown;
 mod cell;
 mod census;
+mod crowds;
 mod durability;
 mod exposure;
 mod fact;

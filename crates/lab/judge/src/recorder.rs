@@ -105,6 +105,7 @@ impl Recorder {
             Note::SteppedDown { cell, epoch } => HostFact::SteppedDown { cell, epoch },
             Note::Copied { bytes, .. } => HostFact::Copied(bytes),
             Note::Alarm { cell, trouble } => HostFact::Alarm(cell, trouble),
+            Note::HostedCrowd { cell, sessions, handshakes } => HostFact::HostedCrowd { cell, sessions, handshakes },
             Note::KeptVotes { .. } => return,
             Note::Rare { path, .. } => HostFact::Rare(path),
             Note::Lied { cell, lie } => HostFact::Lied(cell, lie),

@@ -10,6 +10,7 @@ use wire::{CellId, Map};
 
 use crate::at::{At, Who};
 use crate::breakdown::{Breakdown, Sighted};
+use crate::crowds::{Crowds, Phase};
 use crate::exposure::Exposure;
 use crate::histogram::{Histogram, WHOLE};
 use crate::violation::{Violation, Violations, name_of};
@@ -18,8 +19,6 @@ use crate::violation::{Violation, Violations, name_of};
 pub(crate) const STEP: Duration = Duration::from_secs(10);
 /// The span of `final_seen_ms`.
 const FINAL: Duration = Duration::from_secs(60);
-/// How long a crowd may take to recover from the loss of its coordinator. As long again is timed by itself.
-const GRACE: Duration = Duration::from_secs(5);
 /// How many of the slowest are listed: enough to see whether they share a cell or a moment.
 const SLOWEST: usize = 20;
 
@@ -51,6 +50,7 @@ pub(crate) enum Measure {
     Disk,
     Log,
     Contacts,
+    CrowdHostSessions,
 }
 
 impl Measure {
@@ -64,46 +64,10 @@ impl Measure {
 pub(crate) struct Setting {
     /// `None` outside a crowd.
     pub crowd: Option<Phase>,
+    /// A crowd's coordinator has just been degraded.
+    pub is_shaken: bool,
     pub last_minute: bool,
     pub company: Company,
-}
-
-/// How long ago a crowd last lost its coordinator without a word.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Phase {
-    Grace,
-    JustAfterGrace,
-    Steady,
-}
-
-/// The crowds of a run, and the silent deaths of their coordinators.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Crowds {
-    stays: Vec<(CellId, Range<At>)>,
-    deaths: Vec<(CellId, At)>,
-}
-
-impl Crowds {
-    pub fn gather(&mut self, cell: CellId, lasts: Range<At>) {
-        self.stays.push((cell, lasts));
-    }
-
-    /// Notes that a cell's coordinator has vanished, and says whether it had a crowd.
-    pub fn orphan(&mut self, cell: CellId, at: At) -> bool {
-        let crowded = self.phase(cell, at).is_some();
-        self.deaths.extend(crowded.then_some((cell, at)));
-        crowded
-    }
-
-    fn phase(&self, cell: CellId, at: At) -> Option<Phase> {
-        self.stays.iter().find(|(crowded, lasts)| *crowded == cell && lasts.contains(&at))?;
-        let deaths = self.deaths.iter().filter(|&&(orphaned, death)| orphaned == cell && death <= at);
-        Some(match deaths.map(|&(_, death)| death).max() {
-            Some(death) if at < death + GRACE => Phase::Grace,
-            Some(death) if at < death + GRACE * 2 => Phase::JustAfterGrace,
-            _ => Phase::Steady,
-        })
-    }
 }
 
 /// How many watchers an action had.
@@ -155,6 +119,12 @@ pub(crate) enum Count {
     CellsWithoutOpenPeer,
     AfterOrder,
     UnderOldRules,
+    Crossings,
+    /// Refused, or never answered.
+    FailedCrossings,
+    /// These two are counted while a crowd gathers.
+    CrowdArrivals,
+    CrowdHandshakes,
 }
 
 /// A level, of which the timeline keeps the highest in each step.
@@ -196,6 +166,8 @@ pub(crate) struct Laggard {
 pub(crate) struct Tally {
     pub timed: Range<At>,
     pub crowds: Crowds,
+    /// For each death of a crowd's coordinator, when half of the crowd had seen an action that fell due after it.
+    pub crowds_back: BTreeMap<(CellId, At), At>,
     pub ordered: crate::player::Ordered,
     pub measures: Map<(Span, Measure), Histogram>,
     pub counts: Map<(Span, Count), u64>,
@@ -223,6 +195,7 @@ impl Tally {
         Self {
             timed,
             crowds,
+            crowds_back: BTreeMap::new(),
             ordered: None,
             measures,
             counts,
@@ -250,7 +223,13 @@ impl Tally {
     /// The part of `seen_ms` for an action that fell due at `due`.
     pub fn seen(&self, due: At, cell: Option<CellId>, watchers: usize) -> Measure {
         let crowd = cell.and_then(|cell| self.crowds.phase(cell, due));
-        Measure::Seen(Setting { crowd, last_minute: due + FINAL >= self.timed.end, company: Company::of(watchers) })
+        let is_shaken = cell.is_some_and(|cell| self.crowds.is_shaken(cell, due));
+        Measure::Seen(Setting {
+            crowd,
+            is_shaken,
+            last_minute: due + FINAL >= self.timed.end,
+            company: Company::of(watchers),
+        })
     }
 
     pub fn measure(&mut self, began: At, measure: Measure, value: f64) {
@@ -305,6 +284,11 @@ impl Tally {
         }
     }
 
+    pub fn crowd_is_back(&mut self, death: (CellId, At), at: At) {
+        let earliest = self.crowds_back.entry(death).or_insert(at);
+        *earliest = at.min(*earliest);
+    }
+
     pub fn violated(&mut self, violation: Violation) {
         self.violations.add(violation);
     }
@@ -341,6 +325,9 @@ impl Tally {
         }
         for (key, level) in other.gauges {
             *self.gauges.entry(key).or_default() += level;
+        }
+        for (death, back) in other.crowds_back {
+            self.crowd_is_back(death, back);
         }
         for (key, more) in other.reasons {
             *self.reasons.entry(key).or_default() += more;

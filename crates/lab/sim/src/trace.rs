@@ -141,6 +141,7 @@ pub(crate) fn note(note: &Note) {
     | Note::Alarm { cell, .. }
     | Note::KeptVotes { cell, .. }
     | Note::Lied { cell, .. }
+    | Note::HostedCrowd { cell, .. }
     | Note::Convicted { cell, .. }
     | Note::Rare { cell, .. }) = note;
     line(Some(*cell), format_args!("{note:?}"));

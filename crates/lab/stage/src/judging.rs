@@ -60,8 +60,14 @@ pub fn happenings(order: &Order, now: Time, scenario: &Scenario, id: impl Fn(Pee
             };
             let lasts = lasts.min(scenario.settles_at() - now);
             let mark = Happening::Mark { label: event.kind.name().into(), lasts };
-            crowd.map(|cell| Happening::Crowd { cell, lasts }).into_iter().chain([mark]).collect()
+            match (*crowd, &event.kind) {
+                (Some(cell), Kind::Crowd { over, .. }) => {
+                    vec![Happening::Crowd { cell, lasts }, Happening::Gathering { cell, over: over.0 }, mark]
+                }
+                _ => vec![mark],
+            }
         }
+        Order::Degraded(who) => who.iter().map(|&peer| Happening::Degraded(id(peer))).collect(),
         Order::Cut(cut) => {
             let kind = match cut.shape {
                 _ if !cut.is_total() => CutKind::Partial,

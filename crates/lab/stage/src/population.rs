@@ -54,6 +54,8 @@ pub struct Traits {
     pub loss: f64,
     pub fsync: Duration,
     pub nat: Nat,
+    /// `None` for as much as it wants.
+    pub cores: Option<f64>,
 }
 
 /// Everybody who may ever take part in one run. It is cheap to clone.
@@ -257,6 +259,7 @@ impl Population {
             loss: line.loss,
             fsync: dice::seconds(one_of(rng, &peers.fsync_ms) / 1e3),
             nat: one_of(rng, line.nat.as_ref().unwrap_or(&peers.nat)),
+            cores: line.cores.as_ref().or(peers.cores.as_ref()).map(|pairs| one_of(rng, pairs)),
         }
     }
 }

@@ -160,7 +160,13 @@ impl Blows {
                 (Trouble::Unsound(peer), conditions != Conditions::sound(&sim.population().traits(peer)))
             }
             Order::Install(_) | Order::Switch(_) | Order::Patch { .. } => return,
-            Order::Move(_) | Order::Gather { .. } | Order::Began { .. } | Order::Dispersed(_) | Order::Settle => return,
+            Order::Move(_)
+            | Order::Gather { .. }
+            | Order::GoHome(_)
+            | Order::Began { .. }
+            | Order::Degraded(_)
+            | Order::Dispersed(_)
+            | Order::Settle => return,
         };
         _ = if begins { self.troubles.insert(trouble) } else { self.troubles.remove(&trouble) };
         self.troubled_at.push(sim.now());

@@ -223,6 +223,7 @@ impl Transport {
                     session.mtu.narrow(now);
                 }
                 self.sessions.insert(id, session);
+                self.usage.calls += 1;
                 self.serve(now, id, Class::Lookup);
             }
             Err(why) => {

@@ -4,6 +4,7 @@ mod acquaintances;
 mod backlog;
 mod census;
 mod costs;
+mod crowd_meter;
 mod distrust;
 mod domains;
 mod goodbye;
@@ -111,6 +112,7 @@ pub(crate) struct Net {
     pub later_fields: &'static [u8],
     /// Once this peer has been asked to quit.
     pub goodbye: Option<Goodbye>,
+    pub crowd_meter: crowd_meter::CrowdMeter,
     /// Until when a recruit that was invited may yet ask for its first chunk.
     pub expects_copying_until: Time,
     /// When the share of the uplink for receipts will have carried all that were sent.
@@ -502,6 +504,7 @@ impl Net {
             census: Census::default(),
             distrusted: Vec::new(),
             goodbye: None,
+            crowd_meter: Default::default(),
             expects_copying_until: Time(0),
             receipts_sent_by: Time(0),
             sent: 0,

@@ -41,6 +41,9 @@ impl Peer {
             self.host.check_neighbours(net);
         }
         self.host.ask_who_is_seated(net);
+        if let Some(note) = net.crowd_meter.read(net.now, &net.links.usage()) {
+            net.note(note);
+        }
         net.links.set_sync(disk.sync_time(net.now));
         self.rendezvous_peers.tend(net);
         self.gate.expire(net.now);

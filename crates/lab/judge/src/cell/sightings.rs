@@ -104,6 +104,11 @@ impl Action {
         if players.get(who).is_none_or(|actor| actor.excuses.is_bystander(due)) {
             tally.measure_sightings(due, Measure::SeenByBystander, overall().filter(|it| it.is_bystander).map(time));
         }
+        for death in Vec::from_iter(tally.crowds.deaths_until(cell, due)) {
+            let mut times = Vec::from_iter(overall().map(time));
+            let half = (times.len() - 1) / 2;
+            tally.crowd_is_back((cell, death), *times.select_nth_unstable(half).1);
+        }
         // Each watcher is as likely as its weight is large, so these have the distribution of `seen_ms`.
         let picked = overall().nth(fingerprint((who, id)) as usize % overall().count()).filter(|it| it.at != At::NEVER);
         let sighted =

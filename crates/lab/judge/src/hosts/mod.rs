@@ -149,6 +149,14 @@ impl Hosts {
                 }
             }
             HostFact::ClockRate(rate) => self.host(peer).pace.set(at, rate),
+            HostFact::HostedCrowd { cell, sessions, handshakes } => {
+                if tally.crowds.phase(cell, at).is_some() {
+                    tally.measure(at, Measure::CrowdHostSessions, sessions.into());
+                }
+                if tally.crowds.is_gathering(cell, at) {
+                    tally.count(at, Count::CrowdHandshakes, handshakes.into());
+                }
+            }
             HostFact::Copied(bytes) => tally.count(at, Count::CopiedBytes, bytes),
             HostFact::Alarm(cell, trouble) => {
                 // A cell that has taken a forged arrival blames its source for the next true one.

@@ -50,6 +50,9 @@ impl Player {
             tally.count(due, Count::Excused, 1);
             return scope;
         }
+        if crossing && matches!(outcome, Outcome::Saved { .. } | Outcome::AgainstRules { .. }) {
+            tally.count(due, Count::Crossings, 1);
+        }
         match outcome {
             Outcome::Saved { cell, .. } => {
                 tally.count(due, Count::Saved, 1);
@@ -99,7 +102,10 @@ impl Player {
         tally.measure(due, if crossing { Measure::Cross } else { Measure::SeenByAll }, ms);
         let list = if crossing { Slow::Crossings } else { Slow::Actions };
         tally.slow(list, Laggard { ms, began: due, cell, peer: self.who });
-        if !crossing {
+        if crossing {
+            tally.count(due, Count::Crossings, 1);
+            tally.count(due, Count::FailedCrossings, 1);
+        } else {
             tally.measure(due, tally.seen(due, cell, 0), ms);
             if watched {
                 tally.measure(due, Measure::SeenByAnother, ms);
@@ -157,6 +163,9 @@ impl Player {
     }
 
     fn time_crossing(&self, due: At, landed: At, cell: CellId, tally: &mut Tally) {
+        if tally.crowds.is_gathering(cell, landed) {
+            tally.count(landed, Count::CrowdArrivals, 1);
+        }
         if !self.excuses.cover(due, landed) {
             let ms = landed.ms_since(due);
             tally.measure(due, Measure::Cross, ms);

@@ -4,11 +4,12 @@ use serde_json::{Value, json};
 
 use super::Findings;
 use crate::at::At;
+use crate::crowds::Phase;
 use crate::exposure::{Exposure, Stays, Strength};
 use crate::histogram::Histogram;
 use crate::hosts::CellExcuse;
 use crate::setup::{Machine, Mode, Setup};
-use crate::tally::{Company, Count, Gauge, Laggard, Measure, Phase, STEP, Setting, Span, Tally};
+use crate::tally::{Company, Count, Gauge, Laggard, Measure, STEP, Setting, Span, Tally};
 use crate::violation::{Kind, Violation, name_of};
 
 /// The figures of one step of the timeline, or of all steps together.
@@ -61,6 +62,20 @@ impl<'a> Sheet<'a> {
     }
 
     fn figures(&self) -> Value {
+        let parts = [self.of_play(), self.of_crowds()].into_iter();
+        Value::Object(parts.flat_map(|part| part.as_object().cloned()).flatten().collect())
+    }
+
+    fn of_crowds(&self) -> Value {
+        json!({
+            "calm_crowd_seen_ms": self.seen(|it| it.crowd.is_some_and(|phase| phase != Phase::Grace) && !it.is_shaken),
+            "crowd_host_sessions": number(self.sum(|measure| measure == Measure::CrowdHostSessions).max()),
+            "handshakes_per_arrival": ratio(self.count(Count::CrowdHandshakes), self.count(Count::CrowdArrivals)),
+            "crossings_refused": ratio(self.count(Count::FailedCrossings), self.count(Count::Crossings)),
+        })
+    }
+
+    fn of_play(&self) -> Value {
         let [saved, against_rules, refused, unanswered, excused] =
             [Count::Saved, Count::AgainstRules, Count::Refused, Count::Unanswered, Count::Excused]
                 .map(|c| self.count(c));
@@ -123,6 +138,7 @@ pub(super) fn all(findings: &Findings, violations: &[Violation], excused: usize)
     let since_start = |at: At| number(Some(at.seconds() - tally.timed.start.seconds()));
     let mut all = whole.figures();
     all["crowd_back_ms"] = whole.seen(|it| it.crowd == Some(Phase::JustAfterGrace));
+    all["crowd_failover_ms"] = number(crowd_failover_ms(tally));
     all["recovered_seen_ms"] = whole.seen(|it| it.last_minute && it.crowd != Some(Phase::Grace));
     all["frozen"] = json!({ "cells_ever": frozen_ever.len(), "cells_at_end": frozen_at_end.len() });
     all["frozen"]["for_want_of_an_open_peer"] = whole.count(Count::CellsWithoutOpenPeer).into();
@@ -165,6 +181,11 @@ pub(super) fn all(findings: &Findings, violations: &[Violation], excused: usize)
     let steps = tally.step(At(tally.timed.end.0.saturating_sub(1))).map_or(0, |last| last + 1);
     all["timeline"] = (0..steps).map(|step| timeline(tally, step)).collect();
     all
+}
+
+fn crowd_failover_ms(tally: &Tally) -> Option<f64> {
+    let deaths = tally.crowds.deaths.iter().filter(|(_, at)| tally.timed.contains(at));
+    deaths.map(|death| tally.crowds_back.get(death).unwrap_or(&At::NEVER).ms_since(death.1)).reduce(f64::max)
 }
 
 fn exposure(Exposure { stays, losses, unfilled, departures, freezes }: &Exposure) -> Value {

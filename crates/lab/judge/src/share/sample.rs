@@ -127,7 +127,11 @@ impl Sample {
             HostFact::Dropped(cell) | HostFact::Elected { cell, .. } | HostFact::SteppedDown { cell, .. } => {
                 self.sieve.keeps(cell)
             }
-            HostFact::Alarm(..) | HostFact::Copied(_) | HostFact::Rare(_) | HostFact::Used(_) => false,
+            HostFact::Alarm(..)
+            | HostFact::Copied(_)
+            | HostFact::Rare(_)
+            | HostFact::Used(_)
+            | HostFact::HostedCrowd { .. } => false,
         };
         if wanted {
             self.hosts.push((at, peer, fact.clone()));

@@ -402,3 +402,29 @@ fn only_the_silent_death_of_a_crowds_coordinator_buys_it_five_seconds() {
         assert_eq!(counts(crowded, victim, life), [6.0, 6.0, 0.0]);
     }
 }
+
+#[test]
+fn a_crowd_is_calm_but_for_five_seconds_after_its_coordinator_is_degraded_or_dies() {
+    let timed = Duration::ZERO..Duration::from_secs(60);
+    let mut lab = Lab::with(Setup { timed, ..Lab::setup() }, None);
+    elect(&mut lab, 0, 1, false);
+    lab.join(ADA, HERE);
+    lab.observe(Happening::Crowd { cell: HERE, lasts: Duration::from_secs(50) });
+    for ms in [4_000, 9_000, 10_000, 14_900, 15_000, 20_000, 21_200, 25_000] {
+        lab.wait(ms - lab.now.0 / 1000);
+        match ms {
+            4_000 => lab.observe(Happening::Degraded(key(1))),
+            10_000 => lab.observe(Happening::Degraded(key(0))),
+            20_000 => {
+                lab.life([0], Life::Stopped);
+                continue;
+            }
+            _ => {}
+        }
+        lab.act(ADA, &WALK);
+    }
+    let report = lab.finish();
+    let figures = ["crowd_seen_ms.count", "calm_crowd_seen_ms.count"].map(|it| report.figure(it).unwrap());
+    assert_eq!(figures, [7.0, 4.0]);
+    assert!((1200.0..1300.0).contains(&report.figure("crowd_failover_ms").unwrap()));
+}

@@ -156,6 +156,9 @@ impl<'a> Conductor<'a> {
             Order::Gather { peer, crowd } => {
                 self.at(peer, |seat| seat.desk.play(|player, now, moves| player.gather(now, crowd, moves)));
             }
+            Order::GoHome(peer) => {
+                self.at(peer, |seat| seat.desk.play(|player, now, moves| player.go_home(now, moves)))
+            }
             Order::Install(peer) => _ = venue.upgraded.write().insert(peer),
             Order::Switch(peer) => self.at(peer, |seat| {
                 _ = venue.runtime.spawn(crate::ask::publish(seat.places.folder.clone(), population.order(0)))
@@ -171,7 +174,7 @@ impl<'a> Conductor<'a> {
                 self.cuts.mend(id);
                 venue.network.set_cuts(&self.cuts);
             }
-            Order::Move(_) | Order::Began { .. } | Order::Dispersed(_) => {}
+            Order::Move(_) | Order::Began { .. } | Order::Degraded(_) | Order::Dispersed(_) => {}
             Order::Settle => {
                 venue.all_seats().iter().for_each(|seat| seat.desk.play(|player, now, _| player.settle(now)))
             }

@@ -22,6 +22,7 @@ struct Shared {
     loaded: AtomicI64,
     sync_ns: AtomicI64,
     disk_full: AtomicI64,
+    core_ppm: AtomicI64,
     clock_turn: AtomicI64,
     since_ns: AtomicI64,
     gained_ns: AtomicI64,
@@ -79,6 +80,11 @@ impl Dials {
     /// No sync returns sooner than this.
     pub fn set_sync_time(&self, floor: Duration) {
         self.shared().sync_ns.store(floor.as_nanos() as i64, SeqCst);
+    }
+
+    /// The process gets no more than so much of one core.
+    pub fn set_cores(&self, cores: Option<f64>) {
+        self.shared().core_ppm.store(cores.map_or(0, |cores| (cores * 1e6) as i64), SeqCst);
     }
 
     pub fn set_disk_full(&self, full: bool) {

@@ -76,6 +76,7 @@ impl Computer {
 
     pub fn set_conditions(&self, conditions: &Conditions) {
         self.dials.set_sync_time(conditions.fsync);
+        self.dials.set_cores(conditions.cores);
         self.dials.set_disk_full(conditions.disk_full);
         self.dials.set_clock(conditions.clock_offset.micros, conditions.clock_rate);
     }

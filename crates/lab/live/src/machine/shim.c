@@ -1,7 +1,7 @@
 // The player's computer, as far as a peer can tell: loaded into each `driftmoor` process with LD_PRELOAD.
 //
 // It stands between the peer and the C library, so the peer has no test code and the lab needs no root. It slows
-// syncs, fails writes, skews clocks, and notes what has been written but not yet synced. The lab turns its dials
+// syncs, fails writes, skews clocks, rations the processor, and notes what has been written but not yet synced. The lab turns its dials
 // through a shared file, which `dials.rs` lays out in the same way.
 
 #define _GNU_SOURCE
@@ -38,6 +38,12 @@
 // Peers yield to the lab's own threads, whose lateness would be an error of measurement. `load.rs` has the same number.
 #define HEADROOM 10
 
+// As in the simulator's `processor.rs`.
+#define SAVED_UP (200 * MILLION)
+#define BETWEEN_TURNS (50 * MILLION)
+// Reading the processor time costs a system call.
+#define CHARGE_EVERY MILLION
+
 typedef _Atomic int64_t dial;
 
 struct unsynced {
@@ -48,6 +54,7 @@ struct unsynced {
 
 struct dials {
     dial loaded, sync_ns, disk_full;
+    dial core_ppm;   // millionths of a core, or zero for all that it wants
     dial clock_turn; // odd while the lab changes the next four
     dial since_ns, gained_ns, gain_ppm, offset_ns;
     dial syncs_over_floor, untracked;
@@ -133,7 +140,31 @@ static int true_ms(int ms) {
     return span > INT_MAX ? INT_MAX : span;
 }
 
+// Holds a thread back while the whole process has used more than its share of a core. A peer reads the clock
+// whenever it wakes, so that is where this is done.
+static void await_turn(void) {
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+    static dial charged;
+    static int64_t charged_at, spent_until, next_turn;
+    int64_t ppm = dials->core_ppm;
+    if (!ppm && !charged) return;
+    pthread_mutex_lock(&lock);
+    int64_t now = true_now(CLOCK_MONOTONIC);
+    if (now >= next_turn && now >= charged_at + CHARGE_EVERY) {
+        int64_t total = ppm ? true_now(CLOCK_PROCESS_CPUTIME_ID) : 0, used = charged && ppm ? total - charged : 0;
+        charged = total, charged_at = now;
+        if (spent_until < now - used) spent_until = now - used;
+        if (used) spent_until += (__int128)used * MILLION / ppm;
+        if (spent_until > now + SAVED_UP) next_turn = spent_until - SAVED_UP + BETWEEN_TURNS;
+    }
+    struct timespec turn = from_ns(next_turn);
+    pthread_mutex_unlock(&lock);
+    if (to_ns(&turn) > now)
+        while (REAL(clock_nanosleep)(CLOCK_MONOTONIC, TIMER_ABSTIME, &turn, NULL) == EINTR) {}
+}
+
 int clock_gettime(clockid_t clock, struct timespec *time) {
+    await_turn();
     int failed = REAL(clock_gettime)(clock, time);
     int tells_time = clock >= 0 && clock != CLOCK_PROCESS_CPUTIME_ID && clock != CLOCK_THREAD_CPUTIME_ID;
     if (!failed && tells_time && dials->clock_turn) *time = from_ns(to_ns(time) + skew(clock));

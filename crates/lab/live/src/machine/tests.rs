@@ -65,6 +65,15 @@ fn a_sync_takes_at_least_the_disks_time_and_its_real_time_is_counted() {
 }
 
 #[test]
+fn a_process_waits_for_its_share_of_a_core() {
+    let mut desk = Desk::new(|conditions| conditions.cores = Some(0.01));
+    let began = Instant::now();
+    // It reads the clock after each block. No core fills 500 MB in under 10 ms.
+    desk.run("dd if=/dev/zero of=/dev/null bs=1M count=500 status=progress").unwrap();
+    assert!(began.elapsed() >= Duration::from_millis(500));
+}
+
+#[test]
 fn a_full_disk_refuses_writes_in_the_folder_only_and_only_while_it_is_full() {
     let mut desk = Desk::new(|conditions| conditions.disk_full = true);
     assert!(desk.run("dd if=/dev/zero of=log count=1").is_none());

@@ -49,7 +49,8 @@ impl Host {
         if population.is_always_on(no) {
             peer.set_always_on();
         }
-        self.process = Some(Box::new(Process { peer, clock, wake: now, lab_time: None }));
+        self.process = Some(Box::new(Process { peer, clock, wake: now, lab_time: None, account: None }));
+        self.processor.cores = self.line.link.conditions().cores;
         self.install_intercept(context.network);
         self.recorder.life(now, Life::Started);
         if !population.is_always_on(no) {
@@ -121,6 +122,7 @@ impl Host {
 
     pub fn set_conditions(&mut self, context: &mut Context, conditions: Conditions) {
         self.line.link.set_conditions(context.now, conditions);
+        self.processor.cores = conditions.cores;
         self.recorder.clock_rate(context.now, conditions.clock_rate);
         self.recorder.lying(context.now, conditions.lies != peer::Falsehoods::NONE);
         if let Some(process) = &mut self.process {
@@ -133,6 +135,7 @@ impl Host {
     /// Reports what the uplink has carried, if the peer has been there for all of this `span`.
     pub fn read_meter(&mut self, now: Time, span: Duration) {
         let (meter, household) = (std::mem::take(&mut self.line.meter), self.line.link.take_household(now));
+        let cpu = self.processor.cores.and(Some(std::mem::take(&mut self.processor.used)));
         if let Some(process) = self.process.as_ref().filter(|process| process.clock.started() + span <= now) {
             let uplink_mbit = self.line.link.conditions().uplink_mbit;
             let (bytes, packets) = (meter.bytes, meter.packets);
@@ -140,7 +143,7 @@ impl Host {
             let stock =
                 Some(Stock { chunk_bytes: contents.chunk_bytes(), log_bytes: contents.records.bytes(), contacts });
             self.recorder
-                .usage(now, Usage { span, bytes, packets, uplink_mbit, cpu: None, memory_mb: None, stock, household });
+                .usage(now, Usage { span, bytes, packets, uplink_mbit, cpu, memory_mb: None, stock, household });
         }
     }
 }

@@ -1,6 +1,7 @@
 //! One home: the shell around one peer, with its player, disk and line. It outlasts the peer's processes.
 
 mod ahead;
+mod costs;
 mod life;
 mod line;
 mod processor;
@@ -68,9 +69,21 @@ struct Process {
     wake: Time,
     /// What the lab's clock reads, for a test's intercept.
     lab_time: Option<Arc<AtomicU64>>,
+    /// While its `cores` are limited.
+    account: Option<costs::Account>,
 }
 
 impl Process {
+    /// Has the peer do something, and charges its processor for that.
+    fn work(&mut self, processor: &mut Processor, now: Time, work: impl FnOnce(&mut Peer)) {
+        if processor.cores.is_none() {
+            self.account = None;
+            return work(&mut self.peer);
+        }
+        let account = self.account.get_or_insert_with(|| costs::Account::open(&self.peer));
+        processor.charge(now, account.run(&mut self.peer, work));
+    }
+
     fn tell_time(&self, now: Time) {
         self.lab_time.iter().for_each(|time| time.store(now.0, Ordering::Relaxed));
     }
@@ -254,13 +267,10 @@ impl Host {
 
     fn read(&mut self, context: &mut Context, flight: &Flight) {
         let Some(process) = &mut self.process else { return };
-        self.processor.charge(context.now);
+        self.processor.charge_datagram(context.now);
         process.tell_time(context.now);
-        process.peer.receive(
-            process.clock.read(context.now),
-            address::of(&context.network.addresses, flight.from),
-            &flight.datagram,
-        );
+        let (reading, from) = (process.clock.read(context.now), address::of(&context.network.addresses, flight.from));
+        process.work(&mut self.processor, context.now, |peer| peer.receive(reading, from, &flight.datagram));
         if let Some(diary) = &mut self.diary {
             diary.note(context.now, process.peer.take_trace(), Some(flight.passage()), &context.network.numbers);
         }
@@ -307,9 +317,11 @@ impl Host {
             trace::enter(now, self.line.me);
             process.tell_time(now);
             let reading = process.clock.read(now);
-            self.inputs.drain(..).for_each(|input| process.peer.handle(reading, input));
             let mut effects = std::mem::take(&mut context.scratch.effects);
-            process.peer.flush(reading, &mut effects);
+            process.work(&mut self.processor, now, |peer| {
+                self.inputs.drain(..).for_each(|input| peer.handle(reading, input));
+                peer.flush(reading, &mut effects);
+            });
             if let Some(diary) = &mut self.diary {
                 diary.note(now, process.peer.take_trace(), None, &context.network.numbers);
             }
@@ -339,10 +351,13 @@ impl Host {
 
     fn carry_out(&mut self, context: &mut Context, effect: Effect) {
         let (now, network) = (context.now, context.network);
+        if self.processor.cores.is_some() {
+            self.processor.charge(now, costs::of_writing(&effect));
+        }
         match effect {
             _ if self.process.is_none() => {}
             Effect::Transmit { to, datagram } => {
-                self.processor.charge(now);
+                self.processor.charge_datagram(now);
                 let is_other = |to: &Endpoint| to.peer != self.line.me && to.peer.index() < network.ids.len();
                 if let Some(to) = address::endpoint(&network.addresses, to).filter(is_other) {
                     self.line.transmit(now, to, datagram, network, &mut context.scratch.sent);

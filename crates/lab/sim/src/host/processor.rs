@@ -1,11 +1,13 @@
-//! A processor that is short of time. Nearly all of a real peer's time goes to its datagrams, so only those are charged for.
+//! A processor that is short of time. A peer runs in turns, and its inputs wait while it has used more than its share.
+//!
+//! `live` holds a real process to its share in the same way, in `shim.c`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use wire::Time;
 
-use super::Flight;
+use super::{Flight, costs};
 
 /// A peer that has used less than its share may use this much of it at once.
 const SAVED_UP: Duration = Duration::from_millis(200);
@@ -18,8 +20,12 @@ const READ_IN_A_TURN: usize = 512;
 
 #[derive(Default)]
 pub struct Processor {
-    /// Zero for one that is never short.
+    /// How much of one core the peer has, if that is limited.
+    pub cores: Option<f64>,
+    /// What a datagram takes on top of that, for a script that starves a peer.
     pub per_datagram: Duration,
+    /// Since the meter was last read. It is counted only while `cores` is limited.
+    pub used: Duration,
     /// All that it has read or sent.
     pub datagrams: u64,
     spent_until: Time,
@@ -28,9 +34,17 @@ pub struct Processor {
 }
 
 impl Processor {
-    pub fn charge(&mut self, now: Time) {
+    pub fn charge_datagram(&mut self, now: Time) {
         self.datagrams += 1;
         self.spent_until = self.spent_until.max(now) + self.per_datagram;
+        self.charge(now, costs::DATAGRAM);
+    }
+
+    pub fn charge(&mut self, now: Time, cost: Duration) {
+        if let Some(cores) = self.cores {
+            self.used += cost;
+            self.spent_until = self.spent_until.max(now) + cost.div_f64(cores);
+        }
     }
 
     pub fn end_turn(&mut self, now: Time) {

@@ -50,7 +50,10 @@ impl Sim {
                 self.engine
                     .with(peer, |host, context| host.play(context, |player, moves| player.gather(now, crowd, moves)));
             }
-            Order::Began { .. } | Order::Dispersed(_) => {}
+            Order::GoHome(peer) => {
+                self.engine.with(peer, |host, context| host.play(context, |player, moves| player.go_home(now, moves)))
+            }
+            Order::Began { .. } | Order::Degraded(_) | Order::Dispersed(_) => {}
             Order::Settle => drop(self.engine.with_all(|host, _| {
                 host.player.settle(now);
                 None::<()>

@@ -41,9 +41,13 @@ impl Director {
                     self.plan_unless_settled(self.end_of(event, at), Task::Logoff { peer: None, silent });
                 }
             }
-            Kind::Crowd { players, over, actions_per_s, host_uplink_mbit } => {
+            Kind::Crowd { players, over, actions_per_s, host_uplink_mbit, home_within } => {
                 let end = self.end_of(event, self.now + over.0);
-                let crowd = self.call_crowd(players, over.0, actions_per_s, end);
+                let crowd = self.call_crowd(players, over.0, actions_per_s);
+                self.plan(
+                    end,
+                    Task::Disperse { crowd: self.crowds.len() - 1, home_within: home_within.map(|it| it.0) },
+                );
                 self.orders.push(Order::Began { event: index, crowd: Some(crowd.cell) });
                 if let Some(mbit) = host_uplink_mbit {
                     self.afflict(&groups.group(crowd.cell).voters, Affliction::Uplink(mbit), occasion, end);
@@ -69,7 +73,10 @@ impl Director {
                 self.cut(cut, end);
             }
             Kind::Flaky { links, .. } => self.cut(Cut::new(CutId(occasion.0), Shape::Flaky, links, &who), end),
-            Kind::Degrade { to, .. } => self.afflict(&who, Affliction::Degraded(to), occasion, end),
+            Kind::Degrade { to, .. } => {
+                self.afflict(&who, Affliction::Degraded(to), occasion, end);
+                self.orders.push(Order::Degraded(who));
+            }
             Kind::Upload { .. } => self.afflict(&who, Affliction::Upload, occasion, end),
             Kind::Stall { .. } => self.afflict(&who, Affliction::Stall { until: end }, occasion, end),
             Kind::DiskFull { .. } => self.afflict(&who, Affliction::DiskFull, occasion, end),
@@ -177,7 +184,7 @@ impl Director {
     }
 
     /// Each crowd gets the least popular cell that no earlier one had.
-    fn call_crowd(&mut self, players: u32, over: Duration, actions_per_s: Option<f64>, end: Time) -> Crowd {
+    fn call_crowd(&mut self, players: u32, over: Duration, actions_per_s: Option<f64>) -> Crowd {
         let (index, ranked) = (self.crowds.len(), self.population.popularity().ranked());
         let crowd = Crowd {
             cell: ranked[ranked.len() - 1 - index % ranked.len()],
@@ -188,7 +195,6 @@ impl Director {
         for at in spread(self.now, over, (players as usize).min(self.roster.members().len())) {
             self.plan_unless_settled(at, Task::Gather { crowd: index });
         }
-        self.plan(end, Task::Disperse { crowd: index });
         crowd
     }
 
@@ -203,13 +209,23 @@ impl Director {
         }
     }
 
-    pub(super) fn disperse(&mut self, index: usize) {
-        for peer in self.roster.members().to_vec() {
-            if self.roster[peer].crowd.take_if(|crowd| *crowd == index).is_some() {
-                self.orders.push(Order::Gather { peer, crowd: None });
+    pub(super) fn disperse(&mut self, index: usize, home_within: Option<Duration>) {
+        let mut players = self.roster.members().to_vec();
+        players.retain(|&peer| self.roster[peer].crowd.take_if(|crowd| *crowd == index).is_some());
+        for (at, peer) in spread(self.now, home_within.unwrap_or_default(), players.len()).zip(players) {
+            match home_within {
+                Some(_) => self.plan_unless_settled(at, Task::GoHome(peer)),
+                None => self.orders.push(Order::Gather { peer, crowd: None }),
             }
         }
         self.orders.extend(self.crowds[index].take().map(|crowd| Order::Dispersed(crowd.cell)));
+    }
+
+    /// Unless a later crowd has called the player meanwhile.
+    pub(super) fn go_home(&mut self, peer: PeerNo) {
+        if self.roster[peer].crowd.is_none() {
+            self.orders.push(Order::GoHome(peer));
+        }
     }
 }
 

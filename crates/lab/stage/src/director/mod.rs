@@ -90,7 +90,9 @@ enum Task {
     },
     Disperse {
         crowd: usize,
+        home_within: Option<std::time::Duration>,
     },
+    GoHome(PeerNo),
     Settle,
 }
 
@@ -160,7 +162,8 @@ impl Director {
             Task::Heal(peer, occasion) => self.heal(peer, occasion),
             Task::Mend(cut) => self.orders.push(Order::Mend(cut)),
             Task::Gather { crowd } => self.gather(crowd),
-            Task::Disperse { crowd } => self.disperse(crowd),
+            Task::Disperse { crowd, home_within } => self.disperse(crowd, home_within),
+            Task::GoHome(peer) => self.go_home(peer),
             Task::Settle => self.orders.push(Order::Settle),
         }
     }

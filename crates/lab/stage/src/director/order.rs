@@ -59,6 +59,10 @@ pub enum Order {
         event: usize,
         crowd: Option<CellId>,
     },
+    /// The player leaves its crowd, and sails to its haunt.
+    GoHome(PeerNo),
+    /// A `degrade` has just changed these peers' conditions.
+    Degraded(Vec<PeerNo>),
     /// The crowd in this cell is over.
     Dispersed(CellId),
     /// Every fault has just been healed. From now on nobody acts or leaves.
@@ -78,10 +82,16 @@ impl Order {
             | Self::Patch { peer, .. }
             | Self::Move(peer)
             | Self::Pause(peer)
+            | Self::GoHome(peer)
             | Self::Resume(peer)
             | Self::Condition { peer, .. }
             | Self::Gather { peer, .. } => Some(peer),
-            Self::Cut(_) | Self::Mend(_) | Self::Began { .. } | Self::Dispersed(_) | Self::Settle => None,
+            Self::Cut(_)
+            | Self::Mend(_)
+            | Self::Began { .. }
+            | Self::Degraded(_)
+            | Self::Dispersed(_)
+            | Self::Settle => None,
         }
     }
 }

@@ -27,6 +27,7 @@ pub struct Conditions {
     pub duplicate: f64,
     pub reorder: f64,
     pub fsync: Duration,
+    pub cores: Option<f64>,
     /// Whether a `degrade` lies on the peer, even one that asks for nothing worse than it had.
     pub degraded: bool,
     /// Somebody else in the home is uploading.
@@ -49,6 +50,7 @@ impl Conditions {
             duplicate: 0.0,
             reorder: 0.0,
             fsync: traits.fsync,
+            cores: traits.cores,
             degraded: false,
             upload: false,
             stalled_until: None,
@@ -71,6 +73,7 @@ impl Conditions {
         self.uplink_mbit = self.uplink_mbit.min(to.uplink_mbit.unwrap_or(f64::INFINITY));
         self.delay = self.delay.max(span(to.delay_ms));
         self.fsync = self.fsync.max(span(to.fsync_ms));
+        self.cores = self.cores.into_iter().chain(to.cores).reduce(f64::min);
         self.loss = self.loss.max(to.loss.unwrap_or(0.0));
         self.duplicate = self.duplicate.max(to.duplicate.unwrap_or(0.0));
         self.reorder = self.reorder.max(to.reorder.unwrap_or(0.0));

@@ -175,11 +175,20 @@ impl Player {
 
     pub fn gather(&mut self, now: Time, crowd: Option<Crowd>, moves: &mut Vec<Move>) {
         self.roaming.set_crowd(crowd);
+        self.set_out(now, moves);
+    }
+
+    pub fn go_home(&mut self, now: Time, moves: &mut Vec<Move>) {
+        self.roaming.go_home();
+        self.set_out(now, moves);
+    }
+
+    fn set_out(&mut self, now: Time, moves: &mut Vec<Move>) {
         if self.connection != Connection::Closed || self.next_due != Time::NEVER {
             self.start(now);
         }
         if let Some(sight) = self.sight.as_ref().filter(|_| self.can_act() && self.crossing.is_none())
-            && let Some(sail) = self.roaming.to_crowd(sight.position.cell)
+            && let Some(sail) = self.roaming.summons(sight.position.cell)
         {
             self.act(now, sail, moves);
         }

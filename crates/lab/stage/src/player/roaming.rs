@@ -18,6 +18,8 @@ pub(super) struct Roaming {
     world: World,
     haunt: CellId,
     crowd: Option<Crowd>,
+    /// It sails to its haunt before it does anything else.
+    is_homeward: bool,
     actions_per_s: f64,
     deeds: [f64; 6],
     /// The share of all actions that are crossings.
@@ -32,6 +34,7 @@ impl Roaming {
             world: *population.world(),
             haunt: population.haunt(peer),
             crowd: None,
+            is_homeward: false,
             actions_per_s: players.actions_per_s,
             deeds,
             cross: cross / (cross + deeds.iter().sum::<f64>()),
@@ -39,7 +42,11 @@ impl Roaming {
     }
 
     pub fn set_crowd(&mut self, crowd: Option<Crowd>) {
-        self.crowd = crowd;
+        (self.crowd, self.is_homeward) = (crowd, false);
+    }
+
+    pub fn go_home(&mut self) {
+        (self.crowd, self.is_homeward) = (None, true);
     }
 
     pub fn actions_per_s(&self) -> f64 {
@@ -50,14 +57,18 @@ impl Roaming {
         DEEDS[dice::weighted(rng, self.deeds.into_iter())]
     }
 
-    pub fn to_crowd(&self, here: CellId) -> Option<Action> {
-        self.crowd.filter(|crowd| crowd.cell != here).map(|crowd| Action::Sail { cell: crowd.cell })
+    /// The sail to where the player has been sent, unless it is there.
+    pub fn summons(&mut self, here: CellId) -> Option<Action> {
+        self.is_homeward &= here != self.haunt;
+        let goal = self.crowd.map(|crowd| crowd.cell).or(self.is_homeward.then_some(self.haunt));
+        goal.filter(|&cell| cell != here).map(|cell| Action::Sail { cell })
     }
 
     /// The next action, if it is to be a crossing.
-    pub fn crossing(&self, here: CellId, rng: &mut Rng) -> Option<Action> {
-        if self.crowd.is_some() || self.cross == 0.0 {
-            return self.to_crowd(here);
+    pub fn crossing(&mut self, here: CellId, rng: &mut Rng) -> Option<Action> {
+        let summons = self.summons(here);
+        if summons.is_some() || self.crowd.is_some() || self.cross == 0.0 {
+            return summons;
         }
         let round_trip = 2.0 / self.cross;
         let away = (AWAY * round_trip).max(1.0);
@@ -83,7 +94,7 @@ mod tests {
     #[test]
     fn a_player_crosses_as_often_as_the_mix_says_and_is_nearly_always_at_their_haunt() {
         let population = Population::new(&Scenario::default());
-        let (roaming, mut rng) = (Roaming::new(&population, PeerNo(0)), Rng::with_seed(1));
+        let (mut roaming, mut rng) = (Roaming::new(&population, PeerNo(0)), Rng::with_seed(1));
         let (mut here, mut crossings, mut at_haunt) = (CellId(0), 0u32, 0u32);
         for _ in 0..1_000_000 {
             at_haunt += u32::from(here == roaming.haunt);

@@ -10,6 +10,7 @@ type Checked = Result<(), String>;
 const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const AMOUNT: RangeInclusive<f64> = 0.0..=1e9;
 const MBIT: RangeInclusive<f64> = 0.001..=1e6;
+const CORES: RangeInclusive<f64> = 0.001..=1000.0;
 const RATE: RangeInclusive<f64> = 0.0..=1e4;
 
 impl Scenario {
@@ -44,6 +45,7 @@ impl Scenario {
             shares(key, pairs.iter().map(|pair| pair.0))?;
             within(key, pairs.iter().map(|pair| pair.1), range)?;
         }
+        cores("peers.cores", peers.cores.as_deref())?;
         within("peers.queue_ms", [peers.queue_ms], AMOUNT)?;
         shares("peers.nat", peers.nat.iter().map(|pair| pair.0))?;
         if !peers.lines.is_empty() {
@@ -132,6 +134,7 @@ impl Scenario {
                 within("fsync_ms", to.fsync_ms, AMOUNT)?;
                 within("loss", to.loss, SHARE)?;
                 within("duplicate", to.duplicate, SHARE)?;
+                within("cores", to.cores, CORES)?;
                 within("reorder", to.reorder, SHARE)
             }
             Kind::Clock { rate, .. } => within("rate", [rate], 0.001..=1000.0),
@@ -161,10 +164,17 @@ impl LineClass {
         }
         self.nat.iter().try_for_each(|nat| shares("nat", nat.iter().map(|pair| pair.0)))?;
         within("last_mile_ms", self.last_mile_ms.into_iter().flat_map(|(least, most)| [least, most - least]), AMOUNT)?;
+        cores("cores", self.cores.as_deref())?;
         within("queue_ms", self.queue_ms, AMOUNT)?;
         within("jitter_ms", self.jitter_ms, AMOUNT)?;
         within("loss", [self.loss], SHARE)
     }
+}
+
+fn cores(key: &str, pairs: Option<&[(f64, f64)]>) -> Checked {
+    let Some(pairs) = pairs else { return Ok(()) };
+    shares(key, pairs.iter().map(|pair| pair.0))?;
+    within(key, pairs.iter().map(|pair| pair.1), CORES)
 }
 
 fn within(key: &str, values: impl IntoIterator<Item = f64>, range: RangeInclusive<f64>) -> Checked {

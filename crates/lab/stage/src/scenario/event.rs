@@ -19,21 +19,68 @@ pub struct Event {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Kind {
-    Logoff { who: Who, over: Span, silent: Option<f64> },
-    Login { share: f64, over: Span },
-    Crowd { players: u32, over: Span, actions_per_s: Option<f64>, host_uplink_mbit: Option<f64> },
-    Scatter { who: Who, over: Span },
-    Crash { who: Who, disk: DiskFate },
-    Pause { who: Who },
-    Partition { who: Who, direction: Direction, links: f64 },
-    Flaky { who: Who, links: f64 },
-    Degrade { who: Who, to: Degradation },
-    Upload { who: Who },
-    Stall { who: Who },
-    DiskFull { who: Who },
-    Clock { who: Who, offset: Offset, rate: f64 },
-    Lie { who: Who, only: Option<Vec<peer::Falsehood>> },
-    Upgrade { who: Who, over: Span },
+    Logoff {
+        who: Who,
+        over: Span,
+        silent: Option<f64>,
+    },
+    Login {
+        share: f64,
+        over: Span,
+    },
+    Crowd {
+        players: u32,
+        over: Span,
+        actions_per_s: Option<f64>,
+        host_uplink_mbit: Option<f64>,
+        home_within: Option<Span>,
+    },
+    Scatter {
+        who: Who,
+        over: Span,
+    },
+    Crash {
+        who: Who,
+        disk: DiskFate,
+    },
+    Pause {
+        who: Who,
+    },
+    Partition {
+        who: Who,
+        direction: Direction,
+        links: f64,
+    },
+    Flaky {
+        who: Who,
+        links: f64,
+    },
+    Degrade {
+        who: Who,
+        to: Degradation,
+    },
+    Upload {
+        who: Who,
+    },
+    Stall {
+        who: Who,
+    },
+    DiskFull {
+        who: Who,
+    },
+    Clock {
+        who: Who,
+        offset: Offset,
+        rate: f64,
+    },
+    Lie {
+        who: Who,
+        only: Option<Vec<peer::Falsehood>>,
+    },
+    Upgrade {
+        who: Who,
+        over: Span,
+    },
     Order,
     Patch,
     Moderate,
@@ -81,6 +128,7 @@ pub struct Degradation {
     pub loss: Option<f64>,
     pub duplicate: Option<f64>,
     pub reorder: Option<f64>,
+    pub cores: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

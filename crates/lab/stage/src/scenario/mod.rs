@@ -99,6 +99,9 @@ pub struct Peers {
     pub queue_ms: f64,
     pub fsync_ms: Shares<f64>,
     pub nat: Shares<Nat>,
+    /// How much of one core a peer may have. Left out, it has all that it wants.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cores: Option<Shares<f64>>,
     /// If there are any, each peer is on one of them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lines: Vec<LineClass>,
@@ -114,6 +117,7 @@ pub struct LineClass {
     pub downlink_mbit: Option<Shares<f64>>,
     pub queue_ms: Option<f64>,
     pub nat: Option<Shares<Nat>>,
+    pub cores: Option<Shares<f64>>,
     pub last_mile_ms: Option<(f64, f64)>,
     pub jitter_ms: Option<f64>,
     /// Both in and out, on top of the network's.
@@ -366,6 +370,7 @@ impl Default for Peers {
             queue_ms: 200.0,
             fsync_ms: vec![(0.85, 3.0), (0.15, 25.0)],
             nat: vec![(1.0, Nat::Open)],
+            cores: None,
             lines: Vec::new(),
         }
     }

@@ -20,6 +20,7 @@ pub(super) struct EventTable {
     players: Option<u32>,
     actions_per_s: Option<f64>,
     host_uplink_mbit: Option<f64>,
+    home_within: Option<Span>,
     disk: Option<DiskFate>,
     direction: Option<Direction>,
     links: Option<f64>,
@@ -29,6 +30,7 @@ pub(super) struct EventTable {
     loss: Option<f64>,
     duplicate: Option<f64>,
     reorder: Option<f64>,
+    cores: Option<f64>,
     offset: Option<Offset>,
     rate: Option<f64>,
     only: Option<Vec<peer::Falsehood>>,
@@ -67,6 +69,7 @@ impl EventTable {
                 over: over(),
                 actions_per_s: self.actions_per_s.take(),
                 host_uplink_mbit: self.host_uplink_mbit.take(),
+                home_within: self.home_within.take(),
             },
             "scatter" => Kind::Scatter { who: who()?, over: over() },
             "crash" => Kind::Crash { who: who()?, disk: self.disk.take().unwrap_or_default() },
@@ -84,6 +87,7 @@ impl EventTable {
                     loss: self.loss.take(),
                     duplicate: self.duplicate.take(),
                     reorder: self.reorder.take(),
+                    cores: self.cores.take(),
                 },
             },
             "upload" => Kind::Upload { who: who()? },
@@ -132,9 +136,14 @@ impl From<Event> for EventTable {
         match kind {
             Kind::Logoff { over, silent, .. } => Self { over: Some(over), silent, ..common },
             Kind::Login { share, over } => Self { share: Some(share), over: Some(over), ..common },
-            Kind::Crowd { players, over, actions_per_s, host_uplink_mbit } => {
-                Self { players: Some(players), over: Some(over), actions_per_s, host_uplink_mbit, ..common }
-            }
+            Kind::Crowd { players, over, actions_per_s, host_uplink_mbit, home_within } => Self {
+                players: Some(players),
+                over: Some(over),
+                actions_per_s,
+                host_uplink_mbit,
+                home_within,
+                ..common
+            },
             Kind::Scatter { over, .. } | Kind::Upgrade { over, .. } => Self { over: Some(over), ..common },
             Kind::Lie { only, .. } => Self { only, ..common },
             Kind::Crash { disk, .. } => Self { disk: Some(disk), ..common },
@@ -151,9 +160,10 @@ impl From<Event> for EventTable {
                 Self { direction: Some(direction), links: Some(links), ..common }
             }
             Kind::Flaky { links, .. } => Self { links: Some(links), ..common },
-            Kind::Degrade { to: Degradation { uplink_mbit, delay_ms, fsync_ms, loss, duplicate, reorder }, .. } => {
-                Self { uplink_mbit, delay_ms, fsync_ms, loss, duplicate, reorder, ..common }
-            }
+            Kind::Degrade {
+                to: Degradation { uplink_mbit, delay_ms, fsync_ms, loss, duplicate, reorder, cores },
+                ..
+            } => Self { uplink_mbit, delay_ms, fsync_ms, loss, duplicate, reorder, cores, ..common },
             Kind::Clock { offset, rate, .. } => Self { offset: Some(offset), rate: Some(rate), ..common },
         }
     }

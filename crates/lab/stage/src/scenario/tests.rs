@@ -23,6 +23,7 @@ fn a_bad_file_is_refused_by_the_name_of_its_key() {
         ("[peers]\nonlin = 3", "onlin"),
         ("[players]\nmix = { fly = 1 }", "fly"),
         ("[network]\nloss = 2", "network.loss"),
+        ("[peers]\ncores = [[1, 0]]", "peers.cores"),
         ("[[event]]\nkind = 'flood'", "flood"),
         ("[[event]]\nkind = 'pause'", "who"),
         ("[[event]]\nkind = 'pause'\nwho = { count = 1 }\ndisk = 'old'", "disk"),

@@ -260,7 +260,7 @@ impl Dice {
             aim.filter(|aim| **aim == CellChoice::Popular(1)).into_iter().for_each(|aim| *aim = CellChoice::Crowd);
         }
         let (over, lasts) = (self.span(2_000..=15_000), self.span(45_000..=90_000));
-        let kind = Kind::Crowd { players, over, actions_per_s, host_uplink_mbit: None };
+        let kind = Kind::Crowd { players, over, actions_per_s, host_uplink_mbit: None, home_within: None };
         scenario.events.push(Event { at: Span::secs(0), lasts: Some(lasts), every: None, until: None, kind });
     }
 
@@ -395,6 +395,7 @@ impl Dice {
             Sort::Logoff => Kind::Logoff { who: self.few(3), over: self.span(10..=10_000), silent: Some(0.5) },
             Sort::Login => Kind::Login { share: self.one_of(&[0.1, 0.5]), over: self.span(10..=10_000) },
             Sort::Crowd => Kind::Crowd {
+                home_within: None,
                 players: self.0.u32(6..=30),
                 over: self.span(10..=10_000),
                 actions_per_s: None,
@@ -409,6 +410,7 @@ impl Dice {
 
     fn degradation(&mut self) -> Degradation {
         Degradation {
+            cores: None,
             uplink_mbit: self.maybe(&[0.1, 0.5, 2.0]),
             delay_ms: self.maybe(&[50.0, 300.0, 1500.0]),
             fsync_ms: self.maybe(&[100.0, 700.0, 5000.0]),

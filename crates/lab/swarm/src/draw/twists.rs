@@ -121,7 +121,8 @@ impl Dice {
         scenario.players.mix.say = 10.0;
         let players = scenario.peers.online - scenario.peers.always_on;
         let actions_per_s = Some((MURALS_PER_S / f64::from(players)).ceil());
-        let painters = Kind::Crowd { players, over: Span(gathering), actions_per_s, host_uplink_mbit: None };
+        let painters =
+            Kind::Crowd { players, over: Span(gathering), actions_per_s, host_uplink_mbit: None, home_within: None };
         let who = Who { of: Pool::Followers, cell: Some(CellChoice::Crowd), amount: Amount::Count(1) };
         let to = Degradation { delay_ms: Some(self.one_of(&[50.0, 100.0, 200.0])), ..Degradation::default() };
         scenario

@@ -53,6 +53,7 @@ impl Leadership {
             }
             return;
         }
+        net.crowd_meter.coordinates(net.now, self.cell);
         // What has slowed our line may have slowed the followers' too. They hear of it through our full router, and
         // then measure theirs.
         let uplink_kbit = net.links.own_vitals().uplink_kbit;
