@@ -5,7 +5,7 @@ use judge::Report;
 use stage::{Overrides, Scenario, judging};
 use wire::Time;
 
-use crate::telling::{Telling, secs};
+use crate::telling::secs;
 
 const WORLD: &str = "warmup = '10s'\nduration = '20s'\nsettle = '15s'\nworld = { cells_per_peer = 1, cell_kb = 20 }\n\
                      churn.median_session = 'never'\nplayers.actions_per_s = 0.5\n";
@@ -47,7 +47,7 @@ fn a_peer_uses_no_more_than_its_share_of_a_core_and_its_player_waits() {
         let mut sim = world(&format!("peers = {{ online = 20, cores = [[1, {cores}]] }}"));
         sim.run_to(sim.population().scenario().settles_at());
         let report = sim.finish().unwrap();
-        ["cpu_percent.max", "seen_ms.p50"].map(|name| report.figure(name).unwrap())
+        ["cpu_percent.mean", "seen_ms.p50"].map(|name| report.figure(name).unwrap())
     });
     assert!(ample[0] > 0.6 && short[0] < 0.33, "{ample:?} and {short:?}");
     assert!(short[1] > 2.0 * ample[1], "{ample:?} and {short:?}");
