@@ -22,6 +22,7 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
     sheet.section("Reach", reach(status));
     sheet.section("Player", [status.cell.map_or("not in play yet".into(), |cell| format!("in cell {cell}"))]);
     sheet.section("Waiting", super::waiting::sentences(status, silence, reader).iter().flat_map(|it| wrap(it)));
+    sheet.section("Updates", super::updates::sentences(status).iter().flat_map(|it| wrap(it)));
     for successor in &status.successors {
         sheet.section("Successor", wrap(&super::successors::with_advice(successor, reader)));
     }
@@ -147,6 +148,7 @@ pub fn at_limit(limit: Limit, reader: &Reader) -> String {
 
 fn reach(status: &Status) -> impl Iterator<Item = String> {
     let kind = match status.reach {
+        Reach::Unknown if status.is_hidden => "behind a router, of a kind that is not known yet",
         Reach::Unknown => "not known yet",
         Reach::Open => "open: anybody can call this peer",
         Reach::Cone => "behind a router through which holes can be punched",
