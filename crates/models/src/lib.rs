@@ -4,6 +4,7 @@
 //! - [`exports`]: its destination takes it on the signatures of the source's voters, before any of them knows of the commit.
 //! - [`arrivals`]: any follower of the destination can check that entry by itself.
 //! - [`switch`]: it does so while the cells take up later rules.
+//! - [`cuts`]: a backup that is made meanwhile has it once.
 //! - [`restart`]: a member comes back on an old disk while its group changes, and there is still one history.
 //! - [`restart::lost`]: it has no disk at all, or another member has an old one too.
 //! - [`restart::marked`]: its original catches up from another member, and is not confirmed.
@@ -22,6 +23,7 @@
 
 pub mod arrivals;
 pub mod certificates;
+pub mod cuts;
 pub mod exports;
 pub mod mandates;
 pub mod restart;
@@ -42,6 +44,7 @@ pub trait Checkable:
 
 impl Checkable for arrivals::Arrivals {}
 impl Checkable for certificates::Certificates {}
+impl Checkable for cuts::Cuts {}
 impl Checkable for exports::Exports {}
 impl Checkable for mandates::Mandates {}
 impl Checkable for restart::Restarts {}
