@@ -16,5 +16,5 @@ A peer that hosts every cell now asks for changes too, if it lacks anything.
 
 ## What is left
 
-Copies are redacted, so no certificate covers them. One with a likely tip is taken, and stays until the cell has passed it. `backup` and `refound` take a host's word as before.
+Copies are redacted, so no certificate covers them. One with a likely tip is taken, and stays until the cell has passed it. `refound` takes a host's word as before. `backup` takes only [images that a majority has signed](bug-561-cuts.md), but for a cell that misses the cut.
 Fetching each copy's hash at one index from a second host would end that, and was not built. `nor_is_one_with_an_entry_that_was_never_proposed` is expected to fail.

@@ -19,6 +19,7 @@
 //! | `player`                                      | finding the avatar, retries, and what a client may be shown      |
 //! | `host`                                        | replicas: membership, leadership, storage, recovery and thaws    |
 //! | `admission`                                   | who belongs to the world, and who no longer does                 |
+//! | `cuts`                                        | collecting one state of a running world, for a backup            |
 //! | `overview`                                    | gathering the whole world's figures                              |
 //! | `succession`                                  | going on in a successor, and the news of one                     |
 //! | `peer`                                        | starting, and passing each input to the part that it concerns    |
@@ -35,6 +36,7 @@ pub mod backup;
 mod cell;
 mod chunks;
 mod coordinator;
+pub mod cuts;
 mod discovery;
 mod disk;
 mod env;

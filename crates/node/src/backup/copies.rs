@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use wire::{Bytes, CellId, Tick, World};
 
 use super::collect::ask_own;
-use super::{Gathering, Purpose, from_anywhere, newest};
+use super::{Gathering, from_anywhere, newest};
 use crate::Client;
 use crate::mail::{self, Mail};
 
@@ -138,8 +138,8 @@ impl Keeping {
         }
         let (kept, hosted) = (newest(copies.snapshots()?), BTreeSet::from_iter(status.hosted.iter().map(|it| it.cell)));
         let look = || anyhow::Ok(newest(Source::open(self.folder.path(), game)?.snapshots));
-        let purpose = Purpose::Copies(Default::default());
-        let mut gathering = Gathering { game, world, newest: look()?, passed_over: BTreeSet::new(), purpose };
+        let (passed_over, ceilings) = Default::default();
+        let mut gathering = Gathering { game, world, newest: look()?, passed_over, ceilings };
         let survey = gathering.survey()?;
         let (fits, lacks_any) = (is_small(&survey), !survey.behind().is_empty());
         drop(survey);
@@ -150,7 +150,7 @@ impl Keeping {
             let mut wanted = BTreeSet::new();
             if gathering.newest.keys().any(|cell| !hosted.contains(cell)) || lacks_any {
                 let (reached, ceilings): (BTreeMap<CellId, Tip>, _) = wire::decode(&client.changes().await?)?;
-                gathering.purpose = Purpose::Copies(ceilings);
+                gathering.ceilings = ceilings;
                 // By now the peer's own replicas have got as far, unless they have been left behind.
                 gathering.newest = look()?;
                 let lags = |it: &&Snapshot| reached.get(&it.cell).is_some_and(|&tip| it.tip() < tip);

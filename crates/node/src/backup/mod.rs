@@ -4,6 +4,7 @@
 
 pub mod collect;
 pub mod copies;
+mod cut;
 mod friend;
 mod line;
 pub mod offer;
@@ -20,7 +21,6 @@ use peer::backup::{Outline, Patch, Snapshot, Survey};
 use tokio::time::Instant;
 use wire::{CellId, World};
 
-use self::line::Line;
 use crate::Client;
 use crate::words::text::some_of;
 
@@ -31,21 +31,14 @@ const MAX_ROUNDS: usize = 200;
 /// Copies are written after so long whether or not they fit each other, which they may never do while friends travel.
 const COPYING: Duration = Duration::from_secs(5);
 
-/// Snapshots that are being brought up to date through a running peer.
+/// Copies that are being brought up to date through a running peer. Each is as one of its hosts has it.
 struct Gathering {
     game: &'static dyn Game,
     world: World,
     newest: BTreeMap<CellId, Snapshot>,
     /// These are not asked for again.
     passed_over: BTreeSet<CellId>,
-    purpose: Purpose,
-}
-
-enum Purpose {
-    /// Each cell has all that was saved before it was asked for. That costs an entry, and the whole cell is sent.
-    Backup,
-    /// Each is as one of its hosts has it. Only what has changed is sent, and only when the game leaves room.
-    Copies(peer::Ceilings),
+    ceilings: peer::Ceilings,
 }
 
 impl Gathering {
@@ -61,8 +54,7 @@ impl Gathering {
         wanted: BTreeSet<CellId>,
         fits: fn(&Survey) -> bool,
     ) -> Result<BTreeSet<CellId>> {
-        let line = Line::new();
-        self.refresh_by(async |this, cell| this.fetch(client, &line, cell).await, wanted, fits).await
+        self.refresh_by(async |this, cell| this.fetch(client, cell).await, wanted, fits).await
     }
 
     async fn refresh_by(
@@ -71,13 +63,12 @@ impl Gathering {
         mut wanted: BTreeSet<CellId>,
         fits: fn(&Survey) -> bool,
     ) -> Result<BTreeSet<CellId>> {
-        let (began, limit) =
-            (Instant::now(), if matches!(self.purpose, Purpose::Copies(_)) { COPYING } else { Duration::MAX });
+        let began = Instant::now();
         for round in 0..MAX_ROUNDS {
             // Even with nothing to ask at first, the survey knows of the root.
             let (this, mut has_moved) = (&*self, round == 0 && wanted.is_subset(&self.passed_over));
             let cells = from_anywhere(Vec::from_iter(&wanted - &self.passed_over)).into_iter();
-            let asked = stream::iter(cells.take_while(|_| began.elapsed() < limit))
+            let asked = stream::iter(cells.take_while(|_| began.elapsed() < COPYING))
                 .map(async |cell| (cell, fetch(this, cell).await));
             for (cell, snapshot) in asked.buffer_unordered(ASKED_AT_ONCE).collect::<Vec<_>>().await {
                 match snapshot {
@@ -89,28 +80,22 @@ impl Gathering {
             }
             let survey = self.survey()?;
             wanted = survey.behind();
-            if !has_moved || wanted.is_subset(&self.passed_over) || !fits(&survey) || began.elapsed() >= limit {
+            if !has_moved || wanted.is_subset(&self.passed_over) || !fits(&survey) || began.elapsed() >= COPYING {
                 break;
             }
         }
         Ok(wanted)
     }
 
-    async fn fetch(&self, client: &Client, line: &Line, cell: CellId) -> Option<Snapshot> {
+    async fn fetch(&self, client: &Client, cell: CellId) -> Option<Snapshot> {
         let old = self.newest.get(&cell).map(wire::encode).unwrap_or_default();
-        let snapshot: Snapshot = match self.purpose {
-            Purpose::Backup => wire::decode(&line.fetch(old.len(), || client.snapshot(cell)).await?).ok()?,
-            Purpose::Copies(_) => {
-                let patch = client.copy(cell, wire::encode(&Outline::of(&old))).await.ok()?;
-                wire::decode(&wire::decode::<Patch>(&patch).ok()?.apply(&old)?).ok()?
-            }
-        };
+        let patch = client.copy(cell, wire::encode(&Outline::of(&old))).await.ok()?;
+        let snapshot: Snapshot = wire::decode(&wire::decode::<Patch>(&patch).ok()?.apply(&old)?).ok()?;
         (snapshot.cell == cell).then_some(snapshot)
     }
 
     fn is_news(&self, snapshot: &Snapshot) -> bool {
-        let Purpose::Copies(ceilings) = &self.purpose else { return true };
-        ceilings.admit(snapshot.cell, snapshot.tip())
+        self.ceilings.admit(snapshot.cell, snapshot.tip())
             && self.newest.get(&snapshot.cell).is_none_or(|known| snapshot.is_newer_than(known))
     }
 }
@@ -135,15 +120,14 @@ fn from_anywhere<T>(mut all: Vec<T>) -> Vec<T> {
 
 #[cfg(test)]
 #[tokio::test(start_paused = true)]
-async fn a_round_of_copying_ends_in_time_though_fetches_are_slow_and_a_backup_goes_on() {
-    for (purpose, ends_early) in [(Purpose::Copies(Default::default()), true), (Purpose::Backup, false)] {
-        let (world, began, (newest, passed_over)) = (World::new([1; 32], 2, 1000), Instant::now(), Default::default());
-        let mut gathering = Gathering { game: &rules::Driftmoor, world, newest, passed_over, purpose };
-        let slowly = async |_: &Gathering, _| {
-            tokio::time::sleep(Duration::from_secs(3)).await;
-            None
-        };
-        gathering.refresh_by(slowly, (0..1000).map(CellId).collect(), |_| true).await.unwrap();
-        assert_eq!(began.elapsed() < Duration::from_secs(10), ends_early);
-    }
+async fn a_round_of_copying_ends_in_time_though_fetches_are_slow() {
+    let (world, began) = (World::new([1; 32], 2, 1000), Instant::now());
+    let (newest, passed_over, ceilings) = Default::default();
+    let mut gathering = Gathering { game: &rules::Driftmoor, world, newest, passed_over, ceilings };
+    let slowly = async |_: &Gathering, _| {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        None
+    };
+    gathering.refresh_by(slowly, (0..1000).map(CellId).collect(), |_| true).await.unwrap();
+    assert!(began.elapsed() < Duration::from_secs(10));
 }

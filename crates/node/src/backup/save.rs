@@ -11,13 +11,14 @@ use futures_util::{StreamExt, stream};
 use game::Game;
 use peer::Key;
 use peer::backup::{Losses, NewWorld, Snapshot, Survey, UnreadableCell, going_back};
+use peer::cuts::{Collector, Gaps};
 use peer::succession::{Collect, Standings, clocks_record, merge_backed_up};
 use store::{Draft, Folder, Source};
-use wire::{Bytes, CellId};
+use wire::{Bytes, CellId, Rng};
 
 use super::collect::ask_own;
 use super::line::Line;
-use super::{ASKED_AT_ONCE, Gathering, Purpose, newest, some_of};
+use super::{ASKED_AT_ONCE, newest, some_of};
 use crate::Client;
 use crate::words::output::print;
 use crate::words::reader::Reader;
@@ -77,20 +78,21 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     };
     let is_stopped = client.is_none() && !Folder::is_in_use(dir);
 
-    let mut silent = BTreeSet::new();
+    let mut gaps = Gaps::default();
     if let Some(client) = &client {
-        let passed_over = waiting_cells(client).await?;
-        let mut gathering =
-            Gathering { game, world, newest: newest(snapshots.clone()), passed_over, purpose: Purpose::Backup };
-        silent = gathering.refresh(client, gathering.newest.keys().copied().collect(), |_| true).await?;
-        silent.extend(&gathering.passed_over);
-        // A cell that has answered has just stamped an entry.
-        let (survey, date) = (gathering.survey()?, UNIX_EPOCH.elapsed().unwrap_or_default());
-        folder.own_records.push(clocks_record(date, survey.ticks().filter(|(cell, _)| !silent.contains(cell))));
+        let (rng, fetched) = (Rng::with_seed(u64::from_le_bytes(crate::random())), earlier.as_ref());
+        let mut collector =
+            Collector::new(game, world, rng, snapshots.clone(), fetched.map_or(&[], |it| &it.snapshots));
+        collector.pass_over(waiting_cells(client).await?);
+        let collection = super::cut::collect(client, collector).await?;
+        gaps = collection.gaps(game, world)?;
+        let date = UNIX_EPOCH.elapsed().unwrap_or_default();
+        folder.own_records.push(clocks_record(date, collection.ticks.into_iter()));
         // An avatar that is missing from the newest copies may be in an older one.
-        snapshots.retain(|older| !silent.is_empty() && gathering.newest[&older.cell] != *older);
-        snapshots.extend(gathering.newest.into_values());
+        snapshots.retain(|it| !gaps.lacking.is_empty() && collection.images.contains_key(&it.cell));
+        snapshots.extend(collection.images.into_values().chain(collection.copies));
     }
+    let silent = &gaps.lacking | &gaps.frozen;
     // By now it has met the cells' hosts.
     let standings = match &client {
         Some(client) => latest_standings(client).await,
@@ -116,6 +118,13 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     }
 
     let before = earlier.as_ref().map(|earlier| world_of(game, earlier)).transpose()?;
+    ensure!(
+        gaps.lacking.is_empty() || before.as_ref().is_none_or(|it| it.losses != Losses::default()),
+        "cells {} did not answer, so {} was not replaced. Try again when more friends are online, or choose another name, \
+         to save all that can be had",
+        some_of(gaps.lacking.iter()),
+        file.display()
+    );
     let uncut = Survey::of_fitting(game, world, &snapshots)?.refound(world.succeeded_by([0; 32]), |_| true);
     // Older copies may have what has been erased since, and are of use only if the newest do not fit.
     if uncut.losses == Losses::default() {
@@ -130,7 +139,9 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         let kept = sources.into_iter().flatten().find_map(|source| source.chunk(chunk.hash).transpose()).transpose()?;
         match kept.or_else(|| uncut.chunk(chunk.hash)).or_else(|| before.as_ref()?.chunk(chunk.hash)) {
             Some(contents) => draft.add(chunk, &contents).map(|()| _ = saved.insert(chunk.hash))?,
-            None => elsewhere.extend(client.iter().filter(|_| !silent.contains(&cell)).map(|it| (it, chunk, cell))),
+            None => {
+                elsewhere.extend(client.iter().filter(|_| !gaps.lacking.contains(&cell)).map(|it| (it, chunk, cell)))
+            }
         }
     }
     let line = &Line::new();
@@ -180,10 +191,15 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
                      last saw. If it is starting or stopping, try again. If it runs in a container, make the backup there.";
         sheet.section("PARTIAL", wrap(words));
     }
-    if !silent.is_empty() {
-        let words = "did not answer, so the backup has only what this peer last saw of them. Try again when more \
-                     friends are online.";
-        sheet.section("PARTIAL", wrap(&format!("Cells {} {words}", some_of(silent.iter()))));
+    if !gaps.frozen.is_empty() {
+        let words = "are frozen, so the backup has the best copies that their hosts could give. No other cell shows \
+                     anything that those lack.";
+        sheet.section("Note", wrap(&format!("Cells {} {words}", some_of(gaps.frozen.iter()))));
+    }
+    if !gaps.lacking.is_empty() {
+        let words = "did not answer, so the backup has only the best copies of them that could be had. Try again when \
+                     more friends are online.";
+        sheet.section("PARTIAL", wrap(&format!("Cells {} {words}", some_of(gaps.lacking.iter()))));
     }
     if client.is_some() && standings.is_none() {
         let words = "The peer could not make sure that it has the latest order, bans and expulsions. Try again when more \
@@ -197,7 +213,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
     print(&sheet.0);
     // No later backup would do better for those.
     let is_whole = standings.is_some()
-        && silent.is_empty()
+        && gaps.lacking.is_empty()
         && Losses { doubled_avatars: BTreeSet::new(), doubled_items: 0, ..trial.losses } == Losses::default();
     Ok(if is_whole || is_stopped { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -5,7 +5,7 @@ use group::{Checkpoint, Entry, Payload};
 use wire::{Planted, World};
 
 use super::Snapshot;
-use crate::cell::{Applied, Command, Proposal, State};
+use crate::cell::{Applied, Command, Proposal, State, redact_state};
 
 impl Snapshot {
     /// [Redacted](Self::redacted), with a checkpoint in place of all up to its last committed intervention. That names the
@@ -17,6 +17,8 @@ impl Snapshot {
         let (folded, out) = (Vec::from_iter(copy.entries.drain(..=last)), &mut Applied::default());
         let (state, chunks) =
             State::replay(rules, world, Planted::default(), &copy.checkpoint, folded.iter(), out)?.checkpoint();
+        // Those entries may have taken images, which have what was erased.
+        let (state, chunks) = redact_state(&state, &chunks, None)?;
         let checkpoint = Checkpoint { index, epoch, state, chunks, ..copy.checkpoint };
         Some(Self { checkpoint, committed: copy.committed - folded.len(), ..copy })
     }

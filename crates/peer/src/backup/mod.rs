@@ -28,6 +28,7 @@
 
 mod cargo;
 mod erased;
+mod image;
 mod inbox;
 mod patch;
 mod refound;

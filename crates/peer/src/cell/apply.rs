@@ -25,6 +25,7 @@ impl State {
             return Err(Malformed);
         }
         let setting = &mut Setting { world, planted, epoch: entry.epoch, out };
+        self.cut_before(setting, tick, &commands);
         self.game.set_era(Era::of(entry.epoch));
         self.play(setting, None, |game, effects| game.advance(tick, effects));
         self.border.expire_reservations(self.game.tick());
@@ -104,7 +105,8 @@ impl State {
                 setting.out.facts.push(Fact::Delivered { from, departure, player, receipt });
             }
             Command::Import(import) => self.import(setting, *import),
-            Command::Countersign(_) => {}
+            Command::OldImport(import) => self.import(setting, (*import).into()),
+            Command::Countersign(_) | Command::Cut { .. } => {}
             Command::Forget(number) => {
                 if let Some((to, traveller)) = self.border.outbound.remove(&number)
                     && setting.planted.has(Bug::AbortAfterDeparture)

@@ -21,11 +21,14 @@ pub(crate) struct Proposal {
 impl Proposal {
     /// `None` for the group's own entries. A coordinator proposes no action that its game cannot read.
     pub fn of(rules: &dyn Game, entry: &group::Entry) -> Result<Option<Self>, Malformed> {
-        let proposal: Self = match &entry.payload {
+        let mut proposal: Self = match &entry.payload {
             group::Payload::Data(data) if !data.is_empty() => decode(data)?,
             _ => return Ok(None),
         };
-        for command in &proposal.commands {
+        for command in &mut proposal.commands {
+            if let Command::OldImport(import) = command {
+                *command = Command::Import(Box::new(import.as_ref().clone().into()));
+            }
             if let Command::Act { action, .. }
             | Command::Depart { action, .. }
             | Command::OldAct { action, .. }
@@ -112,8 +115,8 @@ pub(crate) enum Command {
     Invites(InviteChange),
     /// What is now `Switch`, with a stricter limit of length.
     OldSwitch(Box<wire::Order>),
-    /// Another cell's word. It counts if its certificate is sound.
-    Import(Box<Import>),
+    /// From before cuts. It is read as an `Import` with the number zero.
+    OldImport(Box<super::legacy::OldImport>),
     /// The sender knows its request by `serial`. Dates are by the coordinator's clock, and only shown.
     Moderate {
         from: Contact,
@@ -173,6 +176,14 @@ pub(crate) enum Command {
         order: Box<wire::Order>,
         signed_on: Option<Box<wire::Rank>>,
     },
+    /// Another cell's word. It counts if its certificate is sound, and the cell has its cut's number.
+    Import(Box<Import>),
+    /// The cell takes its image before this entry, unless it has had this number or a later one. Followers check that `after`
+    /// is the entry before.
+    Cut {
+        number: super::Cut,
+        after: wire::Index,
+    },
 }
 
 impl Command {
@@ -188,7 +199,7 @@ impl Command {
             Reserve { .. } | Import(_) | CreateChild(..) | Settle(_) | Crew(_) | Mail(..) | Thaw(..) => false,
             OldUpgrade(_) | Invites(_) | OldSwitch(_) | Moderate { .. } | ListNewcomer { .. } => false,
             Rebase(_) | Switch { .. } => false,
-            Countersign(_) => false,
+            Countersign(_) | OldImport(_) | Cut { .. } => false,
         }
     }
 }

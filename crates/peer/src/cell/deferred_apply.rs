@@ -36,6 +36,7 @@ impl DeferredApply {
                     self.room = self.room.and_then(|room| room.checked_sub(bulk)).filter(|_| stores.is_none());
                 }
                 Command::Moderate { submission, .. } if submission.is_intervention() => self.room = None,
+                Command::Cut { .. } => self.room = None,
                 _ => {}
             }
         }

@@ -2,11 +2,11 @@
 
 use group::{ExportCertificate, Subject};
 use serde::{Deserialize, Serialize};
-use wire::{CellId, Hash, PlayerId, World, encode};
+use wire::{CellId, Hash, PlayerId, Tick, World, encode};
 
 use super::{
-    Command, Delivery, Departure, Endorsement, Fact, Past, Proposal, Receipt, Setting, State, TransferNumber,
-    Whereabouts, tree,
+    Command, Cut, Delivery, Departure, Endorsement, Fact, Image, Past, Proposal, Receipt, Setting, State,
+    TransferNumber, Whereabouts, tree,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,8 +28,18 @@ pub(crate) enum TransferNotice {
 /// An export as voters sign it. They have the traveller already.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ExportSummary {
-    Delivery { number: TransferNumber, floor: TransferNumber, traveller: Hash, past: Past },
+    Delivery {
+        number: TransferNumber,
+        floor: TransferNumber,
+        traveller: Hash,
+        past: Past,
+    },
     Notice(TransferNotice),
+    /// For a backup, and for no other cell. `now` is the cell's time.
+    Image {
+        image: Image,
+        now: Tick,
+    },
 }
 
 /// An export at its receiver.
@@ -40,7 +50,12 @@ pub(crate) struct Import {
     pub certificate: ExportCertificate,
     /// Followers check it before they take the entry. Applying ignores it.
     pub endorsement: Option<Endorsement>,
+    /// The teller's number, when its voters signed.
+    pub cut: Cut,
 }
+
+/// How far a voter's cell may have gone on since the time that it signs with an image.
+const STALEST_TIME: u64 = 10 * Tick::PER_SECOND;
 
 impl Export {
     pub fn summary(&self) -> ExportSummary {
@@ -66,22 +81,26 @@ impl Export {
 }
 
 impl ExportSummary {
-    pub fn subject(&self, world: &World, from: CellId, to: CellId) -> Subject {
-        Subject::new(world.id(), from, &(to, self))
+    pub fn subject(&self, world: &World, (from, to): (CellId, CellId), cut: Cut) -> Subject {
+        if cut == Cut::default() {
+            // As it was signed before there were cuts.
+            return Subject::new(world.id(), from, &(to, self));
+        }
+        Subject::new(world.id(), from, &(to, self, cut))
     }
 }
 
 impl Import {
     pub fn subject(&self, world: &World, to: CellId) -> Subject {
-        self.export.summary().subject(world, self.from, to)
+        self.export.summary().subject(world, (self.from, to), self.cut)
     }
 
     /// Signed by one key, as all of its cell's voters.
     pub fn on_the_word_of(voter: &wire::Identity, world: &World, (from, to): (CellId, CellId), export: Export) -> Self {
-        let mut certificate = ExportCertificate::unsigned(vec![voter.id()]);
-        let subject = export.summary().subject(world, from, to);
+        let (mut certificate, cut) = (ExportCertificate::unsigned(vec![voter.id()]), Cut::default());
+        let subject = export.summary().subject(world, (from, to), cut);
         certificate.add(subject, voter.id(), certificate.attest(voter, subject, None));
-        Self { from, export, certificate, endorsement: None }
+        Self { from, export, certificate, endorsement: None, cut }
     }
 }
 
@@ -99,7 +118,7 @@ impl State {
     }
 
     pub(super) fn import(&mut self, setting: &mut Setting, import: Import) {
-        if !import.certificate.certifies(import.subject(setting.world, self.id())) {
+        if import.cut > self.cut() || !import.certificate.certifies(import.subject(setting.world, self.id())) {
             return;
         }
         let command = match import.export {
@@ -132,8 +151,13 @@ impl State {
     }
 
     /// Whether a voter with this state may sign that for the cell `to`.
-    pub fn bears_out(&self, to: CellId, summary: &ExportSummary) -> bool {
+    pub fn bears_out(&self, to: CellId, cut: Cut, summary: &ExportSummary) -> bool {
         match *summary {
+            ExportSummary::Image { ref image, now } => {
+                self.image(cut) == Some(image) && self.game.tick().0 <= now.0.saturating_add(STALEST_TIME)
+            }
+            // An earlier number would hide that this came after the cut.
+            _ if cut != self.cut() => false,
             ExportSummary::Delivery { number, floor, traveller, ref past } => {
                 self.border.delivery(number).is_some_and(|(bound_for, it)| {
                     (bound_for, Hash::of(&encode(&it.traveller))) == (to, traveller)
@@ -247,7 +271,7 @@ mod tests {
         let signs = |to, alter: fn(&mut Delivery)| {
             let mut delivery = delivery.clone();
             alter(&mut delivery);
-            source.bears_out(to, &Export::Delivery(delivery).summary())
+            source.bears_out(to, Cut(0), &Export::Delivery(delivery).summary())
         };
         let to = destination.id();
         assert!(signs(to, |_| ()) && !signs(source.id(), |_| ()));
@@ -255,13 +279,15 @@ mod tests {
         assert!(!signs(to, |it| it.number = TransferNumber::LAST) && !signs(to, |it| it.floor = TransferNumber::LAST));
 
         let (player, departure) = (delivery.traveller.player, Departure { number: delivery.number, epoch: Epoch(1) });
-        assert!(
-            !destination.bears_out(source.id(), &ExportSummary::Notice(TransferNotice::Delivered(departure, player)))
-        );
+        assert!(!destination.bears_out(
+            source.id(),
+            Cut(0),
+            &ExportSummary::Notice(TransferNotice::Delivered(departure, player))
+        ));
         for notice in
             [TransferNotice::Moved(player, Whereabouts { cell: to, crossings: 9 }), TransferNotice::Noted(player, 9)]
         {
-            assert!(!source.bears_out(to, &ExportSummary::Notice(notice)));
+            assert!(!source.bears_out(to, Cut(0), &ExportSummary::Notice(notice)));
         }
     }
 }

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, decode, decode_head, encode};
 
+use super::cuts::Cuts;
 use super::moderation::StoredInbox;
 
 /// The state that came with disk format 19. No command of an earlier format may change it.
@@ -15,6 +16,7 @@ pub(crate) struct Additions {
     pub base: u16,
     /// The same for each child whose founders have yet to wake, as it was at the birth.
     pub births: std::collections::BTreeMap<wire::CellId, u16>,
+    pub cuts: Cuts,
 }
 
 #[derive(Default)]

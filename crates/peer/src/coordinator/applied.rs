@@ -54,6 +54,7 @@ impl Coordinator {
                 Question::SessionRequest { login, asked, config, .. } => {
                     self.send_session_reply(desk, asker, login, asked, config)
                 }
+                Question::Cut(tag, cut) => self.show_image(desk, asker, tag, cut),
                 Question::Order(question) => self.answer_order(desk, asker, question),
                 Question::EndOfTurn(kind) => _ = self.under_way.remove(&kind),
                 Question::Login { login, asked, signature } => self.log_in(desk, asker, login, asked, signature),

@@ -12,7 +12,7 @@ use group::{Attestation, ExportCertificate, Group, Subject};
 use wire::{CellId, Index, PeerId, Time};
 
 use super::{Coordinator, Desk};
-use crate::cell::{Export, StateAhead, may_export};
+use crate::cell::{Cut, Export, StateAhead, may_export};
 use crate::env::Env;
 use crate::message::{CellMessage, Message, SigningRequest, SigningTalk};
 use crate::sizes::CROWD;
@@ -53,12 +53,12 @@ enum Stage {
 }
 
 impl Gathering {
-    fn new(env: &Env, group: &Group, (from, to): (CellId, CellId), index: Index, export: Export) -> Self {
+    fn new(env: &Env, group: &Group, (from, to): (CellId, CellId), index: Index, cut: Cut, export: Export) -> Self {
         let tell = env.routes.coordinator(to).filter(|_| matches!(export, Export::Delivery(_))).map(|it| it.id);
-        let request = SigningRequest { index, to, summary: export.summary(), tell };
+        let request = SigningRequest { index, to, summary: export.summary(), cut, tell };
         Self {
             export,
-            subject: request.summary.subject(&env.net.world, from, to),
+            subject: request.summary.subject(&env.net.world, (from, to), cut),
             request,
             certificate: ExportCertificate::for_voters_of(group.config()),
             stage: Stage::Proposed,
@@ -72,7 +72,7 @@ impl Gathering {
     }
 
     fn message(&self) -> (CellId, CellMessage) {
-        (self.request.to, CellMessage::of(self.export.clone(), self.certificate.clone()))
+        (self.request.to, CellMessage::of(self.export.clone(), self.request.cut, self.certificate.clone()))
     }
 
     fn sign(&mut self, Env { net, .. }: &Env, receipt: Option<group::Receipt>) {
@@ -106,7 +106,7 @@ impl Coordinator {
                 && let Some((state, facts)) = ahead.at((env.game, &env.net.world, env.planted), group, index)
             {
                 for (to, export) in facts.iter().filter_map(|fact| state.export_of(&env.net.world, fact)) {
-                    let mut gathering = Gathering::new(env, group, (self.cell, to), index, export);
+                    let mut gathering = Gathering::new(env, group, (self.cell, to), index, state.cut(), export);
                     // A crowd that goes home cannot afford to have each avatar sent twice.
                     gathering.request.tell.take_if(|_| self.audience.len() >= CROWD || env.net.is_backed_up());
                     open.push(gathering);
@@ -143,11 +143,14 @@ impl Coordinator {
 
     /// Sends something that the applied state bears out, as soon as it has a certificate.
     pub(super) fn export(&mut self, desk: &mut Desk, to: CellId, export: Export) {
-        let (open, config) = (&mut self.exports.open, desk.group.config());
+        let (open, config, cut) = (&mut self.exports.open, desk.group.config(), desk.state.cut());
         let earlier = open.extract_if(.., |it| it.request.to == to && it.export.repeats(&export)).next();
         let mut gathering = earlier
-            .filter(|it| it.certificate.is_for(config))
-            .unwrap_or_else(|| Gathering::new(desk.env, desk.group, (self.cell, to), desk.group.applied(), export));
+            // Voters sign only with the number that they have now.
+            .filter(|it| it.certificate.is_for(config) && (it.request.cut == cut || it.certificate.names_a_majority()))
+            .unwrap_or_else(|| {
+                Gathering::new(desk.env, desk.group, (self.cell, to), desk.group.applied(), cut, export)
+            });
         gathering.stage = Stage::Due;
         gathering.sign(desk.env, None);
         for voter in config.voters().filter(|it| gathering.lacks(it.contact.id)) {
@@ -166,6 +169,7 @@ impl Coordinator {
             gathering.certificate.add(subject, voter, attestation);
         }
         self.send_certified(desk);
+        self.on_image_signed(desk, voter, subject, attestation);
     }
 
     fn send_certified(&mut self, desk: &mut Desk) {

@@ -81,9 +81,9 @@ impl Coordinator {
             if desk.env.routes.knows_signers(import.from, &import.certificate) {
                 return self.take_import(desk, import);
             }
-            let Import { from, export, certificate, .. } = import;
+            let Import { from, export, certificate, cut, .. } = import;
             let again =
-                CellRequest::FromCell { from, hint: Hint::default(), body: CellMessage::of(export, certificate) };
+                CellRequest::FromCell { from, hint: Hint::default(), body: CellMessage::of(export, cut, certificate) };
             desk.env.routes.seek_signers(&mut desk.env.net, from, Some((teller, Message::Request(self.cell, again))));
         }
     }

@@ -13,6 +13,7 @@ mod births;
 mod budget;
 mod capacity;
 mod cascade;
+mod cuts;
 mod drafts;
 mod exports;
 mod imports;
@@ -94,6 +95,7 @@ enum Repeatable {
 enum Question {
     Audit(Tag),
     Snapshot(Tag),
+    Cut(Tag, crate::cell::Cut),
     SessionRequest { login: Login, asked: u32, config: Index, fresh_at: Option<Version> },
     Invites { serial: u32, maker: PeerId },
     Admission(PeerId, wire::CodeId),
@@ -137,6 +139,7 @@ pub(crate) struct Coordinator {
     outbox: CellOutbox,
     exports: Exports,
     imports: Imports,
+    cutting: cuts::Cutting,
     births: Map<CellId, Birth>,
     pub custodian: Custodian,
     questions: Vec<(Contact, Question, Awaited)>,
@@ -178,6 +181,7 @@ impl Coordinator {
             outbox: CellOutbox::left_in(now, desk.state),
             exports: Exports::default(),
             imports: Imports::default(),
+            cutting: Default::default(),
             births: Map::default(),
             custodian: Custodian::left_in(desk),
             questions: Vec::new(),
@@ -276,15 +280,16 @@ impl Coordinator {
             CellRequest::Expect { from: home, hint, vitals } => self.on_expect(desk, from, vitals, (home, hint)),
             CellRequest::Invited(home) => self.on_invited(desk, from, home),
             CellRequest::Enter(entrance) => self.on_enter(desk, from, *entrance),
-            CellRequest::Audit(_) | CellRequest::Snapshot(_)
+            CellRequest::Audit(_) | CellRequest::Snapshot(_) | CellRequest::Cut(..)
                 if self
                     .questions
                     .iter()
-                    .filter(|(_, it, _)| matches!(it, Question::Audit(_) | Question::Snapshot(_)))
+                    .filter(|(_, it, _)| matches!(it, Question::Audit(_) | Question::Snapshot(_) | Question::Cut(..)))
                     .count()
                     >= MAX_AUDITS => {}
             CellRequest::Audit(tag) => self.ask(now, from, Question::Audit(tag)),
             CellRequest::Snapshot(tag) => self.on_snapshot_request(&desk.env.net, from, tag),
+            CellRequest::Cut(tag, cut) => self.on_cut_request(desk, from, tag, cut),
             CellRequest::Mail(serial, mail, login) => self.on_mail(desk, from, serial, mail, login.0),
             CellRequest::Thaw(ward, ThawTalk::Ask) if ward == self.cell => {
                 if desk.group.config().on_peer(from.id).is_some() {

@@ -31,6 +31,7 @@ impl Coordinator {
             Question::Invites { .. } | Question::Admission(..) | Question::Inbox(_) => self.queue.len(),
             Question::EndOfTurn(_) | Question::Login { .. } | Question::Mail(..) => self.queue.len(),
             Question::Audit(_) | Question::Snapshot(_) | Question::SessionRequest { .. } | Question::Order(_) => 0,
+            Question::Cut(..) => 0,
         };
         self.questions.push((asker, question, Awaited::Commands(ahead)));
         self.propose_by = now;
@@ -92,6 +93,7 @@ impl Coordinator {
         let count = self.queue.iter().take_while(fits).count();
         let mut commands = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
         let withheld = withhold_unvouched(desk, &mut commands);
+        commands.extend(self.cut_for(desk, &commands));
         let mut proposal = Proposal { tick: desk.clock.tick_at(now), commands };
         desk.env.alter(|lie, env| lie.proposes(env, desk.group, desk.state, &mut proposal));
         countersign(desk, &mut proposal.commands);

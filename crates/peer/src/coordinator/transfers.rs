@@ -6,8 +6,8 @@ use protocol::Refusal;
 use wire::{Bytes, CellId, Contact, Epoch, Hash, PeerId, PlayerId, Signature, Time};
 
 use super::{Coordinator, Desk};
-use crate::cell::{Command, Export, FencingToken, Import, RequestKey, TransferNotice};
-use crate::message::{Answer, CellMessage, CellRequest, Hint, Message};
+use crate::cell::{Command, Export, FencingToken, RequestKey, TransferNotice};
+use crate::message::{Answer, CellMessage, CellRequest, Certified, Hint, Message};
 use crate::net::Net;
 
 /// The source gives up after this long, so the player is back in play within five seconds. It always waits for one commit.
@@ -176,8 +176,7 @@ impl Coordinator {
         body: CellMessage,
     ) {
         let now = desk.env.net.now;
-        let import =
-            |export, certificate: Box<_>| Import { from, export, certificate: *certificate, endorsement: None };
+        let import = |export, certified: Box<Certified>| certified.import(from, export);
         let notice = |notice, certificate| import(Export::Notice(notice), certificate);
         match body {
             CellMessage::Later { player, wait_ms, successor } => {

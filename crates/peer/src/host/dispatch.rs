@@ -8,7 +8,7 @@ use super::Host;
 use super::membership::seats::Seat;
 use super::recovery::sleeping::Objection;
 use super::replica::Replica;
-use crate::cell::{Clock, Export, Import};
+use crate::cell::{Clock, Export};
 use crate::env::Env;
 use crate::message::{
     Answer, Assertion, CellMessage, CellRequest, FeedTalk, Message, RouteTalk, SigningTalk, ThawTalk, VettingTalk,
@@ -134,12 +134,17 @@ impl Host {
         }
     }
 
+    /// A replica that has a coordinator knows its cell's voters better than witnesses do.
+    pub fn name_signers(&self, env: &mut Env, cell: CellId) {
+        let is_led = self.replicas.get(&cell).is_some_and(|it| it.group.coordinator().is_some());
+        if let Some(own) = self.hint(&env.net, cell).filter(|_| is_led) {
+            env.routes.prefer_own_signers(&env.net, cell, &own);
+        }
+    }
+
     pub fn on_vetting(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: VettingTalk) {
-        let is_led = |source| self.replicas.get(source).is_some_and(|it| it.group.coordinator().is_some());
-        if let VettingTalk::Endorse { source, .. } = &talk
-            && let Some(own) = self.hint(&env.net, *source).filter(|_| is_led(source))
-        {
-            env.routes.prefer_own_signers(&env.net, *source, &own);
+        if let VettingTalk::Endorse { source, .. } = &talk {
+            self.name_signers(env, *source);
         }
         if let Some((sender, message)) = self.touch(cell).and_then(|replica| replica.on_vetting(env, from, talk)) {
             self.on_group(env, sender, cell, message);
@@ -195,11 +200,10 @@ impl Host {
             let relayed = CellRequest::Relayed { from: source, hint: hint.clone(), player, id };
             env.net.send(&coordinator, Message::Request(cell, relayed));
         }
-        if let CellRequest::FromCell { from: source, body: CellMessage::Deliver(delivery, certificate), .. } = &request
+        if let CellRequest::FromCell { from: source, body: CellMessage::Deliver(delivery, certified), .. } = &request
             && let Some(replica) = self.touch(cell).filter(|it| it.group.role() == Role::Follower)
         {
-            let (export, certificate) = (Export::Delivery(delivery.clone()), (**certificate).clone());
-            replica.on_stray_delivery(env, from, Import { from: *source, export, certificate, endorsement: None });
+            replica.on_stray_delivery(env, from, certified.clone().import(*source, Export::Delivery(delivery.clone())));
         }
         let replica = self.touch(cell).filter(|_| env.net.condition() != Condition::Sick);
         if replica

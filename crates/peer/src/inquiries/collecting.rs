@@ -33,6 +33,10 @@ pub enum Collect {
     Standings(u64),
     /// The cell and the tick of each of its replicas. A peer of protocol 22 does not answer.
     Clocks(Contact),
+    /// The cell's image for this number, which it takes up first. See [`crate::cuts`].
+    Cut(CellId, crate::cell::Cut),
+    /// The cell's voters who are not known to be down, and whether it has a coordinator.
+    Hosts(CellId),
 }
 
 /// Who rules the world and who is out of it.
@@ -49,6 +53,7 @@ impl Collect {
     pub(super) fn ask(self, net: &mut Net, serial: Tag) {
         match self {
             Self::Friends | Self::Lineage | Self::Uptime | Self::IsOut(_) | Self::Standings(_) => {}
+            Self::Cut(..) | Self::Hosts(_) => {}
             Self::Part(friend, part) => net.send(&friend, Message::Copies(CopyTalk::CollectPart { serial, part })),
             Self::Clocks(friend) => net.send(&friend, Message::Copies(CopyTalk::Clocks { serial })),
             Self::Tips(friend) => net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell: None })),

@@ -4,6 +4,7 @@
 mod ceilings;
 mod changes;
 mod collecting;
+mod cutting;
 mod posting;
 mod reading;
 
@@ -80,6 +81,7 @@ impl Inquiry {
 pub(crate) enum Subject {
     Audit,
     Snapshot,
+    Cut(crate::cell::Cut),
     Copy(Outline),
     /// Of all cells.
     Changes,
@@ -262,6 +264,7 @@ impl Inquiries {
             match inquiry.subject {
                 Subject::Audit => _ = env.request(inquiry.cell, CellRequest::Audit(inquiry.serial)),
                 Subject::Snapshot => _ = env.request(inquiry.cell, CellRequest::Snapshot(inquiry.serial)),
+                Subject::Cut(cut) => _ = env.request(inquiry.cell, CellRequest::Cut(inquiry.serial, cut)),
                 Subject::Mail(ref mail) => {
                     _ = env.request(
                         inquiry.cell,

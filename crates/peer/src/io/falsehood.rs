@@ -72,7 +72,7 @@ pub enum Falsehood {
     SeatOwnGuests,
     /// To a friend who keeps copies: here is one of a far later epoch, or with a far longer log.
     InflateCopy,
-    /// The same, with only one entry more than there is.
+    /// The same, with only one entry more than there is. To a backup: here is my cell's image.
     ForgeCopy,
     /// To whoever gathers the overview: the root is frozen.
     InventFrozen,

@@ -114,7 +114,8 @@ impl Entries {
         if env.net.rng.bool() {
             endorsement.by = env.net.rng.choice(&group.config().members)?.contact.id;
         }
-        Some(vec![Command::Import(Box::new(Import { from, export, certificate, endorsement: Some(endorsement) }))])
+        let import = Import { from, export, certificate, endorsement: Some(endorsement), cut: Default::default() };
+        Some(vec![Command::Import(Box::new(import))])
     }
 
     fn in_the_name_of(&self, env: &mut Env, state: &State, victim: PlayerId, lie: Falsehood) -> Option<Vec<Command>> {

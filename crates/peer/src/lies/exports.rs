@@ -54,15 +54,19 @@ impl Altered for Exports {
 
 fn request(env: &mut Env, (from, to): (CellId, CellId), hint: Hint, export: Export) -> CellRequest {
     let certificate = certify(env, (from, to), &export);
-    CellRequest::FromCell { from, hint, body: CellMessage::of(export, certificate) }
+    CellRequest::FromCell { from, hint, body: CellMessage::of(export, Default::default(), certificate) }
 }
 
 /// A certificate that is sound in itself: of a group of the liar alone, or with eight keys that it has just drawn.
 pub(super) fn certify(env: &mut Env, (from, to): (CellId, CellId), export: &Export) -> ExportCertificate {
+    let subject = export.summary().subject(&env.net.world, (from, to), Default::default());
+    certify_subject(env, subject)
+}
+
+pub(super) fn certify_subject(env: &mut Env, subject: group::Subject) -> ExportCertificate {
     let drawn = if env.net.rng.bool() { 8 } else { 0 };
     let mut keys = Vec::from_iter((0..drawn).map(|_| Identity::from_secret(random_bytes(env))));
     keys.push(Identity::clone(&env.net.identity));
-    let subject = export.summary().subject(&env.net.world, from, to);
     let mut certificate = ExportCertificate::unsigned(keys.iter().map(Identity::id).collect());
     for key in &keys[drawn / 2..] {
         certificate.add(subject, key.id(), certificate.attest(key, subject, None));

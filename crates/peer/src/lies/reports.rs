@@ -2,14 +2,14 @@
 
 use group::{Checkpoint, Entry, Group, LogHash, Payload};
 use protocol::Tag;
-use wire::{Bytes, CellId, Contact, Epoch, Index, decode, encode};
+use wire::{Bytes, CellId, Contact, Epoch, Index, Tick, decode, encode};
 
 use crate::Falsehood;
 use crate::backup::{Outline, Patch, Snapshot};
-use crate::cell::{State, tree};
+use crate::cell::{ExportSummary, Image, State, tree};
 use crate::env::{Altered, Env};
 use crate::figures::Figures;
-use crate::message::{Answer, CopyTalk, Message, OverviewTalk};
+use crate::message::{Answer, CellRequest, CopyTalk, CutAnswer, Message, OverviewTalk, ShownImage};
 use crate::overview::sum_message;
 
 /// The fields of a [`Snapshot`].
@@ -27,6 +27,15 @@ impl Altered for Reports {
                 if env.may_tell(Falsehood::InflateCopy) || env.may_tell(Falsehood::ForgeCopy) =>
             {
                 self.wanted.push((cell, from, serial))
+            }
+            Message::Request(cell, CellRequest::Cut(serial, cut)) if env.tells(cell, Falsehood::ForgeCopy) => {
+                let (now, (openings, epoch_history)) = (Tick(0), Default::default());
+                let image = Image { upto: cut, ..Image::default() };
+                let subject =
+                    ExportSummary::Image { image: image.clone(), now }.subject(&env.net.world, (cell, cell), cut);
+                let certificate = super::exports::certify_subject(env, subject);
+                let shown = Box::new(ShownImage { image, now, openings, epoch_history, certificate });
+                env.net.answer(&from, cell, Answer::Cut(serial, CutAnswer::Image(shown)));
             }
             Message::Overview(OverviewTalk::Count { depth, .. }) if env.tells(tree::ROOT, Falsehood::InventFrozen) => {
                 let mut figures = Box::<Figures>::default();

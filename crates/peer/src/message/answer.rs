@@ -82,6 +82,7 @@ pub(crate) enum Answer {
     InTransit(Whereabouts, Login),
     /// This cell is frozen, and its log has a departure of your avatar for that one. Ask there too.
     MayHaveGone(CellId, Hint),
+    Cut(Tag, super::CutAnswer),
 }
 
 impl Answer {

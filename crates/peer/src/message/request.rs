@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature, Version};
 
 use super::{Appended, Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
-use crate::cell::{Complaint, Delivery, Departure, Export, Login, RequestKey, Start, TransferNotice, Whereabouts};
+use crate::cell::{
+    Complaint, Cut, Delivery, Departure, Export, Import, Login, RequestKey, Start, TransferNotice, Whereabouts,
+};
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
 pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
@@ -93,6 +95,8 @@ pub(crate) enum CellRequest {
         last: wire::Rank,
         next: Option<Box<wire::Order>>,
     },
+    /// From a backup: take up this number, and show your image for it.
+    Cut(Tag, Cut),
 }
 
 impl CellRequest {
@@ -102,7 +106,7 @@ impl CellRequest {
             Self::Apply(_) => Needs::Nothing,
             Self::FromCell { .. } => Needs::Seat,
             Self::AskApproval(_) => Needs::Lineage,
-            Self::Moderation(..) | Self::Order { .. } => Needs::Admission,
+            Self::Moderation(..) | Self::Order { .. } | Self::Cut(..) => Needs::Admission,
             Self::Approach { .. } | Self::Relayed { .. } | Self::Unanswered(_) => Needs::Admission,
             Self::Thaw(_, talk) => match talk {
                 ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,
@@ -165,12 +169,12 @@ pub(crate) enum CellMessage {
         successor: Option<Contact>,
     },
     /// With too few signatures, it is ahead of its commit, and the rest come as `Attested`.
-    Deliver(Box<Delivery>, Box<ExportCertificate>),
-    Delivered(Departure, PlayerId, Box<ExportCertificate>),
+    Deliver(Box<Delivery>, Box<Certified>),
+    Delivered(Departure, PlayerId, Box<Certified>),
     /// To an avatar's home.
-    Moved(PlayerId, Whereabouts, Box<ExportCertificate>),
+    Moved(PlayerId, Whereabouts, Box<Certified>),
     /// From it: it knows of this many crossings.
-    Noted(PlayerId, u64, Box<ExportCertificate>),
+    Noted(PlayerId, u64, Box<Certified>),
     /// From a neighbour, only so that its sender is believed by the time that it has a traveller.
     Hello,
     /// From any voter that a traveller has approached: my disk works, and I follow this coordinator. A majority's stand for `Reserved`.
@@ -185,9 +189,22 @@ pub(crate) enum CellMessage {
     Attested(Subject, Box<Attestation>),
 }
 
+/// What goes with every export. The number is signed too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Certified {
+    pub cut: Cut,
+    pub certificate: ExportCertificate,
+}
+
+impl Certified {
+    pub fn import(self, from: CellId, export: Export) -> Import {
+        Import { from, export, certificate: self.certificate, endorsement: None, cut: self.cut }
+    }
+}
+
 impl CellMessage {
-    pub fn of(export: Export, certificate: ExportCertificate) -> Self {
-        let certificate = Box::new(certificate);
+    pub fn of(export: Export, cut: Cut, certificate: ExportCertificate) -> Self {
+        let certificate = Box::new(Certified { cut, certificate });
         match export {
             Export::Delivery(delivery) => Self::Deliver(delivery, certificate),
             Export::Notice(TransferNotice::Delivered(departure, player)) => {

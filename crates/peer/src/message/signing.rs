@@ -4,7 +4,7 @@ use group::{Attestation, Subject};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Contact, Index, PeerId};
 
-use crate::cell::ExportSummary;
+use crate::cell::{Cut, ExportSummary};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum SigningTalk {
@@ -20,6 +20,7 @@ pub(crate) struct SigningRequest {
     pub index: Index,
     pub to: CellId,
     pub summary: ExportSummary,
+    pub cut: Cut,
     /// That cell's coordinator, if a player waits. It is sent the signature too.
     pub tell: Option<PeerId>,
 }

@@ -58,13 +58,13 @@ impl Allowances {
             _ => link::MAX_MESSAGE,
         };
         let chunks = chunks_named(message);
-        if len > longest || chunks > game::MAX_CHUNKS {
+        if len > longest || chunks > crate::cell::MAX_LISTED {
             return false;
         }
         let listing = (chunks > LONG_LIST).then(|| LISTED_CHUNK * chunks as u32);
         let Some(cost) = cost_of(message).max(listing) else { return true };
         let accounts: &[_] = match message {
-            Message::Request(_, CellRequest::Snapshot(_)) => &[Account::Backup],
+            Message::Request(_, CellRequest::Snapshot(_) | CellRequest::Cut(..)) => &[Account::Backup],
             Message::Admission(AdmissionTalk::Who | AdmissionTalk::Lineage(..))
             | Message::Bans(BanTalk::Compare { .. }) => &[Account::Other, Account::Poll],
             _ => &[Account::Other],
@@ -141,7 +141,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Request(_, CellRequest::Unanswered(_)) => 250,
         Message::Vetting(_, VettingTalk::Recruit(_)) => 5,
         Message::Request(_, CellRequest::Moderation(..) | CellRequest::AskApproval(_)) => 100,
-        Message::Request(_, CellRequest::Order { .. }) => 50,
+        Message::Request(_, CellRequest::Order { .. } | CellRequest::Cut(..)) => 50,
         Message::Bans(BanTalk::Want { .. } | BanTalk::IsApproved(_)) => 400,
         Message::Bans(_) => 100,
         // A whole view, or many events.

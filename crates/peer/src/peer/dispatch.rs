@@ -206,6 +206,10 @@ impl Peer {
             Message::Answer(cell, Answer::Snapshot(serial, snapshot)) if snapshot.cell == cell => {
                 self.inquiries.on_snapshot(&mut env.net, serial, &snapshot)
             }
+            Message::Answer(cell, Answer::Cut(serial, answer)) => {
+                host.name_signers(env, cell);
+                self.inquiries.on_cut(env, from, serial, cell, answer)
+            }
             Message::Answer(cell, Answer::Copy(serial, it)) => self.inquiries.on_copy(&mut env.net, serial, cell, &it),
             Message::Answer(cell, Answer::Afar(serial, proposals, scene, hashes)) if scene.cell == cell => {
                 self.inquiries.on_stale_read(env, &mut self.player, from.id, serial, proposals, (scene, hashes.0))

@@ -252,7 +252,7 @@ pub fn delivers_an_avatar(head: &[u8]) -> bool {
 }
 
 pub fn has_a_whole_certificate(head: &[u8]) -> bool {
-    matches!(message_in(head), Some(Message::Request(_, CellRequest::FromCell { body: CellMessage::Deliver(_, it), .. })) if it.names_a_majority())
+    matches!(message_in(head), Some(Message::Request(_, CellRequest::FromCell { body: CellMessage::Deliver(_, it), .. })) if it.certificate.names_a_majority())
 }
 
 pub fn tells_of_expulsions(head: &[u8]) -> bool {
@@ -287,7 +287,7 @@ impl Peer {
             |to, body| Message::Request(to, CellRequest::FromCell { from: cell, hint: hint(vec![me]), body });
         let export = |to, export| {
             let import = Import::on_the_word_of(&self.env.net.identity, &world, (cell, to), export);
-            from_cell(to, CellMessage::of(import.export, import.certificate))
+            from_cell(to, CellMessage::of(import.export, import.cut, import.certificate))
         };
         let number = if matches!(lie, Lie::DeliverLast { .. }) { TransferNumber::LAST } else { TransferNumber::FIRST };
         let far = |cell| Whereabouts { cell, crossings: 1 << 40 };

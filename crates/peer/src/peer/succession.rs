@@ -1,7 +1,8 @@
 //! What a shell asks of its peer on the way to a successor.
 
+use group::Standing;
 use protocol::{Reply, Tag};
-use wire::{Data, Set, encode};
+use wire::{Contact, Data, Set, encode};
 
 use crate::admission::{Asker, Completeness};
 use crate::authority;
@@ -79,6 +80,14 @@ impl Peer {
                         Standings::Whole(authority::records_of(&net.orders, &net.lineages))
                     }
                 })
+            }
+            Collect::Cut(cell, cut) => return self.inquiries.begin(net, client, tag, cell, Subject::Cut(cut)),
+            Collect::Hosts(cell) => {
+                let hint =
+                    self.host.hint(net, cell).or_else(|| self.env.routes.hint(cell).cloned()).unwrap_or_default();
+                let is_in_reach = |it: &Contact| net.standing(it.id) != Standing::Down;
+                let is_led = !hint.is_stranded() && hint.coordinator.as_ref().is_some_and(is_in_reach);
+                encode(&(Vec::from_iter(hint.voters.into_iter().filter(is_in_reach)), is_led))
             }
             _ => return self.inquiries.begin(net, client, tag, tree::ROOT, Subject::Collect(Box::new(what))),
         };

@@ -1,9 +1,11 @@
 //! What is kept only so that the logs of earlier releases come to the bytes that they always did. Nothing proposes these commands.
 
 mod dating;
+mod imports;
 
 use wire::{Order, RulesId, encoded_len};
 
+pub(super) use self::imports::OldImport;
 use super::{Setting, State};
 
 impl State {

@@ -31,7 +31,7 @@ const SLOW_SYNC: Duration = Duration::from_millis(60);
 /// A seat whose copy is done costs no uplink, and may wait long: its inviter may have died. It holds up no other.
 const MAX_INVITED: usize = 256;
 /// The chunks that one peer's open invitations may name between them. Each is kept track of, here yet or not.
-const MAX_LISTED: usize = 2 * game::MAX_CHUNKS;
+const MAX_LISTED: usize = 2 * crate::cell::MAX_LISTED;
 
 pub(crate) fn prepared_key(cell: CellId) -> Key {
     Key { shelf: cell.0, slot: group::records::SPARE.start }

@@ -22,6 +22,17 @@ impl Replica {
             })
     }
 
+    /// A number that another cell's voters have signed must be taken up, or its import could never count.
+    pub(super) fn takes_cut(&self, Env { net, .. }: &Env, index: Index, commands: &[Command]) -> bool {
+        commands.iter().all(|command| {
+            let &Command::Cut { number, after } = command else { return true };
+            let brings_it =
+                |it: &Import| it.cut >= number && it.certificate.certifies(it.subject(&net.world, self.cell));
+            index.0.checked_sub(1) == Some(after.0)
+                && (number.is_plausible(net.date()) || imports_among(commands).any(brings_it))
+        })
+    }
+
     /// Whether an honest entry at `index` is countersigned, and by voters of whom we know.
     fn can_be_proven(&mut self, env: &mut Env, index: Index) -> bool {
         self.group.config_at(index).is_some()

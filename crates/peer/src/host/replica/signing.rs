@@ -68,7 +68,7 @@ impl Replica {
             let is_open = request.index > self.group.applied();
             let Some(receipt) = self.group.receipt_for(request.index, receipt).filter(|_| is_open) else { return true };
             let state = ahead.at((env.game, &env.net.world, env.planted), &self.group, request.index);
-            if state.is_some_and(|(state, _)| state.bears_out(request.to, &request.summary)) {
+            if state.is_some_and(|(state, _)| state.bears_out(request.to, request.cut, &request.summary)) {
                 self.sign(env, asker, request, Some(receipt));
             }
             false
@@ -83,7 +83,8 @@ impl Replica {
         let Some(signing) = &mut self.signing else { return };
         signing.ahead.keep_up((env.game, &env.net.world, env.planted), &self.group);
         for (asker, request) in Vec::from_iter(signing.requests.extract_if(.., |(_, it)| it.index <= applied)) {
-            if self.rouse(env, applied).is_some_and(|it| it.state.bears_out(request.to, &request.summary)) {
+            if self.rouse(env, applied).is_some_and(|it| it.state.bears_out(request.to, request.cut, &request.summary))
+            {
                 self.sign(env, &asker, &request, None);
             }
         }
@@ -91,7 +92,7 @@ impl Replica {
     }
 
     fn sign(&self, Env { net, .. }: &mut Env, asker: &Contact, request: &SigningRequest, receipt: Option<Receipt>) {
-        let subject = request.summary.subject(&net.world, self.cell, request.to);
+        let subject = request.summary.subject(&net.world, (self.cell, request.to), request.cut);
         let unsigned = ExportCertificate::for_voters_of(self.group.config());
         let attestation = Box::new(unsigned.attest(&net.identity, subject, receipt));
         // A handshake would take longer than the way through our coordinator.

@@ -9,7 +9,7 @@ use group::{Attestation, ExportCertificate, Role, Standing, Subject};
 use wire::{CellId, Contact, Epoch, Index, PeerId, Time};
 
 use super::Replica;
-use crate::cell::{Command, Delivery, Export, Import, Receipt, TransferNumber};
+use crate::cell::{Command, Cut, Delivery, Export, Import, Receipt, TransferNumber};
 use crate::env::Env;
 use crate::message::{CellMessage, CellRequest, Hint, Message, SigningRequest, SigningTalk, VettingTalk};
 use crate::sizes::{CROWD, SHED_FLOOR};
@@ -45,6 +45,7 @@ struct Leaving {
 struct Carried {
     to: CellId,
     delivery: Box<Delivery>,
+    cut: Cut,
     subject: Subject,
     certificate: ExportCertificate,
 }
@@ -95,36 +96,38 @@ impl Replica {
         if env.net.is_backed_up() {
             return Some(leaving);
         }
-        let border = &self.rouse(env, self.group.applied())?.state.border;
+        let state = &self.rouse(env, self.group.applied())?.state;
+        let (border, cut) = (&state.border, state.cut());
         let late = Vec::from_iter(leaving.open.iter().filter_map(|&it| border.delivery(it)).take(MAX_CARRIED));
         leaving.open = border.outbound.keys().rev().copied().collect();
         leaving.carried.retain(|it| late.iter().any(|(_, late)| late.number == it.delivery.number));
+        leaving.carried.retain(|it| it.cut == cut || it.certificate.names_a_majority());
         // A follower there presses for one at a time.
         for (nth, (to, delivery)) in late.into_iter().enumerate() {
             match leaving.carried.iter().find(|it| it.delivery.number == delivery.number) {
                 Some(carried) => self.carry(env, carried, nth == 0),
-                None => leaving.carried.push(self.gather(env, to, Box::new(delivery))),
+                None => leaving.carried.push(self.gather(env, to, cut, Box::new(delivery))),
             }
         }
         (!leaving.open.is_empty() || self.group.applied() < leaving.last).then_some(leaving)
     }
 
-    fn gather(&self, env: &mut Env, to: CellId, delivery: Box<Delivery>) -> Carried {
+    fn gather(&self, env: &mut Env, to: CellId, cut: Cut, delivery: Box<Delivery>) -> Carried {
         let summary = Export::Delivery(delivery.clone()).summary();
-        let subject = summary.subject(&env.net.world, self.cell, to);
+        let subject = summary.subject(&env.net.world, (self.cell, to), cut);
         let request =
-            SigningTalk::Sign(Box::new(SigningRequest { index: self.group.applied(), to, summary, tell: None }));
+            SigningTalk::Sign(Box::new(SigningRequest { index: self.group.applied(), to, summary, cut, tell: None }));
         self.group
             .config()
             .voters()
             .for_each(|it| env.net.send(&it.contact, Message::Signing(self.cell, request.clone())));
         env.routes.search(&mut env.net, to);
-        Carried { to, delivery, subject, certificate: ExportCertificate::for_voters_of(self.group.config()) }
+        Carried { to, delivery, cut, subject, certificate: ExportCertificate::for_voters_of(self.group.config()) }
     }
 
-    fn carry(&self, env: &mut Env, Carried { to, delivery, certificate, .. }: &Carried, to_all: bool) {
+    fn carry(&self, env: &mut Env, Carried { to, delivery, cut, certificate, .. }: &Carried, to_all: bool) {
         if certificate.names_a_majority() {
-            let body = CellMessage::Deliver(delivery.clone(), Box::new(certificate.clone()));
+            let body = CellMessage::of(Export::Delivery(delivery.clone()), *cut, certificate.clone());
             let request = CellRequest::FromCell { from: self.cell, hint: env.net.hint_of(&self.group), body };
             match env.routes.vouched(env.net.now, *to).filter(|it| to_all && it.coordinator.is_some()) {
                 Some(hint) => {
@@ -164,8 +167,9 @@ impl Replica {
             let (epoch, now) = (self.group.epoch(), env.net.now);
             return self.travellers.arriving = Some(Box::new(Arriving { import, epoch, since: now, pass_on_at: now }));
         }
-        let Import { from, export, certificate, .. } = import;
-        let again = CellRequest::FromCell { from, hint: Hint::default(), body: CellMessage::of(export, certificate) };
+        let Import { from, export, certificate, cut, .. } = import;
+        let again =
+            CellRequest::FromCell { from, hint: Hint::default(), body: CellMessage::of(export, cut, certificate) };
         env.routes.seek_signers(&mut env.net, from, Some((teller, Message::Request(self.cell, again))));
     }
 

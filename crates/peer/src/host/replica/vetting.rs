@@ -206,6 +206,7 @@ impl Replica {
         let takes_obsolete = || self.group.predates_certificates() && self.depends_on(env, sender);
         is_timely
             && (!commands.iter().any(Command::is_obsolete) || takes_obsolete())
+            && self.takes_cut(env, index, &commands)
             && self.takes_imports(env, sender, index, &commands)
     }
 
