@@ -4,7 +4,6 @@
 //!
 //! - a new action, *shout*, which is heard as a line of chat;
 //! - a new field, how often each player has shouted, in a saved cell and in an avatar that crosses a border;
-//! - a new field at the end of every request between peers, from its first start on;
 //! - a slower plank, in the tables of its [`order`].
 
 mod cell;
@@ -70,10 +69,6 @@ impl Game for Next {
 
     fn first_base(&self) -> RulesId {
         Driftmoor.first_base()
-    }
-
-    fn later_fields(&self) -> &'static [u8] {
-        &[1]
     }
 
     fn read_tables(&self, in_force: &[u8], text: &str) -> Result<Tables, String> {

@@ -8,7 +8,7 @@ use protocol::Tag;
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature, Version};
 
-use super::{Appended, Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
+use super::{Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
 use crate::cell::{
     Complaint, Cut, Delivery, Departure, Export, Import, Login, RequestKey, Start, TransferNotice, Whereabouts,
 };
@@ -36,7 +36,7 @@ pub(crate) enum CellRequest {
     },
     /// Still watching.
     Stay,
-    Goodbye(Appended<Login>),
+    Goodbye(Login),
     /// This relay has gone quiet.
     Starved(PeerId),
     Audit(Tag),
@@ -53,7 +53,7 @@ pub(crate) enum CellRequest {
     Gauged(Vitals),
     Snapshot(Tag),
     /// With the sender's login, unless it has yet to log in.
-    Mail(Tag, Box<crate::cell::Mail>, Appended<Login>),
+    Mail(Tag, Box<crate::cell::Mail>, Option<Login>),
     /// To the home of an invite's maker: let me in.
     Apply(Box<Application>),
     /// With a number that comes back in the answer.
@@ -140,8 +140,7 @@ pub(crate) struct Entrance {
     /// In a crowd, how far the player's view has got, if that is fresh. Then only a cell that has not got so far need reply.
     pub fresh_at: Option<Version>,
     /// The epoch of `seen` has committed at least so far.
-    #[serde(skip_serializing_if = "Appended::is_absent")]
-    pub reached: Appended<Index>,
+    pub reached: Option<Index>,
 }
 
 /// Between cells. Each may be repeated at any time.

@@ -72,7 +72,6 @@ impl Peer {
             wall_clock: (now, date),
             lineages,
             orders,
-            later_fields: game.later_fields(),
             me,
             links: Links::new(&identity, &world, game.base(), rng.fork(), now),
             overlay: Overlay::new(me.id, known, rng.fork(), now)
