@@ -87,7 +87,7 @@ async fn try_to_save(game: &'static dyn Game, dir: &Path, file: &Path) -> Result
         let collection = super::cut::collect(client, collector).await?;
         gaps = collection.gaps(game, world)?;
         let date = UNIX_EPOCH.elapsed().unwrap_or_default();
-        folder.own_records.push(clocks_record(date, collection.ticks.into_iter()));
+        folder.own_records.push(clocks_record(date, collection.ticks));
         // An avatar that is missing from the newest copies may be in an older one.
         snapshots.retain(|it| !gaps.lacking.is_empty() && collection.images.contains_key(&it.cell));
         snapshots.extend(collection.images.into_values().chain(collection.copies));
