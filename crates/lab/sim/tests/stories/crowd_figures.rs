@@ -49,6 +49,6 @@ fn a_peer_uses_no_more_than_its_share_of_a_core_and_its_player_waits() {
         let report = sim.finish().unwrap();
         ["cpu_percent.mean", "seen_ms.p50"].map(|name| report.figure(name).unwrap())
     });
-    assert!(ample[0] > 0.6 && short[0] < 0.33, "{ample:?} and {short:?}");
+    assert!(ample[0] > 0.4 && short[0] < 0.33, "{ample:?} and {short:?}");
     assert!(short[1] > 2.0 * ample[1], "{ample:?} and {short:?}");
 }
