@@ -24,6 +24,7 @@
 
 mod cut;
 mod erased;
+mod image;
 mod inbox;
 mod patch;
 mod refound;
