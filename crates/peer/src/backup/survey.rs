@@ -191,14 +191,19 @@ impl Survey {
         uncopied.extend(self.awaited().into_iter().filter(|cell| !self.cells.contains_key(cell)));
         for ahead in self.ahead() {
             outdated.extend(self.overtaken_by(ahead));
-            let past = &ahead.border.past;
+            let (past, mut suspects) = (&ahead.border.past, Vec::new());
             if let Some(departures) = &past.departures {
-                outdated.extend(departures.iter().filter(|&(&cell, &it)| !self.has(cell, it)).map(|(&cell, _)| cell));
+                suspects.extend(departures.iter().filter(|&(&cell, &it)| !self.has(cell, it)).map(|(&cell, _)| cell));
             } else {
                 let earlier = self.cells.iter().filter(|(_, it)| it.committed.border.past.clock < past.clock);
-                outdated.extend(earlier.map(|(&cell, _)| cell).filter(|&cell| cell != ahead.id()));
-                outdated.extend(&uncopied);
+                suspects.extend(earlier.map(|(&cell, _)| cell).filter(|&cell| cell != ahead.id()));
+                suspects.extend(&uncopied);
             }
+            // Whatever left a cell after its image for a backup has a number that `ahead` has not reached.
+            let is_after = |it: &State| it.additions.cuts.image_of.max(Some(it.cut())) > Some(ahead.cut());
+            outdated.extend(
+                suspects.into_iter().filter(|it| !self.cells.get(it).is_some_and(|it| is_after(&it.committed))),
+            );
         }
         outdated
     }

@@ -291,3 +291,23 @@ fn copies_are_partial_if_they_lack_a_cell_that_was_visited_and_not_for_one_that_
         assert_eq!((new.is_partial, new.losses.missing_cells), (is_partial, [cell].into()));
     }
 }
+
+#[test]
+fn a_backup_that_one_cell_has_missed_has_only_that_one_emptied_though_there_is_no_vector_clock() {
+    let (mut history, [home, abroad, elsewhere]) = History::of_one(false);
+    history.act(home, Action::Sail { cell: elsewhere });
+    let item = history.drop_something(elsewhere);
+    history.act(elsewhere, Action::Sail { cell: home });
+    let frozen = history.backup().swap_remove(home.0 as usize);
+    history.act(home, Action::Sail { cell: abroad });
+    let mut copies = history.backup();
+    for (copy, Log { state, .. }) in copies.iter_mut().zip(&mut history.cells) {
+        state.additions.cuts.image_of = Some(crate::cell::Cut(1));
+        let ((epoch, index, _), (state, chunks)) = (copy.age(), state.checkpoint());
+        copy.checkpoint = Checkpoint { index, epoch, state, chunks, ..copy.checkpoint.clone() };
+        (copy.entries, copy.committed) = (Vec::new(), 0);
+    }
+    copies[home.0 as usize] = frozen;
+    let new = history.refound(&copies);
+    assert_eq!((things(new.cells.values()), new.losses.emptied_cells), (vec![(item, None)], [home].into()));
+}
