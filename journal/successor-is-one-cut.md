@@ -23,7 +23,7 @@ The judge replays each cell's own log, and demands just the items that its event
 | 1,200 | four | 78, 11 | 556, 0 | 97, 0 |
 
 The last rows are a real trade-off. From a stale set a cut keeps almost no later play but writings, and emptying loses half of what was owned before. The cut is the default, since it is a state that the world could have been in.
-If it lies over an hour and 1,000 events back, `refound` stops and offers both: `--newest` is the old last resort, without tracing. The old code is at `24302c33`.
+If it lies over an hour and 1,000 events back, `refound` stops and offers both: `--newest` is the old last resort, without tracing. The old code is at `24302c33`, and both measurements are at `5f662444`.
 
 ## Keeping the set fresh
 

@@ -1,4 +1,4 @@
-//! Whether a successor is a state that the world could have been in, and how much play it has.
+//! Whether a successor is a state that the world could have been in, and how fresh `copies/` keeps that.
 
 use wire::Version;
 
@@ -89,13 +89,8 @@ fn a_set_that_fits_and_any_later_copies_give_a_state_that_the_world_could_have_b
     assert!(set_back > 100, "only {set_back} went back");
 }
 
-/// Which copies a folder keeps beside the newest.
-type Policy = fn(World, &[Snapshot]) -> BTreeSet<(CellId, Age)>;
-
-const STILL_NEEDED: Policy = |world, copies| still_needed(&Driftmoor, world, copies).unwrap();
-
 /// Copies each cell once a round, so many steps `apart`. Returns by how many events the cut was behind, after each round.
-fn lags_of_the_cut(apart: u64, policy: Policy) -> Vec<u64> {
+fn lags_of_the_cut(apart: u64) -> Vec<u64> {
     let mut lags = Vec::new();
     for (seed, mut history, mut copies) in histories(10, 0) {
         for _ in 0..20 {
@@ -103,7 +98,7 @@ fn lags_of_the_cut(apart: u64, policy: Policy) -> Vec<u64> {
                 history = history.play(apart);
                 copies.push(history.cells[cell].latest.clone());
             }
-            let needed = policy(history.world, &copies);
+            let needed = still_needed(&Driftmoor, history.world, &copies).unwrap();
             let newest = copies.split_off(copies.len() - CELLS as usize);
             copies.retain(|it| needed.contains(&(it.cell, it.age())) && !newest.contains(it));
             copies.extend(newest);
@@ -118,52 +113,6 @@ fn lags_of_the_cut(apart: u64, policy: Policy) -> Vec<u64> {
 
 #[test]
 fn the_copies_that_are_still_needed_keep_a_fresh_cut_though_many_rounds_do_not_fit() {
-    let lags = lags_of_the_cut(20, STILL_NEEDED);
+    let lags = lags_of_the_cut(20);
     assert!(lags.iter().filter(|&&it| it > 0).count() > 40 && lags.iter().all(|&it| it < 60), "{lags:?}");
-}
-
-/// The second table in `journal/successor-is-one-cut.md`.
-#[test]
-#[ignore = "a measurement"]
-fn how_fresh_the_cut_stays() {
-    let last_round_that_fitted: Policy = |world, copies| {
-        let fits = |round: &&[Snapshot]| Survey::of(&Driftmoor, world, *round).unwrap().behind().is_empty();
-        let newest = copies.rchunks(CELLS as usize).next().filter(fits);
-        let mut oldest = BTreeMap::new();
-        for copy in newest.unwrap_or(copies) {
-            oldest.entry(copy.cell).or_insert(copy.age());
-        }
-        oldest.into_iter().collect()
-    };
-    for apart in [5, 20, 40] {
-        for (name, policy) in [("the last round that fitted", last_round_that_fitted), ("still needed", STILL_NEEDED)] {
-            let lags = lags_of_the_cut(apart, policy);
-            let (mean, most) = (lags.iter().sum::<u64>() as f64 / lags.len() as f64, lags.iter().max().unwrap());
-            println!("{apart} steps apart, {name}: {mean:.1} events behind, and {most} at most");
-        }
-    }
-}
-
-/// The first table in `journal/successor-is-one-cut.md`.
-#[test]
-#[ignore = "a measurement"]
-fn how_much_play_survives() {
-    let events = |new: &NewWorld| new.versions.values().map(|it| it.0).sum::<u64>();
-    let ids = |new: &NewWorld| BTreeSet::from_iter(things(new.cells.values()).into_iter().map(|(id, _)| id));
-    for steps in [20, 80, 300, 1200] {
-        for (name, count, is_a_folder) in [("folder", 0, true), ("one each", 1, false), ("four each", 4, false)] {
-            let (mut kept, mut played, mut old, mut gone, mut wrong, mut all) = (0, 0, 0, 0, 0, 0);
-            for (_, mut history, base) in histories(100, steps) {
-                let copies = history.copies_since(&base, count, is_a_folder);
-                let latest = Vec::from_iter(history.cells.iter().map(|log| log.latest.clone()));
-                let [before, new, after] = [&base, &copies, &latest].map(|it| history.refound(it));
-                (kept, played) = (kept + events(&new) - events(&before), played + events(&after) - events(&before));
-                let lasting = &ids(&before) & &ids(&after);
-                (old, gone) = (old + lasting.len(), gone + (&lasting - &ids(&new)).len());
-                (wrong, all) = (wrong + usize::from(history.audit(&new).is_err()), all + 1);
-            }
-            let share = 100 * kept / played;
-            println!("{steps} steps, {name}: {share}% of events, {gone} of {old} things gone, {wrong} of {all} no cut");
-        }
-    }
 }
