@@ -85,7 +85,7 @@ impl Backup {
 fn travelling_world(peers: u32, actions_per_s: u32) -> Sim {
     let size = format!("peers.online = {peers}\nworld.cells_per_peer = 1\nplayers.actions_per_s = {actions_per_s}");
     let mut sim = Sim::story(&format!("{TRAVELLERS}\n{size}"));
-    sim.run_for(secs(8));
+    sim.run_for(secs(4));
     sim
 }
 
@@ -275,4 +275,18 @@ fn a_frozen_cell_costs_nothing_unless_others_show_what_its_copies_lack() {
             assert_whole(&sim, &collection, &due);
         }
     }
+}
+
+#[test]
+fn nor_does_a_frozen_root() {
+    let mut sim = quiet_world("peers.online = 40");
+    sim.saves(FOUNDER, Action::Gather { node: None });
+    sim.run_for(secs(5));
+    let (due, asker) = (items_carried(&sim), sim.all_but(&sim.voters(ROOT))[0]);
+    sim.majority_of(ROOT, &[]).into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    sim.run_for(secs(5));
+    let collection = Backup::begin(&mut sim, asker, &[]).end(&mut sim, 120, 1);
+    let Gaps { frozen, lacking } = gaps(&sim, &collection);
+    assert!(frozen.contains(&ROOT) && lacking.is_empty(), "{frozen:?} {lacking:?}");
+    assert_whole(&sim, &collection, &due);
 }
