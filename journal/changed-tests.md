@@ -997,3 +997,9 @@ No cell is played under rules 18 any more. No second reader yet.
 
 No second reader yet. [The design has changed](rulings-of-one-world.md), so tests that demanded that a follower brings a ban, an expulsion or a takeover now demand that it is listed, does not hold, and holds once it is renewed.
 Those are all of `followers::`, `inheritance::a_takeover_that_no_cell_has_taken_up_…`, and `losses::a_bystander_brings_a_takeover`, which is renamed. The unit tests of what a follower brings, in `succession/tests`, went with that code. `a_follower_brings_no_ban_and_no_expulsion` replaces them.
+
+## Cuts
+
+`cuts::a_coordinator_cannot_put_an_image_of_its_own_into_a_backup` first demanded that no image at all be believed. In one world the liar handed its cell over after twelve refused lies, and its successor gave a true image.
+It now tells the two apart by the image's index, and demands that the lie was told. No second reader yet.
+`a_round_of_copying_ends_in_time_though_fetches_are_slow` lost its half about backups, which no longer go in rounds.

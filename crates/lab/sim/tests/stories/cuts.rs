@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use api::{Reply, Tag};
 use driftmoor_sim::Sim;
+use peer::Falsehood::ForgeCopy;
+use peer::Note;
 use peer::backup::{Losses, Snapshot, Survey};
 use peer::cuts::{Collection, Collector, Gaps, Question};
 use peer::succession::Collect;
 use rules::{Action, Driftmoor, ItemId};
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
-use wire::{CellId, Rng, Time, decode, encode};
+use wire::{CellId, Rng, Time, decode, decode_head, encode};
 
 use crate::telling::{Telling, secs};
 
@@ -220,13 +222,20 @@ fn a_number_that_a_member_has_made_up_leaves_no_backup_stale_and_none_impossible
 #[test]
 fn a_coordinator_cannot_put_an_image_of_its_own_into_a_backup() {
     let (mut sim, friend, cell, liar) = crate::lying_voters::at_play();
-    let mut is_believed = |lies, number: u64| {
-        sim.have_lie(liar, lies);
+    // How far into the log the image is that the friend's peer believes. The forged one is at its start.
+    let believed = |sim: &mut Sim, number: u64| {
         let question = Question::Collect(Collect::Cut(cell, decode(&encode(&number)).unwrap()));
-        matches!(sim.ask(friend, |tag| question.request(tag)), Reply::Read { .. })
+        let Reply::Read { data, .. } = sim.ask(friend, |tag| question.request(tag)) else { return None };
+        let ((_kind, _after, _upto, _epoch, index), _) = decode_head::<(u8, u64, u64, u64, u64)>(&data.0).unwrap();
+        Some(index)
     };
-    assert!(!is_believed(&[peer::Falsehood::ForgeCopy], 1));
-    assert!(is_believed(&[], 2));
+    sim.have_lie(liar, &[ForgeCopy]);
+    let shown = believed(&mut sim, 1);
+    assert!(sim.notes().iter().any(|(.., note)| *note == Note::Lied { cell, lie: ForgeCopy }));
+    // Only a later coordinator can have given a true one.
+    assert!(shown.is_none() || shown > Some(0) && sim.coordinator(cell) != Some(liar), "{shown:?}");
+    sim.have_lie(liar, &[]);
+    assert!(believed(&mut sim, 2) > Some(0));
 }
 
 #[test]
