@@ -48,4 +48,6 @@ pub enum Refusal {
     OnProbation,
     #[error("that is longer than any action may be")]
     TooLong,
+    #[error("this got through only after a later action of yours; act again if you still want it")]
+    Overtaken,
 }

@@ -7,8 +7,8 @@ use wire::{ActionId, Bug, CellId, Contact, Malformed, Planted, PlayerId, World};
 
 use super::{
     Applied, Child, Command, Delivery, Departure, Fact, FencingToken, Instance, Landing, Login, Proposal, Recall,
-    Receipt, RequestKey, SIGNED_ACTION, SessionRecord, Setting, Start, State, Traveller, Whereabouts, lodging,
-    signed_form, tree,
+    Receipt, RequestKey, SIGNED_ACTION, Sequence, SessionRecord, Setting, Start, State, Timing, Traveller, Whereabouts,
+    lodging, signed_form, tree,
 };
 
 impl State {
@@ -40,10 +40,25 @@ impl State {
             return setting.out.facts.push(*fact);
         }
         match command {
-            Command::Act { token, key, mut action, .. } => {
+            Command::Act { token, key, sequence, mut action, .. } => {
                 if setting.planted.has(Bug::MisapplyEntries) {
                     action = action.to_ascii_uppercase().into();
                 }
+                self.decide(setting, token, key, |cell, setting, player| {
+                    cell.in_order(player, sequence, |cell| cell.act(setting, player, key.id, &action))
+                })
+            }
+            Command::Depart { token, key, sequence, action, .. } => {
+                self.decide(setting, token, key, |cell, setting, player| {
+                    cell.in_order(player, sequence, |cell| cell.depart(setting, player, key, &action))
+                })
+            }
+            Command::Abort { token, key, sequence, why, .. } => {
+                self.decide(setting, token, key, |cell, setting, player| {
+                    cell.in_order(player, sequence, |_| Some(abort(setting, why))).map(|_| Outcome::Refused { why })
+                })
+            }
+            Command::UnorderedAct { token, key, action, .. } => {
                 self.decide(setting, token, key, |cell, setting, player| cell.act(setting, player, key.id, &action))
             }
             Command::OldAct { token, key, action, signature } => {
@@ -53,14 +68,11 @@ impl State {
                     counts.then(|| cell.act(setting, player, key.id, &action))?
                 })
             }
-            Command::Depart { token, key, action, .. } | Command::OldDepart { token, key, action } => {
+            Command::UnorderedDepart { token, key, action, .. } | Command::OldDepart { token, key, action } => {
                 self.decide(setting, token, key, |cell, setting, player| cell.depart(setting, player, key, &action));
             }
-            Command::Abort { token, key, why, .. } | Command::OldAbort { token, key, why } => {
-                self.decide(setting, token, key, |_, setting, _| {
-                    setting.out.facts.extend((why != Refusal::LeftTheCell).then_some(Fact::Aborted));
-                    Some(Outcome::Refused { why })
-                });
+            Command::UnorderedAbort { token, key, why, .. } | Command::OldAbort { token, key, why } => {
+                self.decide(setting, token, key, |_, setting, _| Some(abort(setting, why)));
             }
             Command::Login { player, login, asked, .. }
                 if self.session(player.id).is_some_and(|(_, session)| session.login.bars(login)) =>
@@ -206,6 +218,29 @@ impl State {
         setting.out.facts.push(Fact::Acted { token, player, key, outcome, evident });
     }
 
+    /// Lets `decide` give the outcome only if the action is due. An early one is not considered, and may come again.
+    fn in_order(
+        &mut self,
+        player: PlayerId,
+        sequence: Sequence,
+        decide: impl FnOnce(&mut Self) -> Option<Outcome>,
+    ) -> Option<Outcome> {
+        let decided = &mut self.sessions.get_mut(&player)?.1.limits.decided;
+        match sequence.timing(*decided) {
+            Timing::Early => None,
+            Timing::Overtaken => Some(Outcome::Refused { why: Refusal::Overtaken }),
+            Timing::Due => {
+                // First, since a departure takes the record with it.
+                let before = std::mem::replace(decided, sequence.ordinal);
+                let outcome = decide(self);
+                if let (None, Some((_, session))) = (outcome, self.sessions.get_mut(&player)) {
+                    session.limits.decided = before;
+                }
+                outcome
+            }
+        }
+    }
+
     fn act(&mut self, setting: &mut Setting, player: PlayerId, id: ActionId, action: &[u8]) -> Option<Outcome> {
         let intent = self.game.rules().inspect(action).ok()?;
         if intent.since > self.ordered_rules() {
@@ -298,7 +333,7 @@ impl State {
         }
         (session.addr, session.via) = (player.addr, player.via);
         if session.login != login {
-            let session = SessionRecord { login, ..session.clone() };
+            let session = session.under(login);
             self.issue_token(player.id, session);
         }
         self.play(setting, None, |game, effects| game.set_present(player.id, true, effects));
@@ -349,4 +384,9 @@ impl State {
         }
         true
     }
+}
+
+fn abort(setting: &mut Setting, why: Refusal) -> Outcome {
+    setting.out.facts.extend((why != Refusal::LeftTheCell).then_some(Fact::Aborted));
+    Outcome::Refused { why }
 }

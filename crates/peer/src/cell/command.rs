@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, PlayerId, Signature, Tick, decode};
 
 use super::{
-    Delivery, Departure, FencingToken, Finding, Import, InviteChange, Login, Mail, Post, Receipt, RequestKey,
+    Delivery, Departure, FencingToken, Finding, Import, InviteChange, Login, Mail, Post, Receipt, RequestKey, Sequence,
     ThawCommand, TransferNumber, Whereabouts,
 };
 
@@ -28,6 +28,8 @@ impl Proposal {
         for command in &proposal.commands {
             if let Command::Act { action, .. }
             | Command::Depart { action, .. }
+            | Command::UnorderedAct { action, .. }
+            | Command::UnorderedDepart { action, .. }
             | Command::OldAct { action, .. }
             | Command::OldDepart { action, .. } = command
             {
@@ -127,21 +129,20 @@ pub(crate) enum Command {
         date: u32,
     },
 
-    /// This and the next four count only with their player's signature: see `consent`.
-    Act {
+    /// This and the next four count only with their player's signature: see `consent`. The first three are of disk format 18.
+    UnorderedAct {
         token: FencingToken,
         key: RequestKey,
         action: Bytes,
         signature: Option<Signature>,
     },
-    /// At the source. Of this and `Abort`, only the first for an action has any effect.
-    Depart {
+    UnorderedDepart {
         token: FencingToken,
         key: RequestKey,
         action: Bytes,
         signature: Signature,
     },
-    Abort {
+    UnorderedAbort {
         token: FencingToken,
         key: RequestKey,
         why: Refusal,
@@ -164,6 +165,31 @@ pub(crate) enum Command {
 
     /// Followers check it before they take the entry. Applying ignores it.
     Countersign(Box<super::Countersignature>),
+
+    /// This and the next two count only with their player's signature, and in their player's order: see `consent` and `sequence`.
+    Act {
+        token: FencingToken,
+        key: RequestKey,
+        sequence: Sequence,
+        action: Bytes,
+        signature: Option<Signature>,
+    },
+    /// At the source. Of this and `Abort`, only the first for an action has any effect.
+    Depart {
+        token: FencingToken,
+        key: RequestKey,
+        sequence: Sequence,
+        action: Bytes,
+        signature: Signature,
+    },
+    Abort {
+        token: FencingToken,
+        key: RequestKey,
+        sequence: Sequence,
+        why: Refusal,
+        action: Hash,
+        signature: Signature,
+    },
 }
 
 impl Command {
@@ -178,6 +204,8 @@ impl Command {
             Act { .. } | Depart { .. } | Abort { .. } | Login { .. } | Register { .. } | Logout(_) => false,
             Reserve { .. } | Import(_) | CreateChild(..) | Settle(_) | Crew(_) | Mail(..) | Thaw(..) => false,
             Upgrade(_) | Invites(_) | Switch(_) | Moderate { .. } | ListNewcomer { .. } => false,
+            // No running peer signs for these.
+            UnorderedAct { .. } | UnorderedDepart { .. } | UnorderedAbort { .. } => false,
             Countersign(_) => false,
         }
     }

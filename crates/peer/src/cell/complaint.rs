@@ -4,7 +4,7 @@ use game::Game;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, PlayerId, Signature, World};
 
-use super::{Command, Recall, RequestKey, State};
+use super::{Command, Recall, RequestKey, Sequence, State, Timing};
 
 /// A longer action may have to wait for its turn on the uplink.
 const MAX_BYTES: usize = 512;
@@ -12,6 +12,7 @@ const MAX_BYTES: usize = 512;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Complaint {
     pub key: RequestKey,
+    pub sequence: Sequence,
     pub action: Bytes,
     pub signature: Signature,
 }
@@ -28,11 +29,13 @@ impl Complaint {
 impl State {
     /// The command that would settle the complaint, if it is genuine and its action has no outcome yet.
     pub fn redress(&self, world: &World, player: PlayerId, complaint: &Complaint) -> Option<Command> {
-        let (Complaint { key, action, signature }, (token, session)) = (complaint.clone(), self.session(player)?);
+        let (Complaint { key, sequence, action, signature }, (token, session)) =
+            (complaint.clone(), self.session(player)?);
         let is_open = session.recall(key) == Recall::New
+            && sequence.timing(session.decided()) != Timing::Early
             && Complaint::can_be_about(self.game.rules(), &action)
             && self.has_rules_for(&action);
-        let command = Command::Act { token, key, action, signature: Some(signature) };
+        let command = Command::Act { token, key, sequence, action, signature: Some(signature) };
         (is_open && self.check_consent(world, &command).is_ok()).then_some(command)
     }
 }

@@ -5,7 +5,7 @@
 
 use wire::{CellId, Hash, Identity, PlayerId, Signature, World, encode};
 
-use super::{Command, Fact, FencingToken, Login, RECORDED_ACTIONS, RequestKey, Start, State};
+use super::{Command, Fact, FencingToken, Login, RECORDED_ACTIONS, RequestKey, Sequence, SessionRecord, Start, State};
 use crate::sizes::CROWD;
 
 const PURPOSE: &str = "driftmoor consent";
@@ -14,10 +14,12 @@ const LEAVERS: usize = 4;
 
 #[derive(serde::Serialize)]
 pub(crate) enum Consent<'a> {
-    /// To the action with this hash, in this cell and under the login with this number.
-    Action(CellId, u32, RequestKey, Hash),
+    /// Only in logs of disk format 18.
+    UnorderedAction(CellId, u32, RequestKey, Hash),
     Login(Login),
     Start(Login, &'a Start),
+    /// To the action with this hash, in this cell and under the login with this number.
+    Action(CellId, u32, RequestKey, Sequence, Hash),
 }
 
 impl Consent<'_> {
@@ -35,8 +37,16 @@ impl Consent<'_> {
 
 impl State {
     /// Whether a coordinator should leave this action's signature out of the log.
-    pub fn can_spare_signature(&self, player: PlayerId, key: RequestKey, action: &[u8]) -> bool {
-        self.game.present_count() >= CROWD + LEAVERS && self.takes_unsigned(player, key, action)
+    pub fn can_spare_signature(&self, player: PlayerId, key: RequestKey, sequence: Sequence, action: &[u8]) -> bool {
+        self.game.present_count() >= CROWD + LEAVERS
+            && self.takes_unsigned(player, key, action)
+            && self.is_near(player, sequence)
+    }
+
+    /// An unsigned action's number is bounded, since a huge one would overtake all of the player's own.
+    fn is_near(&self, player: PlayerId, sequence: Sequence) -> bool {
+        let lead = |(_, session): (_, &SessionRecord)| sequence.ordinal.0.saturating_sub(session.decided().0);
+        self.session(player).map(lead).is_some_and(|lead| lead <= RECORDED_ACTIONS as u64)
     }
 
     /// The id is bounded, since a few huge ones would make all of the player's own count as too old.
@@ -54,10 +64,14 @@ impl State {
             let unconsidered = || Box::new(Fact::Acted { token, player: None, key, outcome: None, evident: false });
             self.tokens.get(&token).is_some_and(|&player| is_given(player)).then_some(()).ok_or_else(unconsidered)
         };
-        let signed = |token, key, action: Hash, signature| {
+        let signed = |token, key, sequence: Option<Sequence>, action: Hash, signature| {
             of_action(token, key, &|player| {
                 let login = self.sessions[&player].1.login.number;
-                Consent::Action(self.id(), login, key, action).is_given(world, player, signature)
+                let consent = match sequence {
+                    Some(sequence) => Consent::Action(self.id(), login, key, sequence, action),
+                    None => Consent::UnorderedAction(self.id(), login, key, action),
+                };
+                consent.is_given(world, player, signature)
             })
         };
         let of_session = |consent: Consent, player: wire::Contact, asked, signature| {
@@ -65,12 +79,26 @@ impl State {
             consent.is_given(world, player.id, signature).then_some(()).ok_or_else(ignored)
         };
         match command {
-            Command::Act { token, key, action, signature: None } => {
+            Command::Act { token, key, sequence, action, signature: None } => of_action(*token, *key, &|player| {
+                self.takes_unsigned(player, *key, action) && self.is_near(player, *sequence)
+            }),
+            Command::Act { token, key, sequence, action, signature: Some(signature) }
+            | Command::Depart { token, key, sequence, action, signature } => {
+                signed(*token, *key, Some(*sequence), Hash::of(action), signature)
+            }
+            Command::Abort { token, key, sequence, action, signature, .. } => {
+                signed(*token, *key, Some(*sequence), *action, signature)
+            }
+            Command::UnorderedAct { token, key, action, signature: None } => {
                 of_action(*token, *key, &|player| self.takes_unsigned(player, *key, action))
             }
-            Command::Act { token, key, action, signature: Some(signature) }
-            | Command::Depart { token, key, action, signature } => signed(*token, *key, Hash::of(action), signature),
-            Command::Abort { token, key, action, signature, .. } => signed(*token, *key, *action, signature),
+            Command::UnorderedAct { token, key, action, signature: Some(signature) }
+            | Command::UnorderedDepart { token, key, action, signature } => {
+                signed(*token, *key, None, Hash::of(action), signature)
+            }
+            Command::UnorderedAbort { token, key, action, signature, .. } => {
+                signed(*token, *key, None, *action, signature)
+            }
             Command::Login { player, login, asked, signature } => {
                 of_session(Consent::Login(*login), *player, *asked, signature)
             }
@@ -87,7 +115,7 @@ mod tests {
     use rules::Action;
     use wire::{ActionId, Contact, Epoch, Planted};
 
-    use super::super::{Applied, Instance, NOWHERE, Setting};
+    use super::super::{Applied, Instance, NOWHERE, Ordinal, Setting};
     use super::*;
 
     const HERE: CellId = CellId(0);
@@ -95,6 +123,10 @@ mod tests {
 
     fn world() -> World {
         World { admission: wire::Admission::Relaxed, ..World::new([1; 32], 1, 1) }
+    }
+
+    fn nth(ordinal: u64) -> Sequence {
+        Sequence::new(Ordinal(ordinal), None)
     }
 
     fn key(number: usize) -> Identity {
@@ -115,11 +147,16 @@ mod tests {
         state
     }
 
-    fn counts(state: &State, id: u64, action: &Action, sign: impl Fn(RequestKey, Hash) -> Option<Signature>) -> bool {
+    fn counts(
+        state: &State,
+        (id, ordinal): (u64, u64),
+        action: &Action,
+        sign: impl Fn(RequestKey, Hash) -> Option<Signature>,
+    ) -> bool {
         let (token, action) = (state.session(key(0).id()).unwrap().0, encode(action));
         let key = RequestKey::new(ActionId(id), None, &action);
         let signature = sign(key, Hash::of(&action));
-        state.check_consent(&world(), &Command::Act { token, key, action, signature }).is_ok()
+        state.check_consent(&world(), &Command::Act { token, key, sequence: nth(ordinal), action, signature }).is_ok()
     }
 
     #[test]
@@ -130,27 +167,28 @@ mod tests {
     }
 
     #[test]
-    fn a_signature_is_good_for_one_cell_one_login_and_one_action() {
+    fn a_signature_is_good_for_one_cell_one_login_one_action_and_one_place_in_the_order() {
         let (state, action) = (cell_of(1), Action::Gather { node: None });
-        let counts_for = |cell, login, other: Option<Hash>| {
-            counts(&state, 1, &action, |it, hash| {
-                Some(Consent::Action(cell, login, it, other.unwrap_or(hash)).sign(&world(), &key(0)))
+        let counts_for = |cell, login, ordinal, other: Option<Hash>| {
+            counts(&state, (1, 1), &action, |it, hash| {
+                Some(Consent::Action(cell, login, it, nth(ordinal), other.unwrap_or(hash)).sign(&world(), &key(0)))
             })
         };
-        assert!(counts_for(HERE, 1, None));
+        assert!(counts_for(HERE, 1, 1, None) && !counts_for(HERE, 1, 2, None));
         assert!(
-            !counts_for(CellId(1), 1, None)
-                && !counts_for(HERE, 0, None)
-                && !counts_for(HERE, 1, Some(Consent::ASTRAY))
+            !counts_for(CellId(1), 1, 1, None)
+                && !counts_for(HERE, 0, 1, None)
+                && !counts_for(HERE, 1, 1, Some(Consent::ASTRAY))
         );
     }
 
     #[test]
-    fn only_a_trivial_action_in_a_crowd_counts_unsigned_and_not_with_a_huge_id() {
+    fn only_a_trivial_action_in_a_crowd_counts_unsigned_and_not_with_a_huge_id_or_number() {
         let (gather, say) = (Action::Gather { node: None }, Action::Say { text: "I am a fool".into() });
         let (crowd, fewer) = (cell_of(CROWD), cell_of(CROWD - 1));
-        let unsigned = |state, id, action| counts(state, id, action, |_, _| None);
+        let unsigned = |state, id, action| counts(state, (id, 1), action, |_, _| None);
         assert!(unsigned(&crowd, 1, &gather));
         assert!(!unsigned(&fewer, 1, &gather) && !unsigned(&crowd, 1, &say) && !unsigned(&crowd, 1000, &gather));
+        assert!(!counts(&crowd, (1, 1000), &gather, |_, _| None));
     }
 }

@@ -31,7 +31,7 @@ impl DeferredApply {
                 Command::Login { .. } | Command::Register { .. } => self.crowd += 1,
                 Command::OldLogin { .. } | Command::OldRegister { .. } | Command::Arrive(..) => self.crowd += 1,
                 Command::Import(import) if matches!(import.export, Export::Delivery(_)) => self.crowd += 1,
-                Command::Act { action, .. } | Command::OldAct { action, .. } => {
+                Command::Act { action, .. } | Command::UnorderedAct { action, .. } | Command::OldAct { action, .. } => {
                     let Intent { bulk, stores, .. } = rules.inspect(&action).unwrap_or_default();
                     self.room = self.room.and_then(|room| room.checked_sub(bulk)).filter(|_| stores.is_none());
                 }

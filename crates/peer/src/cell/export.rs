@@ -89,7 +89,9 @@ impl Import {
 pub(crate) fn may_export(rules: &dyn game::Game, entry: &group::Entry) -> bool {
     Proposal::of(rules, entry).into_iter().flatten().flat_map(|it| it.commands).any(|command| match command {
         Command::Import(import) => !matches!(import.export, Export::Notice(TransferNotice::Noted(..))),
-        command => matches!(command, Command::Depart { .. } | Command::Register { .. }),
+        command => {
+            matches!(command, Command::Depart { .. } | Command::UnorderedDepart { .. } | Command::Register { .. })
+        }
     })
 }
 

@@ -1,4 +1,4 @@
-//! What travels with an avatar so that a retry is applied once and an old login is fenced, in whichever cell.
+//! What travels with an avatar so that a retry is applied once, actions keep their order, and an old login is fenced, in whichever cell.
 
 use std::net::SocketAddr;
 
@@ -6,7 +6,7 @@ use protocol::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, RendezvousPeer, World, encode};
 
-use super::{Fingerprint, RequestKey};
+use super::{Fingerprint, Ordinal, RequestKey};
 
 /// How many outcomes an avatar remembers. They cross every border with it, at about two dozen bytes each.
 pub(crate) const RECORDED_ACTIONS: usize = 40;
@@ -61,8 +61,44 @@ pub(crate) struct SessionRecord {
     pub crossings: u64,
     /// In the order of their ids.
     pub(super) recent: Vec<Record>,
-    /// Ids up to this one can no longer be told from retries, so they are never applied.
-    pub(super) forgotten: Option<ActionId>,
+    pub(super) limits: Limits,
+}
+
+/// What is too late to be applied.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "StoredLimits", into = "StoredLimits")]
+pub(super) struct Limits {
+    /// Ids up to this one can no longer be told from retries.
+    forgotten: Option<ActionId>,
+    /// The last action of this login that has been decided.
+    pub decided: Ordinal,
+}
+
+/// The first two have the bytes of an `Option<ActionId>`, which is what disk format 18 stored.
+#[derive(Serialize, Deserialize)]
+enum StoredLimits {
+    None,
+    Forgotten(ActionId),
+    Both(Option<ActionId>, Ordinal),
+}
+
+impl From<Limits> for StoredLimits {
+    fn from(Limits { forgotten, decided }: Limits) -> Self {
+        match decided {
+            Ordinal(0) => forgotten.map_or(Self::None, Self::Forgotten),
+            _ => Self::Both(forgotten, decided),
+        }
+    }
+}
+
+impl From<StoredLimits> for Limits {
+    fn from(stored: StoredLimits) -> Self {
+        match stored {
+            StoredLimits::None => Self::default(),
+            StoredLimits::Forgotten(id) => Self { forgotten: Some(id), ..Self::default() },
+            StoredLimits::Both(forgotten, decided) => Self { forgotten, decided },
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,7 +116,16 @@ pub(crate) enum Recall {
 
 impl SessionRecord {
     pub fn new(login: Login, addr: SocketAddr) -> Self {
-        Self { login, addr, via: None, crossings: 0, recent: Vec::new(), forgotten: None }
+        Self { login, addr, via: None, crossings: 0, recent: Vec::new(), limits: Limits::default() }
+    }
+
+    /// The same avatar's, for a run that numbers its actions anew.
+    pub(super) fn under(&self, login: Login) -> Self {
+        Self { login, limits: Limits { decided: Ordinal(0), ..self.limits }, ..self.clone() }
+    }
+
+    pub fn decided(&self) -> Ordinal {
+        self.limits.decided
     }
 
     pub fn last_action(&self) -> ActionId {
@@ -91,7 +136,7 @@ impl SessionRecord {
         match self.recent.binary_search_by_key(&key.id, |record| record.id).map(|at| &self.recent[at]) {
             Ok(record) if key.matches(record.fingerprint) => Recall::Known(record.outcome),
             Ok(_) => Recall::Known(Outcome::Refused { why: Refusal::IdTaken }),
-            Err(_) if Some(key.id) <= self.forgotten => Recall::Known(Outcome::Unknown),
+            Err(_) if Some(key.id) <= self.limits.forgotten => Recall::Known(Outcome::Unknown),
             Err(_) => Recall::New,
         }
     }
@@ -100,14 +145,14 @@ impl SessionRecord {
         let at = self.recent.partition_point(|record| record.id < id);
         self.recent.insert(at, Record { id, fingerprint, outcome });
         if self.recent.len() > RECORDED_ACTIONS {
-            self.forgotten = Some(self.recent.remove(0).id);
+            self.limits.forgotten = Some(self.recent.remove(0).id);
         }
     }
 
     /// Only for the planted bug.
     pub(super) fn forget_actions(&mut self) {
         self.recent.drain(..self.recent.len().saturating_sub(1));
-        self.forgotten = None;
+        self.limits.forgotten = None;
     }
 }
 

@@ -1,4 +1,4 @@
-//! A player's action: answered from the record, refused for want of room, or submitted to the log.
+//! A player's action: answered from the record, refused for want of room, held for its predecessor, or submitted to the log.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use wire::{Bytes, Contact, Hash, PlayerId, Signature};
 use super::rationing::can_make_an_exception;
 use super::{CROWDED_QUEUE, Coordinator, Desk, FULL_QUEUE};
 use crate::Rare;
-use crate::cell::{Command, Complaint, Consent, RECORDED_ACTIONS, Recall, RequestKey};
+use crate::cell::{Command, Complaint, Consent, Ordinal, RECORDED_ACTIONS, Recall, RequestKey, Sequence, Timing};
 use crate::message::{Answer, Load};
 use crate::sizes::CROWD;
 
@@ -16,31 +16,61 @@ use crate::sizes::CROWD;
 /// were turned away each time, it would stay unknown for as long as the cell is busy.
 const INSISTENT: Duration = Duration::from_secs(5);
 
+/// One copy of an action.
+pub(super) struct Asking {
+    pub player: Contact,
+    pub login: u32,
+    pub key: RequestKey,
+    pub sequence: Sequence,
+    /// `None` if it was meant for another cell.
+    pub action: Option<Bytes>,
+    pub signature: Signature,
+    /// Since its client asked.
+    pub waited: Duration,
+}
+
+impl Asking {
+    pub fn len(&self) -> usize {
+        size_of::<Self>() + self.action.as_ref().map_or(0, Bytes::len)
+    }
+}
+
 impl Coordinator {
     /// A voter is watching what comes of this, so it is not refused for want of room.
     pub fn on_complaint(&mut self, desk: &mut Desk, player: PlayerId, complaint: Option<Box<Complaint>>) {
         let now = desk.env.net.now;
         self.propose_by = now;
-        if let Some(command @ Command::Act { token, key, .. }) =
+        if let Some(command @ Command::Act { token, key, sequence, .. }) =
             complaint.and_then(|it| desk.state.redress(&desk.env.net.world, player, &it))
             && let undecided = self.undecided.entry(token).or_default()
-            && !undecided.contains(&key)
+            && !undecided.iter().any(|&(it, _)| it == key)
         {
-            undecided.push(key);
+            undecided.push((key, sequence.ordinal));
             self.submit(now, command);
         }
     }
 
-    /// There is no `action` if it was meant for another cell.
-    pub(super) fn on_act(
-        &mut self,
-        desk: &mut Desk,
-        player: Contact,
-        login: u32,
-        key: RequestKey,
-        (action, signature): (Option<Bytes>, Signature),
-        waited: Duration,
-    ) {
+    pub(super) fn on_act(&mut self, desk: &mut Desk, asking: Asking) {
+        let player = asking.player.id;
+        self.consider(desk, asking);
+        self.release_early(desk, player);
+    }
+
+    pub(super) fn release_early(&mut self, desk: &mut Desk, player: PlayerId) {
+        while let Some(asking) = self.early.take_due(player, self.last_in_line(desk, player)) {
+            self.consider(desk, asking);
+        }
+    }
+
+    /// The last of the player's actions that will have been decided before one that is submitted now.
+    fn last_in_line(&self, desk: &Desk, player: PlayerId) -> Ordinal {
+        let Some((token, session)) = desk.state.session(player) else { return Ordinal::default() };
+        self.undecided.get(&token).into_iter().flatten().map(|&(_, it)| it).fold(session.decided(), Ordinal::max)
+    }
+
+    fn consider(&mut self, desk: &mut Desk, asking: Asking) {
+        let Asking { player, login, key, sequence, signature, waited, .. } = asking;
+        let timing = sequence.timing(self.last_in_line(desk, player.id));
         let (net, cell) = (&mut desk.env.net, self.cell);
         let Some((token, session)) = desk.state.session(player.id).filter(|(_, session)| session.login.number == login)
         else {
@@ -58,6 +88,10 @@ impl Coordinator {
             }
             Recall::New => {}
         }
+        self.early.displace(net, cell, &asking);
+        if timing == Timing::Early {
+            return self.early.hold(net, cell, asking);
+        }
 
         // After a failover every player sends what has piled up, and that is no overload.
         // Under a heavy load a refusal from here would cost half of what the action does, and the announced rate soon ends the queue.
@@ -66,21 +100,23 @@ impl Coordinator {
         let allowance = [RECORDED_ACTIONS, 2, 0]
             [usize::from(self.queue.len() >= crowded.min(FULL_QUEUE)) + usize::from(self.queue.len() >= FULL_QUEUE)];
         let undecided = self.undecided.get(&token).map_or(&[][..], Vec::as_slice);
-        if undecided.contains(&key) {
+        if undecided.iter().any(|&(it, _)| it == key) {
             return;
         }
         if !self.capacity.admits(net.now, player.id, undecided.len() < allowance) {
             return net.answer(&player, cell, Answer::Overloaded(key));
         }
-        let Some(action) = action.clone().filter(|action| desk.state.has_rules_for(action)) else {
+        let Some(action) = asking.action.clone().filter(|it| timing == Timing::Due && desk.state.has_rules_for(it))
+        else {
+            let why = if timing == Timing::Due { Refusal::TooNew } else { Refusal::Overtaken };
             let (why, action) =
-                action.map_or((Refusal::LeftTheCell, Consent::ASTRAY), |it| (Refusal::TooNew, Hash::of(&it)));
+                asking.action.map_or((Refusal::LeftTheCell, Consent::ASTRAY), |it| (why, Hash::of(&it)));
             // Another copy may be on its way, so only the log can say that none will be saved.
-            self.undecided.entry(token).or_default().push(key);
-            return self.submit(net.now, Command::Abort { token, key, why, action, signature });
+            self.undecided.entry(token).or_default().push((key, sequence.ordinal));
+            return self.submit(net.now, Command::Abort { token, key, sequence, why, action, signature });
         };
         if let Some(Ok(to)) = desk.state.game.destination(player.id, &action) {
-            return self.begin_crossing(desk, player, token, key, (action, signature), to);
+            return self.begin_crossing(desk, player, token, (key, sequence), (action, signature), (to, waited));
         }
         let members = desk.group.config().members.len() - 1;
         let copies = self.cascade.copies(desk.group);
@@ -95,8 +131,8 @@ impl Coordinator {
             return net.answer(&player, cell, Answer::NotYet(key));
         }
         self.rationing.charge(net, action.len(), copies);
-        self.undecided.entry(token).or_default().push(key);
-        let signature = Some(signature).filter(|_| !desk.state.can_spare_signature(player.id, key, &action));
-        self.submit(net.now, Command::Act { token, key, action, signature });
+        self.undecided.entry(token).or_default().push((key, sequence.ordinal));
+        let signature = Some(signature).filter(|_| !desk.state.can_spare_signature(player.id, key, sequence, &action));
+        self.submit(net.now, Command::Act { token, key, sequence, action, signature });
     }
 }

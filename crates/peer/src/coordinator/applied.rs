@@ -80,7 +80,7 @@ impl Coordinator {
             Fact::Listed(player, is_listed) => desk.env.net.answer(&player, self.cell, Answer::Listed(is_listed)),
             Fact::Acted { token, player, key, outcome, evident } => {
                 if let Some(undecided) = self.undecided.get_mut(&token) {
-                    undecided.retain(|&other| other != key);
+                    undecided.retain(|&(other, _)| other != key);
                     if undecided.is_empty() {
                         self.undecided.remove(&token);
                     }
@@ -93,6 +93,7 @@ impl Coordinator {
                 if !evident {
                     desk.env.net.answer(&player, self.cell, Answer::Outcome(key, outcome));
                 }
+                self.release_early(desk, player.id);
             }
             Fact::SessionOpened { player, login, asked } => {
                 self.send_session_reply(desk, player, login, asked, Index(0))

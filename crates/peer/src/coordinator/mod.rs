@@ -14,6 +14,7 @@ mod budget;
 mod capacity;
 mod cascade;
 mod drafts;
+mod early;
 mod exports;
 mod imports;
 mod invites;
@@ -42,6 +43,7 @@ use link::Vitals;
 use protocol::Tag;
 use wire::{CellId, Contact, Epoch, Index, Map, PeerId, PlayerId, Set, Tick, Time, Version};
 
+use self::actions::Asking;
 use self::arrivals::Arrivals;
 use self::audience::Audience;
 use self::births::Birth;
@@ -49,6 +51,7 @@ use self::budget::Budget;
 use self::capacity::Capacity;
 use self::cascade::Cascade;
 use self::drafts::Drafts;
+use self::early::EarlyActions;
 use self::exports::Exports;
 use self::imports::Imports;
 use self::neighbours::Neighbours;
@@ -59,7 +62,7 @@ use self::standby::Announcement;
 use self::thaw::Custodian;
 pub(crate) use self::thaw::VISIT_EVERY;
 use self::transfers::Crossing;
-use crate::cell::{Clock, Command, FencingToken, Login, RequestKey, State, TransferNumber};
+use crate::cell::{Clock, Command, FencingToken, Login, Ordinal, RequestKey, State, TransferNumber};
 use crate::env::Env;
 use crate::feed::EventBatch;
 use crate::message::{CellMessage, CellRequest, Hint, ThawTalk};
@@ -132,7 +135,8 @@ pub(crate) struct Coordinator {
     /// Session requests, reservations and arrivals that are queued or proposed, so that their repeats are not.
     under_way: Set<Repeatable>,
     /// The same for actions.
-    undecided: Map<FencingToken, Vec<RequestKey>>,
+    undecided: Map<FencingToken, Vec<(RequestKey, Ordinal)>>,
+    early: EarlyActions,
     crossings: Map<PlayerId, Crossing>,
     outbox: CellOutbox,
     exports: Exports,
@@ -174,6 +178,7 @@ impl Coordinator {
             proposed_order: Default::default(),
             under_way: Set::default(),
             undecided: Map::default(),
+            early: EarlyActions::default(),
             crossings: Map::default(),
             outbox: CellOutbox::left_in(now, desk.state),
             exports: Exports::default(),
@@ -244,7 +249,7 @@ impl Coordinator {
             // Only a peer with altered code sends these.
             CellRequest::Act { action, .. } if desk.env.game.check_length(&action, false).is_err() => {}
             CellRequest::Mail(_, mail, _) if desk.env.game.check_length(&mail.action, true).is_err() => {}
-            CellRequest::Act { login, key, action, is_astray, signature, waited_ms, way } => {
+            CellRequest::Act { login, key, sequence, action, is_astray, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
                 if let Some(way) = way.filter(|_| fresh && desk.state.session(from.id).is_some())
                     && let Some(Ok(to)) = desk.state.game.destination(from.id, &action)
@@ -253,10 +258,8 @@ impl Coordinator {
                     desk.env.routes.learn(&mut desk.env.net, to, from, way.into_hearsay());
                 }
                 let waited = Duration::from_millis(waited_ms.into());
-                self.on_act(desk, from, login, key, ((!is_astray).then_some(action), signature), waited);
-                if let Some(crossing) = self.crossings.get_mut(&from.id).filter(|_| fresh) {
-                    crossing.count_in(&desk.env.net, waited);
-                }
+                let action = (!is_astray).then_some(action);
+                self.on_act(desk, Asking { player: from, login, key, sequence, action, signature, waited });
             }
             CellRequest::Goodbye(login) => self.on_goodbye(desk, from, login.0),
             CellRequest::Stay if desk.state.session(from.id).is_none() => self.redirect(desk, from),
@@ -340,6 +343,7 @@ impl Coordinator {
         self.announce_standby(desk);
         let roll = self.audience.call_roll(&mut desk.env.net, &mut self.budget);
         let crossings = self.tend_crossings(desk).min(self.tend_arrivals(desk));
+        let early = self.early.expire(&mut desk.env.net, self.cell);
         self.tend_exports(desk);
         let outbox = self.send_outbox(desk);
         let births = self.tend_births(desk);
@@ -351,6 +355,7 @@ impl Coordinator {
             .min(self.audience.wake())
             .min(roll)
             .min(crossings)
+            .min(early)
             .min(outbox)
             .min(births)
             .min(thaws)

@@ -6,7 +6,7 @@ use protocol::Refusal;
 use wire::{Bytes, CellId, Contact, Epoch, Hash, PeerId, PlayerId, Signature, Time};
 
 use super::{Coordinator, Desk};
-use crate::cell::{Command, Export, FencingToken, Import, RequestKey, TransferNotice};
+use crate::cell::{Command, Export, FencingToken, Import, RequestKey, Sequence, TransferNotice};
 use crate::message::{Answer, CellMessage, CellRequest, Hint, Message};
 use crate::net::Net;
 
@@ -24,6 +24,7 @@ pub(super) struct Crossing {
     player: Contact,
     token: FencingToken,
     key: RequestKey,
+    sequence: Sequence,
     action: Bytes,
     signature: Signature,
     to: CellId,
@@ -49,7 +50,7 @@ impl Crossing {
 
     /// The time that the player `waited` for an earlier coordinator counts too. If it is too late anyway, the fault was
     /// the source's, and the destination gets its whole chance.
-    pub fn count_in(&mut self, net: &Net, waited: Duration) {
+    fn count_in(&mut self, net: &Net, waited: Duration) {
         if waited < BACK_IN_PLAY {
             self.deadline = net.now + GIVE_UP.saturating_sub(waited).max(OFFER_AGAIN + net.slowness());
         }
@@ -62,17 +63,18 @@ impl Coordinator {
         desk: &mut Desk,
         player: Contact,
         token: FencingToken,
-        key: RequestKey,
+        (key, sequence): (RequestKey, Sequence),
         (action, signature): (Bytes, Signature),
-        to: CellId,
+        (to, waited): (CellId, Duration),
     ) {
         let (now, slowness) = (desk.env.net.now, desk.env.net.slowness());
         // One at a time. The player repeats any other.
         if !self.crossings.contains_key(&player.id) {
-            let crossing = Crossing {
+            let mut crossing = Crossing {
                 player,
                 token,
                 key,
+                sequence,
                 action,
                 signature,
                 to,
@@ -82,6 +84,7 @@ impl Coordinator {
                 deadline: now + GIVE_UP.max(OFFER_AGAIN + slowness),
                 fit: Vec::new(),
             };
+            crossing.count_in(&desk.env.net, waited);
             desk.env.routes.seek_destination(&mut desk.env.net, to);
             self.offer(desk, &crossing);
             self.prepare_signers(desk, to);
@@ -125,13 +128,15 @@ impl Coordinator {
 
     /// Commits how a crossing ends, which is the only way in which it does.
     fn conclude(&mut self, now: Time, player: PlayerId, refusal: Option<Refusal>) {
-        let Some(Crossing { token, key, action, signature, .. }) = self.crossings.remove(&player) else { return };
-        self.undecided.entry(token).or_default().push(key);
+        let Some(Crossing { token, key, sequence, action, signature, .. }) = self.crossings.remove(&player) else {
+            return;
+        };
+        self.undecided.entry(token).or_default().push((key, sequence.ordinal));
         self.submit(
             now,
             match refusal {
-                None => Command::Depart { token, key, action, signature },
-                Some(why) => Command::Abort { token, key, why, action: Hash::of(&action), signature },
+                None => Command::Depart { token, key, sequence, action, signature },
+                Some(why) => Command::Abort { token, key, sequence, why, action: Hash::of(&action), signature },
             },
         );
     }

@@ -10,7 +10,8 @@ use wire::{ActionId, Bytes, CellId, Contact, Hash, PlayerId, Signature, Tick, Ti
 use super::exports::{certify, gone_for_good, invented_delivery, neighbour_of, receipt_for};
 use crate::Falsehood::{self, *};
 use crate::cell::{
-    Command, Consent, Endorsement, Import, Login, Proposal, RECORDED_ACTIONS, RequestKey, Signers, State,
+    Command, Consent, Endorsement, Import, Login, Ordinal, Proposal, RECORDED_ACTIONS, RequestKey, Sequence, Signers,
+    State,
 };
 use crate::env::{Altered, Env};
 use crate::message::{Answer, CellRequest, Message};
@@ -121,7 +122,8 @@ impl Entries {
         let ((token, session), player) = state.session(victim).zip(state.contact(victim))?;
         let last_login = Login { number: u32::MAX, nonce: [0; 8] };
         let key = |id| RequestKey::new(ActionId(id), None, &[]);
-        let consent = |key, hash| Consent::Action(state.id(), session.login.number, key, hash);
+        let sequence = Sequence::new(Ordinal(session.decided().0.saturating_add(1)), None);
+        let consent = |key, hash| Consent::Action(state.id(), session.login.number, key, sequence, hash);
         let next = key(session.last_action().0 + 1);
         Some(vec![match lie {
             ActAsAnother => {
@@ -130,19 +132,26 @@ impl Entries {
                 let signature = env.net.rng.choice([None, Some(stolen), Some(own)])?;
                 match env.game.inspect(&action).ok()? {
                     intent if intent.way.is_some() => {
-                        Command::Depart { token, key: next, action, signature: signature? }
+                        Command::Depart { token, key: next, sequence, action, signature: signature? }
                     }
                     // That one would work, as `docs/SECURITY.md` says.
                     intent if intent.trivial && signature.is_none() && state.game.present_count() >= CROWD / 2 => {
                         return None;
                     }
-                    _ => Command::Act { token, key: next, action, signature },
+                    _ => Command::Act { token, key: next, sequence, action, signature },
                 }
             }
             UseUpIds => {
                 let abort = |key| {
                     let signature = own_signature(env, consent(key, Consent::ASTRAY));
-                    Command::Abort { token, key, why: Refusal::LeftTheCell, action: Consent::ASTRAY, signature }
+                    Command::Abort {
+                        token,
+                        key,
+                        sequence,
+                        why: Refusal::LeftTheCell,
+                        action: Consent::ASTRAY,
+                        signature,
+                    }
                 };
                 return Some((1..=RECORDED_ACTIONS as u64 + 1).map(|nth| abort(key(ID_LIMIT - nth))).collect());
             }
@@ -156,7 +165,9 @@ impl Entries {
                 }
             }
             LogObsolete => Command::OldLogin { player, login: last_login, asked: 0 },
-            LogGarbage => Command::Act { token, key: next, action: Bytes::from_static(&[0xff; 12]), signature: None },
+            LogGarbage => {
+                Command::Act { token, key: next, sequence, action: Bytes::from_static(&[0xff; 12]), signature: None }
+            }
             _ => return None,
         }])
     }

@@ -58,8 +58,10 @@ pub(crate) enum Answer {
     Invites(u32, Listing),
     /// One member's committed log, as a snapshot.
     Copy(Tag, Box<Patch>),
-    /// This copy of a long action was not proposed, since its player has had its share of the uplink. A later one may be.
+    /// This copy was not proposed, since its player has had its share of the uplink, or its predecessor has not come. A later one may be.
     NotYet(RequestKey),
+    /// This action waits for its predecessor, which may have been lost.
+    Early(RequestKey),
     /// This child of mine has not been born.
     Unborn(CellId),
     /// This one just has, with these founders.

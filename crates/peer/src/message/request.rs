@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature, Version};
 
 use super::{Appended, Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
-use crate::cell::{Complaint, Delivery, Departure, Export, Login, RequestKey, Start, TransferNotice, Whereabouts};
+use crate::cell::{
+    Complaint, Delivery, Departure, Export, Login, RequestKey, Sequence, Start, TransferNotice, Whereabouts,
+};
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
 pub(crate) const WATCH_LEASE: Duration = Duration::from_secs(7);
@@ -23,6 +25,7 @@ pub(crate) enum CellRequest {
     Act {
         login: u32,
         key: RequestKey,
+        sequence: Sequence,
         action: Bytes,
         /// The action is meant for another cell, so it is to be refused unless it has an outcome.
         is_astray: bool,

@@ -492,12 +492,13 @@ impl Peer {
         let net = &mut self.env.net;
         let message = match demand {
             Demand::Act { login, id, action } => {
+                let sequence = crate::cell::Sequence::new(crate::cell::Ordinal(id.0), None);
                 let (key, is_astray) = (RequestKey::new(id, None, &action), false);
-                let signature =
-                    Consent::Action(cell, login, key, wire::Hash::of(&action)).sign(&net.world, &net.identity);
+                let signature = Consent::Action(cell, login, key, sequence, wire::Hash::of(&action))
+                    .sign(&net.world, &net.identity);
                 Message::Request(
                     cell,
-                    CellRequest::Act { login, key, action, is_astray, signature, waited_ms: 0, way: None },
+                    CellRequest::Act { login, key, sequence, action, is_astray, signature, waited_ms: 0, way: None },
                 )
             }
             Demand::SessionRequest(asked) => {

@@ -3,6 +3,9 @@
 //! An action is sent again and again, to whoever coordinates wherever the avatar is: the avatar's session record sees
 //! to it that it applies once. It is *refused* only if every copy that left was turned away unproposed. Otherwise, when
 //! time runs out, it is *unknown*.
+//!
+//! Each copy names the open action before it, which the cell decides first (`cell::sequence`). Those behind a crossing stay here
+//! until that has ended, since they are for the cell where it leaves the avatar.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,11 +18,12 @@ use super::complaints::{COMPLAIN_AFTER, Complainant};
 use super::crossing::Surroundings;
 use super::ids::Ids;
 use super::islands::Islands;
+use super::ordinals::Ordinals;
 use super::pace::Pace;
 use super::recent::Recent;
 use super::standby::Standby;
 use crate::ClientId;
-use crate::cell::{Complaint, Consent, RECORDED_ACTIONS, RequestKey};
+use crate::cell::{Complaint, Consent, RECORDED_ACTIONS, RequestKey, Sequence};
 use crate::env::Env;
 use crate::message::{CellRequest, Hint, Message};
 use crate::net::Net;
@@ -60,8 +64,7 @@ pub(super) struct Actions {
     /// Since when there has been a way to send them.
     way_since: Option<Time>,
     pace: Pace,
-    /// How many have been opened.
-    taken: usize,
+    ordinals: Ordinals,
     /// From when to when every one has come to nothing all the same.
     failing: Option<(Time, Time)>,
     /// Where the last crossing led, if that could not be reached.
@@ -80,7 +83,8 @@ struct Open {
     /// The only cell in which it may be applied.
     meant_for: Option<CellId>,
     askers: Vec<ClientId>,
-    number: usize,
+    /// As its last copy had it.
+    sequence: Sequence,
     taken: Time,
     /// When it was last sent, unless that is known to have come to nothing.
     sent: Option<Time>,
@@ -121,8 +125,8 @@ impl Open {
         let waited_ms = (DEADLINE - (deadline - net.now)).as_millis() as u16;
         let (action, is_astray) = (self.action.clone(), self.meant_for.is_some_and(|it| it != cell));
         let hash = if is_astray { Consent::ASTRAY } else { Hash::of(&action) };
-        let signature = Consent::Action(cell, login, key, hash).sign(&net.world, &net.identity);
-        CellRequest::Act { login, key, action, is_astray, signature, waited_ms, way }
+        let signature = Consent::Action(cell, login, key, self.sequence, hash).sign(&net.world, &net.identity);
+        CellRequest::Act { login, key, sequence: self.sequence, action, is_astray, signature, waited_ms, way }
     }
 
     /// Where it leads, if the player is to find the way there.
@@ -146,7 +150,7 @@ impl Actions {
             complainant: Complainant::default(),
             way_since: None,
             pace: Pace::default(),
-            taken: 0,
+            ordinals: Ordinals::default(),
             failing: None,
             unreached: None,
             early: Vec::new(),
@@ -209,9 +213,8 @@ impl Actions {
         let meant_for = asked.cell.or_else(|| is_local.then(|| self.islands.bind(key, has_a_past))?);
         self.ids.is_in_reach(id).then(|| self.islands.on_request(id));
         let refusal = |why| if has_a_past { Outcome::Unknown } else { Outcome::Refused { why } };
-        // A crossing may wait for seconds, while later actions are saved and push its id out of the session record.
-        let is_pressed = |open: &Open| open.way.is_some() && self.taken - open.number >= MAX_OPEN;
-        let is_full = self.open.len() >= MAX_OPEN || self.open.values().any(is_pressed);
+        let ordinal = self.ordinals.give(key, has_a_past || self.ids.has_a_rival(key));
+        let is_full = self.open.len() >= MAX_OPEN;
         let outcome = match self.open.get_mut(&key) {
             _ if self.ids.is_ambiguous(key) => Outcome::Unknown,
             Some(open) if open.askers.len() < MAX_ASKERS => return open.askers.push(client),
@@ -239,7 +242,7 @@ impl Actions {
                     futile_from: None,
                     meant_for,
                     askers: vec![client],
-                    number: self.taken,
+                    sequence: Sequence::new(ordinal, None),
                     taken: net.now,
                     sent: None,
                     patience: SEND_AGAIN,
@@ -252,7 +255,6 @@ impl Actions {
                     at_large: 0,
                     has_a_past,
                 };
-                self.taken += 1;
                 self.open.insert(key, open);
                 return self.ids.note(key, client, true);
             }
@@ -264,6 +266,7 @@ impl Actions {
     fn conclude(&mut self, net: &mut Net, key: RequestKey, outcome: Outcome) {
         let Some(open) = self.open.remove(&key) else { return };
         self.note_outcome(net.now, &open, outcome);
+        self.release_successors(net, &open, outcome);
         self.recent.note(net.now, outcome, net.now - open.taken, open.way.is_some());
         if let (Some(standby), Some(sent), None) = (&mut self.standby, open.sent, open.way) {
             standby.time_answer(net.now - sent);
@@ -286,11 +289,28 @@ impl Actions {
         }
     }
 
+    /// A copy that names `concluded` waits for ever, unless that was decided under this very number.
+    fn release_successors(&mut self, net: &Net, concluded: &Open, outcome: Outcome) {
+        let is_decided =
+            matches!(outcome, Outcome::Saved { .. } | Outcome::AgainstRules { .. }) && !concluded.has_a_past;
+        for open in self.open.values_mut().filter(|it| it.sequence.predecessor() == Some(concluded.sequence.ordinal)) {
+            (open.patience, open.complain_at) = (SEND_AGAIN, net.now + COMPLAIN_AFTER + 2 * net.slowness());
+            if !is_decided || open.at_large == 0 {
+                open.sent = None;
+            }
+        }
+        // No later action can have been decided while this one was open, unless it was forged.
+        if outcome == (Outcome::Refused { why: Refusal::Overtaken }) && !concluded.has_a_past {
+            self.ordinals.leap();
+        }
+    }
+
     /// If it leads the way of one that was refused meanwhile, it would only wait for the same silence, and most likely beyond its deadline.
     fn refuse_next_crossing(&mut self, net: &mut Net, from: CellId, to: CellId) {
         let leads_there = |open: &&mut Open| open.way.and_then(|way| way.end(Grid::of(&net.world), from)) == Some(to);
         self.open.values_mut().filter(leads_there).for_each(|open| open.futile_from = Some(from));
-        if let Some((&key, open)) = self.open.iter_mut().find(|(_, open)| open.way.is_some())
+        if let Some((&key, open)) =
+            self.open.iter_mut().filter(|(_, open)| open.way.is_some()).min_by_key(|(_, open)| open.sequence.ordinal)
             && open.can_be_refused()
             && open.futile_from == Some(from)
         {
@@ -322,12 +342,6 @@ impl Actions {
         self.ids.last = self.ids.last.max(id);
         for key in self.keys_of(id).collect::<Vec<_>>() {
             if is_of_this_login && self.ids.is_sole(key) && game.answers(&committed.event, &self.open[&key].action) {
-                // One that was sent before it was lost on the way.
-                let sent = self.open[&key].sent.filter(|_| self.open[&key].is_unacknowledged);
-                self.open
-                    .values_mut()
-                    .filter(|it| it.is_unacknowledged && it.sent < sent)
-                    .for_each(|it| it.sent = None);
                 self.conclude(net, key, Outcome::Saved { cell, version: committed.version });
             } else {
                 // The session record knows whose it was.
@@ -349,6 +363,14 @@ impl Actions {
     pub fn on_put_off(&mut self, key: RequestKey) {
         let Some(open) = self.open.get_mut(&key) else { return };
         (open.at_large, open.was_put_off, open.doubted) = (open.at_large.saturating_sub(1), true, true);
+    }
+
+    /// An earlier action has not reached the coordinator. If the transport would not notice its loss, it is sent again.
+    pub fn on_early(&mut self, key: RequestKey) {
+        let Some(missing) = self.open.get(&key).and_then(|open| open.sequence.predecessor()) else { return };
+        for open in self.open.values_mut().filter(|it| it.is_unacknowledged && it.sequence.ordinal == missing) {
+            open.sent = None;
+        }
     }
 
     /// There is a new coordinator, or a new cell, that has seen none of them.
@@ -382,17 +404,22 @@ impl Actions {
         self.pace.follow(&env.feeds, cell);
         // A crossing holds up those behind it, whose five seconds may have begun before its own: it may be a retry.
         let deadlines = self.open.values().filter(|open| open.way.is_some()).map(|open| open.deadline());
-        let (mut crossings, most_pressing) = (0, deadlines.min());
-        for (&key, open) in &mut self.open {
+        let most_pressing = deadlines.min();
+        let mut line = Vec::from_iter(&mut self.open);
+        line.sort_by_key(|(_, open)| open.sequence.ordinal);
+        let (mut last, mut is_behind_a_crossing): (Option<Sequence>, _) = (None, false);
+        for (&key, open) in line {
             if open.is_local && open.meant_for.is_none() {
                 open.meant_for = self.islands.bind(key, false);
             }
-            // The avatar is in play until it departs, but a second crossing starts from where the first ends.
             let crossing = open.way.is_some();
-            crossings += usize::from(crossing);
-            if crossing && crossings > 1 {
+            if is_behind_a_crossing {
+                open.was_put_off |= !crossing;
                 continue;
             }
+            is_behind_a_crossing = crossing;
+            let sequence = open.sequence.behind(last);
+            last = Some(sequence);
             let deadline = most_pressing.filter(|_| crossing).unwrap_or(open.deadline());
             if open.sent.is_none_or(|sent| now >= sent + open.patience) {
                 let far = open.far_cell(env);
@@ -412,6 +439,7 @@ impl Actions {
                     .filter(|_| open.put_to[0] == Some(cell))
                     .and_then(|it| it.end(Grid::of(&env.net.world), cell));
                 let way = far.or(again).and_then(|far| env.routes.hint(far)).cloned().map(Box::new);
+                open.sequence = sequence;
                 let act = open.request(&env.net, (cell, login), key, deadline, way);
                 let is_once = self.pace.is_heavy && !crossing && open.put_to[0].is_none();
                 let left =
@@ -452,12 +480,17 @@ impl Actions {
             }
             if now < open.complain_at {
                 wake = wake.min(open.complain_at);
-            } else if self.complainant.may_complain(env, cell)
+            } else if sequence.predecessor().is_none()
+                && self.complainant.may_complain(env, cell)
                 && Complaint::can_be_about(env.game, &open.action)
                 && let CellRequest::Act { action, signature, is_astray: false, .. } =
                     open.request(&env.net, (cell, login), key, deadline, None)
             {
-                self.complainant.complain(env, cell, Some(Complaint { key, action, signature }));
+                self.complainant.complain(
+                    env,
+                    cell,
+                    Some(Complaint { key, sequence: open.sequence, action, signature }),
+                );
                 open.at_large += 1;
             }
             wake = wake.min(sent + if open.doubted { open.patience } else { overdue.min(open.patience) });

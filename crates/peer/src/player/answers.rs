@@ -27,6 +27,7 @@ impl Player {
                 self.actions.on_turned_away(&mut env.net, key, Refusal::Overloaded)
             }
             Answer::NotYet(key) if self.actions.was_put_to(key, cell) => self.actions.on_put_off(key),
+            Answer::Early(key) if self.actions.was_put_to(key, cell) => self.actions.on_early(key),
             Answer::Ahead(to, hint)
                 if self.cell() == Some(cell) && self.actions.is_bound_for(&env.net.world, cell, to) =>
             {

@@ -1,4 +1,4 @@
-//! One player's actions: each takes effect at most once, and every answer about it is true.
+//! One player's actions: each takes effect at most once and in its order, and every answer about it is true.
 
 use std::collections::BTreeMap;
 
@@ -37,6 +37,8 @@ pub(super) struct Deed {
     event: Option<(At, Position)>,
     /// Whether its cell's history has been replayed this far. Nothing more will be heard of it then.
     replayed: bool,
+    /// Its peer has stopped since it was first sent, so a retry takes a new place in the order.
+    outlived_its_peer: bool,
 }
 
 impl Deed {
@@ -60,6 +62,8 @@ pub(super) struct Actions {
     retired: Option<ActionId>,
     /// When the latest action was first sent.
     pub last_sent: At,
+    /// The last action that each kind of witness has seen take effect.
+    latest: [Option<(At, ActionId, Position)>; 2],
 }
 
 impl Actions {
@@ -72,7 +76,9 @@ impl Actions {
             return;
         }
         let (saved, denied, event) = (None, None, None);
-        let fresh = Deed { action, occasion, sent: at, timing, in_flight: 0, saved, denied, event, replayed: false };
+        let (in_flight, replayed, outlived_its_peer) = (0, false, false);
+        let fresh =
+            Deed { action, occasion, sent: at, timing, in_flight, saved, denied, event, replayed, outlived_its_peer };
         let deed = self.open.entry(id).or_insert(fresh);
         deed.in_flight += 1;
         deed.denied = None;
@@ -81,7 +87,9 @@ impl Actions {
 
     /// The peer has stopped, and will answer nothing that it was asked.
     pub fn abandon(&mut self) {
-        self.open.values_mut().for_each(|deed| deed.in_flight = 0);
+        for deed in self.open.values_mut() {
+            (deed.in_flight, deed.outlived_its_peer) = (0, true);
+        }
     }
 
     pub fn answer(&mut self, at: At, who: Who, id: ActionId, outcome: Outcome, tally: &mut Tally) -> Option<&mut Deed> {
@@ -134,6 +142,9 @@ impl Actions {
         if let Some(first) = deed.event.or(deed.saved).filter(|(_, other)| *other != position) {
             tally.violated(twice(who, id, first, (at, position)));
         }
+        if !deed.outlived_its_peer {
+            check_order(self.latest[by as usize].replace((at, id, position)), seen, by, tally);
+        }
         let news = deed.event.is_none_or(|(_, known)| known != position);
         deed.event.get_or_insert((at, position));
         deed.replayed |= by == Witness::History;
@@ -164,6 +175,20 @@ fn twice(who: Who, id: ActionId, first: (At, Position), second: (At, Position)) 
     let fact = |at: Position| format!("action {id} of {who} is version {} of cell {}", at.version, at.cell);
     let violation = Violation::new(Kind::Duplicated, second.1.cell, "one action took effect twice");
     violation.given(first.0, fact(first.1)).given(second.0, fact(second.1))
+}
+
+/// Ids grow in the order of sending. The actor sees its events in their order, but each cell's history is replayed by itself.
+fn check_order(before: Option<(At, ActionId, Position)>, seen: &Sighted, by: Witness, tally: &mut Tally) {
+    let Some((then, later_id, first)) = before.filter(|&(_, other, _)| other > seen.id) else { return };
+    let second = seen.position;
+    let follows = if first.cell == second.cell { first.version < second.version } else { by == Witness::Actor };
+    if follows {
+        let fact =
+            |id, at: Position| format!("action {id} of {} is version {} of cell {}", seen.who, at.version, at.cell);
+        let violation =
+            Violation::new(Kind::WrongOutcome, second.cell, "an action took effect after one that was sent later");
+        tally.violated(violation.given(then, fact(later_id, first)).given(seen.at, fact(seen.id, second)));
+    }
 }
 
 fn check_denial(who: Who, id: ActionId, deed: &Deed, tally: &mut Tally) {

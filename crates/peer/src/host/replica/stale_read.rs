@@ -90,7 +90,7 @@ impl Replica {
     fn logged_departure(&self, env: &Env, player: PlayerId, token: FencingToken) -> Option<Whereabouts> {
         let entries = self.group.entries_after(self.group.applied());
         let mut commands = entries.flat_map(|(_, it)| Proposal::of(env.game, it)).flatten().flat_map(|it| it.commands);
-        commands.find(|command| matches!(command, Command::Depart { token: it, .. } if *it == token))?;
+        commands.find(|command| matches!(command, Command::Depart { token: it, .. } | Command::UnorderedDepart { token: it, .. } if *it == token))?;
         self.state_at(env, self.group.last_index())?.lead_to(player)
     }
 }

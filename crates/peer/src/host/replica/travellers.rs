@@ -60,7 +60,7 @@ struct Arriving {
 impl Replica {
     /// `command` is in an entry that is about to be logged.
     pub(super) fn note_traveller(&mut self, now: Time, index: Index, command: &Command) {
-        if let Command::Depart { .. } | Command::Register { .. } = command {
+        if let Command::Depart { .. } | Command::UnorderedDepart { .. } | Command::Register { .. } = command {
             let first = || Box::new(Leaving { look_at: now + LOOK_EVERY, ..Leaving::default() });
             let leaving = self.travellers.leaving.get_or_insert_with(first);
             (leaving.last, leaving.looks_left) = (index, LOOKS);

@@ -95,7 +95,11 @@ fn cost_of_entry(game: &dyn Game, entry: &group::Entry) -> u64 {
 }
 
 fn cost_of_command(game: &dyn Game, command: &Command) -> u64 {
-    if let Command::Act { action, .. } = command { cost(game, action) } else { 0 }
+    if let Command::Act { action, .. } | Command::UnorderedAct { action, .. } = command {
+        cost(game, action)
+    } else {
+        0
+    }
 }
 
 impl Limits {
