@@ -10,7 +10,7 @@ use crate::message::Answer;
 use crate::net::Net;
 
 /// Counted from when its client asked. Its player is then told in time to call it refused, and not unknown.
-const LONGEST_WAIT: Duration = Duration::from_secs(9);
+const LONGEST_WAIT: Duration = Duration::from_secs(7);
 const MAX_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
@@ -32,9 +32,7 @@ impl EarlyActions {
         let (held, until) = (self.held.entry(player.id).or_default(), net.now + (LONGEST_WAIT - asking.waited));
         let at = held.partition_point(|(it, _)| it.sequence.ordinal < asking.sequence.ordinal);
         held.insert(at, (asking, until));
-        if count == 0 {
-            net.answer(&player, cell, Answer::Early(key));
-        }
+        net.answer(&player, cell, Answer::Early(key));
     }
 
     /// Drops the earlier copy of this action, if there is one.

@@ -5,7 +5,7 @@
 //! time runs out, it is *unknown*.
 //!
 //! Each copy names the open action before it, which the cell decides first (`cell::sequence`). Those behind a crossing stay here
-//! until that has ended, since they are for the cell where it leaves the avatar.
+//! until that has ended, since they are for the cell where it leaves the avatar. So do those behind one that has been put off.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,6 +31,8 @@ use crate::sizes::OVERDUE as LONG;
 
 /// Long enough to sit out a failover and a slow crossing.
 const DEADLINE: Duration = Duration::from_secs(10);
+/// One that has been kept waiting this long is refused, since the answer to another copy might come after the deadline.
+const LAST_CHANCE: Duration = Duration::from_millis(7500);
 /// Past the slowest ordinary answer, the coordinator is doubted. Where there is a standby, its answers are timed instead.
 const OVERDUE: Duration = Duration::from_millis(350);
 /// A longer action is late because it is long, and a copy would make it later.
@@ -92,7 +94,10 @@ struct Open {
     /// The last two cells that it was sent to, the latest first. Only they can answer it.
     put_to: [Option<CellId>; 2],
     doubted: bool,
+    /// The coordinator has had no room for a copy.
     was_put_off: bool,
+    /// It has had to wait here for an earlier action.
+    was_held_back: bool,
     /// When to turn to the voters.
     complain_at: Time,
     /// The standby has had a copy since it was last sent.
@@ -112,6 +117,12 @@ impl Open {
 
     fn deadline(&self) -> Time {
         self.taken + DEADLINE
+    }
+
+    /// When it gets an outcome at the latest.
+    fn ends_at(&self) -> Time {
+        let has_waited = self.way.is_none() && (self.was_put_off || self.was_held_back);
+        if has_waited && self.can_be_refused() { self.taken + LAST_CHANCE } else { self.deadline() }
     }
 
     fn request(
@@ -249,6 +260,7 @@ impl Actions {
                     put_to: [None; 2],
                     doubted: false,
                     was_put_off: false,
+                    was_held_back: false,
                     complain_at: Time::NEVER,
                     is_hedged: false,
                     is_unacknowledged: false,
@@ -294,10 +306,9 @@ impl Actions {
         let is_decided =
             matches!(outcome, Outcome::Saved { .. } | Outcome::AgainstRules { .. }) && !concluded.has_a_past;
         for open in self.open.values_mut().filter(|it| it.sequence.predecessor() == Some(concluded.sequence.ordinal)) {
-            (open.patience, open.complain_at) = (SEND_AGAIN, net.now + COMPLAIN_AFTER + 2 * net.slowness());
-            if !is_decided || open.at_large == 0 {
-                open.sent = None;
-            }
+            open.complain_at = net.now + COMPLAIN_AFTER + 2 * net.slowness();
+            open.sent = open.sent.filter(|_| is_decided && open.at_large > 0);
+            open.patience = open.patience.min(open.sent.map_or(Duration::ZERO, |sent| net.now - sent) + SEND_AGAIN);
         }
         // No later action can have been decided while this one was open, unless it was forged.
         if outcome == (Outcome::Refused { why: Refusal::Overtaken }) && !concluded.has_a_past {
@@ -354,6 +365,7 @@ impl Actions {
     pub fn on_turned_away(&mut self, net: &mut Net, key: RequestKey, why: Refusal) {
         let Some(open) = self.open.get_mut(&key) else { return };
         open.at_large = open.at_large.saturating_sub(1);
+        open.was_put_off |= why == Refusal::Overloaded;
         if open.can_be_refused() {
             self.conclude(net, key, Outcome::Refused { why });
         }
@@ -365,11 +377,15 @@ impl Actions {
         (open.at_large, open.was_put_off, open.doubted) = (open.at_large.saturating_sub(1), true, true);
     }
 
-    /// An earlier action has not reached the coordinator. If the transport would not notice its loss, it is sent again.
+    /// The coordinator holds this action, and needs no other copy. It lacks the one before, which is sent again if the transport
+    /// would not notice its loss.
     pub fn on_early(&mut self, key: RequestKey) {
         let Some(missing) = self.open.get(&key).and_then(|open| open.sequence.predecessor()) else { return };
         for open in self.open.values_mut().filter(|it| it.is_unacknowledged && it.sequence.ordinal == missing) {
             open.sent = None;
+        }
+        if self.open.values().any(|it| it.sequence.ordinal == missing) {
+            self.open.entry(key).and_modify(|open| (open.patience, open.doubted) = (DEADLINE, true));
         }
     }
 
@@ -385,8 +401,9 @@ impl Actions {
         self.way_since = way.ok().map(|_| self.way_since.unwrap_or(now));
         self.failing = self.failing.filter(|_| way.is_ok());
         let hopeless = matches!(way, Err(Refusal::PlayingElsewhere | Refusal::TooOld));
-        while let Some((&key, open)) = self.open.iter().find(|(_, open)| now >= open.deadline() || hopeless) {
-            let otherwise = if open.was_put_off { Refusal::Overloaded } else { Refusal::NoMajority };
+        while let Some((&key, open)) = self.open.iter().find(|(_, open)| now >= open.ends_at() || hopeless) {
+            let otherwise =
+                if open.was_put_off || open.was_held_back { Refusal::Overloaded } else { Refusal::NoMajority };
             let refused = Outcome::Refused { why: way.err().unwrap_or(otherwise) };
             self.conclude(&mut env.net, key, if open.can_be_refused() { refused } else { Outcome::Unknown });
         }
@@ -396,7 +413,7 @@ impl Actions {
             env.net.reply(client, Reply::Outcome { id, outcome });
         }
 
-        let deadlines = self.open.values().map(Open::deadline).chain(self.early.iter().map(|&(.., deadline)| deadline));
+        let deadlines = self.open.values().map(Open::ends_at).chain(self.early.iter().map(|&(.., deadline)| deadline));
         let (mut wake, mut spoke) = (deadlines.min().unwrap_or(Time::NEVER), false);
         let Ok((cell, login)) = way else { return (wake, spoke) };
         self.standby.take_if(|standby| !standby.is_current(env, cell));
@@ -407,17 +424,17 @@ impl Actions {
         let most_pressing = deadlines.min();
         let mut line = Vec::from_iter(&mut self.open);
         line.sort_by_key(|(_, open)| open.sequence.ordinal);
-        let (mut last, mut is_behind_a_crossing): (Option<Sequence>, _) = (None, false);
+        let (mut last, mut is_blocked): (Option<Sequence>, _) = (None, false);
         for (&key, open) in line {
             if open.is_local && open.meant_for.is_none() {
                 open.meant_for = self.islands.bind(key, false);
             }
             let crossing = open.way.is_some();
-            if is_behind_a_crossing {
-                open.was_put_off |= !crossing;
+            if is_blocked {
+                open.was_held_back |= !crossing;
                 continue;
             }
-            is_behind_a_crossing = crossing;
+            is_blocked = crossing || open.was_put_off;
             let sequence = open.sequence.behind(last);
             last = Some(sequence);
             let deadline = most_pressing.filter(|_| crossing).unwrap_or(open.deadline());

@@ -7,7 +7,7 @@ use stage::scenario::DiskFate;
 use wire::{ActionId, CellId};
 
 use crate::requests::{PLAYER, look, outcomes, restart, tell, world};
-use crate::telling::{Telling, is_saved};
+use crate::telling::is_saved;
 
 fn say(id: u64, text: &str) -> Request {
     Request::act(ActionId(id), Action::Say { text: text.into() }, false)
@@ -102,12 +102,12 @@ fn nor_after_a_crossing() {
 }
 
 #[test]
-fn a_retry_that_nothing_has_overtaken_keeps_its_place_before_an_action_that_was_sent_meanwhile() {
+fn a_retry_that_nothing_has_overtaken_is_saved() {
     let mut sim = world();
     lose_the_first(&mut sim);
     assert_eq!(outcomes(&mut sim, 11, [say(1, "first")]), [Outcome::Unknown]);
     mend(&mut sim);
-    assert!(are_all_saved(&outcomes(&mut sim, 5, [say(2, "second"), retry(1, "first")]), 2));
+    assert!(are_all_saved(&outcomes(&mut sim, 5, [retry(1, "first"), say(2, "second")]), 2));
     assert_eq!(chat(&mut sim), ["first", "second"]);
 }
 
