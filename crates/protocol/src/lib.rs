@@ -20,7 +20,7 @@ use std::sync::Arc;
 pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
 pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOptions, Queued, Rejection};
-pub use moderation::{Ban, BanList, Inbox, MAX_REPORT, Moderation, Newcomer, PlayerReport};
+pub use moderation::{Ban, BanList, Inbox, LeftKind, LeftRuling, MAX_REPORT, Moderation, Newcomer, PlayerReport};
 pub use orders::{Amendment, InForce, STILL_FETCHING};
 pub use outcome::{Outcome, Refusal};
 pub use overview::{CellList, Overview, PlayerCount, RefusalCount, ReleaseCount, Timings};
@@ -242,7 +242,7 @@ pub enum Request<A = Bytes> {
         #[serde(default)]
         dry_run: bool,
     },
-    /// Publishes an encoded [`wire::Order`] that was signed elsewhere. It is answered in the same way.
+    /// Publishes an encoded [`wire::Order`] that was signed elsewhere. It is put in sequence and answered in the same way.
     #[ts(skip)]
     Publish {
         tag: Tag,

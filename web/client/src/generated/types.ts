@@ -83,7 +83,15 @@ latest: Array<Ban>, muted: Array<PeerId>,
 /**
  * What holds for this player until a moderator approves.
  */
-screening: Screening, };
+screening: Screening,
+/**
+ * How many rulings of the world that this one succeeds are known here, and do not hold.
+ */
+left_count: number,
+/**
+ * Up to a hundred of them.
+ */
+left_behind: Array<LeftRuling>, };
 
 /**
  * What an island is like, such as `"meadow"`.
@@ -100,7 +108,7 @@ export type Branch = Hash;
 /**
  * Why an action is against the rules, in words for the player.
  */
-export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale" | "too_far" | "still_working" | "needs_tool" | "hiding" | "needs_workshop" | "becalmed" | "not_wanted" | "unsettled" | "already_settled" | "mailbox_full" | "needs_posting" | "letter_too_old" | "not_in_catalog" | "too_talkative" | "needs_moderator" | "no_such_entry";
+export type Breach = "not_here" | "no_such_node" | "depleted" | "satchel_full" | "no_recipe" | "missing_items" | "hands_full" | "not_carried" | "gone" | "no_such_chest" | "chest_full" | "too_many_chests" | "bad_offer" | "no_such_partner" | "no_such_offer" | "not_your_offer" | "partner_full" | "empty" | "too_long" | "unprintable" | "logbook_full" | "edge_of_world" | "already_there" | "needs_transfer" | "malformed" | "site_taken" | "no_homestead" | "not_yours" | "not_owner" | "not_wild" | "has_homestead" | "already_shared" | "too_many_friends" | "too_many_buildings" | "too_many_yielding" | "no_such_building" | "not_empty" | "does_not_grow" | "not_ripe" | "not_for_sale" | "too_far" | "still_working" | "needs_tool" | "hiding" | "needs_workshop" | "becalmed" | "not_wanted" | "unsettled" | "already_settled" | "mailbox_full" | "needs_posting" | "letter_too_old" | "not_in_catalog" | "too_talkative" | "needs_moderator" | "no_such_entry" | "already_made";
 
 /**
  * The first three change heights. Each of the rest lays a colour, whose number is its place among them.
@@ -520,6 +528,18 @@ avatars: Array<PeerId>,
  */
 items: Array<[Item, Place]>, pages: Array<ChunkRef>, open_page: Data, mural: ChunkRef | null, terrain: Array<ChunkRef>, };
 
+export type LeftKind = "ban" | "unban" | "expulsion" | "expelled_invite" | "takeover";
+
+export type LeftRuling = { kind: LeftKind,
+/**
+ * The first 16 digits of the key that it concerns.
+ */
+key: string, by: PeerId,
+/**
+ * When a ban for a time ends, in seconds since 1970.
+ */
+until: number | null, };
+
 export type Letter = {
 /**
  * In milliseconds since 1970, by the writer's clock. It is shown, and decides nothing about which are kept.
@@ -558,7 +578,7 @@ player: PeerId | null, };
  */
 export type Litter = { item: Item, at: Spot, };
 
-export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } } | { "approve": { players: Array<PeerId>, } } | { "mute": { player: PeerId, } } | { "unmute": { player: PeerId, } } | { "name_recovery_key": { key: KeyText, } } | { "take_over": { key: KeyText, stolen: boolean, } } | { "disown_first_key": { key: KeyText, } };
+export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } } | { "approve": { players: Array<PeerId>, } } | { "mute": { player: PeerId, } } | { "unmute": { player: PeerId, } } | { "name_recovery_key": { key: KeyText, } } | { "take_over": { key: KeyText, stolen: boolean, } } | { "disown_first_key": { key: KeyText, } } | { "renew": { keys: Array<string> | null, } };
 
 /**
  * A player who is on probation, or waits for approval.
@@ -731,7 +751,7 @@ cell: CellId | null, text: string, };
 export type Position = { cell: CellId, version: Version, };
 
 /**
- * Each item in the stall costs one of `kind`. Those of that kind are not for sale, and nor are its takings.
+ * Each item in the stall costs one of `kind`. Its takings are not for sale.
  */
 export type Price = { stall: BuildingId, kind: Kind, };
 
