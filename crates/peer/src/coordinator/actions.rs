@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use protocol::Refusal;
-use wire::{Bytes, Contact, Hash, PlayerId, Signature};
+use wire::{Bytes, Contact, Hash, PlayerId, Signature, Time};
 
 use super::rationing::can_make_an_exception;
 use super::{CROWDED_QUEUE, Coordinator, Desk, FULL_QUEUE};
 use crate::Rare;
-use crate::cell::{Command, Complaint, Consent, Ordinal, RECORDED_ACTIONS, Recall, RequestKey, Sequence, Timing};
+use crate::cell::{
+    Command, Complaint, Consent, FencingToken, Ordinal, RECORDED_ACTIONS, Recall, RequestKey, Sequence, Timing,
+};
 use crate::message::{Answer, Load};
 use crate::sizes::CROWD;
 
@@ -24,6 +26,7 @@ pub(super) struct Asking {
     pub sequence: Sequence,
     /// `None` if it was meant for another cell.
     pub action: Option<Bytes>,
+    pub is_repeat: bool,
     pub signature: Signature,
     /// Since its client asked.
     pub waited: Duration,
@@ -106,14 +109,15 @@ impl Coordinator {
         if !self.capacity.admits(net.now, player.id, undecided.len() < allowance) {
             return net.answer(&player, cell, Answer::Overloaded(key));
         }
-        let Some(action) = asking.action.clone().filter(|it| timing == Timing::Due && desk.state.has_rules_for(it))
-        else {
-            let why = if timing == Timing::Due { Refusal::TooNew } else { Refusal::Overtaken };
-            let (why, action) =
-                asking.action.map_or((Refusal::LeftTheCell, Consent::ASTRAY), |it| (why, Hash::of(&it)));
-            // Another copy may be on its way, so only the log can say that none will be saved.
-            self.undecided.entry(token).or_default().push((key, sequence.ordinal));
-            return self.submit(net.now, Command::Abort { token, key, sequence, why, action, signature });
+        let action = match &asking.action {
+            None => return self.refuse_in_the_log(net.now, token, asking, Refusal::LeftTheCell),
+            Some(_) if timing == Timing::Overtaken => {
+                return self.refuse_in_the_log(net.now, token, asking, Refusal::Overtaken);
+            }
+            Some(it) if !desk.state.has_rules_for(it) => {
+                return self.refuse_in_the_log(net.now, token, asking, Refusal::TooNew);
+            }
+            Some(action) => action.clone(),
         };
         if let Some(Ok(to)) = desk.state.game.destination(player.id, &action) {
             return self.begin_crossing(desk, player, token, (key, sequence), (action, signature), (to, waited));
@@ -124,15 +128,30 @@ impl Coordinator {
             let delay = self.budget.delay(net, || self.queue.iter().map(wire::encoded_len).sum::<usize>() * copies);
             let is_owed = waited >= INSISTENT && undecided.len() <= 1 && can_make_an_exception(action.len(), delay);
             if !is_owed && !self.rationing.admits(net.now, action.len(), delay, undecided.len()) {
+                // Its player could not call it refused, and all its later actions would wait for it.
+                if asking.is_repeat {
+                    return self.refuse_in_the_log(net.now, token, asking, Refusal::Overloaded);
+                }
                 return net.answer(&player, cell, Answer::Overloaded(key));
             }
         }
         if self.audience.len() > 1 && !self.budget.admits(net, player.id, action.len(), members) {
+            if asking.is_repeat && waited >= INSISTENT {
+                return self.refuse_in_the_log(net.now, token, asking, Refusal::Overloaded);
+            }
             return net.answer(&player, cell, Answer::NotYet(key));
         }
         self.rationing.charge(net, action.len(), copies);
         self.undecided.entry(token).or_default().push((key, sequence.ordinal));
         let signature = Some(signature).filter(|_| !desk.state.can_spare_signature(player.id, key, sequence, &action));
         self.submit(net.now, Command::Act { token, key, sequence, action, signature });
+    }
+
+    /// Another copy may be on its way, so only the log can say that none will be saved.
+    fn refuse_in_the_log(&mut self, now: Time, token: FencingToken, asking: Asking, why: Refusal) {
+        let Asking { key, sequence, signature, .. } = asking;
+        let action = asking.action.map_or(Consent::ASTRAY, |it| Hash::of(&it));
+        self.undecided.entry(token).or_default().push((key, sequence.ordinal));
+        self.submit(now, Command::Abort { token, key, sequence, why, action, signature });
     }
 }

@@ -249,7 +249,7 @@ impl Coordinator {
             // Only a peer with altered code sends these.
             CellRequest::Act { action, .. } if desk.env.game.check_length(&action, false).is_err() => {}
             CellRequest::Mail(_, mail, _) if desk.env.game.check_length(&mail.action, true).is_err() => {}
-            CellRequest::Act { login, key, sequence, action, is_astray, signature, waited_ms, way } => {
+            CellRequest::Act { login, key, sequence, action, is_astray, is_repeat, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
                 if let Some(way) = way.filter(|_| fresh && desk.state.session(from.id).is_some())
                     && let Some(Ok(to)) = desk.state.game.destination(from.id, &action)
@@ -259,7 +259,7 @@ impl Coordinator {
                 }
                 let waited = Duration::from_millis(waited_ms.into());
                 let action = (!is_astray).then_some(action);
-                self.on_act(desk, Asking { player: from, login, key, sequence, action, signature, waited });
+                self.on_act(desk, Asking { player: from, login, key, sequence, action, is_repeat, signature, waited });
             }
             CellRequest::Goodbye(login) => self.on_goodbye(desk, from, login.0),
             CellRequest::Stay if desk.state.session(from.id).is_none() => self.redirect(desk, from),

@@ -29,6 +29,8 @@ pub(crate) enum CellRequest {
         action: Bytes,
         /// The action is meant for another cell, so it is to be refused unless it has an outcome.
         is_astray: bool,
+        /// Another copy may be at large, so only the log can refuse it.
+        is_repeat: bool,
         signature: Signature,
         /// Since the client asked, perhaps through earlier coordinators.
         waited_ms: u16,

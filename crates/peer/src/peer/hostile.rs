@@ -498,7 +498,17 @@ impl Peer {
                     .sign(&net.world, &net.identity);
                 Message::Request(
                     cell,
-                    CellRequest::Act { login, key, sequence, action, is_astray, signature, waited_ms: 0, way: None },
+                    CellRequest::Act {
+                        login,
+                        key,
+                        sequence,
+                        action,
+                        is_astray,
+                        is_repeat: false,
+                        signature,
+                        waited_ms: 0,
+                        way: None,
+                    },
                 )
             }
             Demand::SessionRequest(asked) => {

@@ -122,7 +122,14 @@ impl Open {
     /// When it gets an outcome at the latest.
     fn ends_at(&self) -> Time {
         let has_waited = self.way.is_none() && (self.was_put_off || self.was_held_back);
-        if has_waited && self.can_be_refused() { self.taken + LAST_CHANCE } else { self.deadline() }
+        if !has_waited || !self.can_be_refused() {
+            self.deadline()
+        } else if self.action.len() > MAX_HEDGED_BYTES && !self.was_put_off {
+            // A long one takes seconds on a thin line.
+            self.taken + DEADLINE / 2
+        } else {
+            self.taken + LAST_CHANCE
+        }
     }
 
     fn request(
@@ -137,7 +144,18 @@ impl Open {
         let (action, is_astray) = (self.action.clone(), self.meant_for.is_some_and(|it| it != cell));
         let hash = if is_astray { Consent::ASTRAY } else { Hash::of(&action) };
         let signature = Consent::Action(cell, login, key, self.sequence, hash).sign(&net.world, &net.identity);
-        CellRequest::Act { login, key, sequence: self.sequence, action, is_astray, signature, waited_ms, way }
+        let is_repeat = !self.can_be_refused();
+        CellRequest::Act {
+            login,
+            key,
+            sequence: self.sequence,
+            action,
+            is_astray,
+            is_repeat,
+            signature,
+            waited_ms,
+            way,
+        }
     }
 
     /// Where it leads, if the player is to find the way there.
