@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use data_encoding::BASE32_NOPAD;
 use store::Folder;
 use wire::Hash;
@@ -46,18 +46,26 @@ impl Luggage {
     }
 
     /// However the text was wrapped or quoted. It is empty if the text has none.
-    pub fn find(text: &str) -> Result<Self> {
+    pub fn find(pasted: &str) -> Result<Self> {
         let plain = |text: &str| text.replace(|c: char| !c.is_ascii_alphanumeric(), "").to_ascii_uppercase();
-        let text = plain(text);
-        let Some((_, rest)) = text.split_once(&plain(BEGINNING)) else { return Ok(Self::default()) };
-        let read = || {
+        let (text, beginning) = (plain(pasted), plain(BEGINNING));
+        let read = |rest: &str| {
             let bytes = BASE32_NOPAD.decode(rest.split_once(END)?.0.as_bytes()).ok()?;
             let (checksum, json) = bytes.split_at_checked(CHECKSUM)?;
             serde_json::from_slice(json).ok().filter(|_| Hash::of(json).0.starts_with(checksum))
         };
-        read()
-            .map(Self)
-            .context("the letters that go with this key are damaged or cut short. Copy the whole of it again")
+        if let Some(luggage) = text.split(&beginning).skip(1).find_map(read) {
+            return Ok(Self(luggage));
+        }
+        // The same two words may stand in a sentence, but not with the hyphens, nor before such a run of digits.
+        let has_mark =
+            pasted.replace(|c: char| c.is_whitespace() || c == '>', "").to_ascii_uppercase().contains(BEGINNING);
+        let has_digits = text.split(&beginning).skip(1).any(begins_as_luggage);
+        ensure!(
+            !has_mark && !has_digits,
+            "the letters that go with this key are damaged or cut short. Copy the whole of it again"
+        );
+        Ok(Self::default())
     }
 
     pub fn put_down(&self, folder: &Folder) -> Result<(), store::Error> {
@@ -75,6 +83,12 @@ pub(super) fn unpack(preferences: &Preferences, seed: u64) -> BTreeMap<String, O
     brought.flat_map(|(old, new, post)| [(old.clone(), None), (new.to_owned(), Some(post.clone()))]).collect()
 }
 
+/// Whether it has a checksum and then the start of the JSON.
+fn begins_as_luggage(digits: &str) -> bool {
+    let bytes = digits.get(..16).and_then(|it| BASE32_NOPAD.decode(it.as_bytes()).ok());
+    bytes.is_some_and(|it| it[CHECKSUM..].starts_with(b"{\""))
+}
+
 fn label(seed: u64) -> String {
     format!("{BROUGHT}{seed} ")
 }
@@ -88,4 +102,13 @@ fn letters_survive_pasting_are_refused_if_cut_short_and_go_to_no_other_world() {
     assert!((BEGINNING.len()..text.len()).all(|end| Luggage::find(&text[..end]).is_err()));
     assert_eq!(unpack(&luggage.0, 7)["post 1"].as_deref(), Some("meet at noon"));
     assert!(unpack(&luggage.0, 70).is_empty());
+}
+
+#[test]
+fn the_same_words_in_a_sentence_are_not_taken_for_letters_and_hide_none() {
+    let (luggage, words) =
+        (Luggage([(label(7) + "post 1", "hi".into())].into()), "My Driftmoor letters, and 10 more: ");
+    assert_eq!(Luggage::find(words).unwrap(), Luggage::default());
+    assert_eq!(Luggage::find(&format!("{words}{}\n{words}", luggage.spell())).unwrap(), luggage);
+    assert!(Luggage::find(&luggage.spell()[..40].replace('-', " ")).is_err());
 }
