@@ -144,6 +144,16 @@ pub trait Game: Send + Sync {
         false
     }
 
+    /// What is posted in place of `action`: the same, with whatever only its addressee may read closed under `seal`.
+    fn seal(&self, action: Bytes, _seal: &wire::Seal) -> Result<Bytes, Breach> {
+        Ok(action)
+    }
+
+    /// The private part of a [`Cell::glimpse`] as its `reader` is shown it. `seal_with` gives what the reader shares with a sender.
+    fn unseal(&self, private: Bytes, _reader: PlayerId, _seal_with: &dyn Fn(PlayerId) -> Option<wire::Seal>) -> Bytes {
+        private
+    }
+
     /// The letters in the private part of a [`Cell::glimpse`]: each writer's together, in the order in which they came.
     fn letters(&self, _private: &[u8]) -> Vec<Letter> {
         Vec::new()

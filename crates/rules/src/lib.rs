@@ -45,6 +45,7 @@ mod past;
 mod permits;
 mod platform;
 mod receipts;
+mod sealing;
 mod serial;
 mod shore;
 mod site;

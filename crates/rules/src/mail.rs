@@ -13,7 +13,7 @@ use ts_rs::TS;
 use wire::{CellId, Hash, PlayerId, encode};
 
 use crate::decide::{nameable, require, sayable};
-use crate::legacy::{READ_COUNTS, UPDATE_CARDS};
+use crate::legacy::{READ_COUNTS, SEALED_LETTERS, UPDATE_CARDS};
 use crate::limits::{MAX_CORRESPONDENTS, MAX_LETTERS, MAX_MAIL};
 use crate::receipts::{Novelty, Receipt, Receipts, Thread, beyond_dates};
 use crate::{Action, Breach};
@@ -160,7 +160,8 @@ impl Mailboxes {
         nonce: Option<u64>,
     ) -> Result<(), Breach> {
         let name = nameable(name)?;
-        if !letter.text.is_empty() {
+        let is_sealed = rules >= SEALED_LETTERS && letter.is_sealed();
+        if !letter.text.is_empty() && !is_sealed {
             sayable(&letter.text)?;
         }
         let (Thread { owner, friend: player, is_own }, receipt) = (thread, Receipt::of(letter, nonce));

@@ -148,6 +148,24 @@ impl Game for Driftmoor {
         decode::<Action>(action).is_ok_and(|action| action.is_local())
     }
 
+    fn seal(&self, action: Bytes, seal: &wire::Seal) -> Result<Bytes, game::Breach> {
+        let Ok(mut posted) = decode::<Action>(&action) else { return Ok(action) };
+        if let Action::Letter { letter, nonce, .. } | Action::KeepCopy { letter, nonce, .. } = &mut posted {
+            letter.seal(*nonce, seal)?;
+        }
+        Ok(encode(&posted))
+    }
+
+    fn unseal(&self, private: Bytes, reader: PlayerId, seal_with: &dyn Fn(PlayerId) -> Option<wire::Seal>) -> Bytes {
+        let Ok(mut opened) = decode::<Private>(&private) else { return private };
+        let own = seal_with(reader);
+        for friend in &mut opened.friends {
+            crate::sealing::open(&mut friend.received, seal_with(friend.player).as_ref());
+            crate::sealing::open(&mut friend.sent, own.as_ref());
+        }
+        encode(&opened)
+    }
+
     fn letters(&self, private: &[u8]) -> Vec<game::Letter> {
         decode::<Private>(private).unwrap_or_default().friends.iter().flat_map(PenFriend::letters).collect()
     }

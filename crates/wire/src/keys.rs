@@ -50,7 +50,7 @@ pub struct Signature([u8; 32], [u8; 32]);
 
 /// A peer's private key.
 #[derive(Clone)]
-pub struct Identity(SigningKey);
+pub struct Identity(pub(crate) SigningKey);
 
 impl Identity {
     pub fn from_secret(secret: [u8; 32]) -> Self {

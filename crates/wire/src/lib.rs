@@ -21,6 +21,7 @@ mod permit;
 mod planted;
 mod prefetch;
 mod providers;
+mod seal;
 mod secret_key;
 mod secrets;
 mod text;
@@ -51,6 +52,7 @@ pub use prefetch::{prefetch, prefetch_spare};
 pub use providers::{Block, Provider, ProviderTable};
 /// Hash tables without a random seed, so that iterating one repeats from run to run.
 pub use rustc_hash::{FxHashMap as Map, FxHashSet as Set};
+pub use seal::Seal;
 pub use secret_key::{BadKey, KeyText};
 pub use secrets::Secrets;
 pub use text::printable;

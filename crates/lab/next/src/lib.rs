@@ -80,6 +80,14 @@ impl Game for Next {
         Driftmoor.read_tables(in_force, text)
     }
 
+    fn seal(&self, action: Bytes, seal: &wire::Seal) -> Result<Bytes, game::Breach> {
+        Driftmoor.seal(action, seal)
+    }
+
+    fn unseal(&self, private: Bytes, reader: PlayerId, seal_with: &dyn Fn(PlayerId) -> Option<wire::Seal>) -> Bytes {
+        Driftmoor.unseal(private, reader, seal_with)
+    }
+
     fn letters(&self, private: &[u8]) -> Vec<game::Letter> {
         Driftmoor.letters(private)
     }

@@ -182,6 +182,7 @@ impl Inquiries {
         scene.stale.get_or_insert(Staleness::OutOfTouch);
         let Subject::StaleRead(reading) = &inquiry.subject else { return };
         let read = reading.among(game.letters(&scene.private), hashes.unwrap_or_default());
+        scene.private = game.unseal(scene.private, net.me.id, &|sender| wire::Seal::between(&net.identity, sender));
         if player.show_from_afar(net, inquiry.asker(), inquiry.tag, proposals, scene, read) {
             self.open.remove(at);
             return;

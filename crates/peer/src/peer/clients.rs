@@ -101,6 +101,14 @@ impl Peer {
                     let message = format!("that was not posted: it has over {} bytes", game::MAX_ACTION);
                     return env.net.reply(client, Reply::Error { tag: Some(tag), message });
                 }
+                let action = match wire::Seal::between(&env.net.identity, to).map(|seal| env.game.seal(action, &seal)) {
+                    Some(Ok(sealed)) => sealed,
+                    Some(Err(breach)) => return env.net.reply(client, Reply::Posted { tag, breach: Some(breach) }),
+                    None => {
+                        let message = format!("that was not posted: {to} is no player's key");
+                        return env.net.reply(client, Reply::Error { tag: Some(tag), message });
+                    }
+                };
                 let nonce = nonce.unwrap_or_else(|| env.net.rng.u64(..));
                 let cell = tree::home_of(&env.net.world, to);
                 let mail = Mail::signed(&env.net.identity, &env.net.world, to, action, nonce);

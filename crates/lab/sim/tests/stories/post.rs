@@ -27,6 +27,42 @@ fn ping(sim: &mut Sim, nonce: u64) {
 }
 
 #[test]
+fn no_host_has_the_words_of_a_letter() {
+    let (mut sim, words) = (world(), format!("{:.<240}", "The key is under the stone"));
+    let (reader, writer) = (sim.id(PLAYER), sim.id(WRITER));
+    let letter = |text: &str| Letter { sent: 1, text: text.into(), home: None, festival: None };
+    let mut post = |to, action| {
+        sim.tell(WRITER, Request::Post { tag: 0, to, action, nonce: None }.encode());
+        sim.run_for(secs(3));
+        let posted = |reply| if let protocol::Reply::Posted { breach, .. } = reply { Some(breach) } else { None };
+        sim.take_replies(WRITER).into_iter().find_map(posted).expect("it is answered")
+    };
+    let to_reader = |name: &str, text: &str| Action::Letter { name: name.into(), letter: letter(text), nonce: Some(1) };
+    // The second is a repeat.
+    assert_eq!([post(reader, to_reader("Ada", &words)), post(reader, to_reader("Adele", &words))], [None; 2]);
+    assert_eq!(post(reader, to_reader("Ada", &format!("{words}."))), Some(rules::Breach::TooLong.into()));
+    assert_eq!(post(reader, to_reader("Ada", "\u{1}AAAA")), Some(rules::Breach::Unprintable.into()));
+    let copy = Action::KeepCopy { friend: reader, name: "Bo".into(), letter: letter(&words), nonce: None };
+    assert_eq!(post(writer, copy), None);
+
+    let mut friend_of = |peer| {
+        sim.tell(peer, PEEK.encode());
+        sim.run_for(secs(3));
+        let mut replies = sim.take_replies(peer).into_iter().map(|reply| reply.decode::<api::Driftmoor>());
+        replies.find_map(|it| if let Reply::Peek { mut scene, .. } = it { scene.friends.pop() } else { None }).unwrap()
+    };
+    assert_eq!([friend_of(PLAYER).received, friend_of(WRITER).sent], [[letter(&words)], [letter(&words)]]);
+
+    let peers = sim.all_but(&[]);
+    let world = sim.copy_to_loopback(&peers);
+    let is_stored = |text: &[u8]| {
+        let mut records = (0..peers.len()).flat_map(|peer| world.folder(peer).records.values());
+        records.any(|record| record.windows(text.len()).any(|it| it == text))
+    };
+    assert!(is_stored(b"Adele") && !is_stored(b"under the stone"));
+}
+
+#[test]
 fn the_twin_of_a_letter_that_was_read_is_unread_until_it_is_shown() {
     // With more between them, the first has gone when its twin comes.
     for between in [6, 7] {
