@@ -4,7 +4,6 @@ import { execFileSync } from "node:child_process";
 import { inFolder, isSaved } from "@driftmoor/client/node";
 import { expect, onTestFinished, test } from "vitest";
 import { launch, newPage } from "./browser";
-import { knownIssue } from "./known";
 import { built } from "./repo";
 import { World } from "./world";
 
@@ -51,7 +50,7 @@ test("a forgotten friend who takes a new name stays forgotten, until he writes",
   await expect.poll(friends).toEqual(["Robin"]);
 });
 
-knownIssue("a forgotten friend's late answer brings him back", async () => {
+test("a forgotten friend's late answer does not bring him back", async () => {
   const { world, ada, bo, page } = await neighbours();
   const [me, friend] = [ada.hello!.player, bo.hello!.player];
   const friends = async () => (await ada.mailbox()).friends;
@@ -63,7 +62,9 @@ knownIssue("a forgotten friend's late answer brings him back", async () => {
   await ada.post(me, { forget: { friend } });
   await expect.poll(friends).toEqual([]);
   await page.goto(world.page(1));
-  await expect.poll(friends).toMatchObject([{ player: friend, sent: [], received: [{ text: "", festival: null }] }]);
+  // His page keeps its copy only once her mailbox has had the answer.
+  await expect.poll(async () => (await bo.mailbox()).friends).toMatchObject([{ player: me, sent: [{ text: "" }] }]);
+  expect(await friends()).toEqual([]);
 });
 
 test("printing letters makes room, though they all have one date", async () => {

@@ -13,7 +13,7 @@ use ts_rs::TS;
 use wire::{CellId, Hash, PlayerId, encode};
 
 use crate::decide::{nameable, require, sayable};
-use crate::legacy::{READ_COUNTS, SEALED_LETTERS, UPDATE_CARDS};
+use crate::legacy::{ANSWER_CARDS, READ_COUNTS, SEALED_LETTERS, UPDATE_CARDS};
 use crate::limits::{MAX_CORRESPONDENTS, MAX_LETTERS, MAX_MAIL};
 use crate::receipts::{Novelty, Receipt, Receipts, Thread, beyond_dates};
 use crate::{Action, Breach};
@@ -28,12 +28,17 @@ pub struct Letter {
     /// The writer's homestead.
     pub home: Option<CellId>,
     /// An island to which the reader is invited. On a card, any island makes it an update, which befriends nobody.
+    /// But island 1 makes it the answer to a card, which befriends all but one who was forgotten.
     pub festival: Option<CellId>,
 }
 
 impl Letter {
     fn is_update(&self) -> bool {
         self.text.is_empty() && self.festival.is_some()
+    }
+
+    fn is_answer(&self) -> bool {
+        self.text.is_empty() && self.festival == Some(CellId(1))
     }
 }
 
@@ -173,7 +178,9 @@ impl Mailboxes {
         let known = self.friends.get(&owner).map_or(&[][..], Vec::as_slice);
         let index = known.iter().position(|friend| friend.player == player).unwrap_or(known.len());
         if index == known.len() {
-            if rules >= UPDATE_CARDS && letter.is_update() {
+            // An answer may come before the owner's copy of the card that it answers.
+            let is_awaited = rules >= ANSWER_CARDS && letter.is_answer() && (is_own || !self.receipts.has_had(thread));
+            if rules >= UPDATE_CARDS && letter.is_update() && !is_awaited {
                 return Ok(());
             }
             let all: usize = self.friends.values().map(Vec::len).sum();

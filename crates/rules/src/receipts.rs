@@ -79,6 +79,11 @@ impl Receipts {
         }
     }
 
+    /// Whether the owner has had a letter from this friend, or a copy of one to them.
+    pub fn has_had(&self, thread: Thread) -> bool {
+        [true, false].into_iter().any(|is_own| self.threads.contains_key(&Thread { is_own, ..thread }))
+    }
+
     /// A new letter's date, unless the thread has had that.
     pub fn id_for(&self, thread: Thread, Receipt { sent, digest }: Receipt) -> u64 {
         let is_taken = self.threads.get(&thread).is_some_and(|kept| kept.exact.iter().any(|it| it.sent == sent));

@@ -16,10 +16,12 @@ export const homeOf = ({ received }: PenFriend): CellId | null => received.at(-1
 
 /** As a card's `festival`, it makes that an update, which befriends nobody. See `Letter` in `crates/rules/src/mail.rs`. */
 const UPDATE = 0;
+/** This makes it the answer to a card, which brings back no friend who was forgotten meanwhile. */
+const ANSWER = 1;
 
 /** Before rules 19, a mailbox files the update of a friend who was forgotten. */
 const isFriend = ({ sent, received }: PenFriend) =>
-  sent.length > 0 || received.some(({ text, festival }) => text || festival === null);
+  sent.length > 0 || received.some(({ text, festival }) => text || festival !== UPDATE);
 
 /** The field of the drafts in which a letter to that friend is written. */
 export const letterTo = (friend: PeerId) => `letter ${friend}`;
@@ -184,7 +186,7 @@ export class Mail {
       if (last?.home === home || this.told.get(friend.player) === home) continue;
       if (!last) this.game.attempts.tell(`${nameOf(friend)} has befriended you`, "Open Friends to write to them.");
       if (last) this.update(friend);
-      else this.write(friend);
+      else this.write(friend, "", ANSWER);
     }
   }
 }

@@ -34,6 +34,8 @@ pub(crate) const TAKINGS: u16 = 19;
 pub(crate) const READ_COUNTS: u16 = SECOND_PLATFORM;
 /// From these on, a new name or home brings back no friend who was forgotten.
 pub(crate) const UPDATE_CARDS: u16 = 19;
+/// From these on, a card may answer another, and then brings back no friend who was forgotten.
+pub(crate) const ANSWER_CARDS: u16 = 20;
 /// From these on, a mailbox takes sealed letters.
 pub(crate) const SEALED_LETTERS: u16 = 20;
 /// From these on, a workshop keeps the input of each item that it has finished.

@@ -197,6 +197,21 @@ fn an_update_renames_a_friend_and_brings_back_none_who_was_forgotten() {
 }
 
 #[test]
+fn an_answer_befriends_unless_its_writer_was_forgotten() {
+    let answer = from("Ada", Letter { festival: Some(CellId(1)), ..letter(2, "") });
+    let card = Action::KeepCopy { friend: ADA, name: "Ada".into(), letter: letter(1, ""), nonce: None };
+    let forget = Action::Forget { friend: ADA };
+    for (before, answers) in [(vec![], 1), (vec![&card], 1), (vec![&card, &forget], 0)] {
+        let mut cell = rebased_cell();
+        for action in before {
+            cell.receive(BOB, BOB, action).unwrap();
+        }
+        cell.receive(ADA, BOB, &answer).unwrap();
+        assert_eq!((cell.friends_of(BOB).len(), received(&cell).len()), (answers, answers));
+    }
+}
+
+#[test]
 fn nor_does_it_in_a_cell_that_was_stored_under_rules_18() {
     assert_eq!(under(18, friends_after_the_update_of_one_who_was_forgotten), 0);
 }
