@@ -149,6 +149,7 @@ impl State {
                 self.additions.births.remove(&child);
             }
             Command::Crew(crew) => self.crew = crew,
+            Command::Post(from, serial, posting) => self.take_posting(setting, from, serial, &posting),
             Command::Mail(from, serial, mail) => {
                 if self.homed.contains_key(&mail.to) && mail.is_from(from.id, setting.world) {
                     let breach = self.take_mail(from.id, &mail);

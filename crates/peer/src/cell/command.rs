@@ -96,7 +96,7 @@ pub(crate) enum Command {
     /// These are the relays now.
     Crew(Vec<Post>),
 
-    /// At the addressee's home. The sender knows its request by the number.
+    /// What `Post` was in disk format 18.
     Mail(Contact, protocol::Tag, Box<Mail>),
     /// At a custodian, about this ward.
     Thaw(CellId, ThawCommand),
@@ -199,6 +199,9 @@ pub(crate) enum Command {
         action: Hash,
         signature: Signature,
     },
+
+    /// At the addressee's home. The sender knows its request by the number.
+    Post(Contact, protocol::Tag, Box<super::Posting>),
 }
 
 impl Command {
@@ -216,6 +219,7 @@ impl Command {
             Rebase(_) | Switch { .. } => false,
             // No running peer signs for these.
             UnorderedAct { .. } | UnorderedDepart { .. } | UnorderedAbort { .. } => false,
+            Post(..) => false,
             Countersign(_) => false,
         }
     }
@@ -283,6 +287,8 @@ pub(crate) enum Fact {
     },
     ChildCreated(CellId),
     Posted(Contact, protocol::Tag, Option<game::Breach>),
+    /// That post was not taken, since it lacks this stamp.
+    Unstamped(Contact, protocol::Tag, super::Stamp),
     Moderated(Contact, protocol::Tag, Result<(), super::Declined>),
     Listed(Contact, bool),
     /// The thaw of this ward may have changed.

@@ -15,6 +15,7 @@ pub(crate) struct Additions {
     pub base: u16,
     /// The same for each child whose founders have yet to wake, as it was at the birth.
     pub births: std::collections::BTreeMap<wire::CellId, u16>,
+    pub threads: super::postings::Threads,
 }
 
 #[derive(Default)]

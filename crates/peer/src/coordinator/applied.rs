@@ -76,6 +76,9 @@ impl Coordinator {
         let now = desk.env.net.now;
         match fact {
             Fact::Posted(from, serial, breach) => desk.env.net.answer(&from, self.cell, Answer::Posted(serial, breach)),
+            Fact::Unstamped(from, serial, stamp) => {
+                desk.env.net.answer(&from, self.cell, Answer::Unstamped(serial, stamp))
+            }
             Fact::Moderated(from, serial, result) => self.answer_submission(desk, from, serial, result),
             Fact::Listed(player, is_listed) => desk.env.net.answer(&player, self.cell, Answer::Listed(is_listed)),
             Fact::Acted { token, player, key, outcome, evident } => {

@@ -4,7 +4,7 @@ use protocol::Tag;
 use wire::{Contact, PlayerId};
 
 use super::{Coordinator, Desk, Question, Repeatable};
-use crate::cell::{Command, Login, Mail, last_of_each};
+use crate::cell::{Command, Login, Mail, Posting, last_of_each};
 use crate::message::Answer;
 
 impl Coordinator {
@@ -13,7 +13,7 @@ impl Coordinator {
         desk: &mut Desk,
         from: Contact,
         serial: Tag,
-        mail: Box<Mail>,
+        posting: Box<Posting>,
         login: Option<Login>,
     ) {
         let net = &mut desk.env.net;
@@ -22,11 +22,14 @@ impl Coordinator {
         {
             return net.answer(&from, self.cell, Answer::Fenced(session.login));
         }
+        if let Some(stamp) = desk.state.stamp_lacked(from.id, &posting) {
+            return net.answer(&from, self.cell, Answer::Unstamped(serial, stamp));
+        }
         let members = desk.group.config().members.len() - 1;
-        if desk.state.lead_to(mail.to).is_some()
-            && (self.audience.len() <= 1 || self.budget.admits(net, from.id, mail.action.len(), members))
+        if desk.state.lead_to(posting.mail.to).is_some()
+            && (self.audience.len() <= 1 || self.budget.admits(net, from.id, posting.mail.action.len(), members))
         {
-            self.judge_mail(desk, from, serial, mail, false);
+            self.judge_mail(desk, from, serial, posting, false);
         }
     }
 
@@ -36,20 +39,20 @@ impl Coordinator {
         desk: &mut Desk,
         from: Contact,
         serial: Tag,
-        mail: Box<Mail>,
+        posting: Box<Posting>,
         has_waited: bool,
     ) {
-        let (now, kind) = (desk.env.net.now, Repeatable::Mail(from.id, mail.to));
-        if from.id == mail.to || desk.state.game_counts_read_letters() {
-            return self.submit(now, Command::Mail(from, serial, mail));
+        let (now, kind) = (desk.env.net.now, Repeatable::Mail(from.id, posting.mail.to));
+        if from.id == posting.mail.to || desk.state.game_counts_read_letters() {
+            return self.submit(now, Command::Post(from, serial, posting));
         }
-        match self.is_its_turn(desk, kind).then(|| lack_of_room(desk, from.id, &mail)) {
+        match self.is_its_turn(desk, kind).then(|| lack_of_room(desk, from.id, &posting.mail)) {
             Some(None) => {
-                self.submit(now, Command::Mail(from, serial, mail));
+                self.submit(now, Command::Post(from, serial, posting));
                 self.take_turn(desk, from, kind);
             }
             Some(breach) if has_waited => desk.env.net.answer(&from, self.cell, Answer::Posted(serial, breach)),
-            _ => self.ask(now, from, Question::Mail(serial, mail)),
+            _ => self.ask(now, from, Question::Mail(serial, posting)),
         }
     }
 

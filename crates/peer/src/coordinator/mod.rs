@@ -103,7 +103,7 @@ enum Question {
     Inbox(Tag),
     Order(Box<switch::OrderQuestion>),
     EndOfTurn(Repeatable),
-    Mail(Tag, Box<crate::cell::Mail>),
+    Mail(Tag, Box<crate::cell::Posting>),
     Login { login: Login, asked: u32, signature: Box<wire::Signature> },
 }
 
@@ -248,7 +248,7 @@ impl Coordinator {
         match request {
             // Only a peer with altered code sends these.
             CellRequest::Act { action, .. } if desk.env.game.check_length(&action, false).is_err() => {}
-            CellRequest::Mail(_, mail, _) if desk.env.game.check_length(&mail.action, true).is_err() => {}
+            CellRequest::Mail(_, it, _) if desk.env.game.check_length(&it.mail.action, true).is_err() => {}
             CellRequest::Act { login, key, sequence, action, is_astray, is_repeat, signature, waited_ms, way } => {
                 let fresh = !self.crossings.contains_key(&from.id);
                 if let Some(way) = way.filter(|_| fresh && desk.state.session(from.id).is_some())

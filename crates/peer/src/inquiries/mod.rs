@@ -19,7 +19,7 @@ use self::reading::ReadMarks;
 pub(crate) use self::reading::Reading;
 use crate::ClientId;
 use crate::backup::{Outline, Patch, Snapshot};
-use crate::cell::{Mail, tree};
+use crate::cell::{Posting, tree};
 use crate::env::Env;
 use crate::message::{Appended, CellRequest, ChunkTalk, CopyTalk, MarksRead, Message, ModerationRequest, RouteTalk};
 use crate::net::Net;
@@ -85,7 +85,7 @@ pub(crate) enum Subject {
     Changes,
     Chunk(Hash),
     StaleRead(Reading),
-    Mail(Box<Mail>),
+    Mail(Box<Posting>),
     Collect(Box<Collect>),
     Moderation(ModerationRequest),
 }

@@ -1,8 +1,10 @@
 //! A post leaves only while the player's login is known to hold.
 
-use wire::Time;
+use protocol::Tag;
+use wire::{CellId, Time};
 
 use super::{ASK_AGAIN, Inquiries, Inquiry, Subject, fail};
+use crate::cell::Stamp;
 use crate::env::Env;
 use crate::player::Player;
 
@@ -25,6 +27,16 @@ impl Inquiries {
                     env.doubt(post.cell);
                 }
             }
+        }
+    }
+
+    /// A clearance that was sought before the stamp was known does not count.
+    pub fn on_unstamped(&mut self, now: Time, serial: Tag, cell: CellId, stamp: Stamp) {
+        if let Some(post) = self.open.iter_mut().find(|it| (it.serial, it.cell) == (serial, cell))
+            && let Subject::Mail(posting) = &mut post.subject
+            && posting.stamp != stamp
+        {
+            (posting.stamp, post.clearance, post.next, self.wake) = (stamp, None, now, Some(now));
         }
     }
 

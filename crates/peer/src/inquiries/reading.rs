@@ -82,7 +82,7 @@ impl ReadMarks {
                 *last_serial = last_serial.wrapping_add(1);
                 *last_serial
             });
-            let mark = Box::new(Mail::read_mark(&env.net.identity, &env.net.world, me, letter));
+            let mark = Box::new(player.posting(Mail::read_mark(&env.net.identity, &env.net.world, me, letter)));
             env.request(tree::home_of(&env.net.world, me), CellRequest::Mail(serial, mark, Appended(player.login())));
             unsaved.next = now + ASK_AGAIN;
         }

@@ -39,6 +39,8 @@ pub(crate) enum Answer {
     Snapshot(Tag, Box<Snapshot>),
     /// That mail is committed.
     Posted(Tag, Option<game::Breach>),
+    /// Other mail has come first. Make sure of your login, and then post that again with this stamp.
+    Unstamped(Tag, crate::cell::Stamp),
     /// One member's last committed state, for somebody who is not in the cell, and how many proposals led to it.
     /// Last come the hashes of the asker's letters, if the scene does not give them.
     Afar(

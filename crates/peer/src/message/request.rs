@@ -56,7 +56,7 @@ pub(crate) enum CellRequest {
     Gauged(Vitals),
     Snapshot(Tag),
     /// With the sender's login, unless it has yet to log in.
-    Mail(Tag, Box<crate::cell::Mail>, Appended<Login>),
+    Mail(Tag, Box<crate::cell::Posting>, Appended<Login>),
     /// To the home of an invite's maker: let me in.
     Apply(Box<Application>),
     /// With a number that comes back in the answer.

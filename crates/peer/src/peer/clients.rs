@@ -112,7 +112,13 @@ impl Peer {
                 let nonce = nonce.unwrap_or_else(|| env.net.rng.u64(..));
                 let cell = tree::home_of(&env.net.world, to);
                 let mail = Mail::signed(&env.net.identity, &env.net.world, to, action, nonce);
-                self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Mail(Box::new(mail)))
+                self.inquiries.begin(
+                    &mut env.net,
+                    client,
+                    tag,
+                    cell,
+                    Subject::Mail(Box::new(self.player.posting(mail))),
+                )
             }
             Request::Read { tag, cell, hash } => {
                 self.inquiries.begin(&mut env.net, client, tag, cell, Subject::Chunk(hash))

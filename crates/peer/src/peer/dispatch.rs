@@ -210,6 +210,9 @@ impl Peer {
             Message::Answer(cell, Answer::Afar(serial, proposals, scene, hashes)) if scene.cell == cell => {
                 self.inquiries.on_stale_read(env, &mut self.player, from.id, serial, proposals, (scene, hashes.0))
             }
+            Message::Answer(cell, Answer::Unstamped(serial, stamp)) => {
+                self.inquiries.on_unstamped(env.net.now, serial, cell, stamp)
+            }
             Message::Answer(cell, Answer::Posted(serial, breach)) => {
                 self.inquiries.on_posted(&mut env.net, serial, cell, breach)
             }

@@ -76,8 +76,8 @@ impl Peer {
             Message::Vetting(_, VettingTalk::Unanswered(player, Some(it))) => {
                 *player == from.id && self.is_barred(from.id, &it.action)
             }
-            Message::Request(_, CellRequest::Mail(_, mail, _)) => {
-                !mail.is_read_mark() && self.is_barred(from.id, &mail.action)
+            Message::Request(_, CellRequest::Mail(_, it, _)) => {
+                !it.mail.is_read_mark() && self.is_barred(from.id, &it.mail.action)
             }
             _ => false,
         };

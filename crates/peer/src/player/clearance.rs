@@ -11,7 +11,7 @@ use wire::{CellId, Time};
 
 use super::session::ask_voters;
 use super::{Place, Player};
-use crate::cell::Login;
+use crate::cell::{Login, Mail, Posting, Stamp};
 use crate::env::Env;
 use crate::message::RouteTalk;
 
@@ -48,6 +48,10 @@ impl Player {
     /// Until it has logged in, this run is the latest, and nothing can fence it.
     pub fn login(&self) -> Option<Login> {
         self.logged_in.then_some(self.login)
+    }
+
+    pub fn posting(&self, mail: Mail) -> Posting {
+        Posting { mail, run: self.login.nonce, stamp: Stamp::default() }
     }
 
     pub fn seek_clearance(&mut self, env: &mut Env) -> Clearance {

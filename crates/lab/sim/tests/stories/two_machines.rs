@@ -161,7 +161,6 @@ fn world_of_many_hosts(peers: usize) -> (Loopback, usize) {
 }
 
 #[test]
-#[should_panic(expected = "known issue 319: a post from before the new login has erased a letter from after it")]
 fn nor_does_one_that_is_held_up_on_its_way_to_a_coordinator_who_never_meets_the_new_machine() {
     let mut cases = [14, 20].into_iter().flat_map(|peers| [50, 40, 60, 30, 70].map(|online_ms| (peers, online_ms)));
     let is_kept = cases.all(|(peers, online_ms)| {
@@ -189,7 +188,7 @@ fn nor_does_one_that_is_held_up_on_its_way_to_a_coordinator_who_never_meets_the_
         world.run_for(secs(13));
         !mailbox(&mut world).is_empty()
     });
-    assert!(is_kept, "known issue 319: a post from before the new login has erased a letter from after it");
+    assert!(is_kept, "a post from before the new login has erased a letter from after it");
 }
 
 #[test]
