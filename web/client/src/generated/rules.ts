@@ -120,6 +120,7 @@ export const refusals: Record<Refusal, string> = {
   "not_in_play": "your avatar is not in play yet; try again once you can see its cell",
   "on_probation": "you are on probation, and can do that once a moderator has approved of you",
   "overloaded": "too many actions are waiting, or a host's disk has no room for this; slow down and try again",
+  "overtaken": "this got through only after a later action of yours; act again if you still want it",
   "playing_elsewhere": "this key has logged in somewhere else; restart this peer to play here again",
   "too_long": "that is longer than any action may be",
   "too_new": "that comes with a later release, whose rules this cell has not taken up yet",

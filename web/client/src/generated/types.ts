@@ -555,6 +555,7 @@ text: string,
 home: CellId | null,
 /**
  * An island to which the reader is invited. On a card, any island makes it an update, which befriends nobody.
+ * But island 1 makes it the answer to a card, which befriends all but one who was forgotten.
  */
 festival: CellId | null, };
 
@@ -771,7 +772,7 @@ export type Recipe = { makes: Kind, cost: Cost, ticks: number,
  */
 needs: Design | null, };
 
-export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new" | "on_probation" | "too_long";
+export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new" | "on_probation" | "too_long" | "overtaken";
 
 export type RefusalCount = { why: Refusal, actions: number, };
 

@@ -39,7 +39,7 @@ fn no_host_has_the_words_of_a_letter() {
     };
     let to_reader = |name: &str, text: &str| Action::Letter { name: name.into(), letter: letter(text), nonce: Some(1) };
     // The second is a repeat.
-    assert_eq!([post(reader, to_reader("Ada", &words)), post(reader, to_reader("Adele", &words))], [None; 2]);
+    assert_eq!([post(reader, to_reader("Adele", &words)), post(reader, to_reader("Ada", &words))], [None; 2]);
     assert_eq!(post(reader, to_reader("Ada", &format!("{words}."))), Some(rules::Breach::TooLong.into()));
     assert_eq!(post(reader, to_reader("Ada", "\u{1}AAAA")), Some(rules::Breach::Unprintable.into()));
     let copy = Action::KeepCopy { friend: reader, name: "Bo".into(), letter: letter(&words), nonce: None };
@@ -59,7 +59,7 @@ fn no_host_has_the_words_of_a_letter() {
         let mut records = (0..peers.len()).flat_map(|peer| world.folder(peer).records.values());
         records.any(|record| record.windows(text.len()).any(|it| it == text))
     };
-    assert!(is_stored(b"Adele") && !is_stored(b"under the stone"));
+    assert_eq!([is_stored(b"Adele"), is_stored(b"under the stone")], [true, false]);
 }
 
 #[test]
