@@ -16,6 +16,9 @@ pub struct Status {
     /// Where other peers see this one, and whether strangers can call it there.
     pub addr: SocketAddr,
     pub reach: Reach,
+    /// Whether a router stands in the way. That may be known before its kind is, which takes two other peers.
+    #[serde(default)]
+    pub is_hidden: bool,
     /// Through whom they call if they cannot.
     pub go_between: Option<PeerId>,
     /// The address that the router forwards to this peer because it asked.
@@ -75,6 +78,9 @@ pub struct Status {
     /// The avatar is in play, or this peer has seen it set out on the crossing that it is on.
     #[serde(default)]
     pub knows_homestead: bool,
+    /// What the other members of a small world run. In a large one, only those who cannot talk to this peer.
+    #[serde(default)]
+    pub friends: Vec<FriendsRelease>,
 }
 
 /// Cells in which most voters came by one invite, or by invites of those who did. They freeze if those all leave.
@@ -125,6 +131,8 @@ pub enum Cause {
     Isolated,
     /// This program does not have the world's rules.
     TooOld,
+    /// Many cells need upkeep at once, and this one has yet to have its turn. It goes first if somebody wants it.
+    Queued,
 }
 
 /// A custodian is collecting promises from a frozen cell's voters, in order to give the cell a new group.
@@ -143,6 +151,19 @@ pub struct Friend {
     /// In seconds since 1970.
     #[ts(type = "number | null")]
     pub last_seen: Option<u64>,
+}
+
+/// What a friend is known to run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+pub struct FriendsRelease {
+    pub friend: Friend,
+    pub is_online: bool,
+    /// The latest that their program had when it was last seen. None if it has never been seen with this peer's protocol.
+    pub rules: Option<u16>,
+    /// Their peer runs, but with a release that cannot talk to this one. So it does not count as online.
+    pub cannot_talk: bool,
+    /// That release's, if it has called.
+    pub protocol: Option<u16>,
 }
 
 /// A sign that a cell's replicas are not all the same.
@@ -225,6 +246,9 @@ pub struct Hosted {
     pub learners: Vec<PeerId>,
     /// Voters that this peer can reach, itself included.
     pub voters_up: u32,
+    /// The others.
+    #[serde(default)]
+    pub voters_down: Vec<PeerId>,
     pub awake: bool,
 }
 

@@ -28,6 +28,7 @@
 
 mod cargo;
 mod erased;
+mod image;
 mod inbox;
 mod patch;
 mod refound;
@@ -98,12 +99,6 @@ impl Snapshot {
     /// The same, with the entries that may have been committed without its knowing.
     pub(crate) fn of_whole_log(cell: CellId, group: &Group) -> Option<Self> {
         Self::of_entries(cell, group, Vec::from_iter(group.entries().cloned()))
-    }
-
-    /// The highest genuine order that is committed in it.
-    pub(crate) fn order(&self, world: &wire::World) -> Option<wire::Order> {
-        let orders = crate::cell::orders_in(&self.checkpoint, self.entries.iter().take(self.committed));
-        orders.into_iter().filter(|it| it.is_genuine(world)).max_by_key(wire::Order::rank)
     }
 
     fn of_entries(cell: CellId, group: &Group, entries: Vec<Entry>) -> Option<Self> {

@@ -8,9 +8,10 @@ use protocol::Tag;
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature, Version};
 
-use super::{Appended, Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
+use super::{Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
 use crate::cell::{
-    Complaint, Delivery, Departure, Export, Login, RequestKey, Sequence, Start, TransferNotice, Whereabouts,
+    Complaint, Cut, Delivery, Departure, Export, Import, Login, RequestKey, Sequence, Start, TransferNotice,
+    Whereabouts,
 };
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
@@ -39,7 +40,7 @@ pub(crate) enum CellRequest {
     },
     /// Still watching.
     Stay,
-    Goodbye(Appended<Login>),
+    Goodbye(Login),
     /// This relay has gone quiet.
     Starved(PeerId),
     Audit(Tag),
@@ -56,7 +57,7 @@ pub(crate) enum CellRequest {
     Gauged(Vitals),
     Snapshot(Tag),
     /// With the sender's login, unless it has yet to log in.
-    Mail(Tag, Box<crate::cell::Posting>, Appended<Login>),
+    Mail(Tag, Box<crate::cell::Posting>, Option<Login>),
     /// To the home of an invite's maker: let me in.
     Apply(Box<Application>),
     /// With a number that comes back in the answer.
@@ -98,6 +99,8 @@ pub(crate) enum CellRequest {
         last: wire::Rank,
         next: Option<Box<wire::Order>>,
     },
+    /// From a backup: take up this number, and show your image for it.
+    Cut(Tag, Cut),
 }
 
 impl CellRequest {
@@ -107,7 +110,7 @@ impl CellRequest {
             Self::Apply(_) => Needs::Nothing,
             Self::FromCell { .. } => Needs::Seat,
             Self::AskApproval(_) => Needs::Lineage,
-            Self::Moderation(..) | Self::Order { .. } => Needs::Admission,
+            Self::Moderation(..) | Self::Order { .. } | Self::Cut(..) => Needs::Admission,
             Self::Approach { .. } | Self::Relayed { .. } | Self::Unanswered(_) => Needs::Admission,
             Self::Thaw(_, talk) => match talk {
                 ThawTalk::Begin(_) | ThawTalk::Promise(_) | ThawTalk::Release { .. } => Needs::Seat,
@@ -141,8 +144,7 @@ pub(crate) struct Entrance {
     /// In a crowd, how far the player's view has got, if that is fresh. Then only a cell that has not got so far need reply.
     pub fresh_at: Option<Version>,
     /// The epoch of `seen` has committed at least so far.
-    #[serde(skip_serializing_if = "Appended::is_absent")]
-    pub reached: Appended<Index>,
+    pub reached: Option<Index>,
 }
 
 /// Between cells. Each may be repeated at any time.
@@ -170,12 +172,12 @@ pub(crate) enum CellMessage {
         successor: Option<Contact>,
     },
     /// With too few signatures, it is ahead of its commit, and the rest come as `Attested`.
-    Deliver(Box<Delivery>, Box<ExportCertificate>),
-    Delivered(Departure, PlayerId, Box<ExportCertificate>),
+    Deliver(Box<Delivery>, Box<Certified>),
+    Delivered(Departure, PlayerId, Box<Certified>),
     /// To an avatar's home.
-    Moved(PlayerId, Whereabouts, Box<ExportCertificate>),
+    Moved(PlayerId, Whereabouts, Box<Certified>),
     /// From it: it knows of this many crossings.
-    Noted(PlayerId, u64, Box<ExportCertificate>),
+    Noted(PlayerId, u64, Box<Certified>),
     /// From a neighbour, only so that its sender is believed by the time that it has a traveller.
     Hello,
     /// From any voter that a traveller has approached: my disk works, and I follow this coordinator. A majority's stand for `Reserved`.
@@ -190,9 +192,22 @@ pub(crate) enum CellMessage {
     Attested(Subject, Box<Attestation>),
 }
 
+/// What goes with every export. The number is signed too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Certified {
+    pub cut: Cut,
+    pub certificate: ExportCertificate,
+}
+
+impl Certified {
+    pub fn import(self, from: CellId, export: Export) -> Import {
+        Import { from, export, certificate: self.certificate, endorsement: None, cut: self.cut }
+    }
+}
+
 impl CellMessage {
-    pub fn of(export: Export, certificate: ExportCertificate) -> Self {
-        let certificate = Box::new(certificate);
+    pub fn of(export: Export, cut: Cut, certificate: ExportCertificate) -> Self {
+        let certificate = Box::new(Certified { cut, certificate });
         match export {
             Export::Delivery(delivery) => Self::Deliver(delivery, certificate),
             Export::Notice(TransferNotice::Delivered(departure, player)) => {

@@ -72,7 +72,6 @@ impl Peer {
             wall_clock: (now, date),
             lineages,
             orders,
-            later_fields: game.later_fields(),
             me,
             links: Links::new(&identity, &world, game.base(), rng.fork(), now),
             overlay: Overlay::new(me.id, known, rng.fork(), now)
@@ -86,6 +85,7 @@ impl Peer {
             census: Default::default(),
             distrusted: Vec::new(),
             goodbye: None,
+            crowd_meter: Default::default(),
             sent: 0,
             expects_copying_until: Time(0),
             receipts_sent_by: Time(0),
