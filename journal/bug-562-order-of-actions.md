@@ -1,0 +1,35 @@
+# 562. An action was overtaken by the next
+
+**Found by** a tester (a model), on real processes: among three friends, a short writing passed the 8 KB one before it. It is the open half of [K81](bug-k81-unknown-under-load.md).
+
+**Cause.** Nothing kept an order. Long messages travel in another class, a heavy cell's requests are sent once and unordered, and repeats and the standby's copies go by their own timers.
+
+**Options,** weighed and not built.
+
+| option | why not |
+| --- | --- |
+| Send an action only when the last is answered | A round trip for each action of a burst. |
+| One ordered stream to the coordinator | It ends at a failover or a border, and a crowd would need acknowledgments again. |
+| Consecutive numbers | A refused action leaves a gap that only another trip can fill. |
+| Name the predecessor by its id | A retry that is already recorded would let the next action pass an earlier one. Ids need not rise either. |
+| Keep the last number for each stay in a cell | A copy that was given up could land after a crossing. |
+
+**Fix** (`cell/sequence.rs`). The player's peer numbers its actions, and each copy names the latest earlier one that is still open. The signature covers both. The session record has the last number decided, and travels with the avatar.
+The state passes over an action whose predecessor is undecided, and refuses one whose number has been passed. The coordinator holds an early one and says so, on which the player repeats a lost predecessor at once.
+A retry keeps its first number. The order is the player's, and so each of its clients'. In calm play this costs two or three bytes an action, and no message.
+
+In a crowd a lying coordinator can forge unsigned actions, and so use up numbers. Each is at most 40 ahead, and a player that is refused so leaps ahead.
+
+**What failed.** `busy_cells::so_it_does_with_long_writings_on_the_thinnest_line` allows no `unknown`.
+
+| step | saved | refused | unknown |
+| --- | --- | --- | --- |
+| The order alone | 13 | 41 | 201 |
+| Actions stay with the player behind one that was put off, and are refused after 7.5 s | 16 | 100 | 26 |
+| A copy that its player could not call refused is refused in the log, and a long one that was held back after 5 s | passes | | 0 |
+
+In a queue each action came to the head only when it was nearly out of time. And a retry that a full cell turned away could never be called refused, so it held up all others for ten seconds.
+
+**Cost.** An action behind a crossing waits for it, which takes four seconds if the destination is silent. The retry of an `unknown` action is refused if the player has acted since.
+
+**Tests.** The stories in `order_of_actions`. The lab's judge checks the order in every run.
