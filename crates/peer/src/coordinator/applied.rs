@@ -77,11 +77,14 @@ impl Coordinator {
         let now = desk.env.net.now;
         match fact {
             Fact::Posted(from, serial, breach) => desk.env.net.answer(&from, self.cell, Answer::Posted(serial, breach)),
+            Fact::Unstamped(from, serial, stamp) => {
+                desk.env.net.answer(&from, self.cell, Answer::Unstamped(serial, stamp))
+            }
             Fact::Moderated(from, serial, result) => self.answer_submission(desk, from, serial, result),
             Fact::Listed(player, is_listed) => desk.env.net.answer(&player, self.cell, Answer::Listed(is_listed)),
             Fact::Acted { token, player, key, outcome, evident } => {
                 if let Some(undecided) = self.undecided.get_mut(&token) {
-                    undecided.retain(|&other| other != key);
+                    undecided.retain(|&(other, _)| other != key);
                     if undecided.is_empty() {
                         self.undecided.remove(&token);
                     }
@@ -94,6 +97,7 @@ impl Coordinator {
                 if !evident {
                     desk.env.net.answer(&player, self.cell, Answer::Outcome(key, outcome));
                 }
+                self.release_early(desk, player.id);
             }
             Fact::SessionOpened { player, login, asked } => {
                 self.send_session_reply(desk, player, login, asked, Index(0))
