@@ -167,7 +167,8 @@ pub struct Transport {
     /// Those who have just called, and can be answered only in somebody's place.
     crowded_out: Vec<Call>,
     forwarding: Bucket,
-    complaints: Bucket,
+    /// Of other releases, those without a name and those with one.
+    complaints: [Bucket; 2],
 }
 
 impl Transport {
@@ -210,7 +211,7 @@ impl Transport {
             callers: Set::default(),
             crowded_out: Vec::new(),
             forwarding: Bucket::default(),
-            complaints: Bucket::default(),
+            complaints: Default::default(),
         }
     }
 
@@ -598,6 +599,7 @@ impl Transport {
     }
 
     fn opened(&mut self, now: Time, id: SessionId, peer: PeerId, source: Source) -> Result<(), Malformed> {
+        self.note_same_release(peer);
         let session = &self.sessions[&id];
         let path = session.first_path(source.path);
         if let (Stage::Handshake(how), true) = (&session.stage, session.quic.is_dialler()) {

@@ -45,7 +45,8 @@ impl Transport {
         for known in self.other_releases.extract_if(.., is_same) {
             (seen.peer, seen.protocol) = (seen.peer.or(known.peer), seen.protocol.or(known.protocol));
         }
-        if self.complaints.admit(now, COMPLAIN_EVERY, Duration::ZERO) {
+        // A refused dial comes first, and must not hold back the line that names the release.
+        if self.complaints[usize::from(seen.protocol.is_some())].admit(now, COMPLAIN_EVERY, Duration::ZERO) {
             let theirs = seen.protocol.map_or("another release".into(), wire::release_with);
             tracing::warn!(
                 "the peer at {addr} runs {theirs}, and this one {}, so the two cannot talk. Nothing is lost meanwhile. \
@@ -55,6 +56,10 @@ impl Transport {
         }
         self.other_releases.truncate(MAX_REMEMBERED - 1);
         self.other_releases.insert(0, seen);
+    }
+
+    pub(super) fn note_same_release(&mut self, peer: PeerId) {
+        self.other_releases.retain(|it| it.peer != Some(peer));
     }
 
     /// The peers that have lately turned out to run another release, and its protocol if they have named it.

@@ -15,7 +15,8 @@ use store::{Draft, Source};
 use tokio::time::{Instant, sleep};
 use wire::{CellId, ChunkRef, Contact, Hash, PeerId};
 
-use super::friend::{Friend, Listing, Shortfall, decode};
+use super::friend::{Friend, Shortfall, decode};
+use super::offer::Index;
 use super::some_of;
 use crate::Client;
 
@@ -87,7 +88,10 @@ pub async fn collect(
         online.retain(|it| !tried.contains(&it.id) && tried.len() < peer::SMALL_WORLD);
     }
     all.take_what_may_fit().await?;
-    let mut shortfalls = all.shortfalls()?;
+    for apart in client.status().await?.friends.iter().filter(|it| it.cannot_talk) {
+        asked += usize::from(all.shortfalls.insert(apart.friend.peer, Shortfall::OtherRelease).is_none());
+    }
+    let mut shortfalls = all.shortfalls();
     // A peer that has just started may hear only now that one is banned, and then stops listening to it.
     for peer in Vec::from_iter(shortfalls.keys().copied()) {
         if ask_own(client, Collect::IsOut(peer)).await? {
@@ -98,8 +102,7 @@ pub async fn collect(
 
     let Collection { mut draft, snapshots, listings, .. } = all;
     let mut inboxes = Vec::new();
-    for (friend, listing) in listings {
-        let Listing::Folder(index) = listing else { continue };
+    for (friend, index) in listings {
         inboxes.extend(index.inbox);
         index.damage.into_iter().for_each(|it| draft.note(&format!("peer {:.8}", friend.id), it));
     }
@@ -117,7 +120,7 @@ struct Collection<'a> {
     snapshots: Vec<Snapshot>,
     /// Those that are known to be in a source or in the draft.
     chunks: BTreeSet<ChunkRef>,
-    listings: Vec<(Contact, Listing)>,
+    listings: Vec<(Contact, Index)>,
     shortfalls: BTreeMap<PeerId, Shortfall>,
 }
 
@@ -131,7 +134,7 @@ impl Collection<'_> {
     }
 
     /// The listing's newest copy of each cell, where that is newer than any at hand.
-    fn news_in(&self, listing: &Listing) -> BTreeMap<CellId, Age> {
+    fn news_in(&self, listing: &Index) -> BTreeMap<CellId, Age> {
         newer_than(self.at_hand(), listing).into_iter().collect()
     }
 
@@ -150,7 +153,7 @@ impl Collection<'_> {
         Ok(())
     }
 
-    async fn take_listed(&mut self, contact: Contact, listing: Result<Listing, Shortfall>) -> Result<()> {
+    async fn take_listed(&mut self, contact: Contact, listing: Result<Index, Shortfall>) -> Result<()> {
         match listing {
             Ok(listing) => {
                 self.take(contact, &listing, self.news_in(&listing).into_iter().collect()).await?;
@@ -177,12 +180,12 @@ impl Collection<'_> {
     }
 
     /// These copies, and the records and chunks that are lacking. It fails only for this machine's own reasons.
-    async fn take(&mut self, contact: Contact, listing: &Listing, wanted: BTreeSet<(CellId, Age)>) -> Result<()> {
+    async fn take(&mut self, contact: Contact, listing: &Index, wanted: BTreeSet<(CellId, Age)>) -> Result<()> {
         let friend = Friend::new(self.client, contact);
         let taking = async {
             self.take_copies(&friend, listing, wanted).await?;
             self.take_records(&friend, listing).await?;
-            self.take_chunks(&friend, listing).await
+            self.take_chunks(&friend).await
         };
         if let Err(error) = taking.await {
             self.shortfalls.insert(contact.id, error.downcast()?);
@@ -193,7 +196,7 @@ impl Collection<'_> {
     async fn take_copies(
         &mut self,
         friend: &Friend<'_>,
-        listing: &Listing,
+        listing: &Index,
         wanted: BTreeSet<(CellId, Age)>,
     ) -> Result<()> {
         let mut copies = pin!(friend.copies(listing, wanted));
@@ -205,11 +208,10 @@ impl Collection<'_> {
         Ok(())
     }
 
-    async fn take_records(&mut self, friend: &Friend<'_>, listing: &Listing) -> Result<()> {
-        let Listing::Folder(index) = listing else { return Ok(()) };
+    async fn take_records(&mut self, friend: &Friend<'_>, listing: &Index) -> Result<()> {
         let known = self.sources.iter().flat_map(|it| &it.own_records).chain(&self.draft.own_records);
         let known = BTreeSet::from_iter(known.map(|(key, value)| (*key, Hash::of(value))));
-        let lacking = index.records.iter().filter(|(key, name)| !known.contains(&(*key, name.hash)));
+        let lacking = listing.records.iter().filter(|(key, name)| !known.contains(&(*key, name.hash)));
         let keys = BTreeMap::from_iter(lacking.map(|&(key, name)| (name, key)));
         let mut records = pin!(friend.fetch(keys.keys().copied().collect()));
         while let Some((name, value)) = records.try_next().await? {
@@ -219,13 +221,13 @@ impl Collection<'_> {
         Ok(())
     }
 
-    async fn take_chunks(&mut self, friend: &Friend<'_>, listing: &Listing) -> Result<()> {
+    async fn take_chunks(&mut self, friend: &Friend<'_>) -> Result<()> {
         let mut lacking = BTreeSet::new();
         for chunk in &BTreeSet::from_iter(self.at_hand().flat_map(Snapshot::chunks)) - &self.chunks {
             let is_at_hand = super::refound::find(self.sources, chunk.hash)?.is_some();
             (if is_at_hand { &mut self.chunks } else { &mut lacking }).insert(chunk);
         }
-        let mut chunks = pin!(friend.chunks(listing, lacking));
+        let mut chunks = pin!(friend.fetch(lacking));
         while let Some((chunk, contents)) = chunks.try_next().await? {
             if let Some(contents) = contents {
                 self.draft.add(chunk, &contents)?;
@@ -235,24 +237,20 @@ impl Collection<'_> {
         Ok(())
     }
 
-    fn shortfalls(&self) -> Result<BTreeMap<PeerId, (Shortfall, BTreeSet<CellId>)>> {
+    fn shortfalls(&self) -> BTreeMap<PeerId, (Shortfall, BTreeSet<CellId>)> {
         let mut all =
             BTreeMap::from_iter(self.shortfalls.iter().map(|(&friend, &why)| (friend, (why, BTreeSet::new()))));
-        let born = BTreeSet::from_iter(self.at_hand().map(|it| it.cell).chain(self.survey()?.missing()));
         for (contact, listing) in &self.listings {
             if let Some((_, cells)) = all.get_mut(&contact.id) {
                 cells.extend(self.news_in(listing).into_keys());
-            } else if let Listing::Replicas(tips) = listing {
-                let unhosted = &born - &tips.iter().map(|&(cell, _)| cell).collect();
-                all.extend((!unhosted.is_empty()).then_some((contact.id, (Shortfall::OnlyReplicas, unhosted))));
             }
         }
-        Ok(all)
+        all
     }
 }
 
 /// The copies in a listing that are newer than any of the `known` ones, each cell's newest last.
-fn newer_than<'a>(known: impl Iterator<Item = &'a Snapshot>, listing: &Listing) -> BTreeSet<(CellId, Age)> {
+fn newer_than<'a>(known: impl Iterator<Item = &'a Snapshot>, listing: &Index) -> BTreeSet<(CellId, Age)> {
     let newest = BTreeMap::from_iter(BTreeSet::from_iter(known.map(|it| (it.cell, it.age()))));
     listing.copies().into_iter().filter(|(cell, age)| newest.get(cell) < Some(age)).collect()
 }

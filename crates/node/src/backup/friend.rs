@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, future, stream};
-use peer::backup::{Age, Tip};
+use peer::backup::Age;
 use peer::succession::{Collect, Part};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
@@ -30,7 +30,7 @@ pub enum Shortfall {
     Silent,
     /// It no longer has what it listed, or has sent something else.
     Changed,
-    OnlyReplicas,
+    OtherRelease,
 }
 
 impl std::fmt::Display for Shortfall {
@@ -38,28 +38,12 @@ impl std::fmt::Display for Shortfall {
         f.write_str(match self {
             Self::Silent => "stopped answering",
             Self::Changed => "could not give all the copies that it listed",
-            Self::OnlyReplicas => "gave only the cells that it hosts, as an earlier release does",
+            Self::OtherRelease => "runs another release, which cannot talk to this one until both are the same",
         })
     }
 }
 
 impl std::error::Error for Shortfall {}
-
-/// What a friend says that it has.
-pub enum Listing {
-    Folder(Index),
-    /// A peer of protocol 22 gives no more.
-    Replicas(Vec<(CellId, Tip)>),
-}
-
-impl Listing {
-    pub fn copies(&self) -> Vec<(CellId, Age)> {
-        match self {
-            Self::Folder(index) => index.snapshots.iter().map(|&(cell, age, _)| (cell, age)).collect(),
-            Self::Replicas(tips) => tips.iter().map(|&(cell, tip)| (cell, (tip.0, tip.1, wire::Index(0)))).collect(),
-        }
-    }
-}
 
 pub struct Friend<'a> {
     client: &'a Client,
@@ -78,48 +62,24 @@ impl<'a> Friend<'a> {
         timeout(ANSWER_WITHIN, self.ask(Collect::Chunk(self.contact, Hash([0; 32])))).await.is_ok()
     }
 
-    pub async fn listing(&self) -> Result<Listing, Shortfall> {
-        loop {
-            if let Some(name) = self.ask_once(Collect::Part(self.contact, Part::Index)).await? {
-                let index = std::pin::pin!(self.fetch([decode(&name)?].into())).try_next().await?;
-                return decode(&index.and_then(|(_, it)| it).ok_or(Shortfall::Changed)?).map(Listing::Folder);
-            }
-            if let Some(tips) = self.ask_once(Collect::Tips(self.contact)).await? {
-                return decode(&tips).map(Listing::Replicas);
-            }
-        }
+    /// What it says that it has.
+    pub async fn listing(&self) -> Result<Index, Shortfall> {
+        let name = decode(&self.ask(Collect::Part(self.contact, Part::Index)).await?)?;
+        let index = std::pin::pin!(self.fetch([name].into())).try_next().await?;
+        decode(&index.and_then(|(_, it)| it).ok_or(Shortfall::Changed)?)
     }
 
     /// These of the copies in its listing, encoded. `None` stands for one that it no longer has.
     pub fn copies(
         &self,
-        listing: &Listing,
+        listing: &Index,
         mut wanted: BTreeSet<(CellId, Age)>,
     ) -> impl Stream<Item = Result<Option<Bytes>, Shortfall>> {
-        let Listing::Folder(index) = listing else {
-            let asked = stream::iter(wanted).map(|(cell, _)| self.ask(Collect::Log(self.contact, cell)));
-            return asked.buffer_unordered(ASKED_AT_ONCE).map_ok(Some).left_stream();
-        };
-        let names = index.snapshots.iter().filter(|&&(cell, age, _)| wanted.remove(&(cell, age)));
-        self.fetch(names.map(|&(.., name)| name).collect()).map_ok(|(_, copy)| copy).right_stream()
+        let names = listing.snapshots.iter().filter(|&&(cell, age, _)| wanted.remove(&(cell, age)));
+        self.fetch(names.map(|&(.., name)| name).collect()).map_ok(|(_, copy)| copy)
     }
 
-    /// Each with its contents, if the friend has it.
-    pub fn chunks(
-        &self,
-        listing: &Listing,
-        names: BTreeSet<ChunkRef>,
-    ) -> impl Stream<Item = Result<(ChunkRef, Option<Bytes>), Shortfall>> {
-        let whole = move |name: ChunkRef| async move {
-            Ok(checked(name, self.ask(Collect::Chunk(self.contact, name.hash)).await?))
-        };
-        match listing {
-            Listing::Folder(_) => self.fetch(names).left_stream(),
-            Listing::Replicas(_) => stream::iter(names).map(whole).buffer_unordered(ASKED_AT_ONCE).right_stream(),
-        }
-    }
-
-    /// The same for anything that its folder offers.
+    /// Anything that its folder offers, each with its contents if the friend has it.
     pub fn fetch(&self, names: BTreeSet<ChunkRef>) -> impl Stream<Item = Result<(ChunkRef, Option<Bytes>), Shortfall>> {
         let count = |name: ChunkRef| name.len.clamp(1, MAX_LEN).div_ceil(PIECE);
         let pieces = names.into_iter().flat_map(move |name| (0..count(name)).map(move |number| (name, number)));
@@ -141,20 +101,15 @@ impl<'a> Friend<'a> {
     /// A friend whose line is full passes over questions, so one that is not answered says nothing while others are.
     async fn ask(&self, question: Collect) -> Result<Bytes, Shortfall> {
         loop {
-            if let Some(answer) = self.ask_once(question).await? {
-                return Ok(answer);
+            match self.client.collect(wire::encode(&question)).await {
+                Ok(answer) => {
+                    self.answered_at.set(Instant::now());
+                    return Ok(answer);
+                }
+                Err(_) if self.answered_at.get().elapsed() >= PATIENCE => return Err(Shortfall::Silent),
+                Err(_) => sleep(BETWEEN_TRIES).await,
             }
         }
-    }
-
-    async fn ask_once(&self, question: Collect) -> Result<Option<Bytes>, Shortfall> {
-        let answer = self.client.collect(wire::encode(&question)).await.ok();
-        match answer {
-            Some(_) => self.answered_at.set(Instant::now()),
-            None if self.answered_at.get().elapsed() >= PATIENCE => return Err(Shortfall::Silent),
-            None => sleep(BETWEEN_TRIES).await,
-        }
-        Ok(answer)
     }
 }
 

@@ -37,6 +37,12 @@ pub struct Index {
     pub inbox: Option<InboxCopy>,
 }
 
+impl Index {
+    pub fn copies(&self) -> Vec<(CellId, Age)> {
+        self.snapshots.iter().map(|&(cell, age, _)| (cell, age)).collect()
+    }
+}
+
 /// The folder as it was when one friend asked for its index.
 struct Offer {
     made_for: Collector,

@@ -24,7 +24,7 @@ use crate::host::Hosting;
 use crate::host::Start;
 use crate::options::Options;
 use crate::reports::{overview, status};
-pub use crate::reports::{silence, successors, waiting};
+pub use crate::reports::{silence, successors, updates, waiting};
 use crate::succession::{self, founding};
 use crate::words::output;
 pub use crate::words::output::{complain, print, report_lost_output};

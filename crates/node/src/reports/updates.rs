@@ -21,14 +21,16 @@ pub fn recent(friends: &[FriendsRelease]) -> impl Iterator<Item = &FriendsReleas
 
 /// None if all have the same release.
 pub fn sentences(status: &Status) -> Vec<String> {
-    let own_rules = status.in_force.own_rules;
+    compare(&status.friends, status.in_force.own_rules)
+}
+
+fn compare(friends: &[FriendsRelease], own_rules: u16) -> Vec<String> {
     let (mut cut_off, mut behind, mut ahead) = (Vec::new(), Vec::new(), Vec::new());
-    for it in recent(&status.friends) {
+    for it in recent(friends) {
         match it.rules {
             _ if it.protocol > Some(WIRE_VERSION) => ahead.push(it),
-            // It once had this protocol, and nobody goes back.
-            Some(_) if it.cannot_talk && it.protocol.is_none() => ahead.push(it),
-            _ if it.cannot_talk => cut_off.push(it),
+            // It once had these base rules, and nobody goes back.
+            Some(_) if it.protocol == Some(WIRE_VERSION) => ahead.push(it),
             None if !it.is_online => cut_off.push(it),
             Some(rules) if rules < own_rules => behind.push(it),
             Some(rules) if rules > own_rules => ahead.push(it),
@@ -60,4 +62,30 @@ fn names(friends: &[&FriendsRelease]) -> String {
     };
     let more = (friends.len() > MAX_LISTED).then(|| format!("and {} more", friends.len() - MAX_LISTED));
     list(friends.iter().take(MAX_LISTED).map(name).chain(more))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn friend(name: &str, rules: Option<u16>, is_online: bool, protocol: Option<u16>) -> FriendsRelease {
+        let friend = protocol::Friend { peer: wire::PeerId([0; 32]), name: Some(name.into()), last_seen: None };
+        FriendsRelease { friend, is_online, rules, cannot_talk: protocol.is_some(), protocol }
+    }
+
+    #[test]
+    fn friends_are_named_by_whether_they_are_behind_or_ahead() {
+        let level = [friend("Ann", Some(7), false, None), friend("Newcomer", None, true, None)];
+        assert_eq!(compare(&level, 7), [""; 0]);
+        assert_eq!(compare(&[friend("Bo", Some(6), true, None)], 7), ["Yet to update: Bo (online)."]);
+        let friends = [
+            friend("Cy", None, false, Some(22)),
+            friend("Di", None, false, None),
+            friend("Ed", Some(8), false, None),
+            friend("Flo", Some(7), false, Some(999)),
+        ];
+        let [behind, ahead] = compare(&friends, 7).try_into().unwrap();
+        assert!(behind.starts_with("Yet to update: Cy (online with protocol 22 or 23), Di. An earlier"), "{behind}");
+        assert!(ahead.ends_with("a later one: Ed, Flo (online with protocol 999)."), "{ahead}");
+    }
 }

@@ -2,7 +2,7 @@
 
 use protocol::{Reply, Tag};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, CellId, Contact, Data, Hash, PeerId};
+use wire::{Bytes, Contact, Data, Hash, PeerId};
 
 use super::{Inquiries, Inquiry, Subject, URGENCY};
 use crate::Key;
@@ -15,13 +15,9 @@ use crate::net::Net;
 pub enum Collect {
     /// The contacts of the members who are online.
     Friends,
-    /// The cell and the [tip](crate::backup::Tip) of each of its replicas.
-    Tips(Contact),
-    /// A [snapshot](crate::backup::Snapshot), with the entries that it does not know to be committed.
-    Log(Contact, CellId),
     /// Nothing, if the friend says that it has none.
     Chunk(Contact, Hash),
-    /// The same, for a part of its whole folder. A peer of protocol 22 does not answer this, but only the three above.
+    /// The same, for a part of its whole folder.
     Part(Contact, Part),
     /// The record of this peer's lineage, if it has one. It has stored none while its admission is unconfirmed.
     Lineage,
@@ -51,10 +47,6 @@ impl Collect {
             Self::Friends | Self::Lineage | Self::Uptime | Self::IsOut(_) | Self::Standings(_) => {}
             Self::Part(friend, part) => net.send(&friend, Message::Copies(CopyTalk::CollectPart { serial, part })),
             Self::Clocks(friend) => net.send(&friend, Message::Copies(CopyTalk::Clocks { serial })),
-            Self::Tips(friend) => net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell: None })),
-            Self::Log(friend, cell) => {
-                net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell: Some(cell) }))
-            }
             Self::Chunk(friend, hash) => net.send(&friend, Message::Chunk(hash, ChunkTalk::Want { ahead: URGENCY })),
         }
     }
@@ -71,7 +63,7 @@ impl Inquiries {
 
     pub fn on_collected(&mut self, net: &mut Net, from: PeerId, serial: Tag, data: Bytes) {
         let was_asked = |it: &Collect| match it {
-            Collect::Tips(to) | Collect::Log(to, _) | Collect::Part(to, _) | Collect::Clocks(to) => to.id == from,
+            Collect::Part(to, _) | Collect::Clocks(to) => to.id == from,
             _ => false,
         };
         let is_it =

@@ -26,11 +26,6 @@ pub(crate) enum CopyTalk {
         serial: Tag,
         have: Outline,
     },
-    /// For a successor: give me your replica of this cell, whatever its state, or without one, the tips of all.
-    Collect {
-        serial: Tag,
-        cell: Option<CellId>,
-    },
     Collected {
         serial: Tag,
         data: wire::Bytes,

@@ -159,12 +159,12 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Friends { .. } => 250,
         Message::Route(_, RouteTalk::Afar(..)) | Message::Request(_, CellRequest::Mail(..)) => 100,
         // A cell to hash. What is sent of it is paced as chunks are.
-        Message::Copies(CopyTalk::Want { .. } | CopyTalk::Collect { cell: Some(_), .. }) => 20,
+        Message::Copies(CopyTalk::Want { .. }) => 20,
         // A piece to read, which is then paced in the same way, or the whole folder.
         Message::Copies(CopyTalk::CollectPart { part: Part::Piece(..), .. }) => 2,
         Message::Copies(CopyTalk::CollectPart { part: Part::Index, .. }) => 1000,
         // A look at every replica.
-        Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Collect { .. } | CopyTalk::Clocks { .. }) => 250,
+        Message::Copies(CopyTalk::Ask { .. } | CopyTalk::Clocks { .. }) => 250,
         // The same, or a few dozen questions to pass on.
         Message::Overview(OverviewTalk::Count { .. }) => 100,
         // A lineage to check, and an inventory to hash.

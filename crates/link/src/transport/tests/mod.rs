@@ -289,9 +289,8 @@ fn peers_of_different_releases_both_say_so() {
     network.peers[0] = Transport::new(&identity(0), &world(), RulesId { version: 999, ..RULES }, 0, PACE);
     network.say(0, 1, 1);
     network.run(SECOND);
-    assert!(
-        network.peers.iter().all(|peer| !peer.complaints.level(network.now).is_zero() && peer.usage.handshakes == 0)
-    );
+    let has_complained = |peer: &Transport| peer.complaints.iter().any(|it| !it.level(network.now).is_zero());
+    assert!(network.peers.iter().all(|peer| has_complained(peer) && peer.usage.handshakes == 0));
     // Only a dial shows who it is, and only a call what it runs.
     network.say(1, 0, 1);
     network.run(SECOND);
@@ -299,6 +298,10 @@ fn peers_of_different_releases_both_say_so() {
         let known = Vec::from_iter(network.peers[peer].other_releases(network.now));
         assert_eq!(known, [(contact(other).id, Some(wire::WIRE_VERSION))]);
     }
+    network.restart(0);
+    network.say(0, 1, 2);
+    network.run(SECOND);
+    assert_eq!((network.numbers(1), network.peers[1].other_releases(network.now).count()), (vec![2], 0));
 }
 
 #[test]

@@ -10,8 +10,8 @@ use api::{Scene, Staleness, Status};
 use driftmoor::cli::reader::Reader;
 use driftmoor::cli::silence::Silence;
 use driftmoor::cli::text::{Sheet, list};
-use driftmoor::cli::waiting;
 use driftmoor::cli::{print, report_lost_output};
+use driftmoor::cli::{updates, waiting};
 use rules::{Building, Item, Kind, Spot, View};
 use serde_json::{Value, json};
 use wire::{PlayerId, Tick};
@@ -29,8 +29,10 @@ const MAX_ROWS: usize = 12;
 /// Returns what to print.
 pub async fn look(dir: &Path, as_json: bool) -> Result<String> {
     let client = Client::in_folder(dir).await?;
-    let why =
-        |status: &_| waiting::sentences(status, Silence::of(status, dir, &rules::Driftmoor), &Reader::of(dir)).concat();
+    let why = |status: &_| {
+        let waits = waiting::sentences(status, Silence::of(status, dir, &rules::Driftmoor), &Reader::of(dir));
+        [waits, updates::sentences(status)].concat().join(" ")
+    };
     let awaited = async || {
         let mut status = client.status().await.ok()?;
         status.waiting.retain(|waiting| waiting.stops_play);

@@ -92,6 +92,8 @@ async fn examine(dir: &Path, game: &dyn Game) -> Result<Vec<Finding>> {
             findings.extend(
                 waiting::sentences(&status, None, reader).into_iter().map(|words| Finding::problem("Waiting", words)),
             );
+            let update = |words| Finding { subject: "Updates", gravity: Gravity::Notable, words };
+            findings.extend(crate::reports::updates::sentences(&status).into_iter().map(update));
             findings.extend(alarms(&status, reader).map(|alarm| Finding::problem("History", alarm)));
             let note = |words| Finding { subject: "Successor", gravity: Gravity::Notable, words };
             findings.extend(status.successors.iter().map(|it| note(super::successors::with_advice(it, reader))));
