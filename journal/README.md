@@ -654,6 +654,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 541: [541. Fresh seeds that fail](bug-541-fresh-seeds-that-fail.md)
 - 550: [550. A coordinator dies just as a leaver has logged its demotion](bug-550-coordinator-dies-in-a-goodbye.md)
 - 556: [556. A key is refused beside the words "driftmoor letters"](bug-556-words-beside-a-key.md)
+- 561: [A backup never caught up with the travellers: cuts](bug-561-cuts.md)
 - 560: [A peer that is too old is absent, not expelled](bug-560-too-old-is-absent.md)
 - 565: [565. A row slid under the pointer, and one click paid for it](bug-565-a-row-slides-under-the-pointer.md)
 - 566: [566. A second Enter followed to a successor](bug-566-a-second-enter.md)
