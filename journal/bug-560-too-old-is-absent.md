@@ -34,4 +34,6 @@ and the tenth was chosen by distance and cost, so it could well be the newcomer 
 **Left.** An island whose group cannot find three able voters waits until its old voters update or quit. That is the price of three, and needs `--anyway`.
 A replica that an earlier program has already erased is not brought back. Those programs no longer talk to this one, so none of its orders can make them do it.
 
+**Checked.** The reproduction on real peers held six times of six. Its two swarm seeds passed, and so did 36 fresh ones that have an order.
+
 **Tests.** `too_old::*`, and `readiness::tests::friends_who_are_offline_…`.

@@ -18,4 +18,11 @@ Partners dial each other, so `link/src/transport/releases.rs` joins the two by a
 That covers those who are online. For the rest each peer stores the rules with which it last saw each friend, and friends pass that on. A folder of an earlier format has no such entry, so "has never
 been seen with this protocol" needs no migration.
 
+A friend who is online with another release may have later play, so `refound` treats them like one who has not given all.
+
+## Tried on real processes
+
+Two to four friends updated one at a time in a random order, after a goodbye or a kill of one or of all, and whoever could wrote in a logbook meanwhile. That was twice each from `aef3d4e`, `1e4cb48e` and `24302c33`.
+None of 59 saved lines was lost or doubled. The first log line came from the refused dial, named no release, and held back the one that did for 30 s. Each kind now has its own limit.
+
 The earlier programs cannot be taught to name this one. Their log says that the peer at an address has another protocol version, and to run the same release on both.

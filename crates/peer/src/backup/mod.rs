@@ -96,6 +96,11 @@ impl Snapshot {
         Self::of_entries(cell, group, Vec::from_iter(group.history().cloned()))
     }
 
+    /// The same, with the entries that may have been committed without its knowing.
+    pub(crate) fn of_whole_log(cell: CellId, group: &Group) -> Option<Self> {
+        Self::of_entries(cell, group, Vec::from_iter(group.entries().cloned()))
+    }
+
     fn of_entries(cell: CellId, group: &Group, entries: Vec<Entry>) -> Option<Self> {
         let (checkpoint, committed) = (group.checkpoint().clone(), group.history().count());
         Self { cell, checkpoint, entries, committed, openings: None }.redacted()

@@ -2,7 +2,7 @@
 
 use protocol::{Reply, Tag};
 use serde::{Deserialize, Serialize};
-use wire::{Bytes, Contact, Data, Hash, PeerId};
+use wire::{Bytes, CellId, Contact, Data, Hash, PeerId};
 
 use super::{Inquiries, Inquiry, Subject, URGENCY};
 use crate::Key;
@@ -15,6 +15,8 @@ use crate::net::Net;
 pub enum Collect {
     /// The contacts of the members who are online.
     Friends,
+    /// A [snapshot](crate::backup::Snapshot), with the entries that it does not know to be committed.
+    Log(Contact, CellId),
     /// Nothing, if the friend says that it has none.
     Chunk(Contact, Hash),
     /// The same, for a part of its whole folder.
@@ -52,6 +54,7 @@ impl Collect {
             Self::Cut(..) | Self::Hosts(_) => {}
             Self::Part(friend, part) => net.send(&friend, Message::Copies(CopyTalk::CollectPart { serial, part })),
             Self::Clocks(friend) => net.send(&friend, Message::Copies(CopyTalk::Clocks { serial })),
+            Self::Log(friend, cell) => net.send(&friend, Message::Copies(CopyTalk::Collect { serial, cell })),
             Self::Chunk(friend, hash) => net.send(&friend, Message::Chunk(hash, ChunkTalk::Want { ahead: URGENCY })),
         }
     }
@@ -68,7 +71,7 @@ impl Inquiries {
 
     pub fn on_collected(&mut self, net: &mut Net, from: PeerId, serial: Tag, data: Bytes) {
         let was_asked = |it: &Collect| match it {
-            Collect::Part(to, _) | Collect::Clocks(to) => to.id == from,
+            Collect::Log(to, _) | Collect::Part(to, _) | Collect::Clocks(to) => to.id == from,
             _ => false,
         };
         let is_it =

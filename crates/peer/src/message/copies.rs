@@ -26,6 +26,11 @@ pub(crate) enum CopyTalk {
         serial: Tag,
         have: Outline,
     },
+    /// Give me your replica of this cell, whatever its state.
+    Collect {
+        serial: Tag,
+        cell: CellId,
+    },
     Collected {
         serial: Tag,
         data: wire::Bytes,

@@ -306,6 +306,7 @@ impl Peer {
         match talk {
             CopyTalk::Ask { since } => self.host.tell_changes(net, from, since),
             CopyTalk::Tell { until, cells } => self.inquiries.changes.on_told(net, from.id, until, cells),
+            CopyTalk::Collect { serial, cell } => self.host.serve_collector(net, from, serial, cell),
             CopyTalk::CollectPart { serial, part } => {
                 let inbox = net.lineages.bans.authority_of(&net.world, from.id).and(net.inbox_cell());
                 net.effects.push(Effect::ReadPart(Box::new(crate::io::Collector { friend: from, serial, part, inbox })))

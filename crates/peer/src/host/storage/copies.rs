@@ -1,6 +1,7 @@
 //! A host's part in the copies that friends keep of a small world: saying which cells have changed, and how.
 //!
-//! None of that wakes a cell or costs an entry. The answers get only what the uplink can spare, and are not given at all
+//! It also gives its replicas to whoever collects them. None of that wakes a cell or costs an entry. The answers
+//! get only what the uplink can spare, and are not given at all
 //! while others still wait for that, since whoever needs them asks again.
 
 use std::time::Duration;
@@ -36,6 +37,15 @@ impl Host {
     pub fn tips(&self) -> Vec<(CellId, Tip)> {
         let asleep = self.sleeping.keys().filter(|cell| !self.replicas.contains_key(cell));
         self.replicas.keys().chain(asleep).filter_map(|&cell| Some((cell, self.best_log(cell)?.end()))).collect()
+    }
+
+    /// Even an unconfirmed replica is a true copy of its cell, and may be the best that is left.
+    pub fn serve_collector(&self, net: &mut Net, to: Contact, serial: Tag, cell: CellId) {
+        if has_room(net)
+            && let Some(snapshot) = self.best_log(cell).and_then(|log| Snapshot::of_whole_log(cell, log))
+        {
+            answer(net, to, serial, encode(&snapshot));
+        }
     }
 
     pub fn serve_part(net: &mut Net, Collector { friend, serial, .. }: Collector, data: Bytes) {
