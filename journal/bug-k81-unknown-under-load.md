@@ -6,4 +6,4 @@
 
 **Fix.** One that has waited five seconds is not rationed, if its player has at most one other under way. That is also what it costs: altered code can claim to have waited.
 
-**Left,** and not tried. An action whose first copy is lost is overtaken by the next: `requests::an_action_is_not_overtaken_…` is expected to fail. An outcome is forgotten after 40 more.
+**The rest.** Overtaking is [mended](bug-562-order-of-actions.md). That an outcome is forgotten after 40 more is a limit that the guarantees state.

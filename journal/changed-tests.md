@@ -1011,3 +1011,8 @@ No second reader yet. [The design](successor-is-one-cut.md) has changed, so thes
 | `backups::an_old_copy_of_one_cell_beside_…` | Its old checks run under `--newest`. It also demands the cut, and the refusal without `--partial`. |
 | `losses::a_follower_brings_what_only_he_holds`, an expected failure | Now demands that he is told, and that his folder still has the line. |
 | The swarm's comparison of a successor | Stricter: a cell whose copy is behind is no longer excused. |
+## Cuts
+
+`cuts::a_coordinator_cannot_put_an_image_of_its_own_into_a_backup` first demanded that no image at all be believed. In one world the liar handed its cell over after twelve refused lies, and its successor gave a true image.
+It now tells the two apart by the image's index, and demands that the lie was told. No second reader yet.
+`a_round_of_copying_ends_in_time_though_fetches_are_slow` lost its half about backups, which no longer go in rounds.

@@ -3,6 +3,9 @@
 //! An action is sent again and again, to whoever coordinates wherever the avatar is: the avatar's session record sees
 //! to it that it applies once. It is *refused* only if every copy that left was turned away unproposed. Otherwise, when
 //! time runs out, it is *unknown*.
+//!
+//! Each copy names the open action before it, which the cell decides first (`cell::sequence`). Those behind a crossing stay here
+//! until that has ended, since they are for the cell where it leaves the avatar. So do those behind one that has been put off.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,11 +18,12 @@ use super::complaints::{COMPLAIN_AFTER, Complainant};
 use super::crossing::Surroundings;
 use super::ids::Ids;
 use super::islands::Islands;
+use super::ordinals::Ordinals;
 use super::pace::Pace;
 use super::recent::Recent;
 use super::standby::Standby;
 use crate::ClientId;
-use crate::cell::{Complaint, Consent, RECORDED_ACTIONS, RequestKey};
+use crate::cell::{Complaint, Consent, RECORDED_ACTIONS, RequestKey, Sequence};
 use crate::env::Env;
 use crate::message::{CellRequest, Hint, Message};
 use crate::net::Net;
@@ -27,6 +31,8 @@ use crate::sizes::OVERDUE as LONG;
 
 /// Long enough to sit out a failover and a slow crossing.
 const DEADLINE: Duration = Duration::from_secs(10);
+/// One that has been kept waiting this long is refused, since the answer to another copy might come after the deadline.
+const LAST_CHANCE: Duration = Duration::from_millis(7500);
 /// Past the slowest ordinary answer, the coordinator is doubted. Where there is a standby, its answers are timed instead.
 const OVERDUE: Duration = Duration::from_millis(350);
 /// A longer action is late because it is long, and a copy would make it later.
@@ -60,8 +66,7 @@ pub(super) struct Actions {
     /// Since when there has been a way to send them.
     way_since: Option<Time>,
     pace: Pace,
-    /// How many have been opened.
-    taken: usize,
+    ordinals: Ordinals,
     /// From when to when every one has come to nothing all the same.
     failing: Option<(Time, Time)>,
     /// Where the last crossing led, if that could not be reached.
@@ -80,7 +85,8 @@ struct Open {
     /// The only cell in which it may be applied.
     meant_for: Option<CellId>,
     askers: Vec<ClientId>,
-    number: usize,
+    /// As its last copy had it.
+    sequence: Sequence,
     taken: Time,
     /// When it was last sent, unless that is known to have come to nothing.
     sent: Option<Time>,
@@ -88,7 +94,10 @@ struct Open {
     /// The last two cells that it was sent to, the latest first. Only they can answer it.
     put_to: [Option<CellId>; 2],
     doubted: bool,
+    /// The coordinator has had no room for a copy.
     was_put_off: bool,
+    /// It has had to wait here for an earlier action.
+    was_held_back: bool,
     /// When to turn to the voters.
     complain_at: Time,
     /// The standby has had a copy since it was last sent.
@@ -110,6 +119,19 @@ impl Open {
         self.taken + DEADLINE
     }
 
+    /// When it gets an outcome at the latest.
+    fn ends_at(&self) -> Time {
+        let has_waited = self.way.is_none() && (self.was_put_off || self.was_held_back);
+        if !has_waited || !self.can_be_refused() {
+            self.deadline()
+        } else if self.action.len() > MAX_HEDGED_BYTES && !self.was_put_off {
+            // A long one takes seconds on a thin line.
+            self.taken + DEADLINE / 2
+        } else {
+            self.taken + LAST_CHANCE
+        }
+    }
+
     fn request(
         &self,
         net: &Net,
@@ -121,8 +143,19 @@ impl Open {
         let waited_ms = (DEADLINE - (deadline - net.now)).as_millis() as u16;
         let (action, is_astray) = (self.action.clone(), self.meant_for.is_some_and(|it| it != cell));
         let hash = if is_astray { Consent::ASTRAY } else { Hash::of(&action) };
-        let signature = Consent::Action(cell, login, key, hash).sign(&net.world, &net.identity);
-        CellRequest::Act { login, key, action, is_astray, signature, waited_ms, way }
+        let signature = Consent::Action(cell, login, key, self.sequence, hash).sign(&net.world, &net.identity);
+        let is_repeat = !self.can_be_refused();
+        CellRequest::Act {
+            login,
+            key,
+            sequence: self.sequence,
+            action,
+            is_astray,
+            is_repeat,
+            signature,
+            waited_ms,
+            way,
+        }
     }
 
     /// Where it leads, if the player is to find the way there.
@@ -146,7 +179,7 @@ impl Actions {
             complainant: Complainant::default(),
             way_since: None,
             pace: Pace::default(),
-            taken: 0,
+            ordinals: Ordinals::default(),
             failing: None,
             unreached: None,
             early: Vec::new(),
@@ -209,9 +242,8 @@ impl Actions {
         let meant_for = asked.cell.or_else(|| is_local.then(|| self.islands.bind(key, has_a_past))?);
         self.ids.is_in_reach(id).then(|| self.islands.on_request(id));
         let refusal = |why| if has_a_past { Outcome::Unknown } else { Outcome::Refused { why } };
-        // A crossing may wait for seconds, while later actions are saved and push its id out of the session record.
-        let is_pressed = |open: &Open| open.way.is_some() && self.taken - open.number >= MAX_OPEN;
-        let is_full = self.open.len() >= MAX_OPEN || self.open.values().any(is_pressed);
+        let ordinal = self.ordinals.give(key, has_a_past || self.ids.has_a_rival(key));
+        let is_full = self.open.len() >= MAX_OPEN;
         let outcome = match self.open.get_mut(&key) {
             _ if self.ids.is_ambiguous(key) => Outcome::Unknown,
             Some(open) if open.askers.len() < MAX_ASKERS => return open.askers.push(client),
@@ -239,20 +271,20 @@ impl Actions {
                     futile_from: None,
                     meant_for,
                     askers: vec![client],
-                    number: self.taken,
+                    sequence: Sequence::new(ordinal, None),
                     taken: net.now,
                     sent: None,
                     patience: SEND_AGAIN,
                     put_to: [None; 2],
                     doubted: false,
                     was_put_off: false,
+                    was_held_back: false,
                     complain_at: Time::NEVER,
                     is_hedged: false,
                     is_unacknowledged: false,
                     at_large: 0,
                     has_a_past,
                 };
-                self.taken += 1;
                 self.open.insert(key, open);
                 return self.ids.note(key, client, true);
             }
@@ -264,6 +296,7 @@ impl Actions {
     fn conclude(&mut self, net: &mut Net, key: RequestKey, outcome: Outcome) {
         let Some(open) = self.open.remove(&key) else { return };
         self.note_outcome(net.now, &open, outcome);
+        self.release_successors(net, &open, outcome);
         self.recent.note(net.now, outcome, net.now - open.taken, open.way.is_some());
         if let (Some(standby), Some(sent), None) = (&mut self.standby, open.sent, open.way) {
             standby.time_answer(net.now - sent);
@@ -286,11 +319,27 @@ impl Actions {
         }
     }
 
+    /// A copy that names `concluded` waits for ever, unless that was decided under this very number.
+    fn release_successors(&mut self, net: &Net, concluded: &Open, outcome: Outcome) {
+        let is_decided =
+            matches!(outcome, Outcome::Saved { .. } | Outcome::AgainstRules { .. }) && !concluded.has_a_past;
+        for open in self.open.values_mut().filter(|it| it.sequence.predecessor() == Some(concluded.sequence.ordinal)) {
+            open.complain_at = net.now + COMPLAIN_AFTER + 2 * net.slowness();
+            open.sent = open.sent.filter(|_| is_decided && open.at_large > 0);
+            open.patience = open.patience.min(open.sent.map_or(Duration::ZERO, |sent| net.now - sent) + SEND_AGAIN);
+        }
+        // No later action can have been decided while this one was open, unless it was forged.
+        if outcome == (Outcome::Refused { why: Refusal::Overtaken }) && !concluded.has_a_past {
+            self.ordinals.leap();
+        }
+    }
+
     /// If it leads the way of one that was refused meanwhile, it would only wait for the same silence, and most likely beyond its deadline.
     fn refuse_next_crossing(&mut self, net: &mut Net, from: CellId, to: CellId) {
         let leads_there = |open: &&mut Open| open.way.and_then(|way| way.end(Grid::of(&net.world), from)) == Some(to);
         self.open.values_mut().filter(leads_there).for_each(|open| open.futile_from = Some(from));
-        if let Some((&key, open)) = self.open.iter_mut().find(|(_, open)| open.way.is_some())
+        if let Some((&key, open)) =
+            self.open.iter_mut().filter(|(_, open)| open.way.is_some()).min_by_key(|(_, open)| open.sequence.ordinal)
             && open.can_be_refused()
             && open.futile_from == Some(from)
         {
@@ -322,12 +371,6 @@ impl Actions {
         self.ids.last = self.ids.last.max(id);
         for key in self.keys_of(id).collect::<Vec<_>>() {
             if is_of_this_login && self.ids.is_sole(key) && game.answers(&committed.event, &self.open[&key].action) {
-                // One that was sent before it was lost on the way.
-                let sent = self.open[&key].sent.filter(|_| self.open[&key].is_unacknowledged);
-                self.open
-                    .values_mut()
-                    .filter(|it| it.is_unacknowledged && it.sent < sent)
-                    .for_each(|it| it.sent = None);
                 self.conclude(net, key, Outcome::Saved { cell, version: committed.version });
             } else {
                 // The session record knows whose it was.
@@ -340,6 +383,7 @@ impl Actions {
     pub fn on_turned_away(&mut self, net: &mut Net, key: RequestKey, why: Refusal) {
         let Some(open) = self.open.get_mut(&key) else { return };
         open.at_large = open.at_large.saturating_sub(1);
+        open.was_put_off |= why == Refusal::Overloaded;
         if open.can_be_refused() {
             self.conclude(net, key, Outcome::Refused { why });
         }
@@ -349,6 +393,18 @@ impl Actions {
     pub fn on_put_off(&mut self, key: RequestKey) {
         let Some(open) = self.open.get_mut(&key) else { return };
         (open.at_large, open.was_put_off, open.doubted) = (open.at_large.saturating_sub(1), true, true);
+    }
+
+    /// The coordinator holds this action, and needs no other copy. It lacks the one before, which is sent again if the transport
+    /// would not notice its loss.
+    pub fn on_early(&mut self, key: RequestKey) {
+        let Some(missing) = self.open.get(&key).and_then(|open| open.sequence.predecessor()) else { return };
+        for open in self.open.values_mut().filter(|it| it.is_unacknowledged && it.sequence.ordinal == missing) {
+            open.sent = None;
+        }
+        if self.open.values().any(|it| it.sequence.ordinal == missing) {
+            self.open.entry(key).and_modify(|open| (open.patience, open.doubted) = (DEADLINE, true));
+        }
     }
 
     /// There is a new coordinator, or a new cell, that has seen none of them.
@@ -363,8 +419,9 @@ impl Actions {
         self.way_since = way.ok().map(|_| self.way_since.unwrap_or(now));
         self.failing = self.failing.filter(|_| way.is_ok());
         let hopeless = matches!(way, Err(Refusal::PlayingElsewhere | Refusal::TooOld));
-        while let Some((&key, open)) = self.open.iter().find(|(_, open)| now >= open.deadline() || hopeless) {
-            let otherwise = if open.was_put_off { Refusal::Overloaded } else { Refusal::NoMajority };
+        while let Some((&key, open)) = self.open.iter().find(|(_, open)| now >= open.ends_at() || hopeless) {
+            let otherwise =
+                if open.was_put_off || open.was_held_back { Refusal::Overloaded } else { Refusal::NoMajority };
             let refused = Outcome::Refused { why: way.err().unwrap_or(otherwise) };
             self.conclude(&mut env.net, key, if open.can_be_refused() { refused } else { Outcome::Unknown });
         }
@@ -374,7 +431,7 @@ impl Actions {
             env.net.reply(client, Reply::Outcome { id, outcome });
         }
 
-        let deadlines = self.open.values().map(Open::deadline).chain(self.early.iter().map(|&(.., deadline)| deadline));
+        let deadlines = self.open.values().map(Open::ends_at).chain(self.early.iter().map(|&(.., deadline)| deadline));
         let (mut wake, mut spoke) = (deadlines.min().unwrap_or(Time::NEVER), false);
         let Ok((cell, login)) = way else { return (wake, spoke) };
         self.standby.take_if(|standby| !standby.is_current(env, cell));
@@ -382,17 +439,22 @@ impl Actions {
         self.pace.follow(&env.feeds, cell);
         // A crossing holds up those behind it, whose five seconds may have begun before its own: it may be a retry.
         let deadlines = self.open.values().filter(|open| open.way.is_some()).map(|open| open.deadline());
-        let (mut crossings, most_pressing) = (0, deadlines.min());
-        for (&key, open) in &mut self.open {
+        let most_pressing = deadlines.min();
+        let mut line = Vec::from_iter(&mut self.open);
+        line.sort_by_key(|(_, open)| open.sequence.ordinal);
+        let (mut last, mut is_blocked): (Option<Sequence>, _) = (None, false);
+        for (&key, open) in line {
             if open.is_local && open.meant_for.is_none() {
                 open.meant_for = self.islands.bind(key, false);
             }
-            // The avatar is in play until it departs, but a second crossing starts from where the first ends.
             let crossing = open.way.is_some();
-            crossings += usize::from(crossing);
-            if crossing && crossings > 1 {
+            if is_blocked {
+                open.was_held_back |= !crossing;
                 continue;
             }
+            is_blocked = crossing || open.was_put_off;
+            let sequence = open.sequence.behind(last);
+            last = Some(sequence);
             let deadline = most_pressing.filter(|_| crossing).unwrap_or(open.deadline());
             if open.sent.is_none_or(|sent| now >= sent + open.patience) {
                 let far = open.far_cell(env);
@@ -412,6 +474,7 @@ impl Actions {
                     .filter(|_| open.put_to[0] == Some(cell))
                     .and_then(|it| it.end(Grid::of(&env.net.world), cell));
                 let way = far.or(again).and_then(|far| env.routes.hint(far)).cloned().map(Box::new);
+                open.sequence = sequence;
                 let act = open.request(&env.net, (cell, login), key, deadline, way);
                 let is_once = self.pace.is_heavy && !crossing && open.put_to[0].is_none();
                 let left =
@@ -452,12 +515,17 @@ impl Actions {
             }
             if now < open.complain_at {
                 wake = wake.min(open.complain_at);
-            } else if self.complainant.may_complain(env, cell)
+            } else if sequence.predecessor().is_none()
+                && self.complainant.may_complain(env, cell)
                 && Complaint::can_be_about(env.game, &open.action)
                 && let CellRequest::Act { action, signature, is_astray: false, .. } =
                     open.request(&env.net, (cell, login), key, deadline, None)
             {
-                self.complainant.complain(env, cell, Some(Complaint { key, action, signature }));
+                self.complainant.complain(
+                    env,
+                    cell,
+                    Some(Complaint { key, sequence: open.sequence, action, signature }),
+                );
                 open.at_large += 1;
             }
             wake = wake.min(sent + if open.doubted { open.patience } else { overdue.min(open.patience) });

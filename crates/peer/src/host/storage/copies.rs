@@ -1,6 +1,6 @@
 //! A host's part in the copies that friends keep of a small world: saying which cells have changed, and how.
 //!
-//! It also gives its replicas to whoever founds a successor. None of that wakes a cell or costs an entry. The answers
+//! It also gives its replicas to whoever collects them. None of that wakes a cell or costs an entry. The answers
 //! get only what the uplink can spare, and are not given at all
 //! while others still wait for that, since whoever needs them asks again.
 
@@ -40,12 +40,11 @@ impl Host {
     }
 
     /// Even an unconfirmed replica is a true copy of its cell, and may be the best that is left.
-    pub fn serve_collector(&self, net: &mut Net, to: Contact, serial: Tag, cell: Option<CellId>) {
-        let log = |cell| Snapshot::of_whole_log(cell, self.best_log(cell)?).map(|it| encode(&it));
+    pub fn serve_collector(&self, net: &mut Net, to: Contact, serial: Tag, cell: CellId) {
         if has_room(net)
-            && let Some(data) = cell.map_or_else(|| Some(encode(&self.tips())), log)
+            && let Some(snapshot) = self.best_log(cell).and_then(|log| Snapshot::of_whole_log(cell, log))
         {
-            net.send_as(Class::Repair, &to, Message::Copies(CopyTalk::Collected { serial, data }), Blob::default());
+            answer(net, to, serial, encode(&snapshot));
         }
     }
 
