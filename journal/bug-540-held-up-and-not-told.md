@@ -9,6 +9,7 @@ The peer counted the view as given once it was in that queue, so for 1.2 s `stat
 
 **Rejected:** sending the view first. The older answer would then follow a newer scene.
 
-**The second seed** passed before the fix, since other changes had moved its run. Its cause is not known.
+**Both seeds have moved.** Since other changes they pass with or without the fix, so the second one's cause is not known.
 
-**Test.** `seeds::a_player_who_is_held_up_among_faults_is_told_so`, which was an expected failure. It now runs both seeds.
+**Test.** `shown::a_player_is_held_up_for_as_long_as_…` fails without the fix. Three scenes with `look` did not: a current look queues like the view, and a disk that has stalled holds nothing up.
+It takes a `peek` of the same island, and a disk that has only just turned slow. The first seed stays as an ordinary test.

@@ -108,7 +108,6 @@ fn worlds_with_a_far_voter_keep_their_promises_and_play_on_after_many_megabytes(
 #[test]
 fn a_player_who_is_held_up_among_faults_is_told_so() {
     recovers(&draw(37_101_148));
-    recovers(&draw(2_037_100_039));
 }
 
 /// Known issue 533.

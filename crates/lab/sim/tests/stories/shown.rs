@@ -146,3 +146,33 @@ fn a_peek_on_a_full_disk_is_answered_while_its_client_still_waits() {
     assert!(with_room <= secs(15));
     assert!(full <= secs(15), "the answer is late: {full:?}");
 }
+
+#[test]
+fn a_player_is_held_up_for_as_long_as_its_current_view_waits_for_the_disk() {
+    let mut sim = at_home();
+    let cut = sim.partition(&[PLAYER], Direction::Both);
+    tell(&mut sim, 12, []);
+    sim.tell(PeerNo(1), say(2).encode());
+    sim.run_for(secs(1));
+    // The island is read from afar before the session is back, and that answer waits for the disk.
+    sim.condition(PLAYER, |it| it.fsync = secs(5));
+    sim.mend(cut);
+    for step in 0..1000 {
+        if step % 4 == 0 {
+            sim.tell(PLAYER, Request::Peek { tag: step, cell: None }.encode());
+            sim.tell(PeerNo(1), say(u64::from(step) + 3).encode());
+        }
+        sim.run_for(secs(1) / 40);
+        let is_current = |reply: &Reply| match reply {
+            Reply::View { scene } => scene.stale.is_none(),
+            other => matches!(other, Reply::Stale { why: None, .. } | Reply::Resumed { .. }),
+        };
+        let replies = tell(&mut sim, 0, []);
+        if replies.iter().any(is_current) {
+            return;
+        }
+        let waiting = sim.peer(PLAYER).unwrap().status().waiting;
+        assert!(waiting.iter().any(|it| it.stops_play), "at step {step} the view is stale, and nothing is said");
+    }
+    panic!("no current view has come");
+}
