@@ -10,7 +10,7 @@ use protocol::{CellList, Overview, PlayerCount, Refusal, RefusalCount, ReleaseCo
 use serde::{Deserialize, Serialize};
 use wire::{CellId, World};
 
-use crate::cell::tree::ROOT;
+use crate::cell::tree::{self, ROOT};
 
 /// Events are counted for this long.
 pub(crate) const WINDOW: Duration = Duration::from_secs(60);
@@ -30,6 +30,9 @@ const MAX_RELEASES: usize = 64;
 pub(crate) struct Figures {
     /// How many of the overlay's keys lie in ranges that gave no answer.
     pub missed: u64,
+    /// For the whole world: a cell that can have children has no voter online, so some of those may be known to nobody.
+    #[serde(skip)]
+    pub lacks_a_parent: bool,
     /// Every peer is in it once.
     pub releases: Tally<u16>,
     pub playing: u32,
@@ -55,7 +58,7 @@ pub(crate) struct Figures {
 /// A cell with no voter online has nobody to report it. It shows by having been born, and not being spoken for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Attendance {
-    /// By the word of their parents' voters. A sum leaves out those that are present.
+    /// By the word of any peer that has a copy of them or of their parents, or a route to them. A sum leaves out those that are present.
     pub born: BTreeSet<CellId>,
     pub present: BTreeSet<CellId>,
     /// A peer of protocol 22 was counted, and has named none of its cells.
@@ -149,8 +152,19 @@ impl Figures {
         self.missed == 0 && !self.attendance.is_partial
     }
 
+    /// For the sum of the whole world. Each cell that is known shows that its parent was born.
+    pub fn account_for_parents(&mut self, world: &World) {
+        let Attendance { born, present, .. } = &mut self.attendance;
+        let ancestors = born.iter().chain(&*present).flat_map(|&cell| tree::births(cell)).map(|(parent, _)| parent);
+        let absent = Vec::from_iter(ancestors.chain([ROOT]).filter(|cell| !present.contains(cell)));
+        born.extend(absent);
+        self.lacks_a_parent = born.iter().any(|&cell| !tree::children(world, cell).is_empty());
+    }
+
     /// Makes it fit for a message.
     pub fn shorten(&mut self) {
+        let Attendance { born, present, .. } = &mut self.attendance;
+        born.retain(|cell| !present.contains(cell));
         self.frozen.shorten();
         self.endangered.shorten();
     }
@@ -169,7 +183,7 @@ impl Figures {
             busiest: self.busiest.largest().map(players).collect(),
             working: self.working,
             frozen: self.frozen.list(),
-            counts_offline_cells: self.has_every_cell(),
+            counts_offline_cells: self.has_every_cell() && !self.lacks_a_parent,
             endangered: self.endangered.list(),
             actions: self.actions.timings(),
             crossings: self.crossings.timings(),

@@ -48,7 +48,7 @@ export function Everybody({ watch }: { watch: Watch }) {
               <li class="bad">Stopped since that count: {cellWords({ count: stopped.length, cells: stopped })}</li>
             )}
             {endangered.count > 0 && <li class="warn">Endangered: {cellWords(endangered)}</li>}
-            {!overview.counts_offline_cells && <li class="warn">Cells with no voter online could not be counted</li>}
+            {!overview.counts_offline_cells && <li class="warn">Not all cells with no voter online could be counted</li>}
             {overview.counts_offline_cells && frozen.count + endangered.count + stopped.length === 0 && (
               <li class="good">No cell is frozen or endangered</li>
             )}

@@ -28,7 +28,8 @@ pub fn describe(overview: &Overview) -> String {
     sheet.section("Cells", [format!("working: {working}, frozen: {}, endangered: {}", frozen.count, endangered.count)]);
     sheet.section(
         "",
-        (!overview.counts_offline_cells).then(|| "Those with no voter online could not be counted.".to_owned()),
+        (!overview.counts_offline_cells)
+            .then(|| "More may be frozen: not all with no voter online could be counted.".to_owned()),
     );
     sheet.section("Frozen", cells(frozen));
     sheet.section("Endangered", cells(endangered));

@@ -59,10 +59,11 @@ impl Replica {
     fn attend(&self, env: &Env, attendance: &mut Attendance) {
         let (world, group) = (&env.net.world, &self.group);
         attendance.present.extend(self.newborns.at(env.net.now));
-        if !self.speaks_for_its_cell(env) {
-            return;
+        // A birth is for good, so even a copy that is out of date can tell of one.
+        attendance.born.insert(self.cell);
+        if self.speaks_for_its_cell(env) {
+            attendance.present.insert(self.cell);
         }
-        attendance.present.insert(self.cell);
         if let Some(state) = self.state() {
             attendance.born.extend(state.children.keys());
         } else if !tree::children(world, self.cell).is_empty() {

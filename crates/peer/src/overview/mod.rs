@@ -267,6 +267,7 @@ impl Count {
             total.figures.missed = u64::MAX;
         }
         if self.depth == 0 {
+            total.figures.account_for_parents(&net.world);
             total.figures.count_absent_cells_as_frozen();
         }
         total

@@ -14,6 +14,7 @@ impl Peer {
             figures.releases.count(self.env.game.id().version);
             self.player.add_figures(self.env.net.now, &mut figures);
             self.host.add_figures(&self.env, &mut figures);
+            figures.attendance.born.extend(self.env.routes.born_cells());
             self.env.net.send(&from, sum_message(ONE_PEER, 0, figures));
         }
         self.overviews.on_talk(&mut self.env.net, from, talk);

@@ -25,6 +25,11 @@ impl Routes {
         self.routes.get(&cell).filter(|route| now < route.vouched_until).map(|route| &route.hint)
     }
 
+    /// The cells of whose voters this peer has heard. That may be hearsay, which will do for the overview.
+    pub fn born_cells(&self) -> impl Iterator<Item = CellId> {
+        self.routes.iter().filter(|(_, route)| !route.hint.voters.is_empty()).map(|(cell, _)| *cell)
+    }
+
     /// Whether `peer` is known, from a source that can be trusted, to be a voter of `cell` or to have lately been one.
     pub fn is_voter(&self, net: &Net, cell: CellId, peer: PeerId) -> bool {
         peer == net.me.id || self.vouched(net.now, cell).is_some_and(|hint| hint.names(peer))

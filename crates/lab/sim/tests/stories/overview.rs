@@ -218,3 +218,20 @@ fn among_friends_a_cell_shows_as_frozen_as_soon_as_a_voter_misses_its_majority()
     let seen = overview(&mut sim, WATCHER);
     assert_eq!((seen.frozen.cells, seen.working), (frozen(&mut sim), 0));
 }
+
+#[test]
+fn below_a_parent_with_no_voter_online_it_lists_what_anybody_knows_of_and_says_that_there_may_be_more() {
+    let mut sim = Sim::story("peers.online = 60\nworld.cells_per_peer = 9\nworld.cell_kb = 1\nworld.view_kb = 0");
+    let parent = CellId(1);
+    let watcher = sim.peers().find(|peer| !sim.voters(parent).contains(peer)).unwrap();
+    let child = (513..540).map(CellId).find(|cell| !sim.voters(*cell).contains(&watcher)).unwrap();
+    assert!(matches!(sim.ask(watcher, |tag| Request::Peek { tag, cell: Some(child) }), Reply::Peek { .. }));
+    assert!(overview(&mut sim, watcher).counts_offline_cells);
+    let voters = BTreeSet::from_iter([sim.voters(parent), sim.voters(child)].concat());
+    voters.into_iter().for_each(|peer| sim.crash(peer, DiskFate::Kept));
+    sim.run_for(secs(70));
+    let (seen, truth) = (overview(&mut sim, watcher), frozen(&mut sim));
+    assert!(seen.frozen.cells.contains(&parent) && seen.frozen.cells.contains(&child), "{:?}", seen.frozen);
+    assert!(seen.frozen.cells.iter().all(|it| truth.contains(it)), "{:?}, and only {truth:?} are frozen", seen.frozen);
+    assert_eq!((seen.coverage, seen.counts_offline_cells), (1.0, false));
+}
