@@ -20,6 +20,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Two trips: measured, and not kept](two-trips.md)
 - [Fault tests that were changed](changed-tests.md)
 - [Stored worlds keep opening](stored-worlds.md)
+- [The wire is cut once](the-wire-is-cut.md)
 - [574: the last to quit lacked votes](bug-574-overlapping-goodbyes.md)
 - [The checker: strict with evidence, silent without](checker.md)
 - [Congestion beyond our own line: loss must make a peer send less](congestion.md)
@@ -653,6 +654,8 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 541: [541. Fresh seeds that fail](bug-541-fresh-seeds-that-fail.md)
 - 550: [550. A coordinator dies just as a leaver has logged its demotion](bug-550-coordinator-dies-in-a-goodbye.md)
 - 556: [556. A key is refused beside the words "driftmoor letters"](bug-556-words-beside-a-key.md)
+- 561: [A backup never caught up with the travellers: cuts](bug-561-cuts.md)
+- 560: [A peer that is too old is absent, not expelled](bug-560-too-old-is-absent.md)
 - 565: [565. A row slid under the pointer, and one click paid for it](bug-565-a-row-slides-under-the-pointer.md)
 - 566: [566. A second Enter followed to a successor](bug-566-a-second-enter.md)
 - 567: [567. An invite took the move of an avatar back](bug-567-an-invite-takes-a-move-back.md)

@@ -4,6 +4,7 @@
 mod ceilings;
 mod changes;
 mod collecting;
+mod cutting;
 mod posting;
 mod reading;
 
@@ -21,7 +22,7 @@ use crate::ClientId;
 use crate::backup::{Outline, Patch, Snapshot};
 use crate::cell::{Mail, tree};
 use crate::env::Env;
-use crate::message::{Appended, CellRequest, ChunkTalk, CopyTalk, MarksRead, Message, ModerationRequest, RouteTalk};
+use crate::message::{CellRequest, ChunkTalk, CopyTalk, Message, ModerationRequest, RouteTalk};
 use crate::net::Net;
 use crate::player::{Clearance, Player};
 
@@ -80,6 +81,7 @@ impl Inquiry {
 pub(crate) enum Subject {
     Audit,
     Snapshot,
+    Cut(crate::cell::Cut),
     Copy(Outline),
     /// Of all cells.
     Changes,
@@ -262,11 +264,9 @@ impl Inquiries {
             match inquiry.subject {
                 Subject::Audit => _ = env.request(inquiry.cell, CellRequest::Audit(inquiry.serial)),
                 Subject::Snapshot => _ = env.request(inquiry.cell, CellRequest::Snapshot(inquiry.serial)),
+                Subject::Cut(cut) => _ = env.request(inquiry.cell, CellRequest::Cut(inquiry.serial, cut)),
                 Subject::Mail(ref mail) => {
-                    _ = env.request(
-                        inquiry.cell,
-                        CellRequest::Mail(inquiry.serial, mail.clone(), Appended(player.login())),
-                    )
+                    _ = env.request(inquiry.cell, CellRequest::Mail(inquiry.serial, mail.clone(), player.login()))
                 }
                 Subject::Moderation(ref request) => {
                     _ = env.request(inquiry.cell, CellRequest::Moderation(inquiry.serial, request.clone()))
@@ -279,8 +279,7 @@ impl Inquiries {
                     let named = voters.iter().copied().find(|voter| Some(voter.id) == inquiry.named);
                     let ahead = named.or(env.routes.coordinator(inquiry.cell)).filter(|_| wants_latest);
                     let voter = ahead.unwrap_or(voters[turn % voters.len()]);
-                    env.net
-                        .send(&voter, Message::Route(inquiry.cell, RouteTalk::Afar(inquiry.serial, MarksRead.into())));
+                    env.net.send(&voter, Message::Route(inquiry.cell, RouteTalk::Afar(inquiry.serial)));
                 }
                 Subject::Chunk(hash) if env.chunks.has(hash) => {
                     let me = env.net.me;

@@ -9,6 +9,7 @@ mod bans;
 mod chunk;
 mod comparison;
 mod copies;
+mod cut;
 mod feed;
 mod load;
 mod moderation;
@@ -30,13 +31,14 @@ use wire::{Bytes, CellId, Hash};
 pub(crate) use self::admission::{
     AdmissionTalk, Admittance, Application, Expulsion, ExpulsionId, InviteRequest, MAX_EXPULSION_BYTES, Ticket, Turn,
 };
-pub(crate) use self::answer::{Answer, Greeting, SessionReply, ShowsLogins};
+pub(crate) use self::answer::{Answer, Greeting, SessionReply};
 pub(crate) use self::append::{AppendTalk, SIGNED_APPEND};
 pub(crate) use self::appended::Appended;
 pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, LeftPart, Ruling};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
+pub(crate) use self::cut::{CutAnswer, ShownImage};
 pub(crate) use self::feed::{Draft, Drafted, FeedTalk, KeyShare, LockedSignature, SealedBatch};
 pub(crate) use self::load::{Load, RateLimit};
 pub(crate) use self::moderation::{ModerationAnswer, ModerationRequest};
@@ -44,8 +46,8 @@ pub(crate) use self::names::kinds;
 pub(crate) use self::order::OrderTalk;
 pub(crate) use self::overview::{OverviewTalk, Walk};
 pub(crate) use self::poll::{Known, PollTalk};
-pub(crate) use self::request::{CellMessage, CellRequest, Entrance, WATCH_LEASE};
-pub(crate) use self::route::{Assertion, Footing, Hint, MarksRead, RouteTalk, Stall};
+pub(crate) use self::request::{CellMessage, CellRequest, Certified, Entrance, WATCH_LEASE};
+pub(crate) use self::route::{Assertion, Footing, Hint, RouteTalk, Stall};
 pub(crate) use self::seat::{OfferTalk, SeatTalk};
 pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
@@ -66,9 +68,9 @@ pub(crate) enum Message {
     Compare(CellId, Comparison),
     /// With the poll's nonce.
     Poll(u64, PollTalk),
-    /// Whom I know, myself included. With `answer`, tell me the same.
+    /// Whom I know, myself included, and the rules that each was last seen with. With `answer`, tell me the same.
     Friends {
-        known: Vec<protocol::Friend>,
+        known: Vec<(protocol::Friend, Option<u16>)>,
         answer: bool,
     },
     /// The sender's own.
