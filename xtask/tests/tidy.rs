@@ -45,6 +45,8 @@ const IMPURE_WORDS: &str = "Instant SystemTime UNIX_EPOCH HashMap HashSet Random
 const QUIC_LIBRARIES: [&str; 3] = ["quinn-proto", "ring", "rustls"];
 const QUIC_FILE: &str = "link/src/transport/quic.rs";
 const QUIC_WORDS: [&str; 3] = ["Instant", "SystemTime", "UNIX_EPOCH"];
+/// Where a panic hook learns that a panic is the game's. It keeps nothing from one call of a peer to the next.
+const GUARD_FILE: &str = "game/src/guard/mod.rs";
 const LONGEST_FILE: usize = 700;
 
 fn dependencies(folder: &str) -> toml::Table {
@@ -187,6 +189,7 @@ fn the_core_does_no_io_reads_no_clock_and_draws_no_randomness_of_its_own() {
             for (number, line) in (1..).zip(text.lines()) {
                 let code = line.split("//").next().unwrap_or_default();
                 let words = code.split(|c: char| !c.is_alphanumeric() && c != '_');
+                let words = words.filter(|word| !(path.ends_with(GUARD_FILE) && *word == "thread_local"));
                 let mut words = words.filter(|word| !(path.ends_with(QUIC_FILE) && QUIC_WORDS.contains(word)));
                 let word = words.find(|word| IMPURE_WORDS.split(' ').any(|impure| impure == *word));
                 let found = word.or(IMPURE_PATHS.split(' ').find(|impure| code.contains(impure)));

@@ -20,7 +20,7 @@
 //!   machine, and whether or not the cell was saved and loaded between them.
 //! - **A view follows from events.** [`Cell::view`] equals, byte for byte, an earlier view with the events since applied
 //!   to it. Watchers check a relay by that. [`Cell::private`] and [`Game::follow`] agree in the same way.
-//! - **No bytes make it panic.** They may come from a stranger.
+//! - **No bytes make it panic.** They may come from a stranger. If it does all the same, the [`guard`] confines the harm.
 //! - **It is bounded.** A saved cell travels in one message with the platform's own records, and an avatar in a few
 //!   kilobytes. Anything bigger goes in chunks, of which a cell keeps fewer than [`MAX_CHUNKS`].
 //!
@@ -35,6 +35,7 @@
 //! state. A rule that does need a chunk's contents has the action carry them, and checks them against the name.
 
 mod grid;
+pub mod guard;
 
 pub use grid::{Direction, Grid};
 use std::collections::BTreeSet;
@@ -315,6 +316,12 @@ pub trait View: Send + Sync {
     /// The one chunk that is sent to watchers unasked, because they need it at first sight.
     fn attachment(&self) -> Option<ChunkRef> {
         None
+    }
+
+    /// Only the [`guard`] says so, of a view that has panicked.
+    #[doc(hidden)]
+    fn is_broken(&self) -> bool {
+        false
     }
 }
 

@@ -1,6 +1,6 @@
 //! A panic ends the process at once, so that no thread goes on with a half-changed state.
 //!
-//! The DHT's library is the exception. It shares no state with the peer, and it panics on ordinary faults, such as an
+//! A game's rules are one exception: see [`game::guard`]. The DHT's library is the other. It shares no state with the peer, and it panics on ordinary faults, such as an
 //! address that the machine has lost.
 
 use std::panic::{self, AssertUnwindSafe};
@@ -19,6 +19,9 @@ tokio::task_local! {
 pub fn abort_unless_contained() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
+        if game::guard::expects(panic) {
+            return tracing::debug!(%panic, "the game's rules have failed");
+        }
         if CONTAINED.try_with(|()| ()).is_ok() || thread::current().name() == Some(DHT_THREAD) {
             return tracing::debug!(%panic, "the DHT's library has failed");
         }

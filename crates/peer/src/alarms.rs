@@ -1,5 +1,6 @@
-//! What this peer has seen of replicas that are not all the same. It is kept for the owner until the peer stops.
+//! What this peer has seen of replicas that are not all the same, and of bugs in the game. It is kept for the owner until the peer stops.
 
+use game::guard::Fault;
 use protocol::{Alarm, Trouble};
 use wire::{CellId, Contact, PeerId};
 
@@ -12,13 +13,21 @@ const MAX_ALARMS: usize = 32;
 
 impl Env {
     pub fn raise(&mut self, cell: CellId, trouble: Trouble, with: Option<PeerId>) {
+        self.keep_alarm(Alarm { cell, trouble, with, cause: None });
+    }
+
+    pub fn report_fault(&mut self, cell: CellId, trouble: Trouble, fault: &Fault) {
+        self.keep_alarm(Alarm { cell, trouble, with: None, cause: Some(fault.to_string()) });
+    }
+
+    fn keep_alarm(&mut self, alarm: Alarm) {
+        let Alarm { cell, trouble, .. } = alarm;
         let mut alike = self.alarms.iter().filter(|alarm| alarm.trouble == trouble);
         if alike.clone().count() >= MAX_ALARMS || alike.any(|alarm| alarm.cell == cell) {
             return;
         }
         // The votes that were still to come have settled it.
         self.alarms.retain(|it| (it.cell, it.trouble, trouble) != (cell, Trouble::Disputed, Trouble::Diverged));
-        let alarm = Alarm { cell, trouble, with };
         tracing::error!("{alarm}");
         self.alarms.push(alarm);
         self.net.note(Note::Alarm { cell, trouble });

@@ -48,4 +48,6 @@ pub enum Refusal {
     OnProbation,
     #[error("that is longer than any action may be")]
     TooLong,
+    #[error("that met a bug in the game's rules, and changed nothing")]
+    Bug,
 }

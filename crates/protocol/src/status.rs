@@ -125,6 +125,8 @@ pub enum Cause {
     Isolated,
     /// This program does not have the world's rules.
     TooOld,
+    /// Its voters have halted at a bug in the game's rules, and keep their logs.
+    Bug,
 }
 
 /// A custodian is collecting promises from a frozen cell's voters, in order to give the cell a new group.
@@ -145,19 +147,24 @@ pub struct Friend {
     pub last_seen: Option<u64>,
 }
 
-/// A sign that a cell's replicas are not all the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
+/// A sign that a cell's replicas are not all the same, or that its game has a bug.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Alarm {
     pub cell: CellId,
     pub trouble: Trouble,
     /// A peer that this one differs from.
     pub with: Option<PeerId>,
+    /// Which call of the game's rules panicked, and what it said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[ts(optional)]
+    pub cause: Option<String>,
 }
 
 impl std::fmt::Display for Alarm {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let with = self.with.map(|peer| format!(" and peer {peer:.8}")).unwrap_or_default();
-        write!(f, "Cell {}{with}: {}", self.cell, self.trouble)
+        let cause = self.cause.as_ref().map(|cause| format!(" ({cause})")).unwrap_or_default();
+        write!(f, "Cell {}{with}: {}{cause}", self.cell, self.trouble)
     }
 }
 
@@ -194,6 +201,13 @@ pub enum Trouble {
          is kept. Unless a disk was rolled back while you were away, nothing is lost"
     )]
     Uncompared,
+    #[error(
+        "a bug in the game's rules has halted this peer's copy. Nothing is lost, and a mended program resumes the cell. \
+         Report the bug"
+    )]
+    HaltedByBug,
+    #[error("the game's rules have a bug. What met it was refused or begun again, and play goes on. Report the bug")]
+    Bug,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]

@@ -3,6 +3,7 @@
 //! Every cell is a yard with a signboard, and begins with three marbles. Players pocket them, carry them to other yards
 //! and drop them there. There will never be more, so if the platform keeps its promises, each is always in one place.
 
+pub mod buggy;
 pub mod second;
 
 use std::collections::{BTreeMap, BTreeSet};

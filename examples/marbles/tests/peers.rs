@@ -18,6 +18,7 @@ type Client = client::Client<Marbles>;
 const PATIENCE: Duration = Duration::from_secs(120);
 const PEERS: usize = 5;
 const FIRST: &str = env!("CARGO_BIN_EXE_marbles");
+const BUGGY: &str = env!("CARGO_BIN_EXE_marbles_buggy");
 const SECOND: &str = env!("CARGO_BIN_EXE_marbles2");
 
 thread_local! {
@@ -189,4 +190,50 @@ async fn second_story(root: &Path) {
 #[tokio::test]
 async fn the_second_release_rolls_through_a_world_of_the_first() {
     tell(second_story).await;
+}
+
+async fn buggy_story(root: &Path) {
+    let folder = |peer: usize| root.join(format!("peer-{peer}"));
+    let mut peers = vec![start(BUGGY, &folder(0), &["new", "--local", "--cells", "9"]).await];
+    let home = peers[0].1.scene().await.cell;
+    let invite = peers[0].1.invite().await.unwrap();
+    for peer in 1..3 {
+        peers.push(start(BUGGY, &folder(peer), &["join", &invite]).await);
+    }
+    let (ada, bob) = (peers[1].1.clone(), peers[2].1.clone());
+    assert!(matches!(insist(&ada, Action::Take((home, 0))).await, Outcome::Saved { .. }));
+    assert!(matches!(insist(&bob, Action::Go(Direction::West)).await, Outcome::Saved { .. }));
+    step("everybody votes");
+    while !ada.status().await.unwrap().hosted.iter().any(|cell| cell.cell == home && cell.voters.len() == 3) {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    step("an action panics");
+    let outcome = ada.act_within(PATIENCE, Action::Write("act".into())).await;
+    assert_eq!(outcome, Outcome::Refused { why: protocol::Refusal::Bug });
+
+    assert!(matches!(insist(&ada, Action::Write("advance".into())).await, Outcome::Saved { .. }));
+    step("the yard halts");
+    let cause = "`advance` panicked: the sign says advance, at ";
+    while !ada.status().await.unwrap().alarms.iter().any(|it| it.to_string().contains(cause)) {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    assert!(matches!(insist(&bob, Action::Write("next door".into())).await, Outcome::Saved { .. }));
+
+    for (process, _) in &mut peers {
+        assert_eq!(process.try_wait().unwrap(), None, "a peer has ended");
+        process.kill().await.unwrap();
+    }
+    peers.clear();
+    for peer in 0..3 {
+        peers.push(start(FIRST, &folder(peer), &["run"]).await);
+    }
+    let ada = &peers[1].1;
+    assert!(matches!(insist(ada, Action::Take((home, 1))).await, Outcome::Saved { .. }));
+    let scene = ada.until(|scene| scene.private.len() == 2).await;
+    assert_eq!(ada.read(home, scene.view.sign.unwrap().hash).await.unwrap(), "advance");
+}
+
+#[tokio::test]
+async fn a_bug_in_the_rules_ends_no_peer_and_a_mended_program_resumes_the_yard() {
+    tell(buggy_story).await;
 }

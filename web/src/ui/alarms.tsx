@@ -6,12 +6,15 @@ const TITLES: Partial<Record<Alarm["trouble"], string>> = {
   forked: "Two histories",
   chunk_lost: "A lost chunk",
   uncompared: "A very old copy",
+  halted_by_bug: "An island has halted",
+  bug: "A bug in the rules",
 };
 
 export const alarmTitle = ({ trouble }: Alarm) => TITLES[trouble] ?? "A faulty copy";
 
-export function alarmWords({ cell, trouble, with: other }: Alarm): string {
-  return `Cell ${cell}${other ? ` and peer ${other.slice(0, 8)}` : ""}: ${troubles[trouble].replaceAll("`", "")}.`;
+export function alarmWords({ cell, trouble, with: other, cause }: Alarm): string {
+  const why = cause ? ` (${cause})` : "";
+  return `Cell ${cell}${other ? ` and peer ${other.slice(0, 8)}` : ""}: ${troubles[trouble].replaceAll("`", "")}${why}.`;
 }
 
 /** The gravest, if there are any. */

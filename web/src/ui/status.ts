@@ -28,6 +28,7 @@ export const causes: Partial<Record<Cause, string>> = {
   promised: "its hosts have promised to wait for a thaw",
   disk: "a host's disk is full or stalled",
   lost: "most of its hosts have lost their copies",
+  bug: "a bug in the game's rules has halted it. Nothing is lost, and a mended program resumes it",
   isolated: "no other peer answers. Your friends may be offline, or your network may be down or block UDP",
   unknown: "the reason is unknown",
 };

@@ -178,9 +178,14 @@ const MAX_CELLS: i64 = 1 << 30;
 pub fn main<P: Play>(app: App) -> ExitCode {
     os::share_one_heap();
     crate::panics::abort_unless_contained();
+    let app = App { game: game::guard::guarded(app.game), ..app };
     let words = hyphens::parse(grammar::<P>(app), std::env::args_os());
     let status = match words.and_then(|words| Cli::<P>::from_arg_matches(&words)) {
-        Ok(cli) => start(app, cli),
+        Ok(cli) => game::guard::contain(None, || start(app, cli)).unwrap_or_else(|| {
+            let cause = game::guard::take_fault().map(|fault| format!(" ({fault})")).unwrap_or_default();
+            complain(&format!("the game's rules have a bug{cause}. Report it, and try again with a mended program"));
+            ExitCode::FAILURE
+        }),
         Err(usage) if usage.use_stderr() => usage.exit(),
         Err(help) => {
             output::note(help.print());

@@ -92,6 +92,9 @@ fn explain(cause: Cause, status: &Status, reader: &Reader) -> Option<String> {
         }
         Cause::Disk if status.disk_stalled => "this machine's disk is full or stalled.".into(),
         Cause::Disk => format!("a voter's disk is full or stalled. On its machine, {check} says what to do."),
+        Cause::Bug => "a bug in the game's rules has halted the cell. Nothing is lost. It resumes once most of its \
+                       voters run a mended program."
+            .into(),
         Cause::Lost => format!(
             "most voters have lost their copies. Ask all your friends to come online. If that does not help, {}.",
             reader.refound()

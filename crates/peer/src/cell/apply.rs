@@ -1,6 +1,6 @@
 //! Applying a committed entry to the state.
 
-use game::{Arrival, Effects};
+use game::{Arrival, Effects, guard};
 use group::Era;
 use protocol::{Committed, Outcome, Refusal};
 use wire::{ActionId, Bug, CellId, Contact, Malformed, Planted, PlayerId, World};
@@ -12,8 +12,19 @@ use super::{
 };
 
 impl State {
-    /// An entry that cannot be read must not be passed over: no later one may be applied.
+    /// An entry that cannot be read must not be passed over: no later one may be applied. Nor must one at which the game
+    /// panics, and the state is then of no further use.
     pub fn apply(
+        &mut self,
+        world: &World,
+        planted: Planted,
+        entry: &group::Entry,
+        out: &mut Applied,
+    ) -> Result<(), Malformed> {
+        guard::contain(Some(self.id()), || self.apply_proposal(world, planted, entry, out)).ok_or(Malformed)?
+    }
+
+    fn apply_proposal(
         &mut self,
         world: &World,
         planted: Planted,
@@ -30,6 +41,7 @@ impl State {
         self.border.expire_reservations(self.game.tick());
         for command in commands {
             self.obey(setting, command);
+            setting.out.obeyed += 1;
         }
         self.proposals = self.proposals.wrapping_add(1);
         Ok(())
@@ -58,7 +70,10 @@ impl State {
             }
             Command::Abort { token, key, why, .. } | Command::OldAbort { token, key, why } => {
                 self.decide(setting, token, key, |_, setting, _| {
-                    setting.out.facts.extend((why != Refusal::LeftTheCell).then_some(Fact::Aborted));
+                    setting
+                        .out
+                        .facts
+                        .extend((!matches!(why, Refusal::LeftTheCell | Refusal::Bug)).then_some(Fact::Aborted));
                     Some(Outcome::Refused { why })
                 });
             }

@@ -267,4 +267,6 @@ pub(crate) struct Applied {
     pub events: Vec<Committed>,
     pub sealed: Vec<(ChunkRef, Bytes)>,
     pub facts: Vec<Fact>,
+    /// How many commands have been applied to their end.
+    pub obeyed: usize,
 }

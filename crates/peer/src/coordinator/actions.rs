@@ -94,9 +94,14 @@ impl Coordinator {
         if self.audience.len() > 1 && !self.budget.admits(net, player.id, action.len(), members) {
             return net.answer(&player, cell, Answer::NotYet(key));
         }
+        if self.panics.must_wait(net.now, player.id) {
+            return net.answer(&player, cell, Answer::NotYet(key));
+        }
         self.rationing.charge(net, action.len(), copies);
         self.undecided.entry(token).or_default().push(key);
-        let signature = Some(signature).filter(|_| !desk.state.can_spare_signature(player.id, key, &action));
+        let is_spared =
+            desk.state.can_spare_signature(player.id, key, &action) && !self.panics.needs_signature(net.now, player.id);
+        let signature = Some(signature).filter(|_| !is_spared);
         self.submit(net.now, Command::Act { token, key, action, signature });
     }
 }

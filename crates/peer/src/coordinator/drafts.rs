@@ -1,18 +1,18 @@
 //! Sending an entry's events ahead of its commit, to watchers who count the voters' receipts themselves (`feed/drafts.rs`).
 //!
-//! The events come from a second state, to which each entry is applied as it is proposed. Nothing else looks at that state.
+//! The events come from a second state, on which each entry is tried out as it is proposed (`trials.rs`).
 //! In a crowd only the relays under the root get drafts, so that their children are no later than the root's own.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use group::{Entry, Payload};
-use wire::{Bytes, Contact, Index, PeerId, PlayerId, Time};
+use wire::{Contact, Index, PeerId, PlayerId, Time};
 
 use super::budget::PACKET_OVERHEAD;
 use super::sessions::reply_in;
+use super::trials::Trial;
 use super::{Coordinator, Desk};
-use crate::cell::{Applied, Fact, State};
+use crate::cell::{Fact, State};
 use crate::feed::{EventBatch, MAX_DRAFT_BYTES, SplitKey, seal};
 use crate::message::{Appended, Draft, Drafted, FeedTalk, Load, Message, SealedBatch, SessionReply};
 use crate::net::Net;
@@ -32,7 +32,7 @@ const BUSY: usize = 8;
 #[derive(Default)]
 pub(super) struct Drafts {
     /// With every entry that has been proposed.
-    ahead: Option<Box<State>>,
+    pub ahead: Option<Box<State>>,
     open: VecDeque<Open>,
     /// For the travellers whom those entries take in.
     replies: Vec<(Index, PlayerId, Box<SessionReply>)>,
@@ -92,22 +92,16 @@ impl Coordinator {
             && net.time_to_send(bytes_a_second, SHARE) <= Duration::from_secs(1)
     }
 
-    /// `data` is about to be proposed.
-    pub(super) fn draft(&mut self, desk: &Desk, data: &Bytes) -> Option<()> {
-        let (env, ahead) = (&*desk.env, self.drafts.ahead.take());
-        let (now, world, watchers) = (env.net.now, &env.net.world, self.drafted_to(env.net.me).count());
-        let mut ahead = match ahead {
-            _ if watchers == 0 || !self.can_afford_drafts(&env.net, watchers) => return None,
-            Some(ahead) => ahead,
-            None => {
-                let (log, out) = (desk.group.snapshot(), &mut Applied::default());
-                Box::new(State::replay(env.game, world, env.planted, &log.checkpoint, log.entries.iter(), out)?)
-            }
-        };
-        let (before, mut applied) = (ahead.version, Applied::default());
-        let entry = Entry { epoch: self.epoch, payload: Payload::Data(data.clone()) };
-        ahead.apply(world, env.planted, &entry, &mut applied).ok()?;
-        let ahead = self.drafts.ahead.insert(ahead);
+    pub(super) fn wants_drafts(&self, net: &Net) -> bool {
+        let watchers = self.drafted_to(net.me).count();
+        watchers > 0 && self.can_afford_drafts(net, watchers)
+    }
+
+    /// For the entry that has just been tried out, and is about to be proposed.
+    pub(super) fn draft(&mut self, desk: &Desk, Trial { before, applied }: Trial) -> Option<()> {
+        let env = &*desk.env;
+        let (now, watchers) = (env.net.now, self.drafted_to(env.net.me).count());
+        let ahead = self.drafts.ahead.as_ref().filter(|_| self.wants_drafts(&env.net))?;
         let (index, tick) = (desk.group.last_index().next(), ahead.game.tick());
         if applied.events.is_empty() || self.drafts.paid_at - now > BURST || env.net.is_backed_up() {
             return None;

@@ -32,6 +32,7 @@ mod switch;
 mod thaw;
 mod transfers;
 mod tree;
+mod trials;
 mod turns;
 
 use std::collections::VecDeque;
@@ -126,6 +127,7 @@ pub(crate) struct Coordinator {
     capacity: Capacity,
     pub cascade: Cascade,
     drafts: Drafts,
+    panics: trials::Panics,
     /// The tick of the last proposal.
     stamped: Tick,
     proposed_order: wire::Rank,
@@ -170,6 +172,7 @@ impl Coordinator {
             capacity: Capacity::default(),
             cascade: Cascade::default(),
             drafts: Drafts::default(),
+            panics: Default::default(),
             stamped: desk.state.game.tick(),
             proposed_order: Default::default(),
             under_way: Set::default(),

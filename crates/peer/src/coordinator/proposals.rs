@@ -94,6 +94,7 @@ impl Coordinator {
         let withheld = withhold_unvouched(desk, &mut commands);
         let mut proposal = Proposal { tick: desk.clock.tick_at(now), commands };
         desk.env.alter(|lie, env| lie.proposes(env, desk.group, desk.state, &mut proposal));
+        let trial = self.try_out(desk, &mut proposal);
         countersign(desk, &mut proposal.commands);
         let data = encode(&proposal);
 
@@ -104,7 +105,9 @@ impl Coordinator {
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 
         desk.group.expect_entries_every(self.tick_interval(&desk.env.net));
-        self.draft(desk, &data);
+        if let Some(trial) = trial {
+            self.draft(desk, trial);
+        }
         let index = desk.group.propose(data);
         for command in proposal.commands.iter().filter(|_| index.is_some()) {
             if let Command::Switch { order, .. } = command {

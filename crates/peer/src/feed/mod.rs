@@ -57,6 +57,17 @@ impl Feeds {
         self.feeds.get(&cell)?.replicated.as_ref()
     }
 
+    /// Forgets the views that have panicked, so that they are fetched anew. Returns the cell of one of them.
+    pub fn drop_broken_views(&mut self) -> Option<CellId> {
+        let mut dropped = None;
+        for (&cell, feed) in &mut self.feeds {
+            if feed.replicated.take_if(|replicated| replicated.view.is_broken()).is_some() {
+                (dropped, self.stirred) = (Some(cell), true);
+            }
+        }
+        dropped
+    }
+
     pub fn attachment(&self, hash: Hash) -> Option<&Blob> {
         self.attachments.iter().find(|(_, kept, _)| *kept == hash).map(|(.., contents)| contents)
     }
@@ -112,7 +123,8 @@ impl Feeds {
             net.send(&parent, Message::Feed(cell, FeedTalk::Unsubscribe));
         }
         if feed.replicated.as_ref().is_none_or(|replicated| replicated.version < version) {
-            let view = self.game.load_view(&view()).expect("a game can read its own views");
+            let view = self.game.load_view(&view());
+            let view = view.unwrap_or_else(|_| game::guard::fail("load_view", "it cannot read the cell's own view"));
             feed.replicated = Some(ReplicatedView::new(view, version, tick, epoch));
             feed.pour_at = net.now;
             self.wake = Some(net.now);

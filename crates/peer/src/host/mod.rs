@@ -73,10 +73,14 @@ pub(crate) struct Host {
     known_peers: usize,
 }
 
-/// A cell as it is when born.
-fn newborn(env: &Env, cell: CellId, era: Era, rules: u16, founders: &[(MemberId, Contact)]) -> LogSnapshot {
-    let (state, chunks) = State::newborn(env.game, &env.net.world, cell, rules).checkpoint();
-    LogSnapshot::first_in(era, Configuration::of_voters(founders), state, chunks)
+/// A cell as it is when born. `None` if the game panics.
+fn newborn(env: &mut Env, cell: CellId, era: Era, rules: u16, founders: &[(MemberId, Contact)]) -> Option<LogSnapshot> {
+    let create = || State::newborn(env.game, &env.net.world, cell, rules).checkpoint();
+    let Some((state, chunks)) = game::guard::contain(Some(cell), create) else {
+        env.report_fault(cell, protocol::Trouble::HaltedByBug, &game::guard::take_fault()?);
+        return None;
+    };
+    Some(LogSnapshot::first_in(era, Configuration::of_voters(founders), state, chunks))
 }
 
 impl Host {
@@ -101,7 +105,10 @@ impl Host {
     /// Begins a world, as the one voter of its root.
     pub fn found(&mut self, env: &mut Env) {
         let seat = MemberId::draw(&mut env.secrets);
-        let snapshot = newborn(env, tree::ROOT, Era::default(), base_version(env.game), &[(seat, env.net.me)]);
+        let me = env.net.me;
+        let Some(snapshot) = newborn(env, tree::ROOT, Era::default(), base_version(env.game), &[(seat, me)]) else {
+            return;
+        };
         self.fill(env, tree::ROOT, seat, Seat { doubt: None, clock: Clock::new(env.net.now) }, snapshot);
     }
 
@@ -337,7 +344,9 @@ impl Host {
             replica.dirty = false;
             env.routes.note_era(&mut env.net, cell, replica.group.era());
             let fate = if self.turns.admits(&env.net, replica, hosted) {
-                let fate = replica.drive(env, &mut self.outputs);
+                let fate = replica.contain(env, |replica, env| replica.drive(env, &mut self.outputs));
+                // One that has just halted has yet to tell its group.
+                let fate = fate.unwrap_or(Fate::WakeAt(env.net.now));
                 replica.take_pulse(&env.net);
                 let is_at_leisure = !self.turns.is_behind() && !env.net.links.is_starved(env.net.now);
                 if is_at_leisure || replica.pacing.is_wanted(env.net.now) {

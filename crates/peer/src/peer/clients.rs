@@ -219,8 +219,8 @@ impl Peer {
         let sent = by_class.chain(others.map(|(kind, sent)| (kind.into(), sent))).collect();
         let (hosted, copying) = self.host.status(&self.env);
         let bereft = self.env.chunks.losses.cells().filter(|cell| hosted.iter().any(|it| it.cell == *cell));
-        let bereft = bereft.map(|cell| Alarm { cell, trouble: Trouble::ChunkLost, with: None });
-        let alarms = self.env.alarms.iter().copied().chain(bereft).collect();
+        let bereft = bereft.map(|cell| Alarm { cell, trouble: Trouble::ChunkLost, with: None, cause: None });
+        let alarms = self.env.alarms.iter().cloned().chain(bereft).collect();
         let is_up = |peer| net.links.heard_at(peer) >= Some(self.caught_up_at) && net.standing(peer) == Standing::Up;
         Status {
             peer: net.me.id,

@@ -165,6 +165,7 @@ impl Peer {
         }
         self.env.net.links.receive_among(now, from, datagram, |peer| self.env.net.lineages.is_admitted(peer));
         self.drain_links();
+        self.heed_fault();
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
@@ -219,6 +220,15 @@ impl Peer {
             }
             Input::Leave => {}
         }
+        self.heed_fault();
+    }
+
+    /// Tells of a panic of the game that has halted no replica.
+    fn heed_fault(&mut self) {
+        if let Some(fault) = game::guard::take_fault() {
+            let cell = self.env.feeds.drop_broken_views().or(fault.cell).or(self.player.cell());
+            self.env.report_fault(cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault);
+        }
     }
 
     /// A hint that the peer is about to be woken, with packets from `senders`. It only makes that cheaper.
@@ -245,6 +255,7 @@ impl Peer {
         }
         effects.extend(self.unsynced.extract_if(.., |(due, _)| now >= *due).map(|(_, batch)| Effect::Write(batch)));
         self.announcer.iter_mut().for_each(|it| it.flush(&mut self.env.net, &mut self.successors));
+        self.heed_fault();
         effects.append(&mut self.env.net.effects);
         effects.extend(self.env.net.links.flush(now).map(|(to, datagram)| Effect::Transmit { to, datagram }));
         if now >= self.exit_at() {
@@ -341,7 +352,9 @@ impl Peer {
                     Waiter::Reply(client, reply) => self.env.net.reply(client, *reply),
                 }
             }
+            self.heed_fault();
             self.host.drive(&mut self.env);
+            self.heed_fault();
             if std::mem::take(&mut self.env.feeds.stirred)
                 || self.env.net.now >= self.player.wake
                 || self.player.is_checking_a_start()

@@ -22,7 +22,7 @@ impl Host {
         }
         let is_founder = matches!(origin, Origin::Found);
         let boot = Boot {
-            game: self.guest.as_ref().map_or(self.game, |guest| guest.game),
+            game: game::guard::guarded(self.guest.as_ref().map_or(self.game, |guest| guest.game)),
             identity: population.identity(no),
             world: *population.world(),
             addr: address::of(population.addresses(), Endpoint { peer: no, port: self.line.router.port() }),

@@ -101,8 +101,8 @@ impl Host {
             {
                 let member = self.seats.prepared(cell).filter(|_| !self.replicas.contains_key(&cell));
                 if let Some((member, seat)) = member.and_then(|id| Some((id, self.seats.seat(env.net.now, cell, id)?)))
+                    && let Some(snapshot) = newborn(env, cell, era, rules, &voters)
                 {
-                    let snapshot = newborn(env, cell, era, rules, &voters);
                     self.fill(env, cell, member, seat, snapshot);
                     if let Some((replica, &(first, _))) = self.touch(cell).zip(voters.first()) {
                         replica.group.begin_with(env.net.now, first);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use game::guard;
 use link::Condition;
 use protocol::Trouble;
 use wire::{Index, Time};
@@ -107,6 +108,15 @@ impl Replica {
         env.chunks.unpin(env.net.now, &sealed);
     }
 
+    /// Halts the replica if its game panics in `work`.
+    pub fn contain<T>(&mut self, env: &mut Env, work: impl FnOnce(&mut Self, &mut Env) -> T) -> Option<T> {
+        let result = guard::contain(Some(self.cell), || work(self, env));
+        if result.is_none() {
+            self.halt(env, Trouble::Unreadable);
+        }
+        result
+    }
+
     /// Takes no further part in the cell. What is on disk stays until the group has removed this member.
     pub fn halt(&mut self, env: &mut Env, trouble: Trouble) {
         self.group.halt(env.net.now);
@@ -116,7 +126,10 @@ impl Replica {
         for order in orders_in(self.group.checkpoint(), self.group.history()) {
             env.take_order(order);
         }
-        if trouble != Trouble::Unreadable || !env.net.is_too_old(env.net.me.id) {
+        if let Some(fault) = guard::take_fault().filter(|_| trouble == Trouble::Unreadable) {
+            self.is_halted_by_bug = true;
+            env.report_fault(self.cell, Trouble::HaltedByBug, &fault);
+        } else if trouble != Trouble::Unreadable || !env.net.is_too_old(env.net.me.id) {
             env.raise(self.cell, trouble, None);
         }
     }

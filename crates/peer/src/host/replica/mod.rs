@@ -99,6 +99,7 @@ pub(super) struct Replica {
     /// When it is to be driven again, as the host has noted it.
     pub wake: Time,
     pub dirty: bool,
+    is_halted_by_bug: bool,
     pub pacing: Pacing,
     /// Since when the group has been short of voters and had a learner.
     repairing_since: Option<Time>,
@@ -169,6 +170,7 @@ impl Replica {
             callers: None,
             wake: Time::NEVER,
             dirty: false,
+            is_halted_by_bug: false,
             pacing: Pacing::default(),
         };
         replica.hold_partners(env);
@@ -255,7 +257,7 @@ impl Replica {
             return;
         }
         self.unanswered_since.take_if(|_| message.is_of_a_coordinator());
-        let Some(message) = self.vet(env, from, message) else { return };
+        let Some(message) = self.contain(env, |replica, env| replica.vet(env, from, message)).flatten() else { return };
         self.probe_at = self.probe_at.max(env.net.now + PROBE_EVERY);
         self.group.step(env.net.now, from, message, &Peers { net: &env.net, crowd: self.crowd() });
         self.pulse.is_in_touch |= self.group.coordinator().is_some();
@@ -324,6 +326,10 @@ impl Replica {
 
     /// Runs `job` as the cell's coordinator, waking the cell for it. `None` if this member does not coordinate.
     pub fn coordinate<T>(&mut self, env: &mut Env, job: impl FnOnce(&mut Coordinator, &mut Desk) -> T) -> Option<T> {
+        self.contain(env, |replica, env| replica.do_at_desk(env, job))?
+    }
+
+    fn do_at_desk<T>(&mut self, env: &mut Env, job: impl FnOnce(&mut Coordinator, &mut Desk) -> T) -> Option<T> {
         if self.group.role() != Role::Coordinator {
             return None;
         }
@@ -409,7 +415,7 @@ impl Replica {
         if outputs.iter().any(|output| matches!(output, Output::Committed(..) | Output::Reset)) {
             self.changed = env.net.now;
         }
-        let stays = self.carry_out(env, outputs);
+        let stays = self.contain(env, |replica, env| replica.carry_out(env, outputs)).unwrap_or(true);
         if wrote && stays {
             env.disk.wait(Waiter::Replica(self.cell));
         }

@@ -32,6 +32,10 @@ impl Replica {
     /// Shows a player the last committed state, whether or not the group has a majority.
     /// With a tag, the player asks as a stranger.
     pub fn stale_read(&mut self, env: &mut Env, player: Contact, afar: Option<protocol::Tag>) {
+        self.contain(env, |replica, env| replica.show_committed(env, player, afar));
+    }
+
+    fn show_committed(&mut self, env: &mut Env, player: Contact, afar: Option<protocol::Tag>) {
         if self.group.role() == Role::Unconfirmed {
             return;
         }
