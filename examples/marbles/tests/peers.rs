@@ -219,13 +219,13 @@ async fn buggy_story(root: &Path) {
     }
     assert!(matches!(insist(&bob, Action::Write("next door".into())).await, Outcome::Saved { .. }));
 
-    for (process, _) in &mut peers {
-        assert_eq!(process.try_wait().unwrap(), None, "a peer has ended");
-        process.kill().await.unwrap();
-    }
-    peers.clear();
-    for peer in 0..3 {
-        peers.push(start(FIRST, &folder(peer), &["run"]).await);
+    assert!(peers.iter_mut().all(|(process, _)| process.try_wait().unwrap().is_none()), "a peer has ended");
+    // Each comes back at another port, so they go one at a time.
+    for (peer, running) in peers.iter_mut().enumerate() {
+        running.0.kill().await.unwrap();
+        *running = start(FIRST, &folder(peer), &["run"]).await;
+        step("it finds the others");
+        run_until(FIRST, &folder(peer), &["status"], " 0 down").await;
     }
     let ada = &peers[1].1;
     assert!(matches!(insist(ada, Action::Take((home, 1))).await, Outcome::Saved { .. }));

@@ -129,7 +129,7 @@ impl Replica {
         if let Some(fault) = guard::take_fault().filter(|_| trouble == Trouble::Unreadable) {
             self.is_halted_by_bug = true;
             env.report_fault(self.cell, Trouble::HaltedByBug, &fault);
-        } else if trouble != Trouble::Unreadable || !env.net.is_too_old(env.net.me.id) {
+        } else if trouble != Trouble::Unreadable || !(self.is_halted_by_bug || env.net.is_too_old(env.net.me.id)) {
             env.raise(self.cell, trouble, None);
         }
     }
