@@ -225,7 +225,7 @@ async fn buggy_story(root: &Path) {
         running.0.kill().await.unwrap();
         *running = start(FIRST, &folder(peer), &["run"]).await;
         step("it finds the others");
-        run_until(FIRST, &folder(peer), &["status"], " 0 down").await;
+        run_until(FIRST, &folder(peer), &["status"], "2 contacts").await;
     }
     let ada = &peers[1].1;
     assert!(matches!(insist(ada, Action::Take((home, 1))).await, Outcome::Saved { .. }));
