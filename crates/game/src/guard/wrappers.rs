@@ -45,7 +45,6 @@ impl Game for GuardedGame {
         fn earlier(self: &Self) -> &[RulesId];
         fn base(self: &Self) -> RulesId;
         fn first_base(self: &Self) -> RulesId;
-        fn later_fields(self: &Self) -> &'static [u8];
         fn avatar(self: &Self, player: PlayerId, name: &str) -> Bytes;
         fn follow(self: &Self, player: PlayerId, private: &mut Bytes, tick: Tick, event: &[u8]) -> Concern;
         fn read_tables(self: &Self, in_force: &[u8], text: &str) -> Result<Tables, String>, or Err(PANICKED.into());

@@ -29,7 +29,7 @@ const ROUND: Duration = Duration::from_secs(10);
 const MAX_AVATARS: usize = 200;
 /// Chunks are fetched no faster than this, which is a fifth of a slow uplink.
 const BYTES_A_SECOND: u32 = 25_000;
-/// A friend of an earlier release never answers. The next round begins with another.
+/// If friends take longer, the next round begins with another.
 const ASK_FOR_CLOCKS: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -46,7 +46,7 @@ fn is_small(survey: &Survey) -> bool {
 }
 
 /// The replicas among a starting peer's records, if it keeps copies. Their groups may have removed it meanwhile, and a peer
-/// that is too old for the world's rules then has nowhere to copy them from.
+/// that is banned then has nowhere to copy them from.
 pub fn replicas_at_start(records: &[(Key, Bytes)]) -> Vec<Snapshot> {
     if stored::contacts(records) < peer::SMALL_WORLD { stored::copies(records).collect() } else { Vec::new() }
 }

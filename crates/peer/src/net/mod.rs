@@ -1,6 +1,7 @@
 //! The peer's voice: sending to others and to itself, lookups, and effects for the shell.
 
 mod acquaintances;
+pub(crate) mod age;
 mod backlog;
 mod census;
 mod costs;
@@ -107,8 +108,6 @@ pub(crate) struct Net {
     pub distrusted: Vec<(PeerId, Time)>,
     pub lineages: Lineages,
     pub orders: Orders,
-    /// See [`game::Game::later_fields`].
-    pub later_fields: &'static [u8],
     /// Once this peer has been asked to quit.
     pub goodbye: Option<Goodbye>,
     /// Until when a recruit that was invited may yet ask for its first chunk.
@@ -139,10 +138,7 @@ impl Net {
             return self.signals.push_back(Signal::Own(Box::new(message), body));
         }
         self.sent += 1;
-        let mut head = encode(&message);
-        if !self.later_fields.is_empty() && matches!(message, Message::Request(..)) {
-            head = [&head, self.later_fields].concat().into();
-        }
+        let head = encode(&message);
         let longest = if matches!(message, Message::Group(..) | Message::Append(..)) {
             LONGEST_FOR_GROUP
         } else {
@@ -490,7 +486,6 @@ impl Net {
             wall_clock: (now, booted_on),
             lineages,
             orders: Orders::default(),
-            later_fields: &[],
             me,
             identity: identity.into(),
             world,
