@@ -738,6 +738,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - [The launcher said of a whole backup that it was not](bug-whole-backup-called-not-whole.md)
 - [Raising the rules to 19](rules-19.md)
 - [Moving every world to rules 20](rules-20.md)
+- 564: [A panic of a game's rules ended the peers](bug-564-panics-of-the-rules.md)
 - 569: [A kiln cancelled a finished brick, and a stall would not sell what it priced](bug-569-kilns-and-stalls.md)
 - [Where the manual contradicted itself or the program](bug-z-contradictions.md)
 - [Leads that were seen and not followed](leads-not-followed.md)
