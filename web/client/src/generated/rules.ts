@@ -112,6 +112,7 @@ export const breaches: Record<Breach, string> = {
 };
 
 export const refusals: Record<Refusal, string> = {
+  "bug": "that met a bug in the game's rules, and changed nothing",
   "destination_full": "the cell that you were going to is full; you are still where you were",
   "destination_unavailable": "the cell that you were going to does not answer; you are still where you were",
   "id_taken": "this id is another request's, or too far from the last; act again with one just above `last_action`",
@@ -132,10 +133,12 @@ export const stalenesses: Record<Staleness, string> = {
 };
 
 export const troubles: Record<Trouble, string> = {
+  "bug": "the game's rules have a bug. What met it was refused or begun again, and play goes on. Report the bug",
   "chunk_lost": "a page, mural or patch of ground is damaged, and no peer that is online has it. The rest of the cell is safe. Ask friends who have played there to come online, or restore the file from a backup of the `chunks` folder",
   "disputed": "the hosts' copies differ, and no majority shows which is right. Test both machines' memory, and report a bug if that is sound. Two hosts save nothing more until both have been restarted",
   "diverged": "this peer's copy differed from that of most hosts, so it stopped using it, and they replace it. Test this machine's memory, and report a bug if that is sound",
   "forked": "there are two histories, most likely because a whole disk was rolled back. They are never merged. Agree which to keep, and have those who hold the other join afresh, with the same key in a new folder",
+  "halted_by_bug": "a bug in the game's rules has halted this peer's copy. Nothing is lost, and a mended program resumes the cell. Report the bug",
   "uncompared": "this peer's copy is too old to compare with the others', so nothing shows whether it has play that they lack. It is kept. Unless a disk was rolled back while you were away, nothing is lost",
   "unreadable": "this peer could not read its copy, and stopped using it. The other hosts, if they can read theirs, replace it. Check that all run the same release"
 };

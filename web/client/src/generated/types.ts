@@ -21,13 +21,17 @@ export type ActionId = number;
 export type Admission = { "state": "admitted" } | { "state": "applying", cell: CellId, queued: Queued | null, } | { "state": "rejected", why: Rejection, } | { "state": "expelled", by: PeerId, } | { "state": "banned", by: PeerId, until: number | null, } | { "state": "unapproved" };
 
 /**
- * A sign that a cell's replicas are not all the same.
+ * A sign that a cell's replicas are not all the same, or that its game has a bug.
  */
 export type Alarm = { cell: CellId, trouble: Trouble,
 /**
  * A peer that this one differs from.
  */
-with: PeerId | null, };
+with: PeerId | null,
+/**
+ * Which call of the game's rules panicked, and what it said.
+ */
+cause?: string, };
 
 /**
  * What an order is to change. Whatever is left out stays as it is.
@@ -128,7 +132,7 @@ export type BuildingId = number;
 
 export type Catalog = { kinds: Array<KindInfo>, recipes: Array<Recipe>, biomes: Array<BiomeInfo>, designs: Array<DesignInfo>, surfaces: Array<SurfaceInfo>, };
 
-export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown" | "isolated" | "too_old" | "queued";
+export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown" | "isolated" | "too_old" | "queued" | "bug";
 
 /**
  * A cell's place in the world's grid, counted row by row.
@@ -792,7 +796,7 @@ export type Recipe = { makes: Kind, cost: Cost, ticks: number,
  */
 needs: Design | null, };
 
-export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new" | "on_probation" | "too_long";
+export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new" | "on_probation" | "too_long" | "bug";
 
 export type RefusalCount = { why: Refusal, actions: number, };
 
@@ -1147,7 +1151,7 @@ export type Tile = number;
  */
 export type Timings = { count: number, p50_ms: number, p90_ms: number, p99_ms: number, };
 
-export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost" | "uncompared";
+export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost" | "uncompared" | "halted_by_bug" | "bug";
 
 export type Uplink = {
 /**
