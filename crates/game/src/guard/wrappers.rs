@@ -12,6 +12,8 @@ use super::{attempt, insist};
 use crate::*;
 
 const PANICKED: &str = "the game's rules panicked on these tables, which is a bug";
+/// No dialect can read it, so the client gets an error.
+const NO_SUCH_BREACH: Breach = Breach(u32::MAX);
 
 /// Each method calls the wrapped one. After a panic it gives what follows `or`, or else unwinds.
 macro_rules! guard {
@@ -56,6 +58,8 @@ impl Game for GuardedGame {
         fn answers(self: &Self, event: &[u8], action: &[u8]) -> bool, or false;
         fn is_harmless(self: &Self, action: &[u8]) -> bool, or false;
         fn is_local(self: &Self, action: &[u8]) -> bool, or true;
+        fn seal(self: &Self, action: Bytes, seal: &wire::Seal) -> Result<Bytes, Breach>, or Err(NO_SUCH_BREACH);
+        fn unseal(self: &Self, private: Bytes, reader: PlayerId, seal_with: &dyn Fn(PlayerId) -> Option<wire::Seal>) -> Bytes, or Bytes::new();
         fn letters(self: &Self, private: &[u8]) -> Vec<Letter>, or Vec::new();
         fn homestead(self: &Self, private: &[u8]) -> Option<CellId>, or None;
     }

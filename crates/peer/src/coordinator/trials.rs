@@ -86,16 +86,17 @@ impl Coordinator {
     }
 
     fn refuse(&mut self, desk: &Desk, commands: &mut Vec<Command>, at: usize) -> Option<()> {
-        let &Command::Act { token, key, ref action, signature } = commands.get(at)? else { return None };
+        let &Command::Act { token, key, sequence, ref action, signature } = commands.get(at)? else { return None };
         self.panics.note(desk.env.net.now, desk.state.holder_of(token));
         match signature {
             Some(signature) => {
-                commands[at] = Command::Abort { token, key, why: Refusal::Bug, action: Hash::of(action), signature }
+                commands[at] =
+                    Command::Abort { token, key, sequence, why: Refusal::Bug, action: Hash::of(action), signature }
             }
             // Its player sends it again, and that copy keeps its signature.
             None => {
                 commands.remove(at);
-                self.undecided.entry(token).and_modify(|keys| keys.retain(|&other| other != key));
+                self.undecided.entry(token).and_modify(|keys| keys.retain(|&(other, _)| other != key));
             }
         }
         Some(())
