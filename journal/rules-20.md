@@ -31,6 +31,9 @@ A birth needs no new command. The parent notes its own base when it applies `Cre
 | 357 | the signer, who left room | The limit does not count the recovery key or the counters, so a takeover adds nothing to it. That also frees a world whose order is full already. |
 | 429 | the signer | A patch keeps what is finished, since `Rebase` comes before it. Driftmoor's `check_tables` is gone. |
 
+**On real processes,** three peers each of `aef3d4e`, `1e4cb48e` and `24302c33`, the last two with and without a patch, were killed and started again with this program. In one run of each, every cell that was entered
+was under rules 20 with its chat and its patch, also one that had slept and one that nobody had entered. No order was added, and no alarm raised.
+
 **Left.** Two orders that 0.1.0 signed on the same one, and confirmed before the update, are still rivals, and the higher holds. A coordinator that is altered can leave `Rebase` out, and so keep its cell under old rules while it coordinates.
 
 **Legacy.** `rules/src/legacy` has the earlier ids, the version from which each change holds, and the layout of rules 17. The comparisons with those versions stay where the rules are: each is one condition, and a copy of the rules for each version would be far longer.

@@ -406,6 +406,9 @@ impl State {
 }
 
 fn abort(setting: &mut Setting, why: Refusal) -> Outcome {
-    setting.out.facts.extend((!matches!(why, Refusal::LeftTheCell | Refusal::Overloaded)).then_some(Fact::Aborted));
+    setting
+        .out
+        .facts
+        .extend((!matches!(why, Refusal::LeftTheCell | Refusal::Overloaded | Refusal::Bug)).then_some(Fact::Aborted));
     Outcome::Refused { why }
 }
