@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use api::{Reply, Tag};
 use driftmoor_sim::Sim;
+use peer::Falsehood::ForgeCopy;
+use peer::Note;
 use peer::backup::{Losses, Snapshot, Survey};
 use peer::cuts::{Collection, Collector, Gaps, Question};
 use peer::succession::Collect;
 use rules::{Action, Driftmoor, ItemId};
 use stage::scenario::DiskFate;
 use stage::{FOUNDER, PeerNo};
-use wire::{CellId, Rng, Time, decode, encode};
+use wire::{CellId, Rng, Time, decode, decode_head, encode};
 
 use crate::telling::{Telling, secs};
 
@@ -85,7 +87,7 @@ impl Backup {
 fn travelling_world(peers: u32, actions_per_s: u32) -> Sim {
     let size = format!("peers.online = {peers}\nworld.cells_per_peer = 1\nplayers.actions_per_s = {actions_per_s}");
     let mut sim = Sim::story(&format!("{TRAVELLERS}\n{size}"));
-    sim.run_for(secs(8));
+    sim.run_for(secs(4));
     sim
 }
 
@@ -220,13 +222,20 @@ fn a_number_that_a_member_has_made_up_leaves_no_backup_stale_and_none_impossible
 #[test]
 fn a_coordinator_cannot_put_an_image_of_its_own_into_a_backup() {
     let (mut sim, friend, cell, liar) = crate::lying_voters::at_play();
-    let mut is_believed = |lies, number: u64| {
-        sim.have_lie(liar, lies);
+    // How far into the log the image is that the friend's peer believes. The forged one is at its start.
+    let believed = |sim: &mut Sim, number: u64| {
         let question = Question::Collect(Collect::Cut(cell, decode(&encode(&number)).unwrap()));
-        matches!(sim.ask(friend, |tag| question.request(tag)), Reply::Read { .. })
+        let Reply::Read { data, .. } = sim.ask(friend, |tag| question.request(tag)) else { return None };
+        let ((_kind, _after, _upto, _epoch, index), _) = decode_head::<(u8, u64, u64, u64, u64)>(&data.0).unwrap();
+        Some(index)
     };
-    assert!(!is_believed(&[peer::Falsehood::ForgeCopy], 1));
-    assert!(is_believed(&[], 2));
+    sim.have_lie(liar, &[ForgeCopy]);
+    let shown = believed(&mut sim, 1);
+    assert!(sim.notes().iter().any(|(.., note)| *note == Note::Lied { cell, lie: ForgeCopy }));
+    // Only a later coordinator can have given a true one.
+    assert!(shown.is_none() || shown > Some(0) && sim.coordinator(cell) != Some(liar), "{shown:?}");
+    sim.have_lie(liar, &[]);
+    assert!(believed(&mut sim, 2) > Some(0));
 }
 
 #[test]
@@ -275,4 +284,18 @@ fn a_frozen_cell_costs_nothing_unless_others_show_what_its_copies_lack() {
             assert_whole(&sim, &collection, &due);
         }
     }
+}
+
+#[test]
+fn nor_does_a_frozen_root() {
+    let mut sim = quiet_world("peers.online = 40");
+    sim.saves(FOUNDER, Action::Gather { node: None });
+    sim.run_for(secs(5));
+    let (due, asker) = (items_carried(&sim), sim.all_but(&sim.voters(ROOT))[0]);
+    sim.majority_of(ROOT, &[]).into_iter().for_each(|it| sim.crash(it, DiskFate::Kept));
+    sim.run_for(secs(5));
+    let collection = Backup::begin(&mut sim, asker, &[]).end(&mut sim, 120, 1);
+    let Gaps { frozen, lacking } = gaps(&sim, &collection);
+    assert!(frozen.contains(&ROOT) && lacking.is_empty(), "{frozen:?} {lacking:?}");
+    assert_whole(&sim, &collection, &due);
 }
