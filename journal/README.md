@@ -9,6 +9,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The baseline: `f0119a7`](baseline.md)
 - [Bugs](bugs.md)
 - [Rulings belong to one world](rulings-of-one-world.md)
+- [A ruling is confirmed once the root holds it](rulings-in-the-root.md)
 - [Certificates, in place of hearsay](certificates.md)
 - [What the guards on the commit path cost](cost-of-the-commit-path.md)
 - [One lying voter, and the lead](mandates.md)

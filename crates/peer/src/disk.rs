@@ -55,6 +55,8 @@ pub(crate) enum Record {
     SeenPosition,
     /// The order, bans and expulsions of the world that this one succeeds, as followers had them.
     LeftBehind,
+    /// The signers whose last rulings this founder has yet to fetch from the root.
+    Handovers,
 }
 
 impl Record {

@@ -39,7 +39,7 @@ fn records_change_only_with_their_version() {
     let schema = schema.with::<Vec<wire::NamedPeer>>().with::<wire::ProviderTable>();
     let schema = schema.with::<wire::Order>().with::<wire::Chain>().with::<crate::lineages::StoredExpulsions>();
     let schema = schema.with::<crate::peer::habit::Habit>().with::<crate::cell::Clocks>().with::<crate::cell::Bond>();
-    let schema = schema.with::<Vec<crate::peer::Spared>>();
+    let schema = schema.with::<Vec<crate::peer::Spared>>().with::<Vec<crate::peer::Handover>>();
     let schema = schema.with::<Vec<crate::message::Notice>>().with::<Vec<crate::succession::Announcement>>();
     let schema = schema.with::<Vec<crate::message::BanPage>>().with::<wire::Staff>();
     formats::check!("records", wire::DISK_VERSION, schema);

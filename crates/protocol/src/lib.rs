@@ -20,7 +20,9 @@ use std::sync::Arc;
 pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
 pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOptions, Queued, Rejection};
-pub use moderation::{Ban, BanList, Inbox, LeftKind, LeftRuling, MAX_REPORT, Moderation, Newcomer, PlayerReport};
+pub use moderation::{
+    Ban, BanList, Inbox, LeftKind, LeftRuling, MAX_REPORT, Moderation, NOT_CONFIRMED, Newcomer, PlayerReport,
+};
 pub use orders::{Amendment, InForce, STILL_FETCHING};
 pub use outcome::{Outcome, Refusal};
 pub use overview::{CellList, Overview, PlayerCount, RefusalCount, ReleaseCount, Timings};

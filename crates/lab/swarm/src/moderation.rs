@@ -183,12 +183,10 @@ impl Moderators {
         })
     }
 
-    /// A ban also ends with its signer's office, if a fault has kept it from the founder.
     fn may_have_ended(&self, signer: PeerNo, banned: &Lineage) -> bool {
         self.deeds.iter().any(|it| match it.power {
             Power::Unban => it.on.peer() == banned.peer(),
-            Power::Dismiss | Power::Undo => signer == MODERATOR,
-            Power::TakeOver => signer == FOUNDER,
+            Power::Undo => signer == MODERATOR,
             _ => false,
         })
     }

@@ -172,7 +172,6 @@ async fn expel<P: super::Play>(
         let is_certain = is_complete && unconfirmed.is_empty();
         let fate = if is_certain { "Expelled" } else { "Out, unless they also came by another invite" };
         sheet.line(&format!("{fate}: {names}. Invite {invites} is closed."));
-        sheet.line("Keep this peer online for a minute, so that the others hear of it.");
     } else {
         sheet.line(&format!("This would expel {names}, and close invite {invites}."));
         sheet.line("It cannot be undone, though anybody can invite them anew. To do it, add --yes.");

@@ -192,7 +192,12 @@ impl Command {
                 bail!("{error}{caution}");
             }
         }
-        Ok(format!("{done}. Keep this peer online for a minute, so that the others hear of it."))
+        // A takeover may have gone ahead without any cell, and an order's rulings follow it.
+        let advice = match change {
+            Moderation::Ban { .. } | Moderation::Unban { .. } | Moderation::Approve { .. } => "",
+            _ => " Keep this peer online for a minute, so that the others hear of it.",
+        };
+        Ok(format!("{done}.{advice}"))
     }
 }
 

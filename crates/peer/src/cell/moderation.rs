@@ -7,7 +7,7 @@ use protocol::{Inbox, MAX_REPORT, Newcomer, PlayerReport};
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Identity, PlayerId, Signature, World, encode, printable};
 
-use super::{MAX_LABEL, Setting, State};
+use super::{Filing, MAX_LABEL, Setting, State};
 
 const SIGNED: &str = "driftmoor moderation";
 /// Each of the two lists is then about 300 KB of the cell's checkpoint.
@@ -18,7 +18,7 @@ const MAX_REPORTS_OF_ONE: usize = 5;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Matter {
-    /// The only one that is open to every player.
+    /// It is open to every player.
     Report {
         player: PlayerId,
         cell: Option<CellId>,
@@ -30,6 +30,8 @@ pub(crate) enum Matter {
         newcomers: Vec<PlayerId>,
     },
     Intervene(Bytes),
+    /// For the root to hold. Anybody may file an expulsion, and a moderator its own pages.
+    File(Vec<Filing>),
 }
 
 /// Signed for one cell.
@@ -68,6 +70,11 @@ impl Submission {
     pub fn is_intervention(&self) -> bool {
         matches!(self.matter, Matter::Intervene(_))
     }
+
+    /// Whether it is about the inbox, which is in no copy.
+    pub fn is_private(&self) -> bool {
+        matches!(self.matter, Matter::Report { .. } | Matter::Resolve { .. })
+    }
 }
 
 impl StoredInbox {
@@ -91,8 +98,11 @@ impl State {
         self.order().map_or_else(|| world.is_founder(key), |order| order.staff().includes(key))
     }
 
-    /// What would come of a report that would change nothing. A repeat is one.
+    /// What would come of a report or a filing that would change nothing. A repeat is one.
     pub fn foregone(&self, from: PlayerId, matter: &Matter) -> Option<Result<(), Declined>> {
+        if let Matter::File(filings) = matter {
+            return filings.iter().all(|it| self.additions.rulings.has(it)).then_some(Ok(()));
+        }
         let (Matter::Report { player, text, .. }, reports) = (matter, &self.inbox.contents.reports) else {
             return None;
         };
@@ -124,6 +134,13 @@ impl State {
                 let number = self.inbox.last_number.wrapping_add(1);
                 self.inbox.contents.reports.push(PlayerReport { number, date, by, player, cell, text });
                 self.inbox.last_number = number;
+            }
+            Matter::File(filings) => {
+                let is_own = |page: &super::BanPage| page.by == by && self.is_moderator(setting.world, by);
+                if !filings.iter().filter_map(Filing::page).all(is_own) {
+                    return Err(Declined::NoModerator);
+                }
+                self.additions.rulings.take(by, filings);
             }
             _ if !self.is_moderator(setting.world, by) => return Err(Declined::NoModerator),
             Matter::Resolve { reports, newcomers } => {

@@ -31,7 +31,7 @@ pub(crate) fn redact_entry(entry: &Entry) -> Option<Entry> {
                     founders.clear();
                 }
                 match command {
-                    Command::Moderate { submission, .. } => submission.is_intervention(),
+                    Command::Moderate { submission, .. } => !submission.is_private(),
                     command => !matches!(command, Command::Thaw(..) | Command::ListNewcomer { .. }),
                 }
             });

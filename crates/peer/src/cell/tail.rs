@@ -10,7 +10,10 @@ use super::moderation::StoredInbox;
 
 /// The state that came with disk format 19. No command of an earlier format may change it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Additions {}
+pub(crate) struct Additions {
+    /// Only the root has any.
+    pub rulings: super::rulings::HeldRulings,
+}
 
 #[derive(Default)]
 pub(super) struct Tail<'a> {

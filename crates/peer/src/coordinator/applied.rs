@@ -34,6 +34,7 @@ impl Coordinator {
             self.on_fact(desk, fact);
         }
         super::switch::spread_applied_order(desk);
+        self.spread_held_rulings(desk);
         let applied = desk.group.applied();
         let ripe = self.questions.extract_if(.., |(.., it)| matches!(*it, Awaited::Entry(index) if index <= applied));
         for (asker, question, _) in ripe.collect::<Vec<_>>() {
@@ -58,6 +59,7 @@ impl Coordinator {
                 Question::EndOfTurn(kind) => _ = self.under_way.remove(&kind),
                 Question::Login { login, asked, signature } => self.log_in(desk, asker, login, asked, signature),
                 Question::Mail(serial, mail) => self.judge_mail(desk, asker, serial, mail, true),
+                Question::LastPages(serial, signer) => self.show_last_pages(desk, asker, serial, signer),
                 Question::Inbox(serial) => self.show_inbox(desk, asker, serial),
                 Question::Invites { serial, maker } => self.list_invites(desk, asker, serial, maker),
                 Question::Admission(maker, code) => self.answer_application(desk, asker, maker, code),

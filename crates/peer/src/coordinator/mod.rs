@@ -94,14 +94,28 @@ enum Repeatable {
 enum Question {
     Audit(Tag),
     Snapshot(Tag),
-    SessionRequest { login: Login, asked: u32, config: Index, fresh_at: Option<Version> },
-    Invites { serial: u32, maker: PeerId },
+    SessionRequest {
+        login: Login,
+        asked: u32,
+        config: Index,
+        fresh_at: Option<Version>,
+    },
+    Invites {
+        serial: u32,
+        maker: PeerId,
+    },
     Admission(PeerId, wire::CodeId),
     Inbox(Tag),
+    /// Of this signer.
+    LastPages(Tag, wire::PeerId),
     Order(Box<switch::OrderQuestion>),
     EndOfTurn(Repeatable),
     Mail(Tag, Box<crate::cell::Mail>),
-    Login { login: Login, asked: u32, signature: Box<wire::Signature> },
+    Login {
+        login: Login,
+        asked: u32,
+        signature: Box<wire::Signature>,
+    },
 }
 
 /// What a question waits for.
@@ -129,6 +143,8 @@ pub(crate) struct Coordinator {
     /// The tick of the last proposal.
     stamped: Tick,
     proposed_order: wire::Rank,
+    /// The number of the last that the cell holds, and that has been passed to this peer.
+    last_ruling: u64,
     /// Session requests, reservations and arrivals that are queued or proposed, so that their repeats are not.
     under_way: Set<Repeatable>,
     /// The same for actions.
@@ -172,6 +188,7 @@ impl Coordinator {
             drafts: Drafts::default(),
             stamped: desk.state.game.tick(),
             proposed_order: Default::default(),
+            last_ruling: 0,
             under_way: Set::default(),
             undecided: Map::default(),
             crossings: Map::default(),

@@ -1,11 +1,12 @@
 //! Reports, newcomers who ask for approval, and moderators' requests. What would change nothing reaches no log.
 
 use protocol::Tag;
-use wire::Contact;
+use wire::{Contact, PeerId};
 
 use super::{Coordinator, Desk};
-use crate::cell::{Command, Declined, MAX_LABEL, Matter};
+use crate::cell::{Command, Declined, MAX_LABEL, Matter, tree};
 use crate::message::{Answer, ModerationAnswer, ModerationRequest};
+use crate::net::Signal;
 
 impl Coordinator {
     pub(super) fn on_moderation(&mut self, desk: &mut Desk, from: Contact, serial: Tag, request: ModerationRequest) {
@@ -15,6 +16,7 @@ impl Coordinator {
         let answer = match request {
             ModerationRequest::Submit(submission) => match submission.matter {
                 Matter::Report { .. } if net.inbox_cell() != Some(self.cell) => return,
+                Matter::File(_) if self.cell != tree::ROOT => return,
                 Matter::Resolve { .. } | Matter::Intervene(_) if !is_moderator => return net.tell_any_rank(&from),
                 ref matter if let Some(result) = state.foregone(from.id, matter) => ModerationAnswer::Done(result),
                 _ if !submission.is_from(from.id, &net.world, self.cell) => return,
@@ -26,6 +28,9 @@ impl Coordinator {
             // It may have an order that has yet to come here, and asks again.
             _ if !is_moderator => return net.tell_any_rank(&from),
             ModerationRequest::Inbox => return self.ask(net.now, from, super::Question::Inbox(serial)),
+            ModerationRequest::LastPages(signer) => {
+                return self.ask(net.now, from, super::Question::LastPages(serial, signer));
+            }
             ModerationRequest::Locate(player) => {
                 let here = state.session(player).map(|_| self.cell);
                 ModerationAnswer::Located(here.or(state.lead_to(player).map(|it| it.cell)))
@@ -41,6 +46,25 @@ impl Coordinator {
     pub(super) fn show_inbox(&self, desk: &mut Desk, to: Contact, serial: Tag) {
         let inbox = ModerationAnswer::Inbox(desk.state.inbox.contents.clone());
         desk.env.net.answer(&to, self.cell, Answer::Moderation(serial, Box::new(inbox)));
+    }
+
+    pub(super) fn show_last_pages(&self, desk: &mut Desk, to: Contact, serial: Tag, signer: PeerId) {
+        let net = &mut desk.env.net;
+        if desk.state.is_moderator(&net.world, signer) {
+            // The asker has an order that has yet to come here, and asks again.
+            return net.tell_any_rank(&to);
+        }
+        let pages = ModerationAnswer::LastPages(desk.state.additions.rulings.pages_by(signer));
+        net.answer(&to, self.cell, Answer::Moderation(serial, Box::new(pages)));
+    }
+
+    /// A ruling that is committed spreads even if its signer has gone.
+    pub(super) fn spread_held_rulings(&mut self, desk: &mut Desk) {
+        let held = &desk.state.additions.rulings;
+        if held.last_number() > self.last_ruling {
+            desk.env.net.signals.push_back(Signal::Held(held.since(self.last_ruling).cloned().collect()));
+            self.last_ruling = held.last_number();
+        }
     }
 
     pub(super) fn on_newcomer(&mut self, desk: &mut Desk, player: Contact, name: &str) {

@@ -29,6 +29,7 @@ impl Coordinator {
         let ahead = match question {
             // The answer tells what came of commands that were submitted for it, or for an earlier copy of it.
             Question::Invites { .. } | Question::Admission(..) | Question::Inbox(_) => self.queue.len(),
+            Question::LastPages(..) => 0,
             Question::EndOfTurn(_) | Question::Login { .. } | Question::Mail(..) => self.queue.len(),
             Question::Audit(_) | Question::Snapshot(_) | Question::SessionRequest { .. } | Question::Order(_) => 0,
         };

@@ -16,6 +16,7 @@ use serde::Serialize;
 use wire::{Bytes, Hash, Identity, Lineage, Map, PeerId, Screening, Staff, World, decode, encode};
 
 pub(crate) use self::legacy::Inherited;
+pub(crate) use self::standing::bans_nobody;
 use crate::Key;
 use crate::io::PEER_SHELF;
 use crate::message::{BanPage, KeyPrefix, Ruling};

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use wire::{Branch, Chain, CodeId, Contact, Hash, PeerId, Permit, Signature, Stub};
 
+use crate::cell::Expulsion;
+
 use super::Appended;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,19 +95,6 @@ pub(crate) enum AdmissionTalk {
         expulsions: Vec<Expulsion>,
         is_news: bool,
     },
-}
-
-/// As it is sent. It is held with its maker's lineage, and stored with that one's place in a tree.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Expulsion<Maker = Chain> {
-    pub maker: Maker,
-    /// The key of one of that peer's invites.
-    pub invite: PeerId,
-    /// One who came by it, or else all of them.
-    pub guest: Option<PeerId>,
-    /// The maker, or anybody above it.
-    pub by: PeerId,
-    pub signature: Signature,
 }
 
 /// Names an expulsion by whom it expels, and by how far below the founder its signer is.

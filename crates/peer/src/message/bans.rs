@@ -1,38 +1,9 @@
-//! Bans as they are signed, sent and stored.
+//! Spreading bans.
 
 use serde::{Deserialize, Serialize};
-use wire::{Order, PeerId, Signature};
+use wire::{Order, PeerId};
 
-use super::Expulsion;
-
-/// The first bytes of a key. A million players and 100,000 bans share one by chance once in 200 million worlds.
-pub(crate) type KeyPrefix = [u8; 8];
-
-/// What a moderator has decided about one key. The greatest holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Ruling {
-    /// In seconds since 1970, but later than any ruling on that key of which its signer knew.
-    pub date: u32,
-    /// Zero lifts a ban, and the greatest is for good.
-    pub until: u32,
-}
-
-impl Ruling {
-    /// `None` if it is for good.
-    pub fn end(self) -> Option<u32> {
-        (self.until < u32::MAX).then_some(self.until)
-    }
-}
-
-/// Some of one signer's rulings, under one signature.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct BanPage {
-    /// Greater than that of each page that it copies from.
-    pub serial: u32,
-    pub rulings: Vec<(KeyPrefix, Ruling)>,
-    pub by: PeerId,
-    pub signature: Signature,
-}
+use crate::cell::{BanPage, Expulsion};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum BanTalk {

@@ -28,12 +28,12 @@ use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Hash};
 
 pub(crate) use self::admission::{
-    AdmissionTalk, Admittance, Application, Expulsion, ExpulsionId, InviteRequest, MAX_EXPULSION_BYTES, Ticket, Turn,
+    AdmissionTalk, Admittance, Application, ExpulsionId, InviteRequest, MAX_EXPULSION_BYTES, Ticket, Turn,
 };
 pub(crate) use self::answer::{Answer, Greeting, SessionReply, ShowsLogins};
 pub(crate) use self::append::{AppendTalk, SIGNED_APPEND};
 pub(crate) use self::appended::Appended;
-pub(crate) use self::bans::{BanPage, BanTalk, KeyPrefix, LeftPart, Ruling};
+pub(crate) use self::bans::{BanTalk, LeftPart};
 pub(crate) use self::chunk::ChunkTalk;
 pub(crate) use self::comparison::{Ancestry, Comparison};
 pub(crate) use self::copies::{CopyTalk, Moment};
@@ -51,6 +51,7 @@ pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 pub(crate) use self::vetting::VettingTalk;
+pub(crate) use crate::cell::{BanPage, Expulsion, KeyPrefix, Ruling};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {

@@ -4,13 +4,15 @@ use protocol::Inbox;
 use serde::{Deserialize, Serialize};
 use wire::{CellId, PlayerId};
 
-use crate::cell::{Declined, Submission};
+use crate::cell::{BanPage, Declined, Submission};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ModerationRequest {
     Inbox,
     Locate(PlayerId),
     Submit(Box<Submission>),
+    /// What the root holds of this signer. It answers once that one's office has ended there.
+    LastPages(PlayerId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,4 +21,5 @@ pub(crate) enum ModerationAnswer {
     /// This cell, or the one to ask next.
     Located(Option<CellId>),
     Done(Result<(), Declined>),
+    LastPages(Vec<BanPage>),
 }

@@ -66,6 +66,8 @@ pub(crate) enum Signal {
     ChunkLost(Hash),
     /// There is a new order.
     Ordered,
+    /// The root, which this peer coordinates, holds these.
+    Held(Vec<crate::cell::Filing>),
     /// A part of this cell's deposited snapshot has been read.
     SnapshotRead(CellId, Hash, Blob),
 }

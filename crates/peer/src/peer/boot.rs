@@ -173,6 +173,7 @@ impl Peer {
             greeter: Default::default(),
             gossip: Gossip::default(),
             ban_sync: Default::default(),
+            filer: super::filing::Filer::load(now, record(Record::Handovers)),
             old_rulings: super::left_behind::OldRulings::new(LeftBehind::load(&world, me.id, own)),
             requests: Requests::load(record(Record::Spared), record(Record::Permits)),
             overviews: Default::default(),

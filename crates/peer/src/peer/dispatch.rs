@@ -27,6 +27,7 @@ impl Peer {
                 Signal::Own(message, body) => self.dispatch(self.env.net.me, *message, body),
                 Signal::Proven(from, message) => self.obey(from, *message, Blob::default()),
                 Signal::Routed(cell) => {
+                    self.filer.on_routed(env.net.now, cell);
                     env.routes.on_routed(&mut env.net, cell);
                     self.host.on_routed(env, cell);
                     self.player.on_routed(env, cell);
@@ -36,6 +37,7 @@ impl Peer {
                     self.applicant.iter_mut().for_each(|applicant| applicant.on_routed(env.net.now, cell));
                 }
                 Signal::Ordered => self.on_ordered(),
+                Signal::Held(filings) => self.on_held(filings),
                 Signal::Copied(cell) => self.host.on_copied(env, cell),
                 Signal::SnapshotRead(cell, hash, contents) => self.host.on_snapshot_read(env, cell, hash, contents),
                 Signal::ChunkRead(hash, contents) => env.on_chunk_read(hash, Some(contents)),
@@ -175,6 +177,9 @@ impl Peer {
             Message::Answer(cell, Answer::Queued(ticket)) => self.on_queued(cell, *ticket),
             Message::Answer(cell, Answer::Admission(verdict)) => self.on_verdict(cell, verdict),
             Message::Answer(cell, Answer::Invites(serial, listing)) => self.on_invites(cell, serial, &listing),
+            Message::Answer(cell, Answer::Moderation(serial, answer)) if self.filer.awaits(cell, serial) => {
+                self.on_filing_answer(*answer)
+            }
             Message::Answer(cell, Answer::Moderation(serial, answer)) => self.on_moderation(cell, serial, *answer),
             Message::Answer(cell, Answer::Listed(is_listed)) => self.on_listed(cell, is_listed),
             Message::Answer(ROOT, Answer::Order(serial, answer)) => self.on_roots_order(from, serial, *answer),

@@ -56,7 +56,7 @@ impl Peer {
         self.ask_cell(asker, cell, request);
     }
 
-    fn sign_for(&mut self, cell: CellId, matter: Matter, nonce: Option<u64>) -> ModerationRequest {
+    pub(super) fn sign_for(&mut self, cell: CellId, matter: Matter, nonce: Option<u64>) -> ModerationRequest {
         let net = &mut self.env.net;
         ModerationRequest::Submit(Box::new(Submission::signed(
             &net.identity,
@@ -100,11 +100,12 @@ impl Peer {
             }
             ModerationAnswer::Located(Some(_)) => self.env.net.reply(client, Reply::Located { tag, cell }),
             ModerationAnswer::Located(None) => self.decline(asker, "that key has no avatar in this world".into()),
+            ModerationAnswer::LastPages(_) => self.tell_result(asker, Err(Declined::Malformed)),
             ModerationAnswer::Done(result) => self.tell_result(asker, result),
         }
     }
 
-    /// Rulings are in no cell, so whichever moderator next reads the inbox takes out those who have had one.
+    /// The inbox knows of no rulings, so whichever moderator next reads the inbox takes out those who have had one.
     fn drop_the_decided(&mut self, cell: CellId, inbox: &mut Inbox) {
         let (world, bans) = (&self.env.net.world, &self.env.net.lineages.bans);
         let is_decided = |&mut Newcomer { player, .. }: &mut Newcomer| {

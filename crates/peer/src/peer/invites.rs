@@ -378,8 +378,7 @@ impl Peer {
         let is_it = |&(it, key, named, _): &(&Lineage, _, _, _)| (it.branch_of(key), named) == (branch, guest);
         let own = net.lineages.expulsions.to_review(net.me.id).find(is_it);
         if let Some((maker, key, ..)) = own.filter(|&(.., scope)| has_no_other || scope == Scope::Suspending) {
-            let (me, expulsion) = (net.me, Expulsion::sign_with(verdict, &net.identity, maker, key, Some(guest)));
-            self.on_expulsions(me, &[expulsion], true);
+            self.publish_expulsions(vec![Expulsion::sign_with(verdict, &net.identity, maker, key, Some(guest))]);
         }
         self.requests.begin_reviews(&mut self.env.net);
     }
@@ -432,7 +431,7 @@ impl Peer {
 
     fn expel(&mut self, invite: &Found, guest: Option<PeerId>, has_cell_answered: bool) {
         let (net, maker, branch) = (&self.env.net, invite.maker.peer(), invite.maker.branch_of(invite.key));
-        let (me, by) = (net.me, &net.identity);
+        let by = &net.identity;
         let expulsion = match guest.map(|guest| self.scope(invite, guest, has_cell_answered)) {
             Some(scope) => Expulsion::sign_with(scope, by, &invite.maker, invite.key, guest),
             None => Expulsion::sign(by, &invite.maker, invite.key, None),
@@ -448,7 +447,7 @@ impl Peer {
             self.requests.spared.extend(fellows);
             self.requests.write_spared(&mut self.env);
         }
-        self.on_expulsions(me, &Vec::from_iter([expulsion].into_iter().chain(stamp)), true);
+        self.publish_expulsions([expulsion].into_iter().chain(stamp).collect());
         self.requests.begin_reviews(&mut self.env.net);
     }
 
@@ -508,7 +507,10 @@ impl Peer {
         let invites = found.into_iter().map(|(branch, it)| describe(&self.env, &self.friends, branch, it)).collect();
         if let Some((client, tag)) = request.asker {
             let reply = Reply::Invitations { tag, invites, is_complete: listing.is_some() };
-            self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
+            match request.task {
+                Task::Expel(..) => self.filer.confirm(self.env.net.now, (client, tag), reply),
+                _ => self.env.disk.wait(Waiter::Reply(client, Box::new(reply))),
+            }
         }
         false
     }

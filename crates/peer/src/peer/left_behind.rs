@@ -123,7 +123,7 @@ impl Peer {
         if !rulings.is_empty() {
             self.sign_rulings(rulings)?;
         }
-        self.on_expulsions(me, &expulsions, true);
+        self.publish_expulsions(expulsions);
         Ok(())
     }
 }

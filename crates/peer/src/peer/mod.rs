@@ -5,6 +5,7 @@ mod boot;
 mod chores;
 mod clients;
 mod dispatch;
+mod filing;
 #[cfg(test)]
 mod gate_tests;
 mod greeter;
@@ -35,6 +36,8 @@ use link::Condition;
 use wire::{Bug, Time, encode};
 
 use self::allowance::Allowances;
+#[cfg(test)]
+pub(crate) use self::filing::Handover;
 use self::greeter::Greeter;
 use self::habit::Habit;
 use self::invites::Requests;
@@ -81,6 +84,7 @@ pub struct Peer {
     gossip: Gossip,
     ban_sync: BanSync,
     old_rulings: left_behind::OldRulings,
+    filer: filing::Filer,
     signer: signing::Signer,
     requests: Requests,
     overviews: Overviews,
@@ -262,7 +266,7 @@ impl Peer {
         parts
             .into_iter()
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
-            .chain([self.overviews.wake(), self.signer.wake()])
+            .chain([self.overviews.wake(), self.signer.wake(), self.filer.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .chain(self.status_askers.iter().map(|asker| asker.due))
@@ -357,6 +361,9 @@ impl Peer {
             }
             if self.env.net.now >= self.signer.wake() {
                 self.tend_signing();
+            }
+            if self.env.net.now >= self.filer.wake() {
+                self.tend_filing();
             }
             if !(self.drain_signals() | self.drain_overlay() | self.drain_links()) {
                 return;

@@ -5,6 +5,7 @@ use wire::{Contact, Lineage, PeerId};
 
 use super::signing::Change;
 use super::staff::StaffChange;
+use crate::cell::Filing;
 use crate::disk::Waiter;
 use crate::lineages::bans::{approval, digits, prefix};
 use crate::message::{BanPage, BanTalk, KeyPrefix, Ruling};
@@ -64,6 +65,7 @@ impl Peer {
             Moderation::Renew { keys } => self.own_takeover(keys.as_deref()),
             _ => None,
         };
+        let is_ruling = !matches!(change, Moderation::Mute { .. } | Moderation::Unmute { .. });
         let mut order = |change| self.begin_order(client, tag, Change::Staff(change));
         let result = match change {
             Moderation::Appoint { player } => return order(StaffChange::Appoint(player)),
@@ -83,6 +85,10 @@ impl Peer {
             Moderation::Renew { keys } => self.renew(keys.as_deref()),
         };
         let reply = match result {
+            Ok(()) if is_ruling => {
+                let reply = Reply::Bans { tag, list: self.ban_list() };
+                return self.filer.confirm(self.env.net.now, (client, tag), reply);
+            }
             Ok(()) => Reply::Bans { tag, list: self.ban_list() },
             Err(message) => Reply::Error { tag: Some(tag), message },
         };
@@ -140,7 +146,13 @@ impl Peer {
 
     pub(super) fn sign_rulings(&mut self, rulings: Vec<(KeyPrefix, Ruling)>) -> Result<(), String> {
         let (net, bans) = (&self.env.net, &self.env.net.lineages.bans);
+        if self.filer.is_full() {
+            return Err(
+                "nothing was done: cell 0 has yet to take thousands of earlier rulings. See `driftmoor status`".into(),
+            );
+        }
         let pages = bans.sign(&net.world, &net.identity, rulings).ok_or(NO_ROOM)?;
+        self.filer.file(net.now, pages.iter().cloned().map(Filing::Page));
         self.on_ban_talk(net.me, BanTalk::Pages { pages, is_news: true });
         Ok(())
     }

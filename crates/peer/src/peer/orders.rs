@@ -48,6 +48,7 @@ impl Peer {
             self.env.net.lineages.bans.drop_outgoing();
         }
         self.on_rulings_changed();
+        self.filer.hurry(self.env.net.now);
         self.host.stir_all(false);
         self.player.wake = self.env.net.now;
     }

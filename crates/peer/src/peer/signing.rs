@@ -17,10 +17,12 @@ use std::time::Duration;
 use protocol::{Refusal, Reply, STILL_FETCHING, Tag};
 use wire::{Bytes, Contact, Order, PeerId, Rank, Time};
 
+use super::filing::Handover;
 use super::orders::Patch;
 use super::staff::StaffChange;
 use crate::admission::{Asker, Completeness};
 use crate::backup::Snapshot;
+use crate::cell::Filing;
 use crate::cell::tree::ROOT;
 use crate::disk::Waiter;
 use crate::message::{BanPage, CellRequest, KeyPrefix, Ruling};
@@ -93,6 +95,8 @@ struct Signed {
     last: Rank,
     changes: Vec<String>,
     pages: Vec<BanPage>,
+    /// Then the pages and the handover must be on the disk before it is offered.
+    ends_an_office: bool,
     at: Time,
 }
 
@@ -196,7 +200,12 @@ impl Peer {
                     Change::Staff(_) => Reply::Bans { tag, list: self.ban_list() },
                 };
                 self.on_rulings_changed();
-                self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
+                if matches!(request.change, Change::Patch(_)) {
+                    self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
+                } else {
+                    let deadline = (request.began + DEADLINE).min(request.heard_root + WITHOUT_ROOT);
+                    self.filer.confirm_order(self.env.net.now, client, reply, deadline);
+                }
             }
             (Err(message), (client, tag)) => self.env.net.reply(client, Reply::Error { tag: Some(tag), message }),
         }
@@ -206,7 +215,7 @@ impl Peer {
     fn ask_root(&mut self, request: &mut Request) {
         let (now, env) = (self.env.net.now, &mut self.env);
         let (last, next) = match &request.step {
-            Step::Offered(it) if !it.pages.is_empty() && env.disk.durable_before(now) <= it.at => {
+            Step::Offered(it) if it.ends_an_office && env.disk.durable_before(now) <= it.at => {
                 request.ask_at = now + LOOK_AT_DISK;
                 return;
             }
@@ -237,7 +246,7 @@ impl Peer {
         match std::mem::replace(&mut request.step, Step::Reading) {
             Step::Reading => {}
             Step::Offered(it) | Step::Published(it) if root.rank == it.order.rank() && !it.order.is_lock() => {
-                self.ban_sync.spread(it.pages);
+                self.spread_pages(it.pages);
                 return Ok(Some(it.changes));
             }
             Step::Offered(it) if root.rank == it.last => {
@@ -284,7 +293,8 @@ impl Peer {
         let (now, last) = (self.env.net.now, self.env.net.orders.rank());
         let root = root.filter(|_| !is_release || lock.is_some());
         let pages = self.rule_as_founder(order.staff().first_key, rulings)?;
-        let signed = Box::new(Signed { order: lock.unwrap_or(order), last, changes, pages, at: now });
+        let ends_an_office = self.note_end_of_office(&request.change, &order) || !pages.is_empty();
+        let signed = Box::new(Signed { order: lock.unwrap_or(order), last, changes, pages, ends_an_office, at: now });
         match root {
             None => return self.publish(*signed),
             Some(root) if root.takes_offers => request.enter(now, Step::Offered(signed)),
@@ -295,6 +305,25 @@ impl Peer {
             }
         }
         Ok(None)
+    }
+
+    /// Returns whether the order ends one.
+    fn note_end_of_office(&mut self, change: &Change, order: &Order) -> bool {
+        let replaced = self.founder().filter(|it| *it != order.staff().founder);
+        let (signer, is_kept, is_stolen) = match (change, replaced) {
+            (&Change::Staff(StaffChange::Dismiss { player, undo }), _) => (player, !undo, false),
+            (&Change::Staff(StaffChange::TakeOver { is_stolen, .. }), Some(founder)) => (founder, true, is_stolen),
+            (_, Some(founder)) => (founder, true, order.staff().is_first_key_stolen),
+            (_, None) => return false,
+        };
+        self.note_handover(signer, is_kept.then_some(Handover { signer, is_stolen }));
+        true
+    }
+
+    /// Those that go with an order.
+    fn spread_pages(&mut self, pages: Vec<BanPage>) {
+        self.filer.file(self.env.net.now, pages.iter().cloned().map(Filing::Page));
+        self.ban_sync.spread(pages);
     }
 
     /// Whether this peer holds all the rulings that it is to make its own.
@@ -314,7 +343,7 @@ impl Peer {
 
     fn publish(&mut self, Signed { order, changes, pages, .. }: Signed) -> Progress {
         let is_latest = self.env.net.orders.rank() == order.rank() || self.env.take_order(order);
-        self.ban_sync.spread(pages);
+        self.spread_pages(pages);
         if is_latest { Ok(Some(changes)) } else { Err(UNKNOWN.into()) }
     }
 

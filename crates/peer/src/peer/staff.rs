@@ -4,7 +4,7 @@ use protocol::{Reply, Tag};
 use wire::{Charter, KeyText, Order, OrderTerms, PeerId};
 
 use super::signing::Draft;
-use crate::lineages::bans::{MAX_MODERATORS, prefix};
+use crate::lineages::bans::{MAX_MODERATORS, bans_nobody, prefix};
 use crate::message::{KeyPrefix, Ruling};
 use crate::succession::can_take_over;
 use crate::{ClientId, Peer};
@@ -151,8 +151,8 @@ impl Peer {
         // She may have gone before her copies of their rulings had spread.
         let outgoing = bans.outgoing().into_iter().filter(|_| !is_stolen && bans.lacks_copies());
         let signers = Vec::from_iter(outgoing.chain([founder]));
-        let mut rulings = bans.adopt(&signers, self.env.net.me.id, |ruling| !is_stolen || ruling.until == 0);
-        rulings.extend(is_stolen.then(|| bans.undo(founder)));
+        let mut rulings = bans.adopt(&signers, self.env.net.me.id, |ruling| !is_stolen || bans_nobody(ruling));
+        rulings.extend(is_stolen.then(|| bans.undo_bans(founder)));
         rulings
     }
 

@@ -5,7 +5,7 @@ use wire::{Blob, Contact, Hash, Invite, Lineage, encode};
 
 use crate::Peer;
 use crate::admission::{self, Applicant};
-use crate::cell::tree;
+use crate::cell::{Filing, tree};
 use crate::disk::Record;
 use crate::lineages::Expulsions;
 use crate::message::{AdmissionTalk, Admittance, BanTalk, Expulsion, Message, Ticket};
@@ -82,6 +82,12 @@ impl Peer {
     /// Whether the maker of this invite may have known this peer to be expelled.
     pub fn may_be_pardoned_by(&self, invite: &Invite) -> bool {
         self.lineage().is_some_and(|own| Expulsions::may_be_in(invite.expelled, own))
+    }
+
+    /// Those that this peer has signed or renewed.
+    pub(super) fn publish_expulsions(&mut self, expulsions: Vec<Expulsion>) {
+        self.on_expulsions(self.env.net.me, &expulsions, true);
+        self.filer.file(self.env.net.now, expulsions.into_iter().map(Filing::Expulsion));
     }
 
     pub(super) fn on_expulsions(&mut self, from: Contact, expulsions: &[Expulsion], is_news: bool) {

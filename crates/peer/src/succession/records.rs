@@ -35,6 +35,7 @@ impl Sharing {
                 | Record::Spared
                 | Record::Permits
                 | Record::LeftBehind
+                | Record::Handovers
                 | Record::Habit
                 | Record::Hidden,
             ) => Self::Dropped,

@@ -137,15 +137,99 @@ fn so_they_do_through_restarts_and_a_takeover_if_the_founder_is_gone_before_her_
 }
 
 #[test]
-#[should_panic(expected = "known issue K12: it is lost")]
-fn a_dismissal_keeps_a_ban_that_only_absent_peers_hold() {
+fn a_ban_that_only_absent_peers_hold_is_not_confirmed_and_is_kept_if_its_signer_returns_in_office() {
     let mut sim = moderated_world();
     let cut = sim.partition(&[MO], Direction::Both);
-    ban_strangers(&mut sim, 1);
-    assert!(dismiss(&mut sim, MO, false));
+    assert_eq!(ban(&mut sim, MO, BO, None).unwrap_err(), api::NOT_CONFIRMED);
     sim.mend(cut);
+    sim.run_for(secs(30));
+    sim.crash(MO, DiskFate::Empty);
+    assert!(dismiss(&mut sim, MO, false) && is_banned(&sim, BO));
+}
+
+#[test]
+fn a_dismissal_keeps_a_confirmed_ban_that_its_signer_never_passed_on() {
+    let mut sim = moderated_world();
+    sim.intercept(|_, _, _, packet| if is_of_kind(packet, "BanTalk Pages") { Verdict::Drop } else { Verdict::Pass });
+    ban(&mut sim, MO, BO, None).unwrap();
+    sim.crash(MO, DiskFate::Empty);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.run_for(secs(10));
+    assert!(dismiss(&mut sim, MO, false) && is_banned(&sim, BO));
+}
+
+#[test]
+fn a_ban_that_races_its_signers_dismissal_is_kept_if_it_was_confirmed() {
+    let (mut sim, mut outcomes) = (moderated_world(), Vec::new());
+    let (player, mut count) = (sim.id(MO), 0);
+    for round in 0..12u8 {
+        let change = Some(Moderation::Dismiss { player, undo: false });
+        sim.request(FOUNDER, Request::Moderate { tag: 9000 + u32::from(round), change, nonce: None });
+        sim.run_for(std::time::Duration::from_millis(u64::from(round).pow(2) * 10));
+        let players = vec![PeerId([round + 1; 32])];
+        let is_confirmed = moderate(&mut sim, MO, Moderation::Ban { players, seconds: None }).is_ok();
+        sim.run_for(secs(30));
+        let list = moderate(&mut sim, CY, None).unwrap();
+        assert!(list.moderators.len() == 1 && (!is_confirmed || list.count == count + 1), "in round {round}");
+        outcomes.push(is_confirmed);
+        appoint(&mut sim, MO);
+        sim.run_for(secs(20));
+        count = moderate(&mut sim, CY, None).unwrap().count;
+    }
+    assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
+}
+
+#[test]
+fn a_confirmed_expulsion_outlasts_a_signer_who_never_passed_it_on() {
+    let mut sim = moderated_world();
+    let guest = guest_of(&mut sim, CY);
+    let used = invitations(&mut sim, CY, CY).remove(0);
+    let is_gossip = |packet: &_| is_of_kind(packet, "AdmissionTalk Expulsions");
+    sim.intercept(move |_, _, _, packet| if is_gossip(packet) { Verdict::Drop } else { Verdict::Pass });
+    let reply = sim.ask(CY, |tag| Request::Expel { tag, maker: used.maker, invite: used.id, guest: None });
+    assert!(matches!(reply, Reply::Invitations { .. }), "{reply:?}");
+    sim.crash(CY, DiskFate::Empty);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.within(60, "it is out", |sim| matches!(sim.admission(guest), Admission::Expelled { .. }));
+}
+
+/// The founder has approved of a guest among thousands of keys. No ruling has reached Cy, unless he `hears`.
+fn with_an_approved_guest(hears: bool) -> (Sim, wire::Lineage) {
+    let mut sim = moderated_world();
+    let link = invite(&mut sim, FOUNDER, InviteOptions { screening: Some(Screening::Probation), ..Default::default() });
+    let guest = admit(&mut sim, &link);
+    let is_lost = move |to, packet: &_| !hears && to == CY && is_of_kind(packet, "BanTalk Pages");
+    sim.intercept(move |_, _, to, packet| if is_lost(to, packet) { Verdict::Drop } else { Verdict::Pass });
+    let strangers = (0..3000).map(|number: u32| PeerId(Hash::of(&number.to_le_bytes()).0));
+    moderate(&mut sim, FOUNDER, Moderation::Approve { players: strangers.chain([sim.id(guest)]).collect() }).unwrap();
     sim.run_for(secs(60));
-    assert_eq!(moderate(&mut sim, FOUNDER, None).unwrap().count, 1, "known issue K12: it is lost");
+    let lineage = sim.lineage(guest).unwrap();
+    (sim, lineage)
+}
+
+#[test]
+fn a_stolen_keys_approvals_hold_without_a_break() {
+    let (mut sim, guest) = with_an_approved_guest(true);
+    let change = Some(Moderation::TakeOver { key: recovery_key(), stolen: true });
+    sim.request(CY, Request::Moderate { tag: 9000, change, nonce: None });
+    for _ in 0..180 {
+        sim.run_for(secs(1) / 2);
+        for peer in [MO, MAX, BO, CY] {
+            assert_eq!(sim.peer(peer).unwrap().standing_of(&guest).1, Screening::None, "at {peer}");
+        }
+    }
+    assert!(is_banned(&sim, FOUNDER));
+}
+
+#[test]
+fn an_heir_who_could_fetch_none_of_them_has_them_from_the_cell() {
+    let (mut sim, guest) = with_an_approved_guest(false);
+    take_over(&mut sim, CY, true);
+    sim.intercept(|_, _, _, _| Verdict::Pass);
+    sim.run_for(secs(90));
+    for peer in [MO, MAX, BO, CY] {
+        assert_eq!(sim.peer(peer).unwrap().standing_of(&guest).1, Screening::None, "at {peer}");
+    }
 }
 
 #[test]
@@ -154,7 +238,7 @@ fn what_a_dismissed_moderator_signs_before_it_hears_of_that_ends_everywhere() {
     let cut = sim.partition(&[MO, BO], Direction::Both);
     sim.run_for(secs(10));
     assert!(dismiss(&mut sim, MO, false));
-    ban(&mut sim, MO, CY, None).unwrap();
+    assert_eq!(ban(&mut sim, MO, CY, None).unwrap_err(), api::NOT_CONFIRMED);
     sim.run_for(secs(10));
     sim.mend(cut);
     assert_all_count(&mut sim, 0);
@@ -239,7 +323,7 @@ fn a_ban_for_a_time_shortens_no_other_and_brings_back_none_that_was_lifted() {
     let cut = sim.partition(&[MAX], Direction::Both);
     ban(&mut sim, MO, BO, None).unwrap();
     sim.run_for(secs(2));
-    ban(&mut sim, MAX, BO, Some(20)).unwrap();
+    assert_eq!(ban(&mut sim, MAX, BO, Some(20)).unwrap_err(), api::NOT_CONFIRMED);
     sim.mend(cut);
     assert_all_count(&mut sim, 1);
     ban(&mut sim, MAX, BO, Some(20)).unwrap_err();

@@ -9,7 +9,7 @@
 
 use wire::{Bytes, PeerId, Staff, World, encode};
 
-use super::{Bans, OUTGOING, id_of, is_genuine, place, prefix, record_key};
+use super::{Bans, OUTGOING, bans_nobody, id_of, is_genuine, place, prefix, record_key};
 use crate::Key;
 use crate::message::{BanPage, KeyPrefix, Ruling};
 
@@ -73,6 +73,31 @@ impl Bans {
 
     fn count_of(&self, signer: PeerId) -> usize {
         self.rulings.keys().filter(|(_, by)| *by == prefix(signer)).count()
+    }
+
+    /// What the `founder` has yet to sign to make these pages her own, whose signer's office has ended.
+    pub fn adopt_pages(
+        &mut self,
+        world: &World,
+        pages: &[BanPage],
+        founder: PeerId,
+        is_stolen: bool,
+    ) -> Vec<(KeyPrefix, Ruling)> {
+        let Some(first_key) = self.authority_of(world, founder) else { return Vec::new() };
+        self.restore_outgoing(pages.iter().filter(|page| is_genuine(world, first_key, page)).cloned().collect());
+        let signers = Vec::from_iter(pages.first().map(|page| page.by));
+        let mut rulings = self.adopt(&signers, founder, |ruling| !is_stolen || bans_nobody(ruling));
+        // A thief could date a lift of its own ban as it liked.
+        rulings.retain(|&(name, _)| !is_stolen || self.signed_by(founder, name).is_none());
+        self.drop_pages_of(signers);
+        rulings
+    }
+
+    /// The `founder`'s pages that rule on any name of these.
+    pub fn copies_of(&self, pages: &[BanPage], founder: PeerId) -> impl Iterator<Item = BanPage> {
+        let names = pages.iter().flat_map(|page| &page.rulings).map(|&(name, _)| (name, prefix(founder)));
+        let ids = std::collections::BTreeSet::from_iter(names.filter_map(|it| Some(self.rulings.get(&it)?.2)));
+        ids.into_iter().map(|id| self.pages[&place(id)].0.clone())
     }
 
     /// The founder has [adopted](Self::adopt) or [undone](Self::undo) them, so it makes no difference whether they come

@@ -5,7 +5,8 @@
 //!
 //! Two more facts are rulings that ban nobody, under other names of a key. Peers of protocol 22 pass them on unread.
 //!
-//! - The founder's *undo* of a signer: all that this one has dated earlier is void, also in a later term of office.
+//! - The founder's *undo* of a signer: all that this one has dated earlier is void, also in a later term of office. That
+//!   of a stolen key spares its approvals and lifts while it is [outgoing](super::outgoing), since their copies are on the way.
 //! - The *reach* of a ban for a time: it overrules only what is dated before that. A signer keeps one ruling on a key, so this
 //!   is how its lift outlasts its next ban. One without a reach is of protocol 22, and overrules all before it.
 
@@ -19,6 +20,14 @@ use crate::message::{BanPage, KeyPrefix, Ruling};
 
 /// In seconds. An undo covers the rulings of a clock that is this far ahead.
 const MAX_SKEW: u32 = 366 * 86_400;
+
+/// In place of an undo's end.
+const SPARES_APPROVALS: u32 = 1;
+
+/// An approval, a lift, or a fact about other rulings.
+pub(crate) fn bans_nobody(ruling: Ruling) -> bool {
+    ruling.until <= SPARES_APPROVALS
+}
 
 pub(super) fn undo_name(signer: PeerId) -> KeyPrefix {
     signer.0.as_chunks().0[2]
@@ -56,11 +65,11 @@ impl Bans {
     pub(super) fn valid_on(&self, key: KeyPrefix) -> impl Iterator<Item = (Ruling, &BanPage)> {
         let all = self.rulings.range((key, [0; 8])..=(key, [255; 8]));
         let all = all.map(|(_, &(ruling, _, id))| (ruling, &self.pages[&place(id)].0));
-        all.filter(|(ruling, page)| ruling.date >= self.void_before(page.by))
+        all.filter(|(ruling, page)| self.is_valid(page.by, *ruling))
     }
 
     fn valid_by(&self, signer: PeerId, key: KeyPrefix) -> Option<Ruling> {
-        self.signed_by(signer, key).filter(|it| it.date >= self.void_before(signer))
+        self.signed_by(signer, key).filter(|it| self.is_valid(signer, *it))
     }
 
     pub(super) fn signed_by(&self, signer: PeerId, key: KeyPrefix) -> Option<Ruling> {
@@ -68,9 +77,20 @@ impl Bans {
     }
 
     /// The founder is exempt, since the rulings that she adopts keep their dates.
+    fn undo_of(&self, signer: PeerId) -> Option<Ruling> {
+        let founder = self.staff.as_ref().map(|it| it.founder).filter(|it| *it != signer)?;
+        self.signed_by(founder, undo_name(signer))
+    }
+
     fn void_before(&self, signer: PeerId) -> u32 {
-        let founder = self.staff.as_ref().map(|it| it.founder).filter(|it| *it != signer);
-        founder.and_then(|founder| self.signed_by(founder, undo_name(signer))).map_or(0, |it| it.date)
+        self.undo_of(signer).map_or(0, |it| it.date)
+    }
+
+    fn is_valid(&self, signer: PeerId, ruling: Ruling) -> bool {
+        self.undo_of(signer).is_none_or(|undo| {
+            let is_spared = undo.until == SPARES_APPROVALS && bans_nobody(ruling) && self.outgoing.contains(&signer);
+            ruling.date >= undo.date || is_spared
+        })
     }
 
     fn overruled_before(&self, key: KeyPrefix) -> u32 {
@@ -112,6 +132,12 @@ impl Bans {
         (name, Ruling { date, ..next })
     }
 
+    /// The same for a stolen key, whose approvals and lifts she adopts.
+    pub fn undo_bans(&self, signer: PeerId) -> (KeyPrefix, Ruling) {
+        let (name, undo) = self.undo(signer);
+        (name, Ruling { until: SPARES_APPROVALS, ..undo })
+    }
+
     /// What `heir` is to sign to make its own those of the `signers`' rulings that it `keeps`, whether or not they hold just now.
     pub fn adopt(&self, signers: &[PeerId], heir: PeerId, keeps: impl Fn(Ruling) -> bool) -> Vec<(KeyPrefix, Ruling)> {
         let mut adopted = BTreeMap::new();
@@ -131,9 +157,8 @@ impl Bans {
     }
 
     pub(super) fn rulings_of(&self, signer: PeerId) -> impl Iterator<Item = (KeyPrefix, Ruling)> {
-        let void_before = self.void_before(signer);
         let own =
-            self.rulings.iter().filter(move |((_, by), (it, ..))| *by == prefix(signer) && it.date >= void_before);
+            self.rulings.iter().filter(move |((_, by), (it, ..))| *by == prefix(signer) && self.is_valid(signer, *it));
         own.map(|(&(key, _), &(ruling, ..))| (key, ruling))
     }
 }
