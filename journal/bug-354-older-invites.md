@@ -15,3 +15,8 @@
 ## Left
 
 An expulsion that protocol 22 signed has no date, and a coordinator of protocol 22 reads none. Both go by the filter. To refuse every doubtful hit would leave such a key with no way back. `nor_does_one_if_the_expulsion_has_no_stamp` is expected to fail. By reading, an undated invite can also pass on the bits of an expulsion that has since been dropped.
+
+## Since protocol 24
+
+No peer signs an expulsion without a date any more, so every invite that is made now is later than all of those. Its permit says so, by another two bytes before its date.
+An invite of an earlier release pardons an undated expulsion only if no other can have set the filter's bits (`expulsions/legacy.rs`). The expected failure now passes, and also demands that a new invite pardons each of the 59.

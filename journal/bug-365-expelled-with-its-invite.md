@@ -13,3 +13,5 @@
 **Test.** `old_invites::nor_does_one_whose_expulsion_names_only_its_invite`, which failed before. The tester's script holds.
 
 **Left,** by reading: a key in a new folder, whose first invite another cell keeps. Nothing that the coordinator holds links it to the expulsion.
+
+**Since then** the expulsion of a whole invite also names its first 40 guests, at two records each. `old_invites::nor_does_one_from_a_new_folder_…` shows it. A guest beyond those, or one whom `aef3d4e` expelled, can still come back from a new folder, as it can with a new key.

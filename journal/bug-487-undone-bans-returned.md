@@ -17,3 +17,7 @@
 ## Left
 
 The tally does not say whose copies are missing. So the bans still return if the founder has updated and dismissed another in between, and a peer that still has the old pages has her tally but not all her copies. `nor_does_it_at_a_peer_that_lacks_…` is expected to fail. By reading, they also return if the dismissed key takes the world over before its pages have gone.
+
+## Since protocol 24
+
+No peer of protocol 22 plays with these any more, so the scene cannot arise, and its expected failure is gone. The fix stays, for what such peers have stored.

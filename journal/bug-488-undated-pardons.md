@@ -15,3 +15,7 @@
 ## Left
 
 If an expulsion and its stamp set no new bit, the filter is the same before and after. Such an invite is refused, or 354 would be back. By calculation that is 7% at the twelfth expulsion, and more later. So is a filter with the bits of two or more expulsions that the peer does not have. An invite from an updated peer works. `an_undated_invite_pardons_after_any_number_of_expulsions` is expected to fail.
+
+## Since protocol 24
+
+No peer of protocol 22 plays with these any more, so the scene cannot arise, and its expected failure is gone. The fix stays, for what such peers have stored.

@@ -978,3 +978,8 @@ The latest of these changes [have since had a second reader](changed-tests-read-
 
 No second reader yet. [The design has changed](rulings-of-one-world.md), so tests that demanded that a follower brings a ban, an expulsion or a takeover now demand that it is listed, does not hold, and holds once it is renewed.
 Those are all of `followers::`, `inheritance::a_takeover_that_no_cell_has_taken_up_…`, and `losses::a_bystander_brings_a_takeover`, which is renamed. The unit tests of what a follower brings, in `succession/tests`, went with that code. `a_follower_brings_no_ban_and_no_expulsion` replaces them.
+
+## Rulings that no cell holds, and signers of protocol 22
+
+No second reader yet. A ban by a moderator who is cut off is now [not confirmed](rulings-in-the-root.md). So the stories of `dismissals::` that make one demand that error, and keep their other checks. The expected failure of K12 is replaced by six stories.
+Three tests went with the peers of protocol 22 that they imitated: the expected failures of 487 and 488, and `order_races::the_founder_alone_patches_and_releases_through_a_root_that_does_not_know_the_request`.

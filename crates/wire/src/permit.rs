@@ -13,7 +13,9 @@ use crate::{Chain, Grant, Identity, Lineage, PeerId, Screening, Secrets, Signatu
 const PURPOSE: &str = "driftmoor permit";
 const PROOF: &str = "driftmoor proof of a code";
 /// Begins a share whose next four bytes are a date, for which the format has no field. That leaves it 80 secret bits.
-const DATED: [u8; 2] = *b"at";
+const DATED: [u8; 2] = *b"on";
+/// The same under protocol 23, beside which peers could still sign expulsions without a date.
+const DATED_EARLIER: [u8; 2] = *b"at";
 
 /// The secret in an invite's text. It has 96 bits, since players can read its [id](Self::id).
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,7 +119,13 @@ impl Permit {
 impl Stub {
     /// The date of the latest expulsion that its maker knew of. `None` if it knew none, or ran protocol 22.
     pub fn last_expulsion(&self) -> Option<u32> {
-        self.share.strip_prefix(&DATED)?.first_chunk().copied().map(u32::from_le_bytes)
+        let rest = self.share.strip_prefix(&DATED).or(self.share.strip_prefix(&DATED_EARLIER))?;
+        rest.first_chunk().copied().map(u32::from_le_bytes)
+    }
+
+    /// Whether it was made in a world where every new expulsion has a date.
+    pub fn follows_undated_expulsions(&self) -> bool {
+        self.share.starts_with(&DATED)
     }
 
     /// The lineage of `peer` as a guest of this invite. `None` if the code is another's, or the world refuses the key.

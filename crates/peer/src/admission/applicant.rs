@@ -97,13 +97,20 @@ impl Applicant {
     pub fn expeller(&self, net: &Net) -> Option<PeerId> {
         let Application { permit, pardoned, came_by, .. } = &self.application;
         let barring = |entrant| net.lineages.expulsions.unpardoned(entrant).map(|it| it.by);
-        let me =
-            Entrant { key: net.me.id, came_by: came_by.0.as_slice(), filter: 0, last_expulsion: None, maker: None };
+        let me = Entrant {
+            key: net.me.id,
+            came_by: came_by.0.as_slice(),
+            filter: 0,
+            last_expulsion: None,
+            follows_undated: false,
+            maker: None,
+        };
         let any = barring(me)?;
         // Only the cell knows who is above the maker of a short invite.
         let Some(permit) = permit else { return (self.rejection == Some(Rejection::Outdated)).then_some(any) };
         let (maker, last_expulsion) = (permit.maker.verify(&net.world)?, permit.stub.last_expulsion());
-        barring(Entrant { filter: *pardoned, last_expulsion, maker: Some(&maker), ..me })
+        let follows_undated = permit.stub.follows_undated_expulsions();
+        barring(Entrant { filter: *pardoned, last_expulsion, follows_undated, maker: Some(&maker), ..me })
     }
 
     /// Puts the halves together.

@@ -75,6 +75,7 @@ impl Coordinator {
         let invite = recorded.or(permit.as_ref().map(|it| (&it.maker, &it.stub)));
         let lineage = invite.and_then(|(chain, _)| chain.verify(&desk.env.net.world));
         let last_expulsion = invite.and_then(|(_, stub)| stub.last_expulsion());
+        let follows_undated = invite.is_some_and(|(_, stub)| stub.follows_undated_expulsions());
         let verdict = match (verdict(desk, from.id, maker, code), permit) {
             (Some(Err(Rejection::Unknown)), Some(permit)) => self.record(desk, permit).err().map(Err),
             // A new coordinator may have yet to apply the permit.
@@ -86,7 +87,14 @@ impl Coordinator {
         }
         let listed = lineage.iter().flat_map(Lineage::ancestry).flat_map(|above| invites_used(desk, above, from.id));
         let came_by = &Vec::from_iter(listed.chain(came_by.0));
-        let entrant = Entrant { key: from.id, came_by, filter: pardoned, last_expulsion, maker: lineage.as_ref() };
+        let entrant = Entrant {
+            key: from.id,
+            came_by,
+            filter: pardoned,
+            last_expulsion,
+            follows_undated,
+            maker: lineage.as_ref(),
+        };
         let net = &mut desk.env.net;
         if let Some(expulsion) = net.lineages.expulsions.unpardoned(entrant) {
             // A peer without a lineage hears no gossip.

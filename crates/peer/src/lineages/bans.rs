@@ -404,17 +404,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue 487: the ban is back")]
-    fn nor_does_it_at_a_peer_that_lacks_copies_of_another_dismissal() {
-        let family = Family::new();
-        let mut bans = after_an_unsigned_undo(&family);
-        hear_of_a_copy(&mut bans, &family, 3);
-        bans.appoint(&[7]);
-        bans.drop_outgoing();
-        assert!(bans.ban_of(&family.line(&[2])).is_none(), "known issue 487: the ban is back");
-    }
-
-    #[test]
     fn a_ban_whose_copy_is_on_its_way_holds_when_its_signer_returns() {
         let family = Family::new();
         let mut bans = after_an_unsigned_undo(&family);

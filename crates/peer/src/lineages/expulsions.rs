@@ -1,6 +1,7 @@
 //! The expulsions that a peer knows of. They form a set that only grows, so any two peers can merge theirs, in any order
 //! and without a clock. Each is signed, so it does not matter who passes one on.
 
+mod legacy;
 mod pardons;
 #[cfg(test)]
 mod tests;

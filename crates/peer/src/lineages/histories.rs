@@ -67,7 +67,14 @@ impl Listener {
     fn standing(&self, place: &Lineage) -> (Admission, Screening, bool, bool) {
         let Lineages { expulsions, bans, .. } = &self.known;
         let came_by = &Vec::from_iter(place.branch());
-        let entrant = Entrant { key: place.peer(), came_by, filter: u64::MAX, last_expulsion: Some(20), maker: None };
+        let entrant = Entrant {
+            key: place.peer(),
+            came_by,
+            filter: u64::MAX,
+            last_expulsion: Some(20),
+            follows_undated: true,
+            maker: None,
+        };
         let is_closed = came_by.iter().any(|it| expulsions.closes(*it));
         (self.known.standing(place), bans.screening_of(place), is_closed, expulsions.unpardoned(entrant).is_some())
     }

@@ -183,9 +183,6 @@ impl Peer {
             Message::Answer(cell, Answer::Moderation(serial, answer)) => self.on_moderation(cell, serial, *answer),
             Message::Answer(cell, Answer::Listed(is_listed)) => self.on_listed(cell, is_listed),
             Message::Answer(ROOT, Answer::Order(serial, answer)) => self.on_roots_order(from, serial, *answer),
-            Message::Answer(ROOT, Answer::Snapshot(serial, snapshot)) if self.signer.awaits(serial) => {
-                self.on_roots_snapshot(from, &snapshot)
-            }
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
             Message::Order(OrderTalk::Rank(rank)) => env.net.on_rank(&from, rank),
             Message::Order(OrderTalk::Latest(order)) => _ = env.take_order(*order),

@@ -37,6 +37,8 @@ const MAX_OPEN: usize = 64;
 const MAX_UNRECORDED: usize = 600;
 /// A forecast is answered with what has been found by then, for a client waits only 13 s.
 const WALK_FOR: Duration = Duration::from_secs(10);
+/// Of the guests who go with their invite. It is as many as a public link lists, and a world keeps 1,024 expulsions.
+const MAX_NAMED: usize = 40;
 const VISITS_AT_ONCE: usize = 16;
 
 const UNRECORDED: &str = "nothing was withdrawn: that is a long invite which its cell has yet to hear of. Withdraw it by its \
@@ -451,6 +453,22 @@ impl Peer {
         self.requests.begin_reviews(&mut self.env.net);
     }
 
+    /// Only an expulsion that names a key bars it from older invites in a folder that knows nothing of the expelled one.
+    fn name_the_expelled(&mut self, invite: &Found) {
+        let (net, branch) = (&self.env.net, invite.maker.branch_of(invite.key));
+        let (by, mut expulsions) = (&net.identity, Vec::new());
+        for &guest in invite.guests.iter().take(MAX_NAMED) {
+            expulsions.push(Expulsion::sign(by, &invite.maker, invite.key, Some(guest)));
+            expulsions.extend(net.lineages.expulsions.stamp(
+                by,
+                &invite.maker,
+                (branch, Some(guest)),
+                net.lineages.bans.date,
+            ));
+        }
+        self.publish_expulsions(expulsions);
+    }
+
     /// Does what the cell's list allows, or without one, what the lineages that we know do. Returns whether it is still open.
     fn conclude(&mut self, request: &mut Request, listing: Option<&Listing>) -> bool {
         if let Task::Visit(forecast) = request.task {
@@ -497,6 +515,9 @@ impl Peer {
                 }
                 _ => {
                     self.expel(invite, guest, listing.is_some());
+                    if guest.is_none() {
+                        self.name_the_expelled(invite);
+                    }
                     if let Some((Err(message), (client, tag))) = guest.map(|it| self.follow(it)).zip(request.asker) {
                         self.env.disk.wait(Waiter::Reply(client, Box::new(Reply::Error { tag: Some(tag), message })));
                         return false;

@@ -4,12 +4,11 @@
 //! to the root, which commits it only if no other has come between (`coordinator/switch.rs`). If one has, the signer begins
 //! again. Until an order is committed nobody takes it, not even its signer.
 //!
-//! Three cases cannot wait for the root's commit:
+//! Two cases cannot wait for the root's commit:
 //!
 //! - A takeover must work in a frozen world.
 //! - The root may be unable to run a release until its voters have heard of it, and have been replaced. So the root first
 //!   commits a lock, which keeps the deputies from signing, and the release follows that.
-//! - A coordinator of protocol 22 knows no offers. Its order is read from a snapshot, and only the founder signs.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -21,7 +20,6 @@ use super::filing::Handover;
 use super::orders::Patch;
 use super::staff::StaffChange;
 use crate::admission::{Asker, Completeness};
-use crate::backup::Snapshot;
 use crate::cell::Filing;
 use crate::cell::tree::ROOT;
 use crate::disk::Waiter;
@@ -41,8 +39,6 @@ const MAX_WAITING: usize = 64;
 
 const NO_ROOT: &str = "nothing was ordered: cell 0, which puts orders in sequence, did not answer, or has yet to take up the \
                        last order. See `driftmoor status`, and try again";
-const OLD_ROOT: &str = "nothing was ordered: the coordinator of cell 0 runs an earlier release. Until it has updated, only \
-                        the founder can patch";
 const ALONE: &str = "nothing was ordered: no other peer has said which bans and approvals it holds, and those that this one \
                      lacks would be lost. Try again when another is online";
 const UNKNOWN: &str = "the outcome is unknown: cell 0 did not confirm the order, which may still take effect. See \
@@ -79,15 +75,11 @@ struct Request {
     /// Of this step's question, once it has been asked.
     serial: Option<Tag>,
     ask_at: Time,
-    /// It has answered a request for a snapshot, and not the question before that.
-    maybe_old: Option<PeerId>,
 }
 
 enum Step {
     Reading,
     Offered(Box<Signed>),
-    /// It is spreading, and a root that knows no offers has yet to show it.
-    Published(Box<Signed>),
 }
 
 struct Signed {
@@ -105,7 +97,6 @@ struct Signed {
 struct Root {
     coordinator: Contact,
     rank: Rank,
-    takes_offers: bool,
 }
 
 /// The changes that were made, or `None` if the request goes on.
@@ -121,7 +112,7 @@ impl Signer {
         self.requests.front().map_or(Time::NEVER, |it| it.ask_at.min(it.began + DEADLINE))
     }
 
-    pub fn awaits(&self, serial: Tag) -> bool {
+    fn awaits(&self, serial: Tag) -> bool {
         self.requests.front().is_some_and(|it| it.serial == Some(serial))
     }
 }
@@ -129,7 +120,7 @@ impl Signer {
 impl Request {
     fn new(client: (ClientId, Tag), change: Change, began: Time) -> Self {
         let step = Step::Reading;
-        Self { client, change, began, heard_root: began, step, serial: None, ask_at: began, maybe_old: None }
+        Self { client, change, began, heard_root: began, step, serial: None, ask_at: began }
     }
 
     fn is_takeover(&self) -> bool {
@@ -168,25 +159,8 @@ impl Peer {
     pub(super) fn on_roots_order(&mut self, coordinator: Contact, serial: Tag, (rank, order): (Rank, Option<Order>)) {
         if self.signer.awaits(serial) {
             order.map(|order| self.env.take_order(order));
-            self.advance(|peer, request| {
-                request.maybe_old = None;
-                peer.on_root(request, Root { coordinator, rank, takes_offers: true })
-            });
+            self.advance(|peer, request| peer.on_root(request, Root { coordinator, rank }));
         }
-    }
-
-    /// A coordinator that twice answers only this knows no offers.
-    pub(super) fn on_roots_snapshot(&mut self, coordinator: Contact, snapshot: &Snapshot) {
-        let order = snapshot.order(&self.env.net.world);
-        let rank = order.as_ref().map(Order::rank).unwrap_or_default();
-        order.map(|order| self.env.take_order(order));
-        self.advance(|peer, request| {
-            if request.maybe_old.replace(coordinator.id) == Some(coordinator.id) {
-                return peer.on_root(request, Root { coordinator, rank, takes_offers: false });
-            }
-            request.ask_at = peer.env.net.now;
-            Ok(None)
-        });
     }
 
     /// Works on the first request, and answers its client if that ends it.
@@ -220,15 +194,14 @@ impl Peer {
                 return;
             }
             Step::Offered(it) => (it.last, Some(Box::new(it.order.clone()))),
-            Step::Reading | Step::Published(_) => (env.net.orders.rank(), None),
+            Step::Reading => (env.net.orders.rank(), None),
         };
         let is_repeat = request.serial.is_some();
         let serial = *request.serial.get_or_insert_with(|| env.net.rng.u32(..));
         env.request(ROOT, CellRequest::Order { serial, last, next });
-        if is_repeat || request.maybe_old.is_some() {
-            env.request(ROOT, CellRequest::Snapshot(serial));
+        if is_repeat {
+            env.doubt(ROOT);
         }
-        is_repeat.then(|| env.doubt(ROOT));
         if let (Change::Staff(change), Step::Reading) = (&request.change, &request.step)
             && change.adopts_rulings()
         {
@@ -245,7 +218,7 @@ impl Peer {
         }
         match std::mem::replace(&mut request.step, Step::Reading) {
             Step::Reading => {}
-            Step::Offered(it) | Step::Published(it) if root.rank == it.order.rank() && !it.order.is_lock() => {
+            Step::Offered(it) if root.rank == it.order.rank() && !it.order.is_lock() => {
                 self.spread_pages(it.pages);
                 return Ok(Some(it.changes));
             }
@@ -253,17 +226,13 @@ impl Peer {
                 request.step = Step::Offered(it);
                 return Ok(None);
             }
-            Step::Published(it) if root.rank < it.order.rank() => {
-                request.step = Step::Published(it);
-                return Ok(None);
-            }
             // Another was taken in its place, so it can never be.
             Step::Offered(it) if net.orders.latest().is_some_and(|latest| !latest.may_follow(&it.order)) => {}
-            Step::Offered(it) | Step::Published(it) if it.order.is_lock() => {}
+            Step::Offered(it) if it.order.is_lock() => {}
             // A later order has followed either this one or its rival.
             _ if request.is_takeover() && self.founder() == Some(self.env.net.me.id) => return Ok(Some(Vec::new())),
-            Step::Offered(_) | Step::Published(_) if request.is_takeover() => {}
-            Step::Offered(_) | Step::Published(_) => return Err(UNKNOWN.into()),
+            Step::Offered(_) if request.is_takeover() => {}
+            Step::Offered(_) => return Err(UNKNOWN.into()),
         }
         if root.rank != self.env.net.orders.rank() {
             return Ok(None);
@@ -282,9 +251,6 @@ impl Peer {
         if matches!(&request.change, Change::Patch(patch) if patch.dry_run) {
             return Ok(Some(changes));
         }
-        if root.is_some_and(|it| !it.takes_offers) && order.staff().founder != self.env.net.me.id {
-            return Err(OLD_ROOT.into());
-        }
         if !self.has_rulings_for(request, root)? {
             return Ok(None);
         }
@@ -295,15 +261,10 @@ impl Peer {
         let pages = self.rule_as_founder(order.staff().first_key, rulings)?;
         let ends_an_office = self.note_end_of_office(&request.change, &order) || !pages.is_empty();
         let signed = Box::new(Signed { order: lock.unwrap_or(order), last, changes, pages, ends_an_office, at: now });
-        match root {
-            None => return self.publish(*signed),
-            Some(root) if root.takes_offers => request.enter(now, Step::Offered(signed)),
-            Some(root) => {
-                self.env.take_order(signed.order.clone());
-                self.env.net.on_rank(&root.coordinator, root.rank);
-                request.step = Step::Published(signed);
-            }
+        if root.is_none() {
+            return self.publish(*signed);
         }
+        request.enter(now, Step::Offered(signed));
         Ok(None)
     }
 
@@ -351,8 +312,8 @@ impl Peer {
         let is_fetching = self.ban_sync.completeness(&self.env.net, Asker::Signer) == Completeness::Lacking;
         match std::mem::replace(&mut request.step, Step::Reading) {
             Step::Reading => Err(if is_fetching { STILL_FETCHING } else { NO_ROOT }.into()),
-            Step::Offered(signed) | Step::Published(signed) if request.is_takeover() => self.publish(*signed),
-            Step::Offered(_) | Step::Published(_) => Err(UNKNOWN.into()),
+            Step::Offered(signed) if request.is_takeover() => self.publish(*signed),
+            Step::Offered(_) => Err(UNKNOWN.into()),
         }
     }
 }

@@ -51,6 +51,19 @@ fn nor_does_one_whose_expulsion_names_only_its_invite() {
 }
 
 #[test]
+fn nor_does_one_from_a_new_folder_whose_invite_another_cell_keeps() {
+    let mut sim = world_of(3);
+    let (own, spare) = (invite(&mut sim, MAKER, uses(1)), invite(&mut sim, FOUNDER, uses(1)));
+    let guest = admit(&mut sim, &own);
+    let (maker, invite) = (sim.id(MAKER), sim.lineage(guest).unwrap().branch().unwrap());
+    sim.ask(FOUNDER, |tag| Request::Expel { tag, maker, invite, guest: None });
+    sim.within(60, "it is told", |sim| matches!(sim.admission(guest), Admission::Expelled { .. }));
+    sim.crash(guest, DiskFate::Empty);
+    sim.restart_with(guest, spare);
+    assert!(!gets_to_play(&mut sim, guest), "an expelled key plays again");
+}
+
+#[test]
 fn a_later_invite_pardons_however_many_are_expelled_before_it_is_used() {
     let mut sim = world_of(3);
     let pardons = [(); 30].map(|()| {

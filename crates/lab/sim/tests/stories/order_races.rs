@@ -131,22 +131,6 @@ fn tables_that_would_undo_a_patch_are_refused_until_their_signer_has_seen_it() {
 }
 
 #[test]
-fn the_founder_alone_patches_and_releases_through_a_root_that_does_not_know_the_request() {
-    let mut sim = studio();
-    sim.peers().for_each(|peer| update(&mut sim, peer));
-    let is_other = |sim: &mut Sim| sim.coordinator(ROOT).is_some_and(|it| ![FOUNDER, DEPUTY].contains(&it));
-    let cut = sim.partition(&[FOUNDER, DEPUTY], Direction::Both);
-    sim.within(30, "another coordinates", is_other);
-    sim.mend(cut);
-    sim.run_for(secs(10));
-    sim.intercept(|_, _, _, it| if is_of_kind(it, "CellRequest Order") { Verdict::Drop } else { Verdict::Pass });
-    assert!(!orders(&mut sim, DEPUTY, planks_in(17)));
-    assert!(orders(&mut sim, FOUNDER, planks_in(18)) && orders(&mut sim, FOUNDER, release()) && is_other(&mut sim));
-    sim.run_for(secs(15));
-    assert_eq!((sim.look(DEPUTY).view.rules, ticks_of_a_plank(&mut sim, DEPUTY)), (next::RULES.version, 18));
-}
-
-#[test]
 fn a_frozen_root_takes_no_patch_and_the_recovery_key_works_without_it() {
     for stolen in [false, true] {
         let mut sim = studio();

@@ -3,7 +3,7 @@
 //! A lift overrules all that is dated before it. Of the bans that are left the longest holds, so two moderators who have not
 //! heard of each other cannot shorten each other's.
 //!
-//! Two more facts are rulings that ban nobody, under other names of a key. Peers of protocol 22 pass them on unread.
+//! Two more facts are rulings that ban nobody, under other names of a key.
 //!
 //! - The founder's *undo* of a signer: all that this one has dated earlier is void, also in a later term of office. That
 //!   of a stolen key spares its approvals and lifts while it is [outgoing](super::outgoing), since their copies are on the way.

@@ -1,11 +1,11 @@
 //! Whether an invite was made after an expulsion, and so lets the expelled key back in.
 //!
 //! An invite's permit has the date of the latest expulsion that its maker knew of, and each expulsion is dated later than all
-//! that its signer knew of. So no clock needs to be right. The invite's text also has a Bloom filter of them, which is all
-//! that peers of protocol 22 write or read.
+//! that its signer knew of. So no clock needs to be right. The invite's text also has a Bloom filter of them, by which its holder
+//! can tell whether it may be a pardon.
 //!
 //! The format of an expulsion has no field for a date. So that is a second expulsion, a *stamp*, of an invite that nobody has:
-//! its key spells the first one's name and the date. Peers of protocol 22 pass it on unread.
+//! its key spells the first one's name and the date. What the first releases left undated is [judged apart](super::legacy).
 
 use wire::{Branch, Hash, Identity, Lineage, PeerId, encode};
 
@@ -13,8 +13,6 @@ use super::{Expulsions, Target, Verified, targets_of};
 use crate::message::Expulsion;
 
 const STAMP: [u8; 8] = *b"dated at";
-/// An undated filter pardons only if the chance of a false hit is less.
-const MAX_FALSE_HITS: f64 = 0.001;
 
 /// A key that asks to come in, and what its invite shows.
 #[derive(Clone, Copy)]
@@ -24,12 +22,14 @@ pub(crate) struct Entrant<'a> {
     pub came_by: &'a [Branch],
     pub filter: u64,
     pub last_expulsion: Option<u32>,
+    /// The invite was made after every expulsion that has no date.
+    pub follows_undated: bool,
     /// With none, any signer counts.
     pub maker: Option<&'a Lineage>,
 }
 
 /// Its part of a [filter](Expulsions::filter).
-fn bits_of(target: &Target) -> u64 {
+pub(super) fn bits_of(target: &Target) -> u64 {
     Hash::of(&encode(target)).0[..3].iter().fold(0, |bits, byte| bits | 1 << (byte % 64))
 }
 
@@ -37,7 +37,7 @@ pub(super) fn filter_of<'a>(expulsions: impl Iterator<Item = &'a Verified>) -> u
     expulsions.fold(0, |bits, it| bits | bits_of(&it.named))
 }
 
-fn is_in(filter: u64, target: &Target) -> bool {
+pub(super) fn is_in(filter: u64, target: &Target) -> bool {
     bits_of(target) & !filter == 0
 }
 
@@ -100,28 +100,13 @@ impl Expulsions {
         Some(found.signed.with(found.signed.maker.chain()))
     }
 
-    fn pardons(&self, Entrant { filter, last_expulsion, .. }: Entrant, expulsion: &Verified) -> bool {
+    fn pardons(&self, Entrant { filter, last_expulsion, follows_undated, .. }: Entrant, expulsion: &Verified) -> bool {
         let (named, date) = (expulsion.named, self.date_of(expulsion.signed.by, expulsion.named));
         is_in(filter, &named)
-            && match last_expulsion {
-                Some(known) => date.is_none_or(|date| date <= known),
-                None => self.is_true_hit(filter, named, date),
+            && match last_expulsion.zip(date) {
+                Some((known, date)) => date <= known,
+                None => follows_undated || self.is_true_hit(filter, named, date),
             }
-    }
-
-    /// Whether an undated filter has bits that only this expulsion explains, or the stamps from its date on. A maker of
-    /// protocol 22 puts those in too.
-    fn is_true_hit(&self, filter: u64, named: Target, date: Option<u32>) -> bool {
-        let is_since = |it: &&Verified| date.is_some() && it.stamped() >= date;
-        let (mut stamps, rest): (Vec<_>, Vec<_>) = self.all.values().partition(is_since);
-        stamps.sort_by_key(|it| it.stamped());
-        let own = bits_of(&named) | filter_of(stamps.into_iter().take_while(|it| is_in(filter, &it.named)));
-        let others = rest.into_iter().chain(self.covered.values());
-        let free = !filter_of(others.filter(|it| it.named != named && is_in(filter, &it.named)));
-        let [telling, set, free] = [own & free, filter & free, free].map(u64::count_ones);
-        // Any further bits are of expulsions that are no longer kept, which may have set the telling ones too.
-        let chance: f64 = (0..telling).map(|taken| f64::from(set - taken) / f64::from(free - taken)).product();
-        telling > 0 && (set == telling || chance < MAX_FALSE_HITS)
     }
 
     /// A Bloom filter, short enough for an invite. With ten in it, it takes one in twenty others for its own.

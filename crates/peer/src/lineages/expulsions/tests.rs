@@ -16,7 +16,7 @@ impl Family {
 }
 
 fn entrant(key: u32, filter: u64, last_expulsion: Option<u32>) -> Entrant<'static> {
-    Entrant { key: identity(key).id(), came_by: &[], filter, last_expulsion, maker: None }
+    Entrant { key: identity(key).id(), came_by: &[], filter, last_expulsion, follows_undated: false, maker: None }
 }
 
 #[test]
@@ -115,14 +115,15 @@ fn no_older_invite_passes_for_a_pardon_and_each_later_one_does_whatever_the_cloc
 }
 
 #[test]
-#[should_panic(expected = "known issue K17: an older invite passes")]
 fn nor_does_one_if_the_expulsion_has_no_stamp() {
     let (family, mut set) = (Family::new(), Expulsions::default());
     for guest in 1..60 {
         let older = entrant(guest, set.filter(), set.last_date());
         set.merge(&family.0, &[family.expel(0, &[guest])]);
-        assert!(set.unpardoned(older).is_some(), "known issue K17: an older invite passes");
+        assert!(set.unpardoned(older).is_some());
     }
+    let later = |guest| Entrant { follows_undated: true, ..entrant(guest, set.filter(), set.last_date()) };
+    assert!((1..60).all(|guest| set.unpardoned(later(guest)).is_none()));
 }
 
 /// As a maker of protocol 22 writes it, to whom a stamp is an expulsion like any other.
@@ -162,17 +163,6 @@ fn an_undated_invite_pardons_the_twelve_before_it_and_none_after() {
     let pardons = |guest: usize, filter| set.unpardoned(entrant(guest as u32, filter, None)).is_none();
     assert!((1..=12).all(|guest| pardons(guest, filters[12])));
     assert!((1..=40).all(|guest| filters[..guest].iter().all(|&older| !pardons(guest, older))));
-}
-
-#[test]
-#[should_panic(expected = "known issue 488: a later invite is refused")]
-fn an_undated_invite_pardons_after_any_number_of_expulsions() {
-    let (family, mut set) = (Family::new(), Expulsions::default());
-    for guest in 1..60 {
-        expel_with_a_stamp(&mut set, &family, guest);
-        let later = entrant(guest, undated_filter(&set), None);
-        assert!(set.unpardoned(later).is_none(), "known issue 488: a later invite is refused");
-    }
 }
 
 #[test]
