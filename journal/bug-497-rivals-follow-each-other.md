@@ -23,3 +23,10 @@ The cost: friends who all prefer the later rival must refound it, which raises i
 Refusing every such invite would also stop the founder who alone moves, so that was not done.
 
 **Tests.** `rivals::` in `crates/node/tests/processes`, and the card's in `web/test/cards.test.ts`.
+
+## The rest
+
+A successor's secret now begins with four fixed bytes and the date of its founding, so an invite shows the rank. `join` refuses the way down without any news, and the expected failure is an ordinary test.
+A new field of `World` would have changed the encoding of invites. The secret keeps 192 random bits. If an earlier release founded either rival and there is no news, `join` refuses both ways for a peer whose votes are needed, until the peers have met.
+
+The same rank now orders the successors that `status`, `follow` and the launcher offer (572). They had been in the order of their founders' depth in the tree of invites. `of_two_successors_the_one_that_goes_on_is_offered_first` shows it.

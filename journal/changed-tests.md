@@ -983,3 +983,7 @@ Those are all of `followers::`, `inheritance::a_takeover_that_no_cell_has_taken_
 
 No second reader yet. A ban by a moderator who is cut off is now [not confirmed](rulings-in-the-root.md). So the stories of `dismissals::` that make one demand that error, and keep their other checks. The expected failure of K12 is replaced by six stories.
 Three tests went with the peers of protocol 22 that they imitated: the expected failures of 487 and 488, and `order_races::the_founder_alone_patches_and_releases_through_a_root_that_does_not_know_the_request`.
+
+## Rivals without the news
+
+No second reader yet. `rivals::rivals_who_swap_invites_without_the_news_can_still_play` was an expected failure, and asked that either of the two saves. It now demands that the first founder's `join` is refused, and that both save in her world.

@@ -57,6 +57,8 @@ test("a backup is downloaded, and founds a second world in which the player has 
 
   await ada.fill("Found a world from a backup", { "World's title": "New Skyhaven" });
   await ada.page.locator("input[type=file]").setInputFiles(await download.path());
+  await button(ada.page, "Found it").click();
+  await ada.page.getByRole("dialog", { name: "Give that world up?" }).waitFor();
   await ada.submit();
   expect(await ada.say("I do", "-2")).toEqual({ player, chat: ["remember me", "I do"] });
   await ada.card("New Skyhaven").getByText("alone").waitFor();

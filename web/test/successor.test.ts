@@ -86,3 +86,34 @@ test("an invite to a successor says what following would leave behind, and the p
   await bo.post("worlds/1/play", null);
   expect((await bo.say("still here")).chat).toEqual(["ours", "played on", "still here"]);
 });
+
+test("a backup is tried out beside its running world, and founds a successor of that only after a warning", async () => {
+  const [ada, bo] = await twoFriends();
+  const { player } = await ada.say("before");
+  const [download] = await Promise.all([ada.page.waitForEvent("download"), ada.press("Skyhaven", "Back up")]);
+  await button(ada.page, "Close").click();
+  const choose = async (way: string) => {
+    await ada.fill(way, {});
+    await ada.page.locator("input[type=file]").setInputFiles(await download.path());
+  };
+  await ada.page.setViewportSize({ width: 390, height: 780 });
+  await choose("Try a backup out");
+  await ada.screenshot("rehearsal-form");
+  await ada.submit();
+  expect(await ada.say("only a test", "-2")).toEqual({ player, chat: ["before", "only a test"] });
+  await ada.card("Rehearsal").getByText("for you alone").waitFor();
+  await ada.screenshot("rehearsal-card");
+  await ada.press("Rehearsal", "Remove");
+  await ada.card("Rehearsal").waitFor({ state: "detached" });
+  expect(existsSync(ada.folder("-2"))).toBe(false);
+
+  await choose("Found a world from a backup");
+  await button(ada.page, "Found it").click();
+  await ada.page.getByRole("dialog", { name: "Give that world up?" }).getByText("still running").waitFor();
+  await ada.screenshot("successor-warning");
+  await ada.page.keyboard.press("Enter");
+  await button(ada.page, "Close").click();
+  expect((await bo.say("undisturbed")).chat).toEqual(["before", "undisturbed"]);
+  expect(existsSync(ada.folder("-2"))).toBe(false);
+  expect(await button(bo.page, "Follow").count()).toBe(0);
+});

@@ -12,6 +12,9 @@ use crate::{
     decode, encode,
 };
 
+/// Begins a secret whose next four bytes are a date, for which invites have no field. That leaves it 192 secret bits.
+const DATED: [u8; 4] = *b"from";
+
 /// Fixed when a world is founded.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "crate::ancestor::World", into = "crate::ancestor::World")]
@@ -75,6 +78,17 @@ impl World {
     pub fn succeeded_by(self, secret: [u8; 32]) -> Self {
         let ancestor = Some(Ancestor { id: self.id(), root: None });
         Self { secret, generation: self.generation.saturating_add(1), providers: None, ancestor, ..self }
+    }
+
+    /// The same successor, whose invites show this date of its founding, in seconds since 1970. It has no founder yet.
+    pub fn dated(mut self, date: u32) -> Self {
+        self.secret[..8].copy_from_slice([DATED, date.to_be_bytes()].as_flattened());
+        self
+    }
+
+    /// Only a successor with the old world's members has one, and none that an earlier release has founded.
+    pub fn date(&self) -> Option<u32> {
+        self.ancestor.and(self.secret.strip_prefix(&DATED))?.first_chunk().copied().map(u32::from_be_bytes)
     }
 
     /// The same successor, in which every lineage of its ancestor holds. `member` is any one of them.

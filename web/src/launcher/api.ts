@@ -24,6 +24,7 @@ export interface World {
   trouble: string | null;
   is_unused: boolean;
   has_moved: boolean;
+  is_rehearsal: boolean;
   about: { world: string; is_founder: boolean; port: number } | null;
   hosting: {
     cells: number;
@@ -42,7 +43,15 @@ export interface World {
 }
 
 export interface NewWorld {
-  origin: "found" | "backup" | "backup-as-newcomer" | { invite: string } | { follow: string } | { afresh: string };
+  origin:
+    | "found"
+    | "backup"
+    | "backup-as-newcomer"
+    | "backup-anyway"
+    | "rehearsal"
+    | { invite: string }
+    | { follow: string }
+    | { afresh: string };
   name: string;
   key: string | null;
   file_name?: string;
@@ -67,8 +76,8 @@ export interface Output {
 /** The launcher has ended, or this page was not opened by it. */
 export class Gone extends Error {}
 
-/** An invite leads to the successor of one of these worlds. The message says what following would leave behind. */
-export class WouldFollow extends Error {}
+/** Nothing was done, since the player must choose first. The message says what is at stake. */
+export class NeedsConsent extends Error {}
 
 async function send(method: string, path: string, body?: BodyInit): Promise<Response> {
   const headers = {
@@ -77,7 +86,7 @@ async function send(method: string, path: string, body?: BodyInit): Promise<Resp
   };
   const response = await fetch(`/api/${path}`, { method, headers, body }).catch(() => null);
   if (!response || response.status === 401) throw new Gone("Driftmoor is not running any more. Start it again");
-  if (response.status === 409) throw new WouldFollow(await response.text());
+  if (response.status === 409) throw new NeedsConsent(await response.text());
   if (!response.ok) throw new Error(await response.text());
   return response;
 }

@@ -97,6 +97,7 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
     show({ title: "Play here after all?", body });
   }
 
+  const isReal = !world.is_unused && !world.is_rehearsal;
   const [tone, state] = stateOf(world);
   const button = (words: string, work: () => Promise<unknown>, kind = "plain") => (
     <button class={kind} disabled={busy} onClick={act(work)}>
@@ -109,6 +110,11 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
       <div>
         <h2>{titleOf(world)}</h2>
         <p class={`state ${tone}`}>{state}</p>
+        {world.is_rehearsal && (
+          <p class="note">
+            This is a copy of a backup, for you alone. What you play here is deleted when you remove it.
+          </p>
+        )}
         {hosting?.verdict && (
           <p class={tone === "hosting" && /^Friends can /.test(hosting.verdict) ? "note good" : "note"}>
             {hosting.verdict}
@@ -145,12 +151,12 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
         <Failure words={error || world.trouble || hosting?.turned_away || null} />
         <footer>
           {about && !world.has_moved && button("Play", play, "primary")}
-          {hosting && !world.is_unused && button("Invite", invite)}
-          {about && !world.is_unused && button("Back up", backUp)}
-          {hosting && button("Check-up", checkUp)}
-          {about && button("Settings", async () => show("settings"))}
+          {hosting && isReal && button("Invite", invite)}
+          {about && isReal && button("Back up", backUp)}
+          {hosting && !world.is_rehearsal && button("Check-up", checkUp)}
+          {about && !world.is_rehearsal && button("Settings", async () => show("settings"))}
           {world.life === "running" && button("Leave", () => api.leave(number))}
-          {world.is_unused && button("Remove", () => api.remove(number))}
+          {!isReal && button("Remove", () => api.remove(number))}
         </footer>
       </div>
       {shown === "settings" ? (

@@ -6,7 +6,7 @@ import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import * as api from "./api";
 import { Dialog, Failure, Field, titleOf, useWork } from "./parts";
 
-export type Way = "found" | "join" | "backup";
+export type Way = "found" | "join" | "backup" | "rehearsal";
 
 const WAYS: Record<Way, { title: string; verb: string; about: string }> = {
   found: {
@@ -22,7 +22,13 @@ const WAYS: Record<Way, { title: string; verb: string; about: string }> = {
   backup: {
     title: "Found a world from a backup",
     verb: "Found it",
-    about: "For when a world cannot go on. This is its successor, with the same things, and friends can follow.",
+    about: `Only for a world that cannot go on. All its players are told that this one succeeds it, and that cannot be
+      taken back. To see what a backup holds, choose “Try a backup out” instead.`,
+  },
+  rehearsal: {
+    title: "Try a backup out",
+    verb: "Try it out",
+    about: "You play in a copy, alone. Nobody is told, the real world is not touched, and you can remove the copy.",
   },
 };
 const UPLOADS = {
@@ -51,39 +57,61 @@ const UNSET: api.Settings = {
 export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]; close: () => void }) {
   const [avatar, setAvatar] = useState("");
   const [rejoined, setRejoined] = useState<api.World>();
-  const [choice, setChoice] = useState<{ loss: string; follow: api.NewWorld }>();
+  const [choice, setChoice] = useState<{ words: string; go: () => Promise<unknown> }>();
   const next = useRef(close);
   const [mayRejoin] = useState(way === "join" && worlds.length > 0);
+  const hasFile = way === "backup" || way === "rehearsal";
   async function add(form: FormData) {
     const name = String(form.get("name")).trim();
     if (!VISIBLE.test(name) || new TextEncoder().encode(name).length > limits.MAX_NAME) {
       throw new Error(`a name has 1 to ${limits.MAX_NAME} letters, and fewer if they are not plain ones`);
     }
     localStorage.setItem("name", name);
-    if (way === "backup") await api.upload(form.get("backup") as File);
+    const upload = async () => void (hasFile && (await api.upload(form.get("backup") as File)));
+    await upload();
     const oldKey = async () => (await api.ask(Number(avatar), "key-for-successor")).out;
     const key = avatar === "key" ? String(form.get("key")) : Number(avatar) ? await oldKey() : null;
     const origin =
       way === "join" ? { invite: String(form.get("invite")) } : avatar === "new" ? "backup-as-newcomer" : way;
     const file_name = (form.get("backup") as File | null)?.name;
-    const wanted: api.NewWorld = { origin, name, key, file_name, settings: settingsIn(form) };
+    const settings = way === "rehearsal" ? { ...UNSET, title: "Rehearsal", "map-port": "never" } : settingsIn(form);
+    const wanted: api.NewWorld = { origin, name, key, file_name, settings };
     try {
       const number = await api.add(wanted);
       const rejoined = worlds.find((world) => world.number === number && !world.is_unused);
       next.current = rejoined ? () => setRejoined(rejoined) : close;
     } catch (error) {
-      if (!(error instanceof api.WouldFollow)) throw error;
-      const follow = { ...wanted, origin: { follow: String(form.get("invite")) } };
-      next.current = () => setChoice({ loss: error.message, follow });
+      if (!(error instanceof api.NeedsConsent)) throw error;
+      const agreed = way === "join" ? { follow: String(form.get("invite")) } : "backup-anyway";
+      const go = () => upload().then(() => api.add({ ...wanted, origin: agreed }));
+      next.current = () => setChoice({ words: error.message, go });
     }
+  }
+  if (choice && hasFile) {
+    const about = `A successor tells all its players to leave it, and that cannot be taken back. What they play there
+      from now on is not in yours. Close this to leave it as it is.`;
+    return (
+      <Form
+        key="succeed"
+        title="Give that world up?"
+        verb="Found its successor"
+        about=""
+        close={close}
+        submit={choice.go}
+      >
+        {/* It takes the focus, so that a second press of Enter founds nothing. */}
+        <p class="note successor" tabIndex={0}>
+          {choice.words} {about}
+        </p>
+      </Form>
+    );
   }
   if (choice) {
     const about = `This invite is to the successor of one of your worlds. Following puts it in that one's place, and
       keeps the old files in your data folder. Close this to stay where you are.`;
-    const follow = () => api.add(choice.follow);
     return (
-      <Form key="follow" title="Follow to the successor?" verb="Follow" about={about} close={close} submit={follow}>
-        <p class="note successor">{choice.loss}</p>
+      <Form key="follow" title="Follow to the successor?" verb="Follow" about={about} close={close} submit={choice.go}>
+        <p class="note successor">{choice.words}</p>
       </Form>
     );
   }
@@ -100,7 +128,7 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
   return (
     <Form {...WAYS[way]} close={() => next.current()} submit={add}>
       {way === "join" && <InviteField />}
-      {way === "backup" && (
+      {hasFile && (
         <Field label="Backup">
           <input name="backup" type="file" required />
         </Field>
@@ -125,7 +153,9 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
           <input name="key" required autocomplete="off" spellcheck={false} />
         </Field>
       )}
-      <SettingsFields settings={mayRejoin ? { ...UNSET, "max-upload": AS_BEFORE, "max-disk": AS_BEFORE } : UNSET} />
+      {way !== "rehearsal" && (
+        <SettingsFields settings={mayRejoin ? { ...UNSET, "max-upload": AS_BEFORE, "max-disk": AS_BEFORE } : UNSET} />
+      )}
     </Form>
   );
 }

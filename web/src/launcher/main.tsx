@@ -75,6 +75,9 @@ function Launcher() {
         <span>
           Closing this tab leaves your worlds running. Quit before you switch off, so that friends need not wait.
         </span>
+        <button class="link" onClick={() => setWay("rehearsal")}>
+          Try a backup out
+        </button>
         <button class="link" onClick={() => setWay("backup")}>
           Found a world from a backup
         </button>

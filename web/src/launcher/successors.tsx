@@ -40,7 +40,12 @@ export function Successors({ world, refresh }: { world: api.World; refresh: () =
     </>
   );
   const successors = hosting?.successors ?? [];
-  const mayFound = hosting && !hosting.turned_away && !world.is_unused && successors.every(([, , isRival]) => isRival);
+  const mayFound =
+    hosting &&
+    !hosting.turned_away &&
+    !world.is_unused &&
+    !world.is_rehearsal &&
+    successors.every(([, , isRival]) => isRival);
   const why = hosting?.restored && hosting.restored !== "contested" && WHY[hosting.restored];
   const offersAny = successors.length > 0 || (mayFound && (why || hosting.waiting.length > 0));
   if (busy) return <p class="note">Moving to the successor…</p>;

@@ -59,6 +59,7 @@ pub struct Refounding {
     clocks: (Key, Bytes),
     /// Whether it has the moderators' inbox, as of the newest copy of that cell.
     has_inbox: bool,
+    is_rehearsal: bool,
 }
 
 /// Reads and checks everything.
@@ -140,8 +141,14 @@ impl Refounding {
             clocks,
             has_inbox,
             is_outdated: false,
+            is_rehearsal: false,
             collected: None,
         })
+    }
+
+    /// For a world that no friend is to join.
+    pub fn for_a_rehearsal(self) -> Self {
+        Self { is_rehearsal: true, ..self }
     }
 
     pub fn world(&self) -> World {
@@ -239,6 +246,7 @@ impl Refounding {
         let friends = match self.inherited {
             Some(_) if self.sources.iter().all(|it| it.own_records.is_empty()) => format!("{FOLLOW} {NO_EXPULSIONS}"),
             Some(_) => FOLLOW.into(),
+            None if self.is_rehearsal => "None can join a rehearsal.".into(),
             None => INVITE.into(),
         };
         sheet.section("Friends", wrap(&friends));

@@ -121,6 +121,15 @@ enum Command<P: Play> {
         #[command(flatten)]
         options: Options,
     },
+    /// Try a backup out, in a copy of its world for you alone. Nobody is told, and the copy is deleted when you quit
+    Rehearse {
+        /// Backups or data folders. You play with the key of --dir, which is only read
+        #[arg(required = true, value_name = "FILE")]
+        from: Vec<PathBuf>,
+        /// Also quit when standard input ends
+        #[arg(long)]
+        leave_with_input: bool,
+    },
     /// Go on with your avatar in the successor that a friend has founded. `status` says what you would lose. A running peer
     /// moves there, and otherwise this hosts it in the foreground. Nothing is erased
     Follow {
@@ -247,6 +256,9 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         }
         Command::Run(options) => Hosting::new(app, &dir, options).run(Start::Run).await?,
         Command::Refound { from, consent, options } => founding::refound(app, &dir, &from, consent, options).await?,
+        Command::Rehearse { from, leave_with_input } => {
+            succession::rehearsal::rehearse(app, &dir, &from, leave_with_input).await?
+        }
         Command::Follow { world, options } => succession::follow(app, &dir, world.as_deref(), options).await?,
         Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
         Command::Moderation(command) => print(&command.run::<P>(&dir).await?),

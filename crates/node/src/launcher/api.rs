@@ -19,7 +19,7 @@ use serde::Deserialize;
 use super::folders::{Number, Settings};
 use super::parting::{Move, take_the_move_back};
 use super::peers::Output;
-use super::successors::{Step, WouldFollow};
+use super::successors::{Step, WouldFollow, WouldSucceed};
 use super::worlds::{Listing, NewWorld};
 use super::{Launcher, PAGE};
 use crate::http::listener::Caller;
@@ -37,9 +37,14 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
     }
 }
 
+/// The player must choose before anything is done.
+fn is_a_question(error: &anyhow::Error) -> bool {
+    error.is::<WouldFollow>() || error.is::<WouldSucceed>()
+}
+
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        let code = if self.0.is::<WouldFollow>() { StatusCode::CONFLICT } else { StatusCode::UNPROCESSABLE_ENTITY };
+        let code = if is_a_question(&self.0) { StatusCode::CONFLICT } else { StatusCode::UNPROCESSABLE_ENTITY };
         (code, format!("{:#}", self.0)).into_response()
     }
 }
@@ -107,7 +112,7 @@ async fn list(State(launcher): Shared) -> Json<Vec<Listing>> {
 
 async fn add(State(launcher): Shared, Json(new): Json<NewWorld>) -> Answer<Number> {
     let (upload, chosen) = (launcher.upload().display().to_string(), format!("“{}”", new.file_name));
-    let renamed = move |error: anyhow::Error| match error.is::<WouldFollow>() {
+    let renamed = move |error: anyhow::Error| match is_a_question(&error) {
         true => error,
         false => anyhow::anyhow!(format!("{error:#}").replace(&upload, &chosen)),
     };

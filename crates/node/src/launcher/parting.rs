@@ -65,9 +65,13 @@ impl Launcher {
         Ok(Folder::lock(&dir)?.save(MOVED_FILE, &[])?)
     }
 
-    /// For a join that has led to nothing.
+    /// For a join that has led to nothing, or a rehearsal.
     pub async fn remove(&self, number: Number) -> Result<()> {
         let (_turn, dir) = (self.turn.lock().await, self.folder(number)?);
+        if super::successors::is_rehearsal(&dir) {
+            self.stop_for_good(number).await?;
+            return Ok(std::fs::remove_dir_all(dir)?);
+        }
         ensure!(is_unused(&dir), "you have got into this world, so it stays on the list");
         self.set_aside(number).await
     }

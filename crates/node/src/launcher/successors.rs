@@ -1,8 +1,8 @@
-//! Founding a successor, following one, and finding the avatar for it.
+//! Founding a successor, following one, finding the avatar for it, and trying a backup out.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, bail, ensure};
 use game::Game;
 use peer::succession::Inheritance;
 use serde::Deserialize;
@@ -13,8 +13,16 @@ use super::Launcher;
 use super::folders::{Folders, Number};
 use super::peers::{Life, Output, becomes_free};
 use crate::Client;
+use crate::http::luggage::Luggage;
+use crate::key::Exported;
 use crate::reports::successors::describe;
+use crate::succession::founding::STILL_RUNS;
 use crate::succession::news;
+
+/// In the folder of a backup that is being tried out.
+pub const REHEARSAL_FILE: &str = "rehearsal";
+/// What such a folder is founded with. It calls nobody, and nobody can call it.
+pub const REHEARSAL_OPTIONS: [&str; 4] = ["--local", "--listen=127.0.0.1:0", "--dht=off", "--lan=off"];
 
 pub const NO_KEY: &str = "this machine has no key for that world, and a backup holds none. Under “Avatar”, choose “One from \
     another machine” and paste your secret key to get your avatar back, or choose a new avatar";
@@ -39,7 +47,50 @@ impl std::fmt::Display for WouldFollow {
     }
 }
 
+/// A successor of a world that may still be played in needs the player's consent.
+#[derive(Debug)]
+pub struct WouldSucceed(&'static str);
+
+impl std::fmt::Display for WouldSucceed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.0)
+    }
+}
+
+/// The same, if that is why `refound` has failed.
+pub(super) fn as_question(error: anyhow::Error) -> anyhow::Error {
+    let words = "That world is still running: friends are playing in it, or hosting it.";
+    if error.to_string().contains(STILL_RUNS) { anyhow::anyhow!(WouldSucceed(words)) } else { error }
+}
+
+pub(super) fn is_rehearsal(dir: &Path) -> bool {
+    dir.join(REHEARSAL_FILE).exists()
+}
+
 impl Launcher {
+    /// The player's key in the world of the uploaded backup, if a folder here has it.
+    pub(super) fn key_for_upload(&self) -> Result<Option<(Number, Exported)>> {
+        let world = Source::open(&self.upload(), self.app.game)?.world;
+        Ok(self.folders.find(world, self.app.game, None).and_then(|number| {
+            let old = self.folders.path(number);
+            let identity = store::read_identity(&old).ok()??;
+            Some((number, Exported { identity, luggage: Luggage::pack(&old, Some(world.seed)) }))
+        }))
+    }
+
+    /// It is asked before any friend is, since a second peer with that folder's key would disturb the world.
+    pub(super) async fn refuse_to_succeed(&self, number: Number) -> Result<()> {
+        if self.peers.life(number) != Life::Running {
+            bail!(WouldSucceed("You have that world on this machine, and it may still open."));
+        }
+        let status = Client::in_folder(&self.folders.path(number)).await?.status().await?;
+        ensure!(
+            !status.waiting.is_empty() || status.restored.is_some(),
+            WouldSucceed("That world is still running, on this machine.")
+        );
+        Ok(())
+    }
+
     /// Only the successor's own news says what it lacks, so the old world is hosted until that comes. The caller has the turn.
     pub(super) async fn cost_of_following(&self, number: Number, successor: &World) -> WouldFollow {
         let (dir, id) = (self.folders.path(number), successor.id());

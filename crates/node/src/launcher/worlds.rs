@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use client::Address;
 use protocol::{Admission, Cause, Restored, Role, Status, Trouble};
 use serde::{Deserialize, Serialize};
-use store::{Folder, Source};
+use store::Folder;
 use tokio::process::Command;
 use tokio::time::timeout;
 use wire::Invite;
@@ -17,10 +17,10 @@ use super::Launcher;
 use super::folders::{Number, Settings, Undo};
 use super::parting;
 use super::peers::{Life, becomes_free};
+use super::successors::{NO_KEY, REHEARSAL_FILE, REHEARSAL_OPTIONS, as_question, is_rehearsal};
 use crate::Client;
 use crate::backup::refound::losses_in;
 use crate::founder::VERDICT;
-use crate::http::luggage::Luggage;
 use crate::key::Exported;
 use crate::picked_ports::PickedPorts;
 use crate::reports::silence::Silence;
@@ -46,6 +46,8 @@ pub struct Listing {
     is_unused: bool,
     /// The player has taken their avatar to another machine.
     has_moved: bool,
+    /// It is a backup that is being tried out, and may be removed.
+    is_rehearsal: bool,
     about: Option<About>,
     hosting: Option<Hosting>,
 }
@@ -105,6 +107,11 @@ enum Origin {
     /// The same, for one who has no key for it.
     #[serde(rename = "backup-as-newcomer")]
     BackupAsNewcomer,
+    /// The same as `Backup`, from a player who has been warned that its world may still be running.
+    #[serde(rename = "backup-anyway")]
+    BackupAnyway,
+    /// The same backup, to try it out. Nobody is told.
+    Rehearsal,
 }
 
 impl Launcher {
@@ -134,6 +141,7 @@ impl Launcher {
             trouble,
             is_unused: parting::is_unused(&dir),
             has_moved: parting::has_moved(&dir),
+            is_rehearsal: is_rehearsal(&dir),
             about,
             hosting: hosting.and_then(Result::ok),
         }
@@ -149,9 +157,8 @@ impl Launcher {
         if waiting.is_empty() && status.hosted.is_empty() && status.admission == Admission::Admitted {
             waiting.extend(silence.map(|it| it.sentence(&Reader::Launcher)));
         }
-        // Those for whom it waits may well be online, in the successor.
-        if status.successors.iter().any(|it| !it.is_rival) {
-            waiting.clear();
+        if !waiting.is_empty() && status.successors.iter().any(|it| !it.is_rival) {
+            waiting.push("Those for whom it waits may have gone on to the successor.".into());
         }
         Ok(Hosting {
             cells: status.hosted.len(),
@@ -203,19 +210,25 @@ impl Launcher {
                 }
             }
             Origin::BackupAsNewcomer => _ = command.args(["new", "--from"]).arg(self.upload()),
-            Origin::Backup => {
+            Origin::Backup | Origin::BackupAnyway => {
                 command.args(["refound", "--from"]).arg(self.upload());
-                let world = Source::open(&self.upload(), game)?.world;
-                key = key.or_else(|| {
-                    let old = self.folders.path(self.folders.find(world, game, None)?);
-                    let identity = store::read_identity(&old).ok()??;
-                    Some(Exported { identity, luggage: Luggage::pack(&old, Some(world.seed)) })
-                });
-                ensure!(key.is_some(), super::successors::NO_KEY);
+                let (number, own) = self.key_for_upload()?.unzip();
+                key = key.or(own);
+                ensure!(key.is_some(), NO_KEY);
+                if matches!(new.origin, Origin::BackupAnyway) {
+                    command.arg("--even-if-running");
+                } else if let Some(number) = number {
+                    self.refuse_to_succeed(number).await?;
+                }
+            }
+            Origin::Rehearsal => {
+                command.args(["new", "--from"]).arg(self.upload()).args(REHEARSAL_OPTIONS);
+                key = key.or(self.key_for_upload()?.map(|(_, own)| own));
             }
         }
+        let is_rehearsal = matches!(new.origin, Origin::Rehearsal);
         command.arg(name);
-        command.args(self.listen.map(|addr| format!("--listen={addr}")));
+        command.args(self.listen.filter(|_| !is_rehearsal).map(|addr| format!("--listen={addr}")));
 
         let number = self.folders.unused();
         let started = self.start_new(number, &new.settings, key, &mut command).await;
@@ -223,7 +236,11 @@ impl Launcher {
         if started.is_err() && self.peers.life(number) != Life::Running && !self.folders.holds_a_world(number) {
             let _ = std::fs::remove_dir_all(self.folders.path(number));
         }
-        started.map(|()| number)
+        started.map_err(as_question)?;
+        if is_rehearsal {
+            std::fs::write(self.folders.path(number).join(REHEARSAL_FILE), [])?;
+        }
+        Ok(number)
     }
 
     /// What the form has left blank stays as it was.

@@ -9,8 +9,8 @@ use peer::backup::Survey;
 use peer::succession::{Holdings, Inheritance};
 use protocol::Restored;
 use store::{Folder, Profile, Seed, Source};
-use tokio::time::Instant;
-use wire::{Contact, Identity};
+use tokio::time::{Instant, timeout};
+use wire::{CellId, Contact, Identity};
 
 use super::{Old, moved_to, say_where};
 use crate::Client;
@@ -31,6 +31,12 @@ const LOOK_ROUND: Duration = Duration::from_secs(2);
 const COLLECTED_FILE: &str = "collected-from-friends";
 /// In a folder that has only a key, for as long: a data folder of the old world, from which to ask.
 const VISITORS_DIR: &str = "visiting-friends";
+/// For the root cell to be found, and to commit an entry.
+const SIGN_OF_LIFE: Duration = Duration::from_secs(5);
+
+/// The launcher knows the refusal by these words, and asks its player.
+pub const STILL_RUNS: &str = "that world is still running. A successor tells all its players to leave it, and that cannot be \
+    taken back";
 
 /// What the player agrees to.
 #[derive(Clone, Copy, clap::Args)]
@@ -45,6 +51,11 @@ pub struct Consent {
     /// Even without all that the friends in reach have, or without the old world's members
     #[arg(long)]
     partial: bool,
+    // Gains a successor of a world that could go on; there is nothing to measure. Off, since every friend is then told
+    // to leave that world, for good. Give it once they have agreed. See journal/bug-568-rehearsal.md.
+    /// With --from, even if that world is running. To try a backup out, use `rehearse` instead
+    #[arg(long)]
+    even_if_running: bool,
 }
 
 struct Founding<'a> {
@@ -157,7 +168,9 @@ impl Founding<'_> {
             let time = FIND_FRIENDS.saturating_sub(collect::uptime(&client).await?).max(LOOK_ROUND);
             let friends = collect::friends(&client, &inheritance.acquaintances(), Instant::now() + time).await?;
             self.read(None)?;
-            let collected = collect::collect(self.game, &client, friends, &sources, &self.collected()).await?;
+            let (is_alone, file) = (friends.is_empty(), self.collected());
+            let collecting = collect::collect(self.game, &client, friends, &sources, &file);
+            let (collected, ()) = tokio::try_join!(collecting, self.refuse_a_running_world(&client, is_alone))?;
             if let Some(lacks) = collected.lacks().filter(|_| !self.consent.partial) {
                 let advice = "Try again once that is mended, or name that friend's backup with --from";
                 bail!("nothing was changed, since a friend has not given all. {lacks} {advice}. {}", self.overrule());
@@ -166,6 +179,18 @@ impl Founding<'_> {
             Ok(Findings { collected, is_outdated: client.status().await?.restored == Some(Restored::Outdated) })
         };
         old.ask_its_peer(Start::Visit { hosts: self.holds_the_world }, ask).await
+    }
+
+    /// One who founds from a backup may only mean to try it out, and may have no peer that shows how the world is.
+    async fn refuse_a_running_world(&self, client: &Client, is_alone: bool) -> Result<()> {
+        if self.from.is_empty() || self.consent.even_if_running || is_alone && !self.holds_the_world {
+            return Ok(());
+        }
+        let commits = timeout(SIGN_OF_LIFE, client.audit(CellId(0))).await.is_ok_and(|audit| audit.is_ok());
+        let is_stuck = self.holds_the_world && !client.status().await?.waiting.is_empty();
+        let advice = "To try a backup out, run `driftmoor rehearse FILE`. To found a successor all the same, add --even-if-running";
+        ensure!(!commits || is_stuck, "nothing was changed, since {STILL_RUNS}. {advice}");
+        Ok(())
     }
 
     /// The peer has left by now. Its goodbye may have added to the copies, or brought an expulsion or a rival.

@@ -1,6 +1,7 @@
 //! A folder goes on in a successor, whether or not its peer is running: `driftmoor follow`, and the steps that `refound` shares.
 
 pub mod founding;
+pub mod rehearsal;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use peer::backup::Survey;
 use peer::succession::{Holdings, Inheritance};
-use protocol::{Obstacle, Successor};
+use protocol::Successor;
 use store::{Folder, Loan, Marks, Profile, Source};
 use tokio::time::{Instant, sleep, timeout};
 use wire::{Hash, Identity, Invite, World};
@@ -55,9 +56,10 @@ pub async fn follow(app: App, dir: &Path, chosen: Option<&str>, options: Options
         known = old.ask_its_peer(Start::Visit { hosts: true }, listen).await?;
     } else if old.was_running {
         // Its disk may be some seconds behind what it has shown its player.
-        let shown = old.client().await?.status().await?.successors;
+        let mut shown = old.client().await?.status().await?.successors;
         known.retain(|stored| shown.iter().all(|it| it.world != stored.world));
-        known.extend(shown);
+        shown.append(&mut known);
+        known = shown;
     }
     let all = Vec::from_iter(known.iter().map(successors::describe)).join(" ");
     let (open, closed): (Vec<_>, Vec<_>) =
@@ -124,7 +126,9 @@ pub async fn before_joining(
         if !old.was_running && old.successors()?.0.leads_to(&invite.world) {
             let ((_loan, folder, profile), (inheritance, known)) = (old.borrow().await?, old.successors()?);
             let news = known.iter().find(|it| it.world == invite.world.id());
-            news.into_iter().try_for_each(|it| old.check_that_nothing_is_stranded(it))?;
+            if inheritance.may_prevail_over(&invite.world) {
+                old.check_that_nothing_is_stranded(&invite.world, news)?;
+            }
             let mut profile = moved_to(invite.world, profile);
             if !inheritance.is_member_of(&invite.world) {
                 profile.invite = Some(invite.clone());
@@ -214,12 +218,24 @@ impl<'a> Old<'a> {
     }
 
     /// The players of a rival that gives way may be coming here, so one whose votes this world needs must not go there.
-    fn check_that_nothing_is_stranded(&self, rival: &Successor) -> Result<()> {
-        let is_needed = || {
-            let records = store::read_whole(self.dir).map(|all| Vec::from_iter(all.0)).unwrap_or_default();
-            peer::stored::is_only_copy(&records) || peer::stored::cells_that_depend_on(&records) > 0
+    fn check_that_nothing_is_stranded(&self, rival: &World, news: Option<&Successor>) -> Result<()> {
+        let records = store::read_whole(self.dir).map(|all| Vec::from_iter(all.0)).unwrap_or_default();
+        if !peer::stored::is_only_copy(&records) && peer::stored::cells_that_depend_on(&records) == 0 {
+            return Ok(());
+        }
+        if let Some(news) = news {
+            self.check_way_to(news)?;
+        }
+        let which = match [rival, &self.world].iter().all(|it| it.date().is_some()) {
+            true => "Yours was founded first, so it is the one that goes on: give them your invite instead.",
+            false => {
+                "Your peers must meet to tell which goes on, so run yours while they play, and see `driftmoor status`."
+            }
         };
-        if rival.obstacle == Some(Obstacle::GivesWay) && is_needed() { self.check_way_to(rival) } else { Ok(()) }
+        bail!(
+            "nothing was changed, since that invite is to another successor of the same world, and yours would stop without \
+             you. {which} If you all prefer theirs, have one of them run `refound --anyway`, and follow that"
+        )
     }
 
     /// If none is running, one is started, which runs until the folder is [borrowed](Self::borrow).

@@ -34,6 +34,7 @@ mod patches;
 mod permissions;
 mod players;
 mod proxy;
+mod rehearsals;
 mod releases;
 mod restores;
 mod rivals;

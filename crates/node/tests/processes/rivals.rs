@@ -17,12 +17,16 @@ const BO: usize = 1;
 
 /// Ada founds hers first. All are offline, and anybody else is in the old world.
 async fn rivals_who_have_not_met(size: usize) -> World {
+    rivals_founded_by(size, [ADA, BO]).await
+}
+
+async fn rivals_founded_by(size: usize, founders: [usize; 2]) -> World {
     let mut world = World::of(size).await;
     world.settled(ADA).await;
     for peer in (0..size).rev() {
         world.stop(peer, Signal::TERM).await;
     }
-    for peer in [ADA, BO] {
+    for peer in founders {
         world.start(peer, &["refound"]);
         world.reconnect_in_successor(peer).await;
         say(&world, peer, &format!("founded by {peer}")).await;
@@ -135,7 +139,6 @@ async fn the_later_of_two_rivals_goes_on_once_it_is_refounded() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "neither successor saves")]
 async fn rivals_who_swap_invites_without_the_news_can_still_play() {
     let (mut world, mut invites) = (rivals_who_have_not_met(2).await, Vec::new());
     for peer in [BO, ADA] {
@@ -143,11 +146,24 @@ async fn rivals_who_swap_invites_without_the_news_can_still_play() {
         invites.push(eventually("an invite", async || world.client(peer).invite().await.ok()).await);
         world.stop(peer, Signal::TERM).await;
     }
-    for peer in [ADA, BO] {
-        world.start(peer, &["join", &invites[peer]]);
-        world.reconnect_in_successor(peer).await;
+    world.start(BO, &["join", &invites[BO]]);
+    assert_fails(world.cli(ADA, &["join", &invites[ADA]]).await, 1, "Yours was founded first");
+    world.start(ADA, &["run"]);
+    world.reconnect_in_successor(BO).await;
+    say(&world, BO, "together").await;
+    say(&world, ADA, "at last").await;
+    assert_eq!(chat(&world, ADA).await, ["founded by 0", "together", "at last"]);
+}
+
+#[tokio::test]
+async fn of_two_successors_the_one_that_goes_on_is_offered_first() {
+    // Ada is nearer to the root of the tree of invites, by which the news is kept.
+    let (mut world, cy) = (rivals_founded_by(3, [BO, ADA]).await, 2);
+    for peer in [ADA, BO, cy] {
+        world.start(peer, &["run"]);
     }
-    let (ada, bo) = tokio::join!(world.cli(ADA, &["act", "say", "hello"]), world.cli(BO, &["act", "say", "hello"]));
-    drop(world);
-    assert!(ada.code == 0 || bo.code == 0, "neither successor saves");
+    let both = async || world.client(cy).status().await.ok().filter(|it| it.successors.len() == 2);
+    let first = eventually("news of both", both).await.successors.remove(0);
+    assert_eq!(first.founder, world.client(BO).player());
+    assert_fails(world.cli(cy, &["follow"]).await, 1, &format!("`driftmoor follow {:.8}`", first.world));
 }

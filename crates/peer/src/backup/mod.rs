@@ -100,12 +100,6 @@ impl Snapshot {
         Self::of_entries(cell, group, Vec::from_iter(group.entries().cloned()))
     }
 
-    /// The highest genuine order that is committed in it.
-    pub(crate) fn order(&self, world: &wire::World) -> Option<wire::Order> {
-        let orders = crate::cell::orders_in(&self.checkpoint, self.entries.iter().take(self.committed));
-        orders.into_iter().filter(|it| it.is_genuine(world)).max_by_key(wire::Order::rank)
-    }
-
     fn of_entries(cell: CellId, group: &Group, entries: Vec<Entry>) -> Option<Self> {
         let (checkpoint, committed) = (group.checkpoint().clone(), group.history().count());
         Self { cell, checkpoint, entries, committed, openings: None }.redacted()

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use protocol::{Refusal, Reply, STILL_FETCHING, Tag};
-use wire::{Bytes, Contact, Order, PeerId, Rank, Time};
+use wire::{Bytes, Contact, Order, Rank, Time};
 
 use super::filing::Handover;
 use super::orders::Patch;

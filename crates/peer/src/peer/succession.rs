@@ -20,8 +20,10 @@ impl Peer {
     }
 
     pub(super) fn is_concerned_by(&self, message: &Message) -> bool {
-        use Message::{Admission, Bans, Chunk, Copies, Friends, Order, Overlay, Successor};
+        use Message::{Admission, Bans, Chunk, Copies, Friends, Order, Overlay, Route, Successor};
         !self.is_visitor
+            // By these it finds out whether the world still runs.
+            || matches!(message, Route(..) | Message::Answer(..))
             || matches!(
                 message,
                 Overlay(_) | Admission(_) | Bans(_) | Order(_) | Friends { .. } | Successor(_) | Copies(_) | Chunk(..)

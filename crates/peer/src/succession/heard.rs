@@ -11,7 +11,7 @@ use wire::{Blob, Bytes, CellId, Contact, Lineage, PeerId, Set, Time, Version, Wo
 
 use super::Holdings;
 use super::announcer::reminder;
-use super::rivals::Ancestors;
+use super::rivals::{Ancestors, best_first};
 use crate::Effect;
 use crate::backup::Tip;
 use crate::disk::Record;
@@ -231,7 +231,7 @@ impl Heard {
         };
         let knows_the_loss = self.has_read_all && !self.awaits_copies;
         let is_shown = |it: &&Verified| (knows_the_loss || it.shared.is_some()) && net.lineages.is_admitted(net.me.id);
-        let shown = Vec::from_iter(self.notices(&net.lineages).filter(is_shown));
+        let shown = best_first(self.notices(&net.lineages).filter(is_shown));
         shown.iter().map(|it| describe(it, self.ancestors.obstacle(it, &shown), net.me.id, &holdings())).collect()
     }
 }

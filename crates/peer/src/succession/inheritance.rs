@@ -9,7 +9,7 @@ use wire::{Bytes, CellId, Contact, Hash, Identity, Lineage, Order, PeerId, Set, 
 
 use super::announcer::{Announcement, MAX_PEERS};
 use super::heard::{Heard, Verified, describe};
-use super::rivals::Ancestors;
+use super::rivals::{Ancestors, best_first};
 use super::{Holdings, LeftBehind, Sharing, age_of};
 use crate::Key;
 use crate::authority::Authority;
@@ -93,7 +93,9 @@ impl Inheritance {
     fn announce(&self, new: &mut NewWorld, founder: &Identity, name: &str, date: Duration) -> Option<Records> {
         let lineage = self.lineage().filter(|_| !self.is_out())?;
         let providers = self.world.providers.filter(|_| self.each(Record::Providers).next().is_some());
-        new.world = World { providers, ..new.world }.with_members_of(lineage);
+        new.world = World { providers, ..new.world }
+            .dated(date.as_secs().try_into().unwrap_or(u32::MAX))
+            .with_members_of(lineage);
         new.keep_guests();
         let news = News {
             successor: new.world,
@@ -116,8 +118,15 @@ impl Inheritance {
     /// Those that this key's peer has heard of.
     pub fn successors(&self, holdings: &Holdings) -> Vec<Successor> {
         let (notices, ancestors) = (self.notices(), Ancestors::load(self.each(Record::Announcements).next()));
-        let all = Vec::from_iter(&notices);
+        let all = best_first(&notices);
         all.iter().map(|it| describe(it, ancestors.obstacle(it, &all), self.me, holdings)).collect()
+    }
+
+    /// Whether a `world` that this one [leads to](Self::leads_to) is a rival whose players may be told to come here.
+    /// It needs no news of that world.
+    pub fn may_prevail_over(&self, world: &World) -> bool {
+        let news = self.notices().into_iter().map(|it| it.notice.news).find(|it| it.successor == *world);
+        Ancestors::load(self.each(Record::Announcements).next()).may_prevail(&self.world, world, news.map(|it| it.date))
     }
 
     /// Even if its founder has been shut out since.

@@ -1,7 +1,7 @@
 //! A rival is another successor of a world that this one succeeds. Its news is signed for that earlier world.
 //!
 //! A follower brings no cell, so two rivals whose players followed each other would both be left empty. Players therefore
-//! follow only towards the higher [`rank`], which both sides read from the same signed news.
+//! follow only towards the higher [`rank`], which both sides read from the same signed news, or from an invite.
 
 use std::cmp::Reverse;
 
@@ -12,9 +12,20 @@ use super::announcer::Announcement;
 use super::heard::Verified;
 use crate::message::{News, Notice};
 
-/// The latest generation prevails, and within it the first to be founded.
+/// The latest generation prevails, and within it the first to be founded. Only if the world has no date does the `news`'s count.
+fn rank_of(world: &World, news: Option<u64>) -> Option<impl Ord + use<>> {
+    Some((world.generation, Reverse(world.date().map(u64::from).or(news)?), world.id()))
+}
+
 fn rank(news: &News) -> impl Ord + use<> {
-    (news.successor.generation, Reverse(news.date), news.successor.id())
+    rank_of(&news.successor, Some(news.date))
+}
+
+/// The order in which they are offered.
+pub(super) fn best_first<'a>(all: impl IntoIterator<Item = &'a Verified>) -> Vec<&'a Verified> {
+    let mut all = Vec::from_iter(all);
+    all.sort_by_key(|it| Reverse(rank(&it.notice.news)));
+    all
 }
 
 #[derive(Default)]
@@ -44,6 +55,12 @@ impl Ancestors {
         let players = || contacts.iter().map(|it| it.id).chain([news.founder.peer()]);
         let has_them = |other: &Notice| players().all(|player| other.contacts.iter().any(|it| it.id == player));
         all.iter().any(|it| prevails(&it.notice.news) && has_them(&it.notice)).then_some(Obstacle::Deserted)
+    }
+
+    /// Whether `theirs` is a rival of `own` that is not known to prevail. `date` is that of its news.
+    pub fn may_prevail(&self, own: &World, theirs: &World, date: Option<u64>) -> bool {
+        let ranks = rank_of(own, self.news.as_ref().map(|it| it.date)).zip(rank_of(theirs, date));
+        theirs.generation == own.generation && ranks.is_none_or(|(own, theirs)| own > theirs)
     }
 
     /// The founder's lineage and the world that both succeed, if `notice` is of a rival of `own`.

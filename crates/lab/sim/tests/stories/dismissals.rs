@@ -201,7 +201,8 @@ fn with_an_approved_guest(hears: bool) -> (Sim, wire::Lineage) {
     let is_lost = move |to, packet: &_| !hears && to == CY && is_of_kind(packet, "BanTalk Pages");
     sim.intercept(move |_, _, to, packet| if is_lost(to, packet) { Verdict::Drop } else { Verdict::Pass });
     let strangers = (0..3000).map(|number: u32| PeerId(Hash::of(&number.to_le_bytes()).0));
-    moderate(&mut sim, FOUNDER, Moderation::Approve { players: strangers.chain([sim.id(guest)]).collect() }).unwrap();
+    let players = strangers.chain([sim.id(guest)]).collect();
+    moderate(&mut sim, FOUNDER, Moderation::Approve { players }).unwrap();
     sim.run_for(secs(60));
     let lineage = sim.lineage(guest).unwrap();
     (sim, lineage)

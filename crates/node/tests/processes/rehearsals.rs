@@ -1,0 +1,59 @@
+//! Trying a backup out, and founding from one while its world still runs.
+
+use rustix::process::Signal;
+
+use crate::command_line::assert_fails;
+use crate::inheritance::file;
+use crate::losses::until_contacts_are_stored;
+use crate::moderation::ok;
+use crate::successors::{chat, news, say};
+use crate::world::{World, eventually};
+
+#[tokio::test]
+async fn a_rehearsal_has_the_backups_play_and_its_owners_avatar_and_leaves_nothing_behind() {
+    let world = World::of(2).await;
+    let (backup, scratch) = (file(&world, "backup"), tempfile::tempdir().unwrap());
+    say(&world, 0, "before").await;
+    ok(&world, 0, &["backup", &backup]).await;
+
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_driftmoor"));
+    command.args(["rehearse", &backup, "--leave-with-input", "--dir"]).arg(world.folder(0));
+    command.env("TMPDIR", scratch.path()).stdin(std::process::Stdio::piped()).kill_on_drop(true);
+    let mut rehearsal = command.spawn().unwrap();
+    let connect = async || {
+        let folder = std::fs::read_dir(scratch.path()).ok()?.next()?.ok()?.path().join("world");
+        crate::Client::in_folder(folder).await.ok()
+    };
+    let client = eventually("the rehearsal", connect).await;
+    crate::world::save(&client, rules::Action::Say { text: "only a test".into() }).await;
+    assert_eq!(client.player(), world.client(0).player());
+    assert_eq!(crate::world::fresh(&client).await.view.chat.len(), 2);
+    assert!(rehearsal.wait().await.unwrap().success());
+    assert_eq!(std::fs::read_dir(scratch.path()).unwrap().count(), 0);
+
+    say(&world, 1, "after").await;
+    assert_eq!(chat(&world, 1).await, ["before", "after"]);
+    assert!(world.client(1).status().await.unwrap().successors.is_empty());
+}
+
+#[tokio::test]
+async fn a_backup_founds_a_successor_of_a_running_world_only_with_consent() {
+    let mut world = World::of(3).await;
+    let [backup, key] = ["backup", "key"].map(|it| file(&world, it));
+    world.settled(0).await;
+    until_contacts_are_stored(&world, 0).await;
+    ok(&world, 0, &["backup", &backup]).await;
+    assert_fails(world.cli(0, &["refound", "--from", &backup]).await, 1, "still running");
+
+    std::fs::write(&key, ok(&world, 0, &["key", "export", "--anyway"]).await).unwrap();
+    world.stop(0, Signal::TERM).await;
+    std::fs::remove_dir_all(world.folder(0)).unwrap();
+    ok(&world, 0, &["key", "import", &key]).await;
+    let refound = ["refound", "--from", &backup, "--listen", "127.0.0.1:0", "--dht", "off", "--lan", "off"];
+    assert_fails(world.cli(0, &refound).await, 1, "driftmoor rehearse");
+    say(&world, 1, "undisturbed").await;
+    assert!(world.client(1).status().await.unwrap().successors.is_empty());
+
+    world.start(0, &["refound", "--from", &backup, "--even-if-running"]);
+    news(&world, 1).await;
+}
