@@ -16,6 +16,7 @@ The founder notes the handover on disk before she offers the order, reads those 
 The undo of a stolen key spares its approvals for as long as a peer still heeds that key's pages as outgoing.
 
 **Cost.** One commit at the root for each command, and up to 770 KB of its checkpoint. With the root frozen, a command takes 8 s and fails, though the ruling holds.
+At first `expel` failed too. That broke every story of expelling while cells are silent, which the manual promises, so its answer has a flag instead. An expulsion ends with nobody's office.
 
 **Left.** The root keeps 32,000 rulings. Older ones are fetched from peers, as before. An heir does not finish a handover that the last founder had begun and not finished, which takes a second or two while the root answers.
 

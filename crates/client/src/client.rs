@@ -255,10 +255,11 @@ impl<D: Dialect> Client<D> {
         }
     }
 
-    /// Expels one guest of an invite, or all of them, with all whom they invited.
-    pub async fn expel(&self, invitation: &Invitation, guest: Option<PlayerId>) -> Result<(), Error> {
+    /// Expels one guest of an invite, or all of them, with all whom they invited. Returns whether cell 0 has confirmed that.
+    pub async fn expel(&self, invitation: &Invitation, guest: Option<PlayerId>) -> Result<bool, Error> {
         let Invitation { maker, id: invite, .. } = *invitation;
-        self.question(|tag| Request::Expel { tag, maker, invite, guest }).await.map(drop)
+        let reply = self.question(|tag| Request::Expel { tag, maker, invite, guest }).await?;
+        Ok(matches!(reply, Reply::Invitations { is_unconfirmed: false, .. }))
     }
 
     /// Makes the change, if there is one, and lists the bans.

@@ -341,7 +341,7 @@ impl Disk {
 fn a_reply_rests_on_no_write_that_could_pass_for_a_torn_one() {
     let mut disk = Disk::new(Stamp::first(&mut Rng::with_seed(0)), None);
     let writes_before_a_reply = |disk: &mut Disk| {
-        let reply = Reply::Invitations { tag: 0, invites: Vec::new(), is_complete: true };
+        let reply = Reply::Invitations { tag: 0, invites: Vec::new(), is_complete: true, is_unconfirmed: false };
         disk.wait(Waiter::Reply(crate::ClientId(0), Box::new(reply)));
         let mut writes = 0;
         while disk.next_released().is_none() {

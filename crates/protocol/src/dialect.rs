@@ -172,7 +172,9 @@ impl Reply {
             Self::Read { tag, data } => Reply::Read { tag, data },
             Self::Status { tag, status } => Reply::Status { tag, status },
             Self::Invite { tag, invite } => Reply::Invite { tag, invite },
-            Self::Invitations { tag, invites, is_complete } => Reply::Invitations { tag, invites, is_complete },
+            Self::Invitations { tag, invites, is_complete, is_unconfirmed } => {
+                Reply::Invitations { tag, invites, is_complete, is_unconfirmed }
+            }
             Self::Vouched { tag, cells } => Reply::Vouched { tag, cells },
             Self::Error { tag, message } => Reply::Error { tag, message },
             Self::Ordered { tag, order, changes } => Reply::Ordered { tag, order, changes },

@@ -352,6 +352,10 @@ pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
         invites: Vec<Invitation>,
         /// False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
         is_complete: bool,
+        /// After an expulsion: it holds at each peer that hears of it, but cell 0 is not known to hold it, so it may be lost.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        #[ts(as = "Option<bool>", optional)]
+        is_unconfirmed: bool,
     },
     /// The unconfirmed replicas that took the owner's word. A bare majority will do for them now.
     Vouched {

@@ -6,7 +6,7 @@ use wire::{CellId, KeyText, PeerId, Screening};
 
 /// Bytes in the text of a report.
 pub const MAX_REPORT: usize = 500;
-/// The error for a ban, lift, approval or expulsion that has been signed, and that no cell is known to hold.
+/// The error for a ban, lift or approval that has been signed, and that no cell is known to hold.
 pub const NOT_CONFIRMED: &str = "that is signed, and holds at each peer that hears of it, but it is not confirmed: cell 0, \
     which keeps rulings safe, did not answer. It may be lost if this peer stops or you are dismissed. This peer keeps trying, \
     so leave it online, and see `driftmoor status`";

@@ -226,9 +226,10 @@ export class Client {
     await this.question({ type: "withdraw", tag: ++this.lastTag, maker, invite }, "invitations");
   }
 
-  /** Expels one guest of an invite, or with null all of them, with all whom they invited. */
-  async expel({ maker, id: invite }: Api.Invitation, guest: Api.PeerId | null): Promise<void> {
-    await this.question({ type: "expel", tag: ++this.lastTag, maker, invite, guest }, "invitations");
+  /** Expels one guest of an invite, or with null all of them, with all whom they invited. True once cell 0 holds that. */
+  async expel({ maker, id: invite }: Api.Invitation, guest: Api.PeerId | null): Promise<boolean> {
+    const reply = await this.question({ type: "expel", tag: ++this.lastTag, maker, invite, guest }, "invitations");
+    return !reply.is_unconfirmed;
   }
 
   /** Makes the change, if there is one, and lists the bans. */

@@ -159,7 +159,7 @@ async fn expel<P: super::Play>(
     let mut sheet = Sheet::default();
     if yes {
         let asked = join_all(targets.iter().map(|&(invite, guest)| client.expel(invite, guest))).await;
-        asked.into_iter().try_for_each(|done| done.map(drop))?;
+        let is_held = asked.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().all(|it| it);
         let is_among = |guest: &PeerId| staying.iter().chain(&uncertain).any(|it| it.peer == *guest);
         if let Some(guest) = targets[0].1.filter(is_among) {
             let doubt =
@@ -172,6 +172,10 @@ async fn expel<P: super::Play>(
         let is_certain = is_complete && unconfirmed.is_empty();
         let fate = if is_certain { "Expelled" } else { "Out, unless they also came by another invite" };
         sheet.line(&format!("{fate}: {names}. Invite {invites} is closed."));
+        if !is_held {
+            sheet.line("That is not confirmed, since cell 0 did not answer. It holds at each peer that hears of it.");
+            sheet.line("Keep this peer online until `driftmoor status` shows no wait, so that it cannot be lost.");
+        }
     } else {
         sheet.line(&format!("This would expel {names}, and close invite {invites}."));
         sheet.line("It cannot be undone, though anybody can invite them anew. To do it, add --yes.");

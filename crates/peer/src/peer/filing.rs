@@ -23,8 +23,7 @@ use crate::{ClientId, Peer};
 const AT_ONCE: usize = 64 << 10;
 /// The pause between two tries doubles from the first figure to the second. The root may be frozen for days.
 const ASK_AGAIN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(16));
-/// Time for a coordinator who is put out by the ruling to hand over. An expulsion may have waited for 4 s already, and a
-/// client waits for 13.
+/// Time for a coordinator who is put out by the ruling to hand over. A client waits for 13 s.
 const PATIENCE: Duration = Duration::from_secs(8);
 /// Twice the pages that one signer can have. It signs no more bans until the root has taken some.
 const MAX_QUEUED: usize = 8192;
@@ -108,10 +107,11 @@ impl Filer {
         self.queue.len() >= MAX_QUEUED
     }
 
-    /// Sends the reply once the root holds all that has been signed so far, or else an error.
-    pub fn confirm(&mut self, now: Time, (client, tag): (ClientId, Tag), reply: Reply) {
+    /// Sends the reply once the root holds all that has been signed so far, or else says that it does not. The client asked
+    /// when this `began`.
+    pub fn confirm(&mut self, now: Time, began: Time, (client, tag): (ClientId, Tag), reply: Reply) {
         let after = Some((self.filed + self.queue.len(), tag));
-        self.replies.push(HeldReply { client, reply, after, deadline: now + PATIENCE });
+        self.replies.push(HeldReply { client, reply, after, deadline: began + PATIENCE });
         self.file(now, []);
     }
 
@@ -153,7 +153,7 @@ impl Peer {
         let is_done = |it: &HeldReply| it.after.map_or(is_idle, |(count, _)| count <= filed);
         for held in Vec::from_iter(self.filer.replies.extract_if(.., |it| is_done(it) || now >= it.deadline)) {
             let reply = match held.after {
-                Some((_, tag)) if !is_done(&held) => Reply::Error { tag: Some(tag), message: NOT_CONFIRMED.into() },
+                Some((_, tag)) if !is_done(&held) => unconfirmed(tag, held.reply),
                 _ => held.reply,
             };
             self.env.disk.wait(Waiter::Reply(held.client, Box::new(reply)));
@@ -256,5 +256,15 @@ impl Peer {
         if has_changed {
             self.on_rulings_changed();
         }
+    }
+}
+
+/// An expulsion ends with nobody's office, and its answer has more to tell.
+fn unconfirmed(tag: Tag, reply: Reply) -> Reply {
+    match reply {
+        Reply::Invitations { tag, invites, is_complete, .. } => {
+            Reply::Invitations { tag, invites, is_complete, is_unconfirmed: true }
+        }
+        _ => Reply::Error { tag: Some(tag), message: NOT_CONFIRMED.into() },
     }
 }

@@ -527,9 +527,9 @@ impl Peer {
         }
         let invites = found.into_iter().map(|(branch, it)| describe(&self.env, &self.friends, branch, it)).collect();
         if let Some((client, tag)) = request.asker {
-            let reply = Reply::Invitations { tag, invites, is_complete: listing.is_some() };
+            let reply = Reply::Invitations { tag, invites, is_complete: listing.is_some(), is_unconfirmed: false };
             match request.task {
-                Task::Expel(..) => self.filer.confirm(self.env.net.now, (client, tag), reply),
+                Task::Expel(..) => self.filer.confirm(self.env.net.now, request.began, (client, tag), reply),
                 _ => self.env.disk.wait(Waiter::Reply(client, Box::new(reply))),
             }
         }

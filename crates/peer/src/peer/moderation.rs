@@ -87,7 +87,7 @@ impl Peer {
         let reply = match result {
             Ok(()) if is_ruling => {
                 let reply = Reply::Bans { tag, list: self.ban_list() };
-                return self.filer.confirm(self.env.net.now, (client, tag), reply);
+                return self.filer.confirm(self.env.net.now, self.env.net.now, (client, tag), reply);
             }
             Ok(()) => Reply::Bans { tag, list: self.ban_list() },
             Err(message) => Reply::Error { tag: Some(tag), message },

@@ -187,10 +187,20 @@ fn a_confirmed_expulsion_outlasts_a_signer_who_never_passed_it_on() {
     let is_gossip = |packet: &_| is_of_kind(packet, "AdmissionTalk Expulsions");
     sim.intercept(move |_, _, _, packet| if is_gossip(packet) { Verdict::Drop } else { Verdict::Pass });
     let reply = sim.ask(CY, |tag| Request::Expel { tag, maker: used.maker, invite: used.id, guest: None });
-    assert!(matches!(reply, Reply::Invitations { .. }), "{reply:?}");
+    assert!(matches!(reply, Reply::Invitations { is_unconfirmed: false, .. }), "{reply:?}");
     sim.crash(CY, DiskFate::Empty);
     sim.intercept(|_, _, _, _| Verdict::Pass);
     sim.within(60, "it is out", |sim| matches!(sim.admission(guest), Admission::Expelled { .. }));
+}
+
+#[test]
+fn an_expulsion_by_one_who_is_cut_off_is_not_confirmed() {
+    let mut sim = moderated_world();
+    guest_of(&mut sim, CY);
+    let used = invitations(&mut sim, CY, CY).remove(0);
+    sim.partition(&[CY], Direction::Both);
+    let reply = sim.ask(CY, |tag| Request::Expel { tag, maker: used.maker, invite: used.id, guest: None });
+    assert!(matches!(reply, Reply::Invitations { is_unconfirmed: true, .. }), "{reply:?}");
 }
 
 /// The founder has approved of a guest among thousands of keys. No ruling has reached Cy, unless he `hears`.
