@@ -62,7 +62,7 @@ pub(crate) struct Growth {
     left: Option<u64>,
 }
 
-/// Each item in the stall costs one of `kind`. Those of that kind are not for sale, and nor are its takings.
+/// Each item in the stall costs one of `kind`. Its takings are not for sale.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 pub struct Price {
     pub stall: BuildingId,
@@ -161,6 +161,13 @@ impl View {
         Ok((crop.kind, input))
     }
 
+    /// Whether taking an item of this kind out of a workshop would undo something that it has finished.
+    pub fn is_spent(&self, building: &Building, kind: Kind, tick: Tick) -> bool {
+        self.rules >= crate::legacy::SPENT_INPUTS
+            && self.catalog.design(building.design).input == Some(kind)
+            && self.inputs(building.id).is_some_and(|inputs| self.ripe(building.id, tick) >= inputs)
+    }
+
     pub(crate) fn may_price(&self, who: Slot, stall: BuildingId) -> Result<(), Breach> {
         require(self.catalog.design(self.kept_building(who, stall)?.design).sells, Breach::NoSuchBuilding)
     }
@@ -169,7 +176,8 @@ impl View {
     pub(crate) fn for_sale(&self, stall: BuildingId, item: ItemId, price: Kind) -> Result<Item, Breach> {
         let goods = &self.building(stall).ok_or(Breach::NoSuchBuilding)?.items;
         let item = goods.iter().find(|it| it.id == item).ok_or(Breach::Gone)?;
-        let is_goods = item.kind != price && !self.takings.contains(&item.id);
+        let is_goods =
+            (item.kind != price || self.rules >= crate::legacy::ANY_STOCK) && !self.takings.contains(&item.id);
         require(self.price(stall) == Some(price) && is_goods, Breach::NotForSale).map(|()| *item)
     }
 }
@@ -192,12 +200,6 @@ impl View {
 
     pub fn price(&self, stall: BuildingId) -> Option<Kind> {
         self.homestead.as_ref()?.prices.iter().find(|price| price.stall == stall).map(|price| price.kind)
-    }
-
-    /// Earlier rules knew a stall's takings only by their kind.
-    pub(crate) fn presume_takings(&mut self) {
-        let stock = self.buildings.iter().flat_map(|stall| stall.items.iter().map(|item| (stall.id, item)));
-        self.takings = stock.filter(|(stall, it)| self.price(*stall) == Some(it.kind)).map(|(_, it)| it.id).collect();
     }
 
     /// How many items wait in a building at `tick`.
@@ -224,7 +226,7 @@ impl View {
     /// What harvests will use up, in that order.
     fn to_use_up<'a>(&self, building: &'a Building) -> impl Iterator<Item = &'a Item> {
         let input = self.catalog.design(building.design).input;
-        building.items.iter().filter(move |item| self.rules < crate::id::SAFE_PATCHES || Some(item.kind) == input)
+        building.items.iter().filter(move |item| self.rules < crate::legacy::SAFE_PATCHES || Some(item.kind) == input)
     }
 
     /// How many inputs a building holds, if it is a workshop. Those of finished items count until they are harvested.
@@ -363,7 +365,7 @@ impl View {
                 prices.extend(price.map(|kind| Price { stall, kind }));
             }
             Event::Bought { stall, got, gave, .. } => {
-                self.takings.extend((self.rules >= crate::id::TAKINGS).then_some(gave.id));
+                self.takings.extend((self.rules >= crate::legacy::TAKINGS).then_some(gave.id));
                 let stall = self.building_mut(stall)?;
                 stall.items.retain(|item| *item != got);
                 stall.items.push(gave);

@@ -98,7 +98,8 @@ fn a_forged_replayed_or_earlier_order_changes_nothing_and_nor_does_a_dismissed_d
 
     let (world, [founder, forger]) =
         (*sim.population().world(), [FOUNDER, deputy].map(|it| sim.population().identity(it)));
-    let earlier = wire::Order::sign(&founder, &world, None, OrderTerms::first(rules::BASE));
+    let earlier =
+        wire::Order::sign(&founder, &world, None, OrderTerms::first(game::Game::first_base(&rules::Driftmoor)));
     let forged = wire::Order::sign(&forger, &world.founded_by(key), None, OrderTerms::first(next::RULES));
     for order in [earlier, forged].map(|order| Data(encode(&order.unwrap()))) {
         assert!(matches!(sim.ask(PeerNo(7), |tag| Request::Publish { tag, order }), Reply::Error { .. }));
@@ -245,6 +246,8 @@ fn the_labs_patch_reaches_its_players_who_make_the_new_item() {
     let has_one =
         |sim: &Sim, player| sim.sight(player).is_some_and(|it| it.satchel.all().any(|item| item.kind == gizmo));
     sim.within(60, "somebody has one", |sim| sim.players().any(|player| has_one(sim, player)));
+    // The two go through the root, one after the other.
+    sim.run_for(secs(5));
     assert_eq!(ticks_of_a_plank(&mut sim, FOUNDER), 7);
     sim.assert_promises_kept();
 }
