@@ -15,9 +15,9 @@ pub(crate) struct Additions {
     pub base: u16,
     /// The same for each child whose founders have yet to wake, as it was at the birth.
     pub births: std::collections::BTreeMap<wire::CellId, u16>,
-}
     /// Only the root has any.
     pub rulings: super::rulings::HeldRulings,
+}
 
 #[derive(Default)]
 pub(super) struct Tail<'a> {
