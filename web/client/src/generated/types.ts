@@ -798,7 +798,11 @@ through: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick
 /**
  * False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
  */
-is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, } | { "type": "bans", tag: number, list: BanList, } | { "type": "inbox", tag: number, inbox: Inbox, } | { "type": "located", tag: number, cell: CellId, } | { "type": "ordered", tag: number, order: number,
+is_complete: boolean,
+/**
+ * After an expulsion: it holds at each peer that hears of it, but cell 0 is not known to hold it, so it may be lost.
+ */
+is_unconfirmed?: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, } | { "type": "bans", tag: number, list: BanList, } | { "type": "inbox", tag: number, inbox: Inbox, } | { "type": "located", tag: number, cell: CellId, } | { "type": "ordered", tag: number, order: number,
 /**
  * For a person to read. If there are none, no order was needed.
  */
