@@ -7,7 +7,7 @@
 **Cause.** Founding was the only way to open a backup with one's own avatar, and it always announces. The launcher dropped the reasons for a wait once any successor was known.
 
 **Fix.** `rehearse`, and "Try a backup out", make a world without members, as `new --from` does, on loopback and in a folder that is then deleted.
-`refound --from` asks cell 0 for an audit while it collects, and refuses if that is answered, unless the folder's own peer is waiting for somebody. The launcher turns the refusal into a question. If that world is on the same machine it asks first, before a second peer runs with the same key. The cards keep their reasons.
+`refound --from` asks cell 0 for a snapshot, which takes a commit, while it collects, and refuses if that is answered, unless the folder's own peer is waiting for somebody. The launcher turns the refusal into a question. If that world is on the same machine it asks first, before a second peer runs with the same key. The cards keep their reasons.
 
 | not taken | why |
 | --- | --- |

@@ -80,11 +80,6 @@ pub trait Game: Send + Sync {
         self.base()
     }
 
-    /// For rehearsing an upgrade: fields that no release knows yet, with which every request between peers is to end.
-    fn later_fields(&self) -> &'static [u8] {
-        &[]
-    }
-
     /// Checks the tables that a founder has written, which are to replace those in force. The error says what is wrong.
     fn read_tables(&self, _in_force: &[u8], _text: &str) -> Result<Tables, String> {
         Err("this game has no tables".into())
@@ -230,6 +225,7 @@ pub trait Cell: Send + Sync {
     fn view(&self) -> Bytes;
 
     /// What only this player sees.
+    /// It is no secret: see [`audit`](Self::audit).
     fn private(&self, player: PlayerId) -> Bytes;
 
     /// What is shown to a player who looks from afar, and whose avatar may be anywhere: a [`view`](Self::view), cut down

@@ -186,7 +186,7 @@ impl Founding<'_> {
         if self.from.is_empty() || self.consent.even_if_running || is_alone && !self.holds_the_world {
             return Ok(());
         }
-        let commits = timeout(SIGN_OF_LIFE, client.audit(CellId(0))).await.is_ok_and(|audit| audit.is_ok());
+        let commits = timeout(SIGN_OF_LIFE, client.snapshot(CellId(0))).await.is_ok_and(|it| it.is_ok());
         let is_stuck = self.holds_the_world && !client.status().await?.waiting.is_empty();
         let advice = "To try a backup out, run `driftmoor rehearse FILE`. To found a successor all the same, add --even-if-running";
         ensure!(!commits || is_stuck, "nothing was changed, since {STILL_RUNS}. {advice}");

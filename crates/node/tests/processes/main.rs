@@ -36,13 +36,13 @@ mod players;
 mod proxy;
 mod rehearsals;
 mod releases;
+mod releases_files;
 mod restores;
 mod rivals;
 mod scribe;
 mod successors;
 mod survival;
 mod thaws;
-mod this_release;
 mod waiting;
 mod world;
 

@@ -110,6 +110,7 @@ impl Peer {
                     self.friends.on_restart(peer);
                     self.successors.on_restart(peer);
                     net.lineages.on_restart(peer);
+                    self.host.on_restart(peer);
                     self.host.on_peer(peer, true)
                 }
                 link::Output::Moved(contact) if contact.id == net.me.id => {
@@ -208,9 +209,13 @@ impl Peer {
             Message::Answer(cell, Answer::Snapshot(serial, snapshot)) if snapshot.cell == cell => {
                 self.inquiries.on_snapshot(&mut env.net, serial, &snapshot)
             }
+            Message::Answer(cell, Answer::Cut(serial, answer)) => {
+                host.name_signers(env, cell);
+                self.inquiries.on_cut(env, from, serial, cell, answer)
+            }
             Message::Answer(cell, Answer::Copy(serial, it)) => self.inquiries.on_copy(&mut env.net, serial, cell, &it),
             Message::Answer(cell, Answer::Afar(serial, proposals, scene, hashes)) if scene.cell == cell => {
-                self.inquiries.on_stale_read(env, &mut self.player, from.id, serial, proposals, (scene, hashes.0))
+                self.inquiries.on_stale_read(env, &mut self.player, from.id, serial, proposals, (scene, hashes))
             }
             Message::Answer(cell, Answer::Posted(serial, breach)) => {
                 self.inquiries.on_posted(&mut env.net, serial, cell, breach)
@@ -239,10 +244,7 @@ impl Peer {
                 self.player.on_checked(env.net.now, from.id, (cell, *assertion), holds)
             }
             Message::Route(cell, RouteTalk::Peek) => host.on_peek(env, from, cell, None),
-            Message::Route(cell, RouteTalk::Afar(tag, marks_read)) => {
-                host.on_peek(env, from, cell, Some(tag));
-                marks_read.0.is_none().then(|| host.mark_read_for(env, from.id, cell));
-            }
+            Message::Route(cell, RouteTalk::Afar(tag)) => host.on_peek(env, from, cell, Some(tag)),
             Message::Route(cell, RouteTalk::Here(hint)) => {
                 let is_hearsay = hint.config == wire::Index(0);
                 self.overviews.on_hint(&env.net, &env.routes, from.id, cell, &hint);

@@ -128,7 +128,7 @@ export type BuildingId = number;
 
 export type Catalog = { kinds: Array<KindInfo>, recipes: Array<Recipe>, biomes: Array<BiomeInfo>, designs: Array<DesignInfo>, surfaces: Array<SurfaceInfo>, };
 
-export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown" | "isolated" | "too_old";
+export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown" | "isolated" | "too_old" | "queued";
 
 /**
  * A cell's place in the world's grid, counted row by row.
@@ -353,6 +353,23 @@ export type Friend = { peer: PeerId, name: string | null,
  */
 last_seen: number | null, };
 
+/**
+ * What a friend is known to run.
+ */
+export type FriendsRelease = { friend: Friend, is_online: boolean,
+/**
+ * The latest that their program had when it was last seen. None if it has never been seen with this peer's protocol.
+ */
+rules: number | null,
+/**
+ * Their peer runs, but with a release that cannot talk to this one. So it does not count as online.
+ */
+cannot_talk: boolean,
+/**
+ * That release's, if it has called.
+ */
+protocol: number | null, };
+
 export type Guest = { peer: PeerId,
 /**
  * Of its own choosing, so two may have the same.
@@ -385,7 +402,11 @@ export type Hosted = { cell: CellId, role: Role, epoch: Epoch, coordinator: Peer
 /**
  * Voters that this peer can reach, itself included.
  */
-voters_up: number, awake: boolean, };
+voters_up: number,
+/**
+ * The others.
+ */
+voters_down: Array<PeerId>, awake: boolean, };
 
 export type Hours = "day" | "night";
 
@@ -671,7 +692,7 @@ working: number,
  */
 frozen: CellList,
 /**
- * Whether `frozen` has the latter. That takes full coverage, and that no peer of protocol 22 is online.
+ * Whether `frozen` has the latter. That takes full coverage.
  */
 counts_offline_cells: boolean,
 /**
@@ -940,6 +961,10 @@ lineage: Array<Friend>,
  */
 addr: string, reach: Reach,
 /**
+ * Whether a router stands in the way. That may be known before its kind is, which takes two other peers.
+ */
+is_hidden: boolean,
+/**
  * Through whom they call if they cannot.
  */
 go_between: PeerId | null,
@@ -1034,7 +1059,11 @@ homestead: CellId | null,
 /**
  * The avatar is in play, or this peer has seen it set out on the crossing that it is on.
  */
-knows_homestead: boolean, };
+knows_homestead: boolean,
+/**
+ * What the other members of a small world run. In a large one, only those who cannot talk to this peer.
+ */
+friends: Array<FriendsRelease>, };
 
 export type Successor = { world: Hash,
 /**
