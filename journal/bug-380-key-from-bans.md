@@ -17,3 +17,5 @@
 **Bans by the page or a program.** The peer now writes that file, for any client. `so_are_those_of_one_that_this_command_line_has_not_banned` failed before. On a stalled disk a ban waits up to a second for it.
 
 **Left.** Such a guest whom another moderator has banned: `so_are_those_of_one_that_another_peer_has_banned`. No message has the whole key. A home cell follows from the hash of the whole key, so the digits lead to no cell that could be asked.
+
+**Since then** a ban [is filed with the root](rulings-in-the-root.md), with the whole keys of up to a hundred of its players. The root keeps the latest 490, and the commands ask it for digits that nothing else explains. That expected failure now passes.

@@ -61,6 +61,8 @@ pub enum Moderation {
     Renew {
         keys: Option<Vec<String>>,
     },
+    /// Changes nothing. Anybody may have the list with each ban's whole key, as far as cell 0 has those.
+    FindBannedKeys,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -112,6 +114,10 @@ pub enum LeftKind {
 pub struct Ban {
     /// The first 16 digits of the key.
     pub key: String,
+    /// The whole key, only in answer to [`Moderation::FindBannedKeys`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[ts(optional)]
+    pub player: Option<PeerId>,
     pub by: PeerId,
     /// In seconds since 1970. Null if it is for good.
     pub until: Option<u32>,

@@ -263,7 +263,7 @@ fn describe(list: BanList) -> String {
     sheet.line(&format!("Moderators: {}", moderators.len()));
     moderators.iter().for_each(|key| sheet.line(&format!("  {key}")));
     sheet.line(&format!("Banned keys: {count}"));
-    for Ban { key, by, until } in latest {
+    for Ban { key, by, until, .. } in latest {
         sheet.line(&format!("  {key} by {by:.8}, {}", term(until)));
     }
     if left_count > 0 {

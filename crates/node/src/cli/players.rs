@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use protocol::{Ban, LeftRuling};
+use protocol::{Ban, LeftRuling, Moderation};
 use tokio::time::timeout;
 use wire::{KeyText, PeerId};
 
@@ -80,7 +80,10 @@ pub async fn shown<P: Play>(dir: &Path, sought: &[Digits]) -> Result<Vec<PeerId>
         Vec::from_iter(named.chain(list.moderators).chain(list.muted).chain(waiting).chain(banned_here(dir)));
     // A ban keeps only the beginning of its key.
     if sought.iter().any(|it| it.among(known.iter().copied()).is_err() && it.among_banned(&list.latest).is_ok()) {
-        known.extend(super::invitations::members(&client).await?);
+        let finding = timeout(PATIENCE, client.moderate(Some(Moderation::FindBannedKeys)));
+        let (members, found) = tokio::join!(super::invitations::members(&client), finding);
+        known.extend(members?);
+        known.extend(found.into_iter().flatten().flat_map(|it| it.latest).filter_map(|it| it.player));
     }
     Ok(known)
 }

@@ -192,7 +192,6 @@ async fn so_are_those_of_one_that_this_command_line_has_not_banned() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no key that you are shown begins with")]
 async fn so_are_those_of_one_that_another_peer_has_banned() {
     let (world, stranger) = (World::of(2).await, "ab".repeat(32));
     ok(&world, 0, &["ban", &stranger]).await;

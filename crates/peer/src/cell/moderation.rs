@@ -30,7 +30,7 @@ pub(crate) enum Matter {
         newcomers: Vec<PlayerId>,
     },
     Intervene(Bytes),
-    /// For the root to hold. Anybody may file an expulsion, and a moderator its own pages.
+    /// For the root to hold. Anybody may file an expulsion, and a moderator keys and its own pages.
     File(Vec<Filing>),
 }
 
@@ -136,8 +136,9 @@ impl State {
                 self.inbox.last_number = number;
             }
             Matter::File(filings) => {
-                let is_own = |page: &super::BanPage| page.by == by && self.is_moderator(setting.world, by);
-                if !filings.iter().filter_map(Filing::page).all(is_own) {
+                let is_own = |it: &Filing| it.page().is_none_or(|page| page.by == by);
+                let is_moderator = self.is_moderator(setting.world, by);
+                if !filings.iter().all(|it| it.is_expulsion() || is_moderator && is_own(it)) {
                     return Err(Declined::NoModerator);
                 }
                 self.additions.rulings.take(by, filings);

@@ -11,6 +11,8 @@ use wire::{Chain, PeerId, Signature, encoded_len};
 /// In bytes of the checkpoint. The first is 32,000 bans or approvals, and the second over a hundred expulsions.
 const ROOM_FOR_PAGES: usize = 640 << 10;
 const ROOM_FOR_EXPULSIONS: usize = 128 << 10;
+/// Several times as many as a client is shown.
+const ROOM_FOR_KEYS: usize = 16 << 10;
 
 /// The first bytes of a key. A million players and 100,000 bans share one by chance once in 200 million worlds.
 pub(crate) type KeyPrefix = [u8; 8];
@@ -58,6 +60,8 @@ pub(crate) struct Expulsion<Maker = Chain> {
 pub(crate) enum Filing {
     Page(BanPage),
     Expulsion(Expulsion),
+    /// A banned key, of which a page has only the beginning.
+    Key(PeerId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -79,8 +83,13 @@ impl Filing {
     pub fn page(&self) -> Option<&BanPage> {
         match self {
             Self::Page(page) => Some(page),
-            Self::Expulsion(_) => None,
+            Self::Expulsion(_) | Self::Key(_) => None,
         }
+    }
+
+    /// Otherwise only a moderator may file it.
+    pub fn is_expulsion(&self) -> bool {
+        matches!(self, Self::Expulsion(_))
     }
 
     fn replaces(&self, other: &Self) -> bool {
@@ -108,6 +117,10 @@ impl HeldRulings {
         self.since(0).filter_map(Filing::page).filter(|page| page.by == signer).cloned().collect()
     }
 
+    pub fn banned_keys(&self) -> Vec<PeerId> {
+        self.since(0).filter_map(|it| if let Filing::Key(key) = it { Some(*key) } else { None }).collect()
+    }
+
     pub(super) fn take(&mut self, sender: PeerId, filings: Vec<Filing>) {
         for filing in filings {
             if !self.has(&filing) {
@@ -116,13 +129,13 @@ impl HeldRulings {
                 self.all.push((self.last_number, sender, filing));
             }
         }
-        self.make_room(true, ROOM_FOR_PAGES);
-        self.make_room(false, ROOM_FOR_EXPULSIONS);
+        self.make_room(|it| it.page().is_some(), ROOM_FOR_PAGES);
+        self.make_room(Filing::is_expulsion, ROOM_FOR_EXPULSIONS);
+        self.make_room(|it| matches!(it, Filing::Key(_)), ROOM_FOR_KEYS);
     }
 
     /// The sender who takes the most room loses its oldest, so a flood pushes out only itself.
-    fn make_room(&mut self, of_pages: bool, room: usize) {
-        let is_of_kind = |filing: &Filing| filing.page().is_some() == of_pages;
+    fn make_room(&mut self, is_of_kind: fn(&Filing) -> bool, room: usize) {
         let mut taken = std::collections::BTreeMap::<PeerId, usize>::new();
         for (_, sender, filing) in self.all.iter().filter(|(.., it)| is_of_kind(it)) {
             *taken.entry(*sender).or_default() += encoded_len(filing);

@@ -25,6 +25,7 @@ impl Coordinator {
                         .submit(net.now, Command::Moderate { from, serial, date: net.lineages.bans.date, submission });
                 }
             },
+            ModerationRequest::BannedKeys => ModerationAnswer::BannedKeys(state.additions.rulings.banned_keys()),
             // It may have an order that has yet to come here, and asks again.
             _ if !is_moderator => return net.tell_any_rank(&from),
             ModerationRequest::Inbox => return self.ask(net.now, from, super::Question::Inbox(serial)),

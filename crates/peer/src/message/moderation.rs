@@ -13,6 +13,8 @@ pub(crate) enum ModerationRequest {
     Submit(Box<Submission>),
     /// What the root holds of this signer. It answers once that one's office has ended there.
     LastPages(PlayerId),
+    /// Of the root. Any player may ask.
+    BannedKeys,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,4 +24,5 @@ pub(crate) enum ModerationAnswer {
     Located(Option<CellId>),
     Done(Result<(), Declined>),
     LastPages(Vec<BanPage>),
+    BannedKeys(Vec<PlayerId>),
 }

@@ -179,10 +179,10 @@ impl Peer {
             return Some(ModerationRequest::LastPages(handover.signer));
         }
         // The root may refuse pages, and never an expulsion.
-        let (of_pages, mut bytes) = (self.filer.queue.front()?.page().is_some(), 0);
+        let (of_expulsions, mut bytes) = (self.filer.queue.front()?.is_expulsion(), 0);
         let fits = |it: &&Filing| {
             bytes += encoded_len(it);
-            bytes <= AT_ONCE && it.page().is_some() == of_pages
+            bytes <= AT_ONCE && it.is_expulsion() == of_expulsions
         };
         let filings = self.filer.queue.iter().take_while(fits).cloned().collect();
         Some(self.sign_for(ROOT, Matter::File(filings), None))
@@ -250,6 +250,7 @@ impl Peer {
                     let talk = BanTalk::Pages { pages: vec![page], is_news: true };
                     has_changed |= self.ban_sync.on_talk(&mut self.env.net, me, talk);
                 }
+                Filing::Key(_) => {}
                 Filing::Expulsion(expulsion) => self.on_expulsions(me, &[expulsion], true),
             }
         }

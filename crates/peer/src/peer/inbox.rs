@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use protocol::{Inbox, MAX_REPORT, Newcomer, Reply, Tag};
-use wire::{Bytes, CellId, PlayerId, printable};
+use wire::{Bytes, CellId, Map, PlayerId, printable};
 
 use crate::cell::{Declined, Matter, Submission, tree};
 use crate::inquiries::Subject;
-use crate::lineages::bans::prefix;
+use crate::lineages::bans::{digits, prefix};
 use crate::message::{CellRequest, ModerationAnswer, ModerationRequest};
 use crate::{ClientId, Peer};
 
@@ -37,6 +37,10 @@ impl Peer {
 
     pub(super) fn read_inbox(&mut self, asker: Asker) {
         self.ask_cell(asker, self.inbox_cell(), ModerationRequest::Inbox);
+    }
+
+    pub(super) fn find_banned_keys(&mut self, asker: Asker) {
+        self.ask_cell(asker, tree::ROOT, ModerationRequest::BannedKeys);
     }
 
     pub(super) fn locate(&mut self, asker: Asker, player: PlayerId) {
@@ -71,7 +75,7 @@ impl Peer {
         let is_report = matches!(&request, ModerationRequest::Submit(it) if matches!(it.matter, Matter::Report { .. }));
         if !self.env.net.lineages.is_admitted(self.env.net.me.id) {
             self.decline(asker, self.admission().to_string());
-        } else if !is_report && !self.is_moderator() {
+        } else if !is_report && request != ModerationRequest::BannedKeys && !self.is_moderator() {
             self.tell_result(asker, Err(Declined::NoModerator));
         } else {
             self.inquiries.begin(&mut self.env.net, asker.0, asker.1, cell, Subject::Moderation(request));
@@ -100,6 +104,14 @@ impl Peer {
             }
             ModerationAnswer::Located(Some(_)) => self.env.net.reply(client, Reply::Located { tag, cell }),
             ModerationAnswer::Located(None) => self.decline(asker, "that key has no avatar in this world".into()),
+            ModerationAnswer::BannedKeys(keys) => {
+                let (mut list, keys) =
+                    (self.ban_list(), Map::from_iter(keys.into_iter().map(|it| (digits(prefix(it)), it))));
+                for ban in &mut list.latest {
+                    ban.player = keys.get(&ban.key).copied();
+                }
+                self.env.net.reply(client, Reply::Bans { tag, list });
+            }
             ModerationAnswer::LastPages(_) => self.tell_result(asker, Err(Declined::Malformed)),
             ModerationAnswer::Done(result) => self.tell_result(asker, result),
         }

@@ -74,6 +74,7 @@ impl Peer {
             Moderation::TakeOver { key, stolen } => return order(StaffChange::TakeOver { key, is_stolen: stolen }),
             Moderation::DisownFirstKey { key } => return order(StaffChange::DisownFirstKey(key)),
             Moderation::Renew { .. } if let Some(old) = takeover => return order(StaffChange::RenewTakeover(old)),
+            Moderation::FindBannedKeys => return self.find_banned_keys((client, tag)),
             Moderation::Mute { player } => self.set_muted(player, true),
             Moderation::Unmute { player } => self.set_muted(player, false),
             _ if !self.is_moderator() => {
@@ -111,7 +112,7 @@ impl Peer {
         Ok(())
     }
 
-    fn ban(&mut self, players: Vec<PeerId>, seconds: Option<u32>) -> Result<(), String> {
+    fn ban(&mut self, mut players: Vec<PeerId>, seconds: Option<u32>) -> Result<(), String> {
         let (world, bans) = (&self.env.net.world, &self.env.net.lineages.bans);
         let until = seconds.map_or(u32::MAX, |seconds| bans.date.saturating_add(seconds));
         let has_longer = |player: &&PeerId| bans.ruling_on(prefix(**player)).is_some_and(|(it, _)| it.until > until);
@@ -122,7 +123,12 @@ impl Peer {
         } else if let Some(player) = players.iter().find(has_longer) {
             Err(format!("nobody was banned: player {player:.8} has a longer ban. To shorten that, `unban` first"))
         } else {
-            self.rule(players.into_iter().map(prefix), until)
+            self.rule(players.iter().copied().map(prefix), until)?;
+            // The list shows the greatest of one date. A key that was made up from a ban's digits ends in zeros.
+            players.retain(|it| !it.0.ends_with(&[0; 16]));
+            players.sort_unstable();
+            self.filer.file(self.env.net.now, players.into_iter().rev().take(LISTED).map(Filing::Key));
+            Ok(())
         }
     }
 
@@ -183,7 +189,8 @@ impl Peer {
         let (net, bans) = (&self.env.net, &self.env.net.lineages.bans);
         let mut banned = Vec::from_iter(bans.all().filter(|(_, ruling, _)| bans.date < ruling.until));
         banned.sort_unstable_by_key(|&(key, ruling, _)| (ruling, key));
-        let describe = |&(key, ruling, by): &(_, Ruling, _)| Ban { key: digits(key), by, until: ruling.end() };
+        let describe =
+            |&(key, ruling, by): &(_, Ruling, _)| Ban { key: digits(key), player: None, by, until: ruling.end() };
         let left_behind = self.left_behind();
         BanList {
             founder: self.founder(),
