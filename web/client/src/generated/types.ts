@@ -57,7 +57,11 @@ export type Ban = {
 /**
  * The first 16 digits of the key.
  */
-key: string, by: PeerId,
+key: string,
+/**
+ * The whole key, only in answer to [`Moderation::FindBannedKeys`].
+ */
+player?: PeerId, by: PeerId,
 /**
  * In seconds since 1970. Null if it is for good.
  */
@@ -599,7 +603,7 @@ player: PeerId | null, };
  */
 export type Litter = { item: Item, at: Spot, };
 
-export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } } | { "approve": { players: Array<PeerId>, } } | { "mute": { player: PeerId, } } | { "unmute": { player: PeerId, } } | { "name_recovery_key": { key: KeyText, } } | { "take_over": { key: KeyText, stolen: boolean, } } | { "disown_first_key": { key: KeyText, } } | { "renew": { keys: Array<string> | null, } };
+export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } } | { "approve": { players: Array<PeerId>, } } | { "mute": { player: PeerId, } } | { "unmute": { player: PeerId, } } | { "name_recovery_key": { key: KeyText, } } | { "take_over": { key: KeyText, stolen: boolean, } } | { "disown_first_key": { key: KeyText, } } | { "renew": { keys: Array<string> | null, } } | "find_banned_keys";
 
 /**
  * A player who is on probation, or waits for approval.
