@@ -1006,3 +1006,8 @@ The expected failures of 487 and 488 went with the peers of protocol 22 that the
 ## Rivals without the news
 
 No second reader yet. `rivals::rivals_who_swap_invites_without_the_news_can_still_play` was an expected failure, and asked that either of the two saves. It now demands that the first founder's `join` is refused, and that both save in her world.
+## Cuts
+
+`cuts::a_coordinator_cannot_put_an_image_of_its_own_into_a_backup` first demanded that no image at all be believed. In one world the liar handed its cell over after twelve refused lies, and its successor gave a true image.
+It now tells the two apart by the image's index, and demands that the lie was told. No second reader yet.
+`a_round_of_copying_ends_in_time_though_fetches_are_slow` lost its half about backups, which no longer go in rounds.

@@ -234,8 +234,9 @@ export class Client {
 
   /** Makes the change, if there is one, and lists the bans. */
   async moderate(change: Api.Moderation | null = null): Promise<Api.BanList> {
-    const ban = change && "ban" in change && change.ban;
-    const all = ban ? ban.players : change && "approve" in change ? change.approve.players : [];
+    const fields = typeof change === "object" && change;
+    const ban = fields && "ban" in fields && fields.ban;
+    const all = ban ? ban.players : fields && "approve" in fields ? fields.approve.players : [];
     if (all.length > KEYS_AT_ONCE) {
       const part = (players: Api.PeerId[]) => (ban ? { ban: { ...ban, players } } : { approve: { players } });
       await this.moderate(part(all.slice(0, KEYS_AT_ONCE)));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, CellId, ChunkRef, Contact, Hash, Malformed, MemberId, PlayerId, Signature, Tick, decode};
 
 use super::{
-    Delivery, Departure, FencingToken, Finding, Import, InviteChange, Login, Mail, Post, Receipt, RequestKey,
+    Delivery, Departure, FencingToken, Finding, Import, InviteChange, Login, Mail, Post, Receipt, RequestKey, Sequence,
     ThawCommand, TransferNumber, Whereabouts,
 };
 
@@ -31,6 +31,8 @@ impl Proposal {
             }
             if let Command::Act { action, .. }
             | Command::Depart { action, .. }
+            | Command::UnorderedAct { action, .. }
+            | Command::UnorderedDepart { action, .. }
             | Command::OldAct { action, .. }
             | Command::OldDepart { action, .. } = command
             {
@@ -97,7 +99,7 @@ pub(crate) enum Command {
     /// These are the relays now.
     Crew(Vec<Post>),
 
-    /// At the addressee's home. The sender knows its request by the number.
+    /// What `Post` was in disk format 18.
     Mail(Contact, protocol::Tag, Box<Mail>),
     /// At a custodian, about this ward.
     Thaw(CellId, ThawCommand),
@@ -130,21 +132,20 @@ pub(crate) enum Command {
         date: u32,
     },
 
-    /// This and the next four count only with their player's signature: see `consent`.
-    Act {
+    /// This and the next four count only with their player's signature: see `consent`. The first three are of disk format 18.
+    UnorderedAct {
         token: FencingToken,
         key: RequestKey,
         action: Bytes,
         signature: Option<Signature>,
     },
-    /// At the source. Of this and `Abort`, only the first for an action has any effect.
-    Depart {
+    UnorderedDepart {
         token: FencingToken,
         key: RequestKey,
         action: Bytes,
         signature: Signature,
     },
-    Abort {
+    UnorderedAbort {
         token: FencingToken,
         key: RequestKey,
         why: Refusal,
@@ -184,6 +185,34 @@ pub(crate) enum Command {
         number: super::Cut,
         after: wire::Index,
     },
+
+    /// This and the next two count only with their player's signature, and in their player's order: see `consent` and `sequence`.
+    Act {
+        token: FencingToken,
+        key: RequestKey,
+        sequence: Sequence,
+        action: Bytes,
+        signature: Option<Signature>,
+    },
+    /// At the source. Of this and `Abort`, only the first for an action has any effect.
+    Depart {
+        token: FencingToken,
+        key: RequestKey,
+        sequence: Sequence,
+        action: Bytes,
+        signature: Signature,
+    },
+    Abort {
+        token: FencingToken,
+        key: RequestKey,
+        sequence: Sequence,
+        why: Refusal,
+        action: Hash,
+        signature: Signature,
+    },
+
+    /// At the addressee's home. The sender knows its request by the number.
+    Post(Contact, protocol::Tag, Box<super::Posting>),
 }
 
 impl Command {
@@ -199,6 +228,9 @@ impl Command {
             Reserve { .. } | Import(_) | CreateChild(..) | Settle(_) | Crew(_) | Mail(..) | Thaw(..) => false,
             OldUpgrade(_) | Invites(_) | OldSwitch(_) | Moderate { .. } | ListNewcomer { .. } => false,
             Rebase(_) | Switch { .. } => false,
+            // No running peer signs for these.
+            UnorderedAct { .. } | UnorderedDepart { .. } | UnorderedAbort { .. } => false,
+            Post(..) => false,
             Countersign(_) | OldImport(_) | Cut { .. } => false,
         }
     }
@@ -266,6 +298,8 @@ pub(crate) enum Fact {
     },
     ChildCreated(CellId),
     Posted(Contact, protocol::Tag, Option<game::Breach>),
+    /// That post was not taken, since it lacks this stamp.
+    Unstamped(Contact, protocol::Tag, super::Stamp),
     Moderated(Contact, protocol::Tag, Result<(), super::Declined>),
     Listed(Contact, bool),
     /// The thaw of this ward may have changed.

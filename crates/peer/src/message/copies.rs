@@ -26,10 +26,10 @@ pub(crate) enum CopyTalk {
         serial: Tag,
         have: Outline,
     },
-    /// For a successor: give me your replica of this cell, whatever its state, or without one, the tips of all.
+    /// Give me your replica of this cell, whatever its state.
     Collect {
         serial: Tag,
-        cell: Option<CellId>,
+        cell: CellId,
     },
     Collected {
         serial: Tag,

@@ -10,7 +10,8 @@ use wire::{ActionId, Bytes, CellId, Contact, Index, PeerId, PlayerId, Signature,
 
 use super::{Application, Hint, InviteRequest, ModerationRequest, Needs, ThawTalk};
 use crate::cell::{
-    Complaint, Cut, Delivery, Departure, Export, Import, Login, RequestKey, Start, TransferNotice, Whereabouts,
+    Complaint, Cut, Delivery, Departure, Export, Import, Login, RequestKey, Sequence, Start, TransferNotice,
+    Whereabouts,
 };
 
 /// A player that has not been heard for this long has gone offline. A quiet one speaks twice as often, and more.
@@ -25,9 +26,12 @@ pub(crate) enum CellRequest {
     Act {
         login: u32,
         key: RequestKey,
+        sequence: Sequence,
         action: Bytes,
         /// The action is meant for another cell, so it is to be refused unless it has an outcome.
         is_astray: bool,
+        /// Another copy may be at large, so only the log can refuse it.
+        is_repeat: bool,
         signature: Signature,
         /// Since the client asked, perhaps through earlier coordinators.
         waited_ms: u16,
@@ -53,7 +57,7 @@ pub(crate) enum CellRequest {
     Gauged(Vitals),
     Snapshot(Tag),
     /// With the sender's login, unless it has yet to log in.
-    Mail(Tag, Box<crate::cell::Mail>, Option<Login>),
+    Mail(Tag, Box<crate::cell::Posting>, Option<Login>),
     /// To the home of an invite's maker: let me in.
     Apply(Box<Application>),
     /// With a number that comes back in the answer.
