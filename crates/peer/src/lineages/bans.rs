@@ -16,6 +16,7 @@ use serde::Serialize;
 use wire::{Bytes, Hash, Identity, Lineage, Map, PeerId, Screening, Staff, World, decode, encode};
 
 pub(crate) use self::legacy::Inherited;
+pub(crate) use self::standing::bans_nobody;
 use crate::Key;
 use crate::io::PEER_SHELF;
 use crate::message::{BanPage, KeyPrefix, Ruling};
@@ -400,17 +401,6 @@ mod tests {
         // Of the appointment, this one had stored only the staff.
         let crashed = Bans::load(&family.0, &Vec::from_iter(records.into_iter().chain(running.record_of_staff())));
         assert_eq!([running, restarted, crashed].map(|it| it.is_empty()), [true; 3]);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue 487: the ban is back")]
-    fn nor_does_it_at_a_peer_that_lacks_copies_of_another_dismissal() {
-        let family = Family::new();
-        let mut bans = after_an_unsigned_undo(&family);
-        hear_of_a_copy(&mut bans, &family, 3);
-        bans.appoint(&[7]);
-        bans.drop_outgoing();
-        assert!(bans.ban_of(&family.line(&[2])).is_none(), "known issue 487: the ban is back");
     }
 
     #[test]

@@ -37,6 +37,8 @@ const MAX_OPEN: usize = 64;
 const MAX_UNRECORDED: usize = 600;
 /// A forecast is answered with what has been found by then, for a client waits only 13 s.
 const WALK_FOR: Duration = Duration::from_secs(10);
+/// Of the guests who go with their invite. It is as many as a public link lists, and a world keeps 1,024 expulsions.
+const MAX_NAMED: usize = 40;
 const VISITS_AT_ONCE: usize = 16;
 
 const UNRECORDED: &str = "nothing was withdrawn: that is a long invite which its cell has yet to hear of. Withdraw it by its \
@@ -378,8 +380,7 @@ impl Peer {
         let is_it = |&(it, key, named, _): &(&Lineage, _, _, _)| (it.branch_of(key), named) == (branch, guest);
         let own = net.lineages.expulsions.to_review(net.me.id).find(is_it);
         if let Some((maker, key, ..)) = own.filter(|&(.., scope)| has_no_other || scope == Scope::Suspending) {
-            let (me, expulsion) = (net.me, Expulsion::sign_with(verdict, &net.identity, maker, key, Some(guest)));
-            self.on_expulsions(me, &[expulsion], true);
+            self.publish_expulsions(vec![Expulsion::sign_with(verdict, &net.identity, maker, key, Some(guest))]);
         }
         self.requests.begin_reviews(&mut self.env.net);
     }
@@ -432,7 +433,7 @@ impl Peer {
 
     fn expel(&mut self, invite: &Found, guest: Option<PeerId>, has_cell_answered: bool) {
         let (net, maker, branch) = (&self.env.net, invite.maker.peer(), invite.maker.branch_of(invite.key));
-        let (me, by) = (net.me, &net.identity);
+        let by = &net.identity;
         let expulsion = match guest.map(|guest| self.scope(invite, guest, has_cell_answered)) {
             Some(scope) => Expulsion::sign_with(scope, by, &invite.maker, invite.key, guest),
             None => Expulsion::sign(by, &invite.maker, invite.key, None),
@@ -448,8 +449,24 @@ impl Peer {
             self.requests.spared.extend(fellows);
             self.requests.write_spared(&mut self.env);
         }
-        self.on_expulsions(me, &Vec::from_iter([expulsion].into_iter().chain(stamp)), true);
+        self.publish_expulsions([expulsion].into_iter().chain(stamp).collect());
         self.requests.begin_reviews(&mut self.env.net);
+    }
+
+    /// Only an expulsion that names a key bars it from older invites in a folder that knows nothing of the expelled one.
+    fn name_the_expelled(&mut self, invite: &Found) {
+        let (net, branch) = (&self.env.net, invite.maker.branch_of(invite.key));
+        let (by, mut expulsions) = (&net.identity, Vec::new());
+        for &guest in invite.guests.iter().take(MAX_NAMED) {
+            expulsions.push(Expulsion::sign(by, &invite.maker, invite.key, Some(guest)));
+            expulsions.extend(net.lineages.expulsions.stamp(
+                by,
+                &invite.maker,
+                (branch, Some(guest)),
+                net.lineages.bans.date,
+            ));
+        }
+        self.publish_expulsions(expulsions);
     }
 
     /// Does what the cell's list allows, or without one, what the lineages that we know do. Returns whether it is still open.
@@ -498,6 +515,9 @@ impl Peer {
                 }
                 _ => {
                     self.expel(invite, guest, listing.is_some());
+                    if guest.is_none() {
+                        self.name_the_expelled(invite);
+                    }
                     if let Some((Err(message), (client, tag))) = guest.map(|it| self.follow(it)).zip(request.asker) {
                         self.env.disk.wait(Waiter::Reply(client, Box::new(Reply::Error { tag: Some(tag), message })));
                         return false;
@@ -507,8 +527,11 @@ impl Peer {
         }
         let invites = found.into_iter().map(|(branch, it)| describe(&self.env, &self.friends, branch, it)).collect();
         if let Some((client, tag)) = request.asker {
-            let reply = Reply::Invitations { tag, invites, is_complete: listing.is_some() };
-            self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
+            let reply = Reply::Invitations { tag, invites, is_complete: listing.is_some(), is_unconfirmed: false };
+            match request.task {
+                Task::Expel(..) => self.filer.confirm(self.env.net.now, request.began, (client, tag), reply),
+                _ => self.env.disk.wait(Waiter::Reply(client, Box::new(reply))),
+            }
         }
         false
     }

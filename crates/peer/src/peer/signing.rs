@@ -16,9 +16,11 @@ use std::time::Duration;
 use protocol::{Refusal, Reply, STILL_FETCHING, Tag};
 use wire::{Bytes, Contact, Order, Rank, Time};
 
+use super::filing::Handover;
 use super::orders::Patch;
 use super::staff::StaffChange;
 use crate::admission::{Asker, Completeness};
+use crate::cell::Filing;
 use crate::cell::tree::ROOT;
 use crate::disk::Waiter;
 use crate::message::{BanPage, CellRequest, KeyPrefix, Ruling};
@@ -87,6 +89,8 @@ struct Signed {
     last: Rank,
     changes: Vec<String>,
     pages: Vec<BanPage>,
+    /// Then the pages and the handover must be on the disk before it is offered.
+    ends_an_office: bool,
     at: Time,
 }
 
@@ -173,7 +177,12 @@ impl Peer {
                     Change::Published(order) => Reply::Ordered { tag, order: order.terms.number, changes },
                 };
                 self.on_rulings_changed();
-                self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
+                if matches!(request.change, Change::Patch(_)) {
+                    self.env.disk.wait(Waiter::Reply(client, Box::new(reply)));
+                } else {
+                    let deadline = (request.began + DEADLINE).min(request.heard_root + WITHOUT_ROOT);
+                    self.filer.confirm_order(self.env.net.now, client, reply, deadline);
+                }
             }
             (Err(message), (client, tag)) => self.env.net.reply(client, Reply::Error { tag: Some(tag), message }),
         }
@@ -183,7 +192,7 @@ impl Peer {
     fn ask_root(&mut self, request: &mut Request) {
         let (now, env) = (self.env.net.now, &mut self.env);
         let (last, next) = match &request.step {
-            Step::Offered(it) if !it.pages.is_empty() && env.disk.durable_before(now) <= it.at => {
+            Step::Offered(it) if it.ends_an_office && env.disk.durable_before(now) <= it.at => {
                 request.ask_at = now + LOOK_AT_DISK;
                 return;
             }
@@ -193,7 +202,9 @@ impl Peer {
         let is_repeat = request.serial.is_some();
         let serial = *request.serial.get_or_insert_with(|| env.net.rng.u32(..));
         env.request(ROOT, CellRequest::Order { serial, last, next });
-        is_repeat.then(|| env.doubt(ROOT));
+        if is_repeat {
+            env.doubt(ROOT);
+        }
         if let (Change::Staff(change), Step::Reading) = (&request.change, &request.step)
             && change.adopts_rulings()
         {
@@ -211,7 +222,7 @@ impl Peer {
         match std::mem::replace(&mut request.step, Step::Reading) {
             Step::Reading => {}
             Step::Offered(it) if root.rank == it.order.rank() && !it.order.is_lock() => {
-                self.ban_sync.spread(it.pages);
+                self.spread_pages(it.pages);
                 return Ok(Some(it.changes));
             }
             Step::Offered(it) if root.rank == it.last => {
@@ -252,12 +263,32 @@ impl Peer {
         let (now, last) = (self.env.net.now, self.env.net.orders.rank());
         let root = root.filter(|_| !is_release || lock.is_some());
         let pages = self.rule_as_founder(order.staff().first_key, rulings)?;
-        let signed = Box::new(Signed { order: lock.unwrap_or(order), last, changes, pages, at: now });
+        let ends_an_office = self.note_end_of_office(&request.change, &order) || !pages.is_empty();
+        let signed = Box::new(Signed { order: lock.unwrap_or(order), last, changes, pages, ends_an_office, at: now });
         if root.is_none() {
             return self.publish(*signed);
         }
         request.enter(now, Step::Offered(signed));
         Ok(None)
+    }
+
+    /// Returns whether the order ends one.
+    fn note_end_of_office(&mut self, change: &Change, order: &Order) -> bool {
+        let replaced = self.founder().filter(|it| *it != order.staff().founder);
+        let (signer, is_kept, is_stolen) = match (change, replaced) {
+            (&Change::Staff(StaffChange::Dismiss { player, undo }), _) => (player, !undo, false),
+            (&Change::Staff(StaffChange::TakeOver { is_stolen, .. }), Some(founder)) => (founder, true, is_stolen),
+            (_, Some(founder)) => (founder, true, order.staff().is_first_key_stolen),
+            (_, None) => return false,
+        };
+        self.note_handover(signer, is_kept.then_some(Handover { signer, is_stolen }));
+        true
+    }
+
+    /// Those that go with an order.
+    fn spread_pages(&mut self, pages: Vec<BanPage>) {
+        self.filer.file(self.env.net.now, pages.iter().cloned().map(Filing::Page));
+        self.ban_sync.spread(pages);
     }
 
     /// Whether this peer holds all the rulings that it is to make its own.
@@ -277,7 +308,7 @@ impl Peer {
 
     fn publish(&mut self, Signed { order, changes, pages, .. }: Signed) -> Progress {
         let is_latest = self.env.net.orders.rank() == order.rank() || self.env.take_order(order);
-        self.ban_sync.spread(pages);
+        self.spread_pages(pages);
         if is_latest { Ok(Some(changes)) } else { Err(UNKNOWN.into()) }
     }
 

@@ -61,7 +61,11 @@ export type Ban = {
 /**
  * The first 16 digits of the key.
  */
-key: string, by: PeerId,
+key: string,
+/**
+ * The whole key, only in answer to [`Moderation::FindBannedKeys`].
+ */
+player?: PeerId, by: PeerId,
 /**
  * In seconds since 1970. Null if it is for good.
  */
@@ -604,7 +608,7 @@ player: PeerId | null, };
  */
 export type Litter = { item: Item, at: Spot, };
 
-export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } } | { "approve": { players: Array<PeerId>, } } | { "mute": { player: PeerId, } } | { "unmute": { player: PeerId, } } | { "name_recovery_key": { key: KeyText, } } | { "take_over": { key: KeyText, stolen: boolean, } } | { "disown_first_key": { key: KeyText, } } | { "renew": { keys: Array<string> | null, } };
+export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } } | { "approve": { players: Array<PeerId>, } } | { "mute": { player: PeerId, } } | { "unmute": { player: PeerId, } } | { "name_recovery_key": { key: KeyText, } } | { "take_over": { key: KeyText, stolen: boolean, } } | { "disown_first_key": { key: KeyText, } } | { "renew": { keys: Array<string> | null, } } | "find_banned_keys";
 
 /**
  * A player who is on probation, or waits for approval.
@@ -824,7 +828,11 @@ through: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick
 /**
  * False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
  */
-is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, } | { "type": "bans", tag: number, list: BanList, } | { "type": "inbox", tag: number, inbox: Inbox, } | { "type": "located", tag: number, cell: CellId, } | { "type": "ordered", tag: number, order: number,
+is_complete: boolean,
+/**
+ * After an expulsion: it holds at each peer that hears of it, but cell 0 is not known to hold it, so it may be lost.
+ */
+is_unconfirmed?: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, } | { "type": "bans", tag: number, list: BanList, } | { "type": "inbox", tag: number, inbox: Inbox, } | { "type": "located", tag: number, cell: CellId, } | { "type": "ordered", tag: number, order: number,
 /**
  * For a person to read. If there are none, no order was needed.
  */
