@@ -50,4 +50,6 @@ pub enum Refusal {
     TooLong,
     #[error("this got through only after a later action of yours; act again if you still want it")]
     Overtaken,
+    #[error("that met a bug in the game's rules, and changed nothing")]
+    Bug,
 }

@@ -226,15 +226,17 @@ export class Client {
     await this.question({ type: "withdraw", tag: ++this.lastTag, maker, invite }, "invitations");
   }
 
-  /** Expels one guest of an invite, or with null all of them, with all whom they invited. */
-  async expel({ maker, id: invite }: Api.Invitation, guest: Api.PeerId | null): Promise<void> {
-    await this.question({ type: "expel", tag: ++this.lastTag, maker, invite, guest }, "invitations");
+  /** Expels one guest of an invite, or with null all of them, with all whom they invited. True once cell 0 holds that. */
+  async expel({ maker, id: invite }: Api.Invitation, guest: Api.PeerId | null): Promise<boolean> {
+    const reply = await this.question({ type: "expel", tag: ++this.lastTag, maker, invite, guest }, "invitations");
+    return !reply.is_unconfirmed;
   }
 
   /** Makes the change, if there is one, and lists the bans. */
   async moderate(change: Api.Moderation | null = null): Promise<Api.BanList> {
-    const ban = change && "ban" in change && change.ban;
-    const all = ban ? ban.players : change && "approve" in change ? change.approve.players : [];
+    const fields = typeof change === "object" && change;
+    const ban = fields && "ban" in fields && fields.ban;
+    const all = ban ? ban.players : fields && "approve" in fields ? fields.approve.players : [];
     if (all.length > KEYS_AT_ONCE) {
       const part = (players: Api.PeerId[]) => (ban ? { ban: { ...ban, players } } : { approve: { players } });
       await this.moderate(part(all.slice(0, KEYS_AT_ONCE)));

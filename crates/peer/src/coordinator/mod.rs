@@ -34,6 +34,7 @@ mod switch;
 mod thaw;
 mod transfers;
 mod tree;
+mod trials;
 mod turns;
 
 use std::collections::VecDeque;
@@ -99,14 +100,28 @@ enum Question {
     Audit(Tag),
     Snapshot(Tag),
     Cut(Tag, crate::cell::Cut),
-    SessionRequest { login: Login, asked: u32, config: Index, fresh_at: Option<Version> },
-    Invites { serial: u32, maker: PeerId },
+    SessionRequest {
+        login: Login,
+        asked: u32,
+        config: Index,
+        fresh_at: Option<Version>,
+    },
+    Invites {
+        serial: u32,
+        maker: PeerId,
+    },
     Admission(PeerId, wire::CodeId),
     Inbox(Tag),
+    /// Of this signer.
+    LastPages(Tag, wire::PeerId),
     Order(Box<switch::OrderQuestion>),
     EndOfTurn(Repeatable),
     Mail(Tag, Box<crate::cell::Posting>),
-    Login { login: Login, asked: u32, signature: Box<wire::Signature> },
+    Login {
+        login: Login,
+        asked: u32,
+        signature: Box<wire::Signature>,
+    },
 }
 
 /// What a question waits for.
@@ -131,9 +146,12 @@ pub(crate) struct Coordinator {
     capacity: Capacity,
     pub cascade: Cascade,
     drafts: Drafts,
+    panics: trials::Panics,
     /// The tick of the last proposal.
     stamped: Tick,
     proposed_order: wire::Rank,
+    /// The number of the last that the cell holds, and that has been passed to this peer.
+    last_ruling: u64,
     /// Session requests, reservations and arrivals that are queued or proposed, so that their repeats are not.
     under_way: Set<Repeatable>,
     /// The same for actions.
@@ -177,8 +195,10 @@ impl Coordinator {
             capacity: Capacity::default(),
             cascade: Cascade::default(),
             drafts: Drafts::default(),
+            panics: Default::default(),
             stamped: desk.state.game.tick(),
             proposed_order: Default::default(),
+            last_ruling: 0,
             under_way: Set::default(),
             undecided: Map::default(),
             early: EarlyActions::default(),
