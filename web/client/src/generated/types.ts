@@ -701,7 +701,7 @@ working: number,
  */
 frozen: CellList,
 /**
- * Whether `frozen` has the latter. That takes full coverage.
+ * Whether `frozen` has the latter. That takes full coverage, and a voter of every parent cell.
  */
 counts_offline_cells: boolean,
 /**
