@@ -9,6 +9,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [The baseline: `f0119a7`](baseline.md)
 - [Bugs](bugs.md)
 - [Rulings belong to one world](rulings-of-one-world.md)
+- [A ruling is confirmed once the root holds it](rulings-in-the-root.md)
 - [Certificates, in place of hearsay](certificates.md)
 - [What the guards on the commit path cost](cost-of-the-commit-path.md)
 - [One lying voter, and the lead](mandates.md)
@@ -655,6 +656,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 541: [541. Fresh seeds that fail](bug-541-fresh-seeds-that-fail.md)
 - 550: [550. A coordinator dies just as a leaver has logged its demotion](bug-550-coordinator-dies-in-a-goodbye.md)
 - 556: [556. A key is refused beside the words "driftmoor letters"](bug-556-words-beside-a-key.md)
+- 568: [568. Trying a backup marked its world as succeeded](bug-568-rehearsal.md)
 - 561: [A backup never caught up with the travellers: cuts](bug-561-cuts.md)
 - 560: [A peer that is too old is absent, not expelled](bug-560-too-old-is-absent.md)
 - 565: [565. A row slid under the pointer, and one click paid for it](bug-565-a-row-slides-under-the-pointer.md)
@@ -742,6 +744,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - [The launcher said of a whole backup that it was not](bug-whole-backup-called-not-whole.md)
 - [Raising the rules to 19](rules-19.md)
 - [Moving every world to rules 20](rules-20.md)
+- 564: [A panic of a game's rules ended the peers](bug-564-panics-of-the-rules.md)
 - 569: [A kiln cancelled a finished brick, and a stall would not sell what it priced](bug-569-kilns-and-stalls.md)
 - [Where the manual contradicted itself or the program](bug-z-contradictions.md)
 - [Leads that were seen and not followed](leads-not-followed.md)

@@ -1011,6 +1011,14 @@ No second reader yet. [The design](successor-is-one-cut.md) has changed, so thes
 | `backups::an_old_copy_of_one_cell_beside_…` | Its old checks run under `--newest`. It also demands the cut, and the refusal without `--partial`. |
 | `losses::a_follower_brings_what_only_he_holds`, an expected failure | Now demands that he is told, and that his folder still has the line. |
 | The swarm's comparison of a successor | Stricter: a cell whose copy is behind is no longer excused. |
+## Rulings that no cell holds, and signers of protocol 22
+
+No second reader yet. A ban by a moderator who is cut off is now [not confirmed](rulings-in-the-root.md). So the stories of `dismissals::` that make one demand that error, and keep their other checks. The expected failure of K12 is replaced by six stories.
+The expected failures of 487 and 488 went with the peers of protocol 22 that they imitated.
+
+## Rivals without the news
+
+No second reader yet. `rivals::rivals_who_swap_invites_without_the_news_can_still_play` was an expected failure, and asked that either of the two saves. It now demands that the first founder's `join` is refused, and that both save in her world.
 ## Cuts
 
 `cuts::a_coordinator_cannot_put_an_image_of_its_own_into_a_backup` first demanded that no image at all be believed. In one world the liar handed its cell over after twelve refused lies, and its successor gave a true image.

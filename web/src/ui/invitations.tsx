@@ -12,6 +12,7 @@ import { Who } from "./people";
 import { portrait } from "./pictures";
 import { useStatus } from "./status";
 
+const NOT_CONFIRMED = "The expulsion is not confirmed yet, since island 0 did not answer. Stay online until it does.";
 const ASK_EVERY_MS = 5000;
 const HOUR = 3600;
 const USES = [
@@ -179,10 +180,11 @@ function Invites({ client, above, maker, edition }: Viewer & { maker: PeerId }) 
       (error: Error) => setTrouble(sentence(error.message)),
     );
   const expel = async (invite: Invitation, guest: PeerId) => {
-    await client.expel(invite, guest);
+    const isHeld = await client.expel(invite, guest);
     setChanges((count) => count + 1);
     setTrouble("Checking whether they also came by another invite…");
-    return caveat(await client.forecast([{ maker, invite: invite.id, guest }]).catch(() => null));
+    const doubt = caveat(await client.forecast([{ maker, invite: invite.id, guest }]).catch(() => null));
+    return isHeld ? doubt : `${doubt ?? ""} ${NOT_CONFIRMED}`.trim();
   };
 
   if (!list) return <em>{unread || "Asking…"}</em>;

@@ -79,6 +79,7 @@ pub struct Refounding {
     clocks: (Key, Bytes),
     /// Whether it has the moderators' inbox, as of the newest copy of that cell.
     has_inbox: bool,
+    is_rehearsal: bool,
 }
 
 /// Reads and checks everything.
@@ -164,6 +165,7 @@ impl Refounding {
             clocks,
             has_inbox,
             is_outdated: false,
+            is_rehearsal: false,
             collected: None,
         })
     }
@@ -185,6 +187,11 @@ impl Refounding {
         Some(format!(
             "nothing was changed, since {why} {lacks} More friends' folders or a whole backup may have the rest."
         ))
+    }
+
+    /// For a world that no friend is to join.
+    pub fn for_a_rehearsal(self) -> Self {
+        Self { is_rehearsal: true, ..self }
     }
 
     pub fn world(&self) -> World {
@@ -282,6 +289,7 @@ impl Refounding {
         let friends = match self.inherited {
             Some(_) if self.sources.iter().all(|it| it.own_records.is_empty()) => format!("{FOLLOW} {NO_EXPULSIONS}"),
             Some(_) => FOLLOW.into(),
+            None if self.is_rehearsal => "None can join a rehearsal.".into(),
             None => INVITE.into(),
         };
         sheet.section("Friends", wrap(&friends));

@@ -5,6 +5,7 @@ use wire::{Contact, Lineage, PeerId};
 
 use super::signing::Change;
 use super::staff::StaffChange;
+use crate::cell::Filing;
 use crate::disk::Waiter;
 use crate::lineages::bans::{approval, digits, prefix};
 use crate::message::{BanPage, BanTalk, KeyPrefix, Ruling};
@@ -64,6 +65,7 @@ impl Peer {
             Moderation::Renew { keys } => self.own_takeover(keys.as_deref()),
             _ => None,
         };
+        let is_ruling = !matches!(change, Moderation::Mute { .. } | Moderation::Unmute { .. });
         let mut order = |change| self.begin_order(client, tag, Change::Staff(change));
         let result = match change {
             Moderation::Appoint { player } => return order(StaffChange::Appoint(player)),
@@ -72,6 +74,7 @@ impl Peer {
             Moderation::TakeOver { key, stolen } => return order(StaffChange::TakeOver { key, is_stolen: stolen }),
             Moderation::DisownFirstKey { key } => return order(StaffChange::DisownFirstKey(key)),
             Moderation::Renew { .. } if let Some(old) = takeover => return order(StaffChange::RenewTakeover(old)),
+            Moderation::FindBannedKeys => return self.find_banned_keys((client, tag)),
             Moderation::Mute { player } => self.set_muted(player, true),
             Moderation::Unmute { player } => self.set_muted(player, false),
             _ if !self.is_moderator() => {
@@ -83,6 +86,10 @@ impl Peer {
             Moderation::Renew { keys } => self.renew(keys.as_deref()),
         };
         let reply = match result {
+            Ok(()) if is_ruling => {
+                let reply = Reply::Bans { tag, list: self.ban_list() };
+                return self.filer.confirm(self.env.net.now, self.env.net.now, (client, tag), reply);
+            }
             Ok(()) => Reply::Bans { tag, list: self.ban_list() },
             Err(message) => Reply::Error { tag: Some(tag), message },
         };
@@ -105,7 +112,7 @@ impl Peer {
         Ok(())
     }
 
-    fn ban(&mut self, players: Vec<PeerId>, seconds: Option<u32>) -> Result<(), String> {
+    fn ban(&mut self, mut players: Vec<PeerId>, seconds: Option<u32>) -> Result<(), String> {
         let (world, bans) = (&self.env.net.world, &self.env.net.lineages.bans);
         let until = seconds.map_or(u32::MAX, |seconds| bans.date.saturating_add(seconds));
         let has_longer = |player: &&PeerId| bans.ruling_on(prefix(**player)).is_some_and(|(it, _)| it.until > until);
@@ -116,7 +123,12 @@ impl Peer {
         } else if let Some(player) = players.iter().find(has_longer) {
             Err(format!("nobody was banned: player {player:.8} has a longer ban. To shorten that, `unban` first"))
         } else {
-            self.rule(players.into_iter().map(prefix), until)
+            self.rule(players.iter().copied().map(prefix), until)?;
+            // The list shows the greatest of one date. A key that was made up from a ban's digits ends in zeros.
+            players.retain(|it| !it.0.ends_with(&[0; 16]));
+            players.sort_unstable();
+            self.filer.file(self.env.net.now, players.into_iter().rev().take(LISTED).map(Filing::Key));
+            Ok(())
         }
     }
 
@@ -140,7 +152,13 @@ impl Peer {
 
     pub(super) fn sign_rulings(&mut self, rulings: Vec<(KeyPrefix, Ruling)>) -> Result<(), String> {
         let (net, bans) = (&self.env.net, &self.env.net.lineages.bans);
+        if self.filer.is_full() {
+            return Err(
+                "nothing was done: cell 0 has yet to take thousands of earlier rulings. See `driftmoor status`".into(),
+            );
+        }
         let pages = bans.sign(&net.world, &net.identity, rulings).ok_or(NO_ROOM)?;
+        self.filer.file(net.now, pages.iter().cloned().map(Filing::Page));
         self.on_ban_talk(net.me, BanTalk::Pages { pages, is_news: true });
         Ok(())
     }
@@ -171,7 +189,8 @@ impl Peer {
         let (net, bans) = (&self.env.net, &self.env.net.lineages.bans);
         let mut banned = Vec::from_iter(bans.all().filter(|(_, ruling, _)| bans.date < ruling.until));
         banned.sort_unstable_by_key(|&(key, ruling, _)| (ruling, key));
-        let describe = |&(key, ruling, by): &(_, Ruling, _)| Ban { key: digits(key), by, until: ruling.end() };
+        let describe =
+            |&(key, ruling, by): &(_, Ruling, _)| Ban { key: digits(key), player: None, by, until: ruling.end() };
         let left_behind = self.left_behind();
         BanList {
             founder: self.founder(),

@@ -21,13 +21,17 @@ export type ActionId = number;
 export type Admission = { "state": "admitted" } | { "state": "applying", cell: CellId, queued: Queued | null, } | { "state": "rejected", why: Rejection, } | { "state": "expelled", by: PeerId, } | { "state": "banned", by: PeerId, until: number | null, } | { "state": "unapproved" };
 
 /**
- * A sign that a cell's replicas are not all the same.
+ * A sign that a cell's replicas are not all the same, or that its game has a bug.
  */
 export type Alarm = { cell: CellId, trouble: Trouble,
 /**
  * A peer that this one differs from.
  */
-with: PeerId | null, };
+with: PeerId | null,
+/**
+ * Which call of the game's rules panicked, and what it said.
+ */
+cause?: string, };
 
 /**
  * What an order is to change. Whatever is left out stays as it is.
@@ -57,7 +61,11 @@ export type Ban = {
 /**
  * The first 16 digits of the key.
  */
-key: string, by: PeerId,
+key: string,
+/**
+ * The whole key, only in answer to [`Moderation::FindBannedKeys`].
+ */
+player?: PeerId, by: PeerId,
 /**
  * In seconds since 1970. Null if it is for good.
  */
@@ -128,7 +136,7 @@ export type BuildingId = number;
 
 export type Catalog = { kinds: Array<KindInfo>, recipes: Array<Recipe>, biomes: Array<BiomeInfo>, designs: Array<DesignInfo>, surfaces: Array<SurfaceInfo>, };
 
-export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown" | "isolated" | "too_old" | "queued";
+export type Cause = "voters" | "former_voters" | "unconfirmed" | "promised" | "disk" | "lost" | "not_admitted" | "playing_elsewhere" | "two_histories" | "unknown" | "isolated" | "too_old" | "queued" | "bug";
 
 /**
  * A cell's place in the world's grid, counted row by row.
@@ -600,7 +608,7 @@ player: PeerId | null, };
  */
 export type Litter = { item: Item, at: Spot, };
 
-export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } } | { "approve": { players: Array<PeerId>, } } | { "mute": { player: PeerId, } } | { "unmute": { player: PeerId, } } | { "name_recovery_key": { key: KeyText, } } | { "take_over": { key: KeyText, stolen: boolean, } } | { "disown_first_key": { key: KeyText, } } | { "renew": { keys: Array<string> | null, } };
+export type Moderation = { "ban": { players: Array<PeerId>, seconds: number | null, } } | { "unban": { key: string, } } | { "appoint": { player: PeerId, } } | { "dismiss": { player: PeerId, undo: boolean, } } | { "approve": { players: Array<PeerId>, } } | { "mute": { player: PeerId, } } | { "unmute": { player: PeerId, } } | { "name_recovery_key": { key: KeyText, } } | { "take_over": { key: KeyText, stolen: boolean, } } | { "disown_first_key": { key: KeyText, } } | { "renew": { keys: Array<string> | null, } } | "find_banned_keys";
 
 /**
  * A player who is on probation, or waits for approval.
@@ -693,7 +701,7 @@ working: number,
  */
 frozen: CellList,
 /**
- * Whether `frozen` has the latter. That takes full coverage.
+ * Whether `frozen` has the latter. That takes full coverage, and a voter of every parent cell.
  */
 counts_offline_cells: boolean,
 /**
@@ -793,7 +801,7 @@ export type Recipe = { makes: Kind, cost: Cost, ticks: number,
  */
 needs: Design | null, };
 
-export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new" | "on_probation" | "too_long" | "overtaken";
+export type Refusal = "no_majority" | "overloaded" | "destination_unavailable" | "destination_full" | "not_in_play" | "playing_elsewhere" | "id_taken" | "left_the_cell" | "too_old" | "too_new" | "on_probation" | "too_long" | "overtaken" | "bug";
 
 export type RefusalCount = { why: Refusal, actions: number, };
 
@@ -820,7 +828,11 @@ through: Version, } | { "type": "events", cell: CellId, epoch: Epoch, tick: Tick
 /**
  * False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
  */
-is_complete: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, } | { "type": "bans", tag: number, list: BanList, } | { "type": "inbox", tag: number, inbox: Inbox, } | { "type": "located", tag: number, cell: CellId, } | { "type": "ordered", tag: number, order: number,
+is_complete: boolean,
+/**
+ * After an expulsion: it holds at each peer that hears of it, but cell 0 is not known to hold it, so it may be lost.
+ */
+is_unconfirmed?: boolean, } | { "type": "vouched", tag: number, cells: Array<CellId>, } | { "type": "error", tag: number | null, message: string, } | { "type": "forecast", tag: number, forecast: Forecast, } | { "type": "bans", tag: number, list: BanList, } | { "type": "inbox", tag: number, inbox: Inbox, } | { "type": "located", tag: number, cell: CellId, } | { "type": "ordered", tag: number, order: number,
 /**
  * For a person to read. If there are none, no order was needed.
  */
@@ -1148,7 +1160,7 @@ export type Tile = number;
  */
 export type Timings = { count: number, p50_ms: number, p90_ms: number, p99_ms: number, };
 
-export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost" | "uncompared";
+export type Trouble = "unreadable" | "diverged" | "disputed" | "forked" | "chunk_lost" | "uncompared" | "halted_by_bug" | "bug";
 
 export type Uplink = {
 /**
