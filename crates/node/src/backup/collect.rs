@@ -129,10 +129,6 @@ impl Collection<'_> {
         self.sources.iter().flat_map(|it| &it.snapshots).chain(&self.snapshots)
     }
 
-    fn survey(&self) -> Result<Survey> {
-        Ok(Survey::of(self.game, self.sources[0].world, self.at_hand())?)
-    }
-
     /// The listing's newest copy of each cell, where that is newer than any at hand.
     fn news_in(&self, listing: &Index) -> BTreeMap<CellId, Age> {
         newer_than(self.at_hand(), listing).into_iter().collect()
