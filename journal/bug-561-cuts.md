@@ -44,6 +44,12 @@ A member who keeps doing so can make backups fail, and say so. So can one who ta
 | 48 processes, 20 to 40 ms apart, 100 cells | 52 | 4.2 s | nothing, of 771 items, 48 avatars and 1,605 writings |
 | 200 simulated peers and cells | 387 | 6.1 s | nothing, of 725 items and 200 avatars |
 
+Four more runs of the processes shared 32 cores with builds, at a load of 60 to 130, where players managed 6 to 18 crossings a second. No successor lacked anything.
+Three backups exited 0, after 11, 12 and 23 s. **One exited 1 after 58 s, and named the root as silent,** though the root answered an audit afterwards.
+A cell that has a coordinator gets two questions of 12 s each. Whether the root was only starved for that long, or a step of the image's signing or fetching stuck, was not found out.
+
+With every coordinator altered to take a cut each two seconds, 16 swarm seeds from 9100 broke no promise. With imports' numbers ignored, `so_have_three_backups_at_once_while_cells_are_born` fails.
+
 A crossing's four exports each grow by one byte before the first backup, and by three or four after it. An action has nothing more.
 
 ## What went wrong
@@ -52,5 +58,7 @@ A stopped peer's backup folds a log up to its last erasure into a checkpoint. Th
 `a_backup_has_nothing_that_was_erased_and_all_else` caught it.
 
 ## What is left
+
+A cell that is only slow can fail a backup, as above. It should be asked again for as long as it has a coordinator and other cells are still being collected.
 
 A frozen cell's log rests on one host's word, and so does the list of elections that comes with an image. The latter can make a later backup refuse to replace this one, and changes no contents.
