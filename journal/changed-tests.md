@@ -998,6 +998,14 @@ No cell is played under rules 18 any more. No second reader yet.
 No second reader yet. [The design has changed](rulings-of-one-world.md), so tests that demanded that a follower brings a ban, an expulsion or a takeover now demand that it is listed, does not hold, and holds once it is renewed.
 Those are all of `followers::`, `inheritance::a_takeover_that_no_cell_has_taken_up_…`, and `losses::a_bystander_brings_a_takeover`, which is renamed. The unit tests of what a follower brings, in `succession/tests`, went with that code. `a_follower_brings_no_ban_and_no_expulsion` replaces them.
 
+## Rulings that no cell holds, and signers of protocol 22
+
+No second reader yet. A ban by a moderator who is cut off is now [not confirmed](rulings-in-the-root.md). So the stories of `dismissals::` that make one demand that error, and keep their other checks. The expected failure of K12 is replaced by six stories.
+The expected failures of 487 and 488 went with the peers of protocol 22 that they imitated.
+
+## Rivals without the news
+
+No second reader yet. `rivals::rivals_who_swap_invites_without_the_news_can_still_play` was an expected failure, and asked that either of the two saves. It now demands that the first founder's `join` is refused, and that both save in her world.
 ## Cuts
 
 `cuts::a_coordinator_cannot_put_an_image_of_its_own_into_a_backup` first demanded that no image at all be believed. In one world the liar handed its cell over after twelve refused lies, and its successor gave a true image.

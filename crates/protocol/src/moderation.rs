@@ -6,6 +6,10 @@ use wire::{CellId, KeyText, PeerId, Screening};
 
 /// Bytes in the text of a report.
 pub const MAX_REPORT: usize = 500;
+/// The error for a ban, lift or approval that has been signed, and that no cell is known to hold.
+pub const NOT_CONFIRMED: &str = "that is signed, and holds at each peer that hears of it, but it is not confirmed: cell 0, \
+    which keeps rulings safe, did not answer. It may be lost if this peer stops or you are dismissed. This peer keeps trying, \
+    so leave it online, and see `driftmoor status`";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
 #[serde(rename_all = "snake_case")]
@@ -57,6 +61,8 @@ pub enum Moderation {
     Renew {
         keys: Option<Vec<String>>,
     },
+    /// Changes nothing. Anybody may have the list with each ban's whole key, as far as cell 0 has those.
+    FindBannedKeys,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, TS)]
@@ -108,6 +114,10 @@ pub enum LeftKind {
 pub struct Ban {
     /// The first 16 digits of the key.
     pub key: String,
+    /// The whole key, only in answer to [`Moderation::FindBannedKeys`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[ts(optional)]
+    pub player: Option<PeerId>,
     pub by: PeerId,
     /// In seconds since 1970. Null if it is for good.
     pub until: Option<u32>,

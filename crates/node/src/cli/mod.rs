@@ -121,6 +121,15 @@ enum Command<P: Play> {
         #[command(flatten)]
         options: Options,
     },
+    /// Try a backup out, in a copy of its world for you alone. Nobody is told, and the copy is deleted when you quit
+    Rehearse {
+        /// Backups or data folders. You play with the key of --dir, which is only read
+        #[arg(required = true, value_name = "FILE")]
+        from: Vec<PathBuf>,
+        /// Also quit when standard input ends
+        #[arg(long)]
+        leave_with_input: bool,
+    },
     /// Go on with your avatar in the successor that a friend has founded. `status` says what you would lose. A running peer
     /// moves there, and otherwise this hosts it in the foreground. Nothing is erased
     Follow {
@@ -178,9 +187,14 @@ const MAX_CELLS: i64 = 1 << 30;
 pub fn main<P: Play>(app: App) -> ExitCode {
     os::share_one_heap();
     crate::panics::abort_unless_contained();
+    let app = App { game: game::guard::guarded(app.game), ..app };
     let words = hyphens::parse(grammar::<P>(app), std::env::args_os());
     let status = match words.and_then(|words| Cli::<P>::from_arg_matches(&words)) {
-        Ok(cli) => start(app, cli),
+        Ok(cli) => game::guard::contain(None, || start(app, cli)).unwrap_or_else(|| {
+            let cause = game::guard::take_fault().map(|fault| format!(" ({fault})")).unwrap_or_default();
+            complain(&format!("the game's rules have a bug{cause}. Report it, and try again with a mended program"));
+            ExitCode::FAILURE
+        }),
         Err(usage) if usage.use_stderr() => usage.exit(),
         Err(help) => {
             output::note(help.print());
@@ -247,6 +261,9 @@ async fn run<P: Play>(app: App, dir: PathBuf, command: Option<Command<P>>) -> Re
         }
         Command::Run(options) => Hosting::new(app, &dir, options).run(Start::Run).await?,
         Command::Refound { from, consent, options } => founding::refound(app, &dir, &from, consent, options).await?,
+        Command::Rehearse { from, leave_with_input } => {
+            succession::rehearsal::rehearse(app, &dir, &from, leave_with_input).await?
+        }
         Command::Follow { world, options } => succession::follow(app, &dir, world.as_deref(), options).await?,
         Command::Page => print(&client::Address::in_folder(&dir)?.page().await?),
         Command::Moderation(command) => print(&command.run::<P>(&dir).await?),

@@ -18,6 +18,8 @@ pub(crate) struct Additions {
     pub births: std::collections::BTreeMap<wire::CellId, u16>,
     pub cuts: Cuts,
     pub threads: super::postings::Threads,
+    /// Only the root has any.
+    pub rulings: super::rulings::HeldRulings,
 }
 
 #[derive(Default)]

@@ -141,9 +141,14 @@ impl Coordinator {
             }
             return net.answer(&player, cell, Answer::NotYet(key));
         }
+        if self.panics.must_wait(net.now, player.id) {
+            return net.answer(&player, cell, Answer::NotYet(key));
+        }
         self.rationing.charge(net, action.len(), copies);
         self.undecided.entry(token).or_default().push((key, sequence.ordinal));
-        let signature = Some(signature).filter(|_| !desk.state.can_spare_signature(player.id, key, sequence, &action));
+        let is_spared = desk.state.can_spare_signature(player.id, key, sequence, &action)
+            && !self.panics.needs_signature(net.now, player.id);
+        let signature = Some(signature).filter(|_| !is_spared);
         self.submit(net.now, Command::Act { token, key, sequence, action, signature });
     }
 

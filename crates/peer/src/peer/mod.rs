@@ -5,6 +5,7 @@ mod boot;
 mod chores;
 mod clients;
 mod dispatch;
+mod filing;
 #[cfg(test)]
 mod gate_tests;
 mod greeter;
@@ -34,6 +35,8 @@ use std::time::Duration;
 use wire::{Bug, Time, encode};
 
 use self::allowance::Allowances;
+#[cfg(test)]
+pub(crate) use self::filing::Handover;
 use self::greeter::Greeter;
 use self::habit::Habit;
 use self::invites::Requests;
@@ -80,6 +83,7 @@ pub struct Peer {
     gossip: Gossip,
     ban_sync: BanSync,
     old_rulings: left_behind::OldRulings,
+    filer: filing::Filer,
     signer: signing::Signer,
     requests: Requests,
     overviews: Overviews,
@@ -164,6 +168,7 @@ impl Peer {
         }
         self.env.net.links.receive_among(now, from, datagram, |peer| self.env.net.lineages.is_admitted(peer));
         self.drain_links();
+        self.heed_fault();
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
@@ -218,6 +223,15 @@ impl Peer {
             }
             Input::Leave => {}
         }
+        self.heed_fault();
+    }
+
+    /// Tells of a panic of the game that has halted no replica.
+    fn heed_fault(&mut self) {
+        if let Some(fault) = game::guard::take_fault() {
+            let cell = self.env.feeds.drop_broken_views().or(fault.cell).or(self.player.cell());
+            self.env.report_fault(cell.unwrap_or(crate::cell::tree::ROOT), protocol::Trouble::Bug, &fault);
+        }
     }
 
     /// A hint that the peer is about to be woken, with packets from `senders`. It only makes that cheaper.
@@ -244,6 +258,7 @@ impl Peer {
         }
         effects.extend(self.unsynced.extract_if(.., |(due, _)| now >= *due).map(|(_, batch)| Effect::Write(batch)));
         self.announcer.iter_mut().for_each(|it| it.flush(&mut self.env.net, &mut self.successors));
+        self.heed_fault();
         effects.append(&mut self.env.net.effects);
         effects.extend(self.env.net.links.flush(now).map(|(to, datagram)| Effect::Transmit { to, datagram }));
         if now >= self.exit_at() {
@@ -261,7 +276,7 @@ impl Peer {
         parts
             .into_iter()
             .chain([net.links.next_wake(), net.overlay.next_wake(), self.exit_at(), self.requests.wake()])
-            .chain([self.overviews.wake(), self.signer.wake()])
+            .chain([self.overviews.wake(), self.signer.wake(), self.filer.wake()])
             .chain(self.applicant.as_ref().map(|applicant| applicant.wake))
             .chain(self.announcer.as_ref().map(|announcer| announcer.wake()))
             .chain(self.status_askers.iter().map(|asker| asker.due))
@@ -340,7 +355,9 @@ impl Peer {
                     Waiter::Reply(client, reply) => self.env.net.reply(client, *reply),
                 }
             }
+            self.heed_fault();
             self.host.drive(&mut self.env);
+            self.heed_fault();
             if std::mem::take(&mut self.env.feeds.stirred)
                 || self.env.net.now >= self.player.wake
                 || self.player.is_checking_a_start()
@@ -356,6 +373,9 @@ impl Peer {
             }
             if self.env.net.now >= self.signer.wake() {
                 self.tend_signing();
+            }
+            if self.env.net.now >= self.filer.wake() {
+                self.tend_filing();
             }
             if !(self.drain_signals() | self.drain_overlay() | self.drain_links()) {
                 return;
