@@ -30,6 +30,25 @@ In a crowd a lying coordinator can forge unsigned actions, and so use up numbers
 
 In a queue each action came to the head only when it was nearly out of time. And a retry that a full cell turned away could never be called refused, so it held up all others for ten seconds.
 
+**A crowd.** `festival` with 300 players among 500 peers, for two minutes: one run each of one seed, against the last release. Other changes lie between the two as well.
+
+| | before | after |
+| --- | --- | --- |
+| `crowd_seen_ms.p99` | 230 | 193 |
+| `seen_p99_ms` | 201.5 | 182.0 |
+| packets a second, mean | 118 | 117 |
+| refused, of about 59,900 | 29 | 10 |
+
+**Open (620).** Four stories fail that pass just before this change. None shows a wrong order, and the cause has not been found.
+
+| story | what it shows |
+| --- | --- |
+| `crowds::a_relay_that_dies_stalls_or_drops_…` and `…_alters_batches_…` | A silence of 1.4 s, where the limit is 1. |
+| `overload::a_cell_that_is_offered_three_times_too_much_…` | 326 of 991 are late. The cell changes hands in the judged seconds. Before that it saves about 190 a second, where it saved 275. |
+| `overload::a_full_cell_that_loses_its_coordinator_…` | It ends with seven running voters of nine. |
+
+Two guesses, neither tried. `release_successors` sends an action again whenever the one before it was a retry, even one whose number was long decided. And `Early` costs a full coordinator a reliable message for each action that it holds.
+
 **Cost.** An action behind a crossing waits for it, which takes four seconds if the destination is silent. The retry of an `unknown` action is refused if the player has acted since.
 
 **Tests.** The stories in `order_of_actions`. The lab's judge checks the order in every run.
