@@ -70,6 +70,22 @@ impl Identity {
         let signature = self.0.sign(&bind(purpose, message));
         Signature(*signature.r_bytes(), *signature.s_bytes())
     }
+
+    /// What only this peer and `other` can work out, by X25519 of their keys. `None` if that is no key that keeps a secret.
+    pub fn pair_key(&self, purpose: &str, other: PeerId) -> Option<PairKey> {
+        let other = VerifyingKey::from_bytes(&other.0).ok().filter(|it| !it.is_weak())?;
+        Some(PairKey(bind(purpose, other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).as_bytes())))
+    }
+}
+
+/// A secret of two peers.
+pub struct PairKey([u8; 32]);
+
+impl PairKey {
+    /// Shows the other of the two who wrote `message`. It is short, since a forger can try a guess only by sending it.
+    pub fn code(&self, message: &[u8]) -> [u8; 8] {
+        *blake3::keyed_hash(&self.0, message).as_bytes().first_chunk().expect("32 bytes hold 8")
+    }
 }
 
 fn bind(purpose: &str, message: &[u8]) -> [u8; 32] {
@@ -88,6 +104,15 @@ mod tests {
         assert!(!bob.id().signed("trade", b"an axe", &signature));
         assert!(!ada.id().signed("trade", b"a boat", &signature));
         assert!(!ada.id().signed("drop", b"an axe", &signature));
+    }
+
+    #[test]
+    fn two_peers_make_the_same_codes_and_a_third_cannot() {
+        let [ada, bob, eve] = [1, 2, 3].map(|it| Identity::from_secret([it; 32]));
+        let code = |own: &Identity, other: &Identity| own.pair_key("trade", other.id()).unwrap().code(b"an axe");
+        assert_eq!(code(&ada, &bob), code(&bob, &ada));
+        assert!([code(&eve, &ada), code(&eve, &bob)].iter().all(|it| *it != code(&ada, &bob)));
+        assert_ne!(ada.pair_key("trade", bob.id()).unwrap().code(b"a boat"), code(&ada, &bob));
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! A cell's state as of an entry that is logged and may never be committed. It is only for deciding what to sign.
+//! A cell's state as of an entry that is logged and may never be committed. It is only for deciding what to sign or to bear out.
 
 use group::Group;
 use wire::{Epoch, Index, Planted, World};

@@ -24,6 +24,9 @@ impl State {
         if commands.iter().any(|command| self.is_beyond(world, command)) {
             return Err(Malformed);
         }
+        if commands.iter().any(|command| matches!(command, Command::DigestEvents)) {
+            self.additions.event_digest.get_or_insert_default();
+        }
         let setting = &mut Setting { world, planted, epoch: entry.epoch, out };
         self.game.set_era(Era::of(entry.epoch));
         self.play(setting, None, |game, effects| game.advance(tick, effects));
@@ -104,7 +107,7 @@ impl State {
                 setting.out.facts.push(Fact::Delivered { from, departure, player, receipt });
             }
             Command::Import(import) => self.import(setting, *import),
-            Command::Countersign(_) => {}
+            Command::Countersign(_) | Command::DigestEvents => {}
             Command::Forget(number) => {
                 if let Some((to, traveller)) = self.border.outbound.remove(&number)
                     && setting.planted.has(Bug::AbortAfterDeparture)
@@ -172,7 +175,9 @@ impl State {
         for (number, (tick, event)) in (1..).zip(effects.events) {
             self.version = self.version.next();
             let action = action.filter(|_| number == count);
-            setting.out.events.push(Committed { version: self.version, tick, action, event });
+            let committed = Committed { version: self.version, tick, action, event };
+            self.additions.event_digest = self.additions.event_digest.map(|it| it.followed_by(&committed));
+            setting.out.events.push(committed);
         }
         setting.out.sealed.append(&mut effects.chunks);
         result

@@ -164,6 +164,8 @@ pub(crate) enum Command {
 
     /// Followers check it before they take the entry. Applying ignores it.
     Countersign(Box<super::Countersignature>),
+    /// From the head of this entry on, the state has a digest of its events.
+    DigestEvents,
 }
 
 impl Command {
@@ -179,6 +181,7 @@ impl Command {
             Reserve { .. } | Import(_) | CreateChild(..) | Settle(_) | Crew(_) | Mail(..) | Thaw(..) => false,
             Upgrade(_) | Invites(_) | Switch(_) | Moderate { .. } | ListNewcomer { .. } => false,
             Countersign(_) => false,
+            DigestEvents => false,
         }
     }
 }

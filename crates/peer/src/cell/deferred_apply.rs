@@ -46,3 +46,8 @@ impl DeferredApply {
         self.room.is_none()
     }
 }
+
+pub(crate) fn may_bring_players(rules: &dyn Game, entry: &group::Entry) -> bool {
+    let mut deferred = DeferredApply { tick: Tick(0), crowd: 0, room: None };
+    deferred.take(rules, entry).is_ok() && deferred.crowd > 0
+}

@@ -10,7 +10,9 @@ use super::moderation::StoredInbox;
 
 /// The state that came with disk format 19. No command of an earlier format may change it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Additions {}
+pub(crate) struct Additions {
+    pub event_digest: Option<super::EventDigest>,
+}
 
 #[derive(Default)]
 pub(super) struct Tail<'a> {

@@ -54,7 +54,8 @@ impl Coordinator {
             Recall::Known(_) if net.is_backed_up() => return,
             Recall::Known(outcome) => {
                 net.rare(cell, Rare::RetryAnsweredFromRecord);
-                return net.answer(&player, cell, Answer::Outcome(key, outcome));
+                net.answer(&player, cell, Answer::Outcome(key, outcome));
+                return self.have_borne_out(desk, player.id, key, outcome);
             }
             Recall::New => {}
         }

@@ -1,16 +1,17 @@
 //! Passing on what a committed entry came to: events to the watchers, and answers to those who asked.
 
 use protocol::Outcome;
-use wire::{Index, Version};
+use wire::{Index, PlayerId, Version};
 
 use super::outbox::OutboxItem;
 use super::{Awaited, Coordinator, Desk, Question, Repeatable};
 use crate::Rare;
 use crate::backup::Snapshot;
-use crate::cell::{Applied, Export, Fact, TransferNotice};
+use crate::cell::{Applied, Export, Fact, RequestKey, TransferNotice};
 use crate::env::Env;
 use crate::feed::EventBatch;
-use crate::message::Answer;
+use crate::message::{Answer, FeedTalk, Message, WordTalk};
+use crate::sizes::CROWD;
 
 impl Coordinator {
     /// Passes on what has just been applied. The cell's version was `before` until then.
@@ -21,11 +22,11 @@ impl Coordinator {
             let is_drafted = self.drafts.has_gone_ahead(desk.group.applied(), desk.env.net.now);
             batch.load = self.capacity.load();
             self.capacity.published += wire::encoded_len(&batch);
-            let Env { net, chunks, feeds, .. } = &mut *desk.env;
+            let Env { net, feeds, .. } = &mut *desk.env;
             let view = self.audience.needs_signatures().then(|| desk.state.game.cell().view());
             feeds.note_commit(self.cell, self.epoch, desk.group.applied());
             // If the root's replicated view is not at `before`, it starts afresh from the state after the batch.
-            let bytes = feeds.publish(net, chunks, self.cell, batch, view.as_deref(), is_drafted);
+            let bytes = feeds.publish(net, desk.state, batch, view.as_deref(), is_drafted);
             let bytes = self.audience.count_published(net.now, bytes);
             self.budget.charge(net, bytes * self.audience.direct());
             self.root_feed(desk);
@@ -72,6 +73,14 @@ impl Coordinator {
         }
     }
 
+    /// Outside crowds, a player believes `saved` only from a majority (`player/confirming.rs`).
+    pub(super) fn have_borne_out(&self, desk: &mut Desk, player: PlayerId, key: RequestKey, outcome: Outcome) {
+        if matches!(outcome, Outcome::Saved { .. }) && desk.state.game.present_count() < CROWD {
+            let question = Message::Feed(self.cell, FeedTalk::Word(WordTalk::AskOutcome(player, key)));
+            desk.env.net.ask_voters(desk.group.config().voters().map(|it| &it.contact), question);
+        }
+    }
+
     fn on_fact(&mut self, desk: &mut Desk, fact: Fact) {
         let now = desk.env.net.now;
         match fact {
@@ -92,6 +101,10 @@ impl Coordinator {
                 }
                 if !evident {
                     desk.env.net.answer(&player, self.cell, Answer::Outcome(key, outcome));
+                }
+                // A departure is among the events.
+                if !evident && !departed {
+                    self.have_borne_out(desk, player.id, key, outcome);
                 }
             }
             Fact::SessionOpened { player, login, asked } => {

@@ -90,8 +90,9 @@ impl Coordinator {
             fits
         };
         let count = self.queue.iter().take_while(fits).count();
-        let mut commands = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
+        let mut commands: Vec<_> = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
         let withheld = withhold_unvouched(desk, &mut commands);
+        commands.extend((!desk.state.digests_events()).then_some(Command::DigestEvents));
         let mut proposal = Proposal { tick: desk.clock.tick_at(now), commands };
         desk.env.alter(|lie, env| lie.proposes(env, desk.group, desk.state, &mut proposal));
         countersign(desk, &mut proposal.commands);

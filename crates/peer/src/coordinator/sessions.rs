@@ -7,6 +7,7 @@ use super::budget::{ARRIVAL_BYTES, SESSION_BYTES};
 use super::{Coordinator, Desk, FULL_QUEUE, Question, Repeatable};
 use crate::cell::{Command, Login, SessionRecord, State, tree as family};
 use crate::env::Env;
+use crate::feed::Voters;
 use crate::message::{Answer, Entrance, Hint, SessionReply, ShowsLogins};
 
 /// About how big a view is: in itself, and for each avatar in it.
@@ -149,7 +150,15 @@ impl Coordinator {
 
     pub(super) fn root_feed(&self, desk: &mut Desk) {
         let (Env { net, chunks, feeds, .. }, state) = (&mut *desk.env, desk.state);
-        feeds.host(net, chunks, self.cell, (state.version, state.game.tick()), self.epoch, || state.game.cell().view());
+        let config = desk.group.config();
+        let contacts = config.voters().map(|it| it.contact).collect();
+        feeds.host(
+            net,
+            chunks,
+            state,
+            self.epoch,
+            Voters { config: config.index, contacts, majority: config.majority() },
+        );
     }
 
     pub(super) fn redirect(&self, desk: &mut Desk, player: Contact) {

@@ -8,10 +8,12 @@ use group::Era;
 use link::{Care, Class};
 use wire::{Blob, Bytes, CellId, Contact, Epoch, Hash, Index, PeerId, Signature, Tick, Time, Version, decode, encode};
 
+use super::agreement::{Agreement, Held};
 use super::drafts::Drafts;
 use super::replicated_view::Reach;
 use super::{EventBatch, ReplicatedView};
-use crate::message::{Appended, FeedTalk, Message, SealedBatch};
+use crate::cell::Events;
+use crate::message::{Appended, FeedTalk, Message, RouteTalk, SealedBatch, WordTalk};
 use crate::net::Net;
 use crate::sizes::CROWD;
 
@@ -38,6 +40,8 @@ const MAX_VIEW_BACKLOG: usize = 64 << 10;
 /// this often. The links would drop what waits too long, and each gap would be asked for again, and again.
 const MAX_EVENT_BACKLOG: usize = 32 << 10;
 const POUR_AGAIN: Duration = Duration::from_millis(10);
+/// So many questions in vain take two or three seconds. The view that the events follow on from may have been false.
+const ASKED_BEFORE_SNAPSHOT: u32 = 3;
 const MAX_CHILDREN: usize = 256;
 /// Batches that may overtake a paced snapshot.
 const MAX_EARLY: usize = 256;
@@ -67,6 +71,9 @@ pub(super) struct Feed {
     /// The last entry that a coordinator is known to have committed. A relay's word for that would not count.
     pub committed: Option<(Epoch, Index)>,
     pub drafts: Drafts,
+    pub agreement: Agreement,
+    /// This peer's player is in the cell.
+    pub is_followed: bool,
     /// Batches of a coordinator that has yet to call us, and who passed each on.
     unvouched: Vec<(Contact, SealedBatch)>,
     pub subscribed: Time,
@@ -122,6 +129,8 @@ impl Feed {
             last_epoch: None,
             committed: None,
             drafts: Drafts::default(),
+            agreement: Agreement::default(),
+            is_followed: false,
             unvouched: Vec::new(),
             subscribed: now,
             pour_at: Time::NEVER,
@@ -143,7 +152,7 @@ impl Feed {
 
     pub fn due(&self) -> Time {
         let renewal = if self.parent.is_some() { self.subscribed + LEASE / 3 } else { Time::NEVER };
-        self.starves_at().min(renewal).min(self.pour_at)
+        self.starves_at().min(renewal).min(self.pour_at).min(self.agreement.ask_at())
     }
 
     /// When to complain of a silent relay. A silent coordinator is the player's concern, not the feed's.
@@ -156,7 +165,7 @@ impl Feed {
             + if self.relay { Duration::ZERO } else { LEAF_PATIENCE }
     }
 
-    fn is_signer(&self, peer: PeerId) -> bool {
+    pub fn is_signer(&self, peer: PeerId) -> bool {
         self.signers.front().is_some_and(|&(_, signer)| signer == peer)
     }
 
@@ -185,6 +194,8 @@ impl Feed {
             // Its versions are given out again in a later era.
             self.replicated.take_if(|replicated| Era::of(replicated.epoch) < Era::of(epoch));
             self.signers.truncate(2);
+            // They may be why it was replaced.
+            self.agreement.take_held();
             self.signers.push_front((epoch, coordinator));
             // The silence was not our parent's fault.
             self.heard = net.now;
@@ -291,6 +302,9 @@ impl Feed {
         let attachment = earlier.filter(|_| net.now < served_until).map_or(attachment, |earlier| earlier.attachment);
         let child = Child { contact: from, until: net.now + LEASE, attachment, newcomer, sent, served_until };
         self.children.insert(if relay { 0 } else { self.children.len() }, child);
+        if root && sent.zip(self.replicated.as_ref()).is_some_and(|((have, _), it)| have < it.version) {
+            self.agreement.pass_on(net, self.cell, &from, Care::Reliable);
+        }
         self.pour(net, Care::Reliable);
     }
 
@@ -385,7 +399,7 @@ impl Feed {
             return;
         };
         let is_held = self.holds(&batch);
-        if is_held || self.replicated.as_ref().is_none_or(|replicated| batch.after > replicated.version) {
+        if is_held || self.reach().is_none_or(|(version, _)| batch.after > version) {
             if self.early.len() == MAX_EARLY {
                 self.early.remove(0);
             }
@@ -401,7 +415,7 @@ impl Feed {
             }
             return;
         }
-        if self.replicated.as_ref().is_some_and(|replicated| replicated.is_next(&batch)) || self.outgoing.is_some() {
+        if self.is_next(&batch) || self.outgoing.is_some() {
             self.hear(net, from.id);
         }
         self.take(net, batch, sealed);
@@ -417,7 +431,7 @@ impl Feed {
             None => self.children.is_empty(),
         };
         if let Some(batch) = self.open(net, parent.id, &sealed)
-            && self.replicated.as_ref().is_some_and(|replicated| replicated.is_next(&batch))
+            && self.is_next(&batch)
             && !self.holds(&batch)
             && can_pass_on()
         {
@@ -439,9 +453,61 @@ impl Feed {
         self.publish(net, batch, sealed, false);
     }
 
-    /// Takes a batch and passes it on. If it `is_drafted`, the children will most likely have its events before it comes.
+    /// How far the batches that it has taken go, agreed or not.
+    pub fn reach(&self) -> Option<Reach> {
+        let shown = self.replicated.as_ref()?.reach();
+        Some(self.agreement.last_held().map_or(shown, |last| (last.version(), last.tick)))
+    }
+
+    /// Whether a batch can be taken, and tells anything new.
+    fn is_next(&self, batch: &EventBatch) -> bool {
+        self.reach().is_some_and(|reach| batch.after <= reach.0 && (batch.version(), batch.tick) > reach)
+    }
+
+    /// A crowd's voters could not give each player their word. A crowd's batches are signed from before it is one until after,
+    /// so no watcher waits for words on the batch that makes it one.
+    pub fn is_crowd(&self, is_signed: bool) -> bool {
+        let least = if is_signed { CROWD / 2 } else { CROWD };
+        self.replicated.as_ref().is_some_and(|it| it.view.population() >= least)
+    }
+
+    /// Takes a batch, and passes it on once a majority bears it out. If it `is_drafted`, the children will most likely have its
+    /// events before it comes.
     pub fn publish(&mut self, net: &mut Net, batch: EventBatch, sealed: SealedBatch, is_drafted: bool) {
-        let Some(replicated) = self.replicated.as_mut().filter(|replicated| replicated.is_next(&batch)) else { return };
+        let Some(shown) = self.replicated.as_ref().filter(|_| self.is_next(&batch)).map(|it| it.events()) else {
+            return;
+        };
+        // A relay without a player shows nobody anything, and its children judge for themselves.
+        let needs_no_words = self.is_crowd(sealed.signature.is_some()) || self.relay && !self.is_followed;
+        let held = Held { batch, sealed, is_drafted };
+        if needs_no_words {
+            for held in self.agreement.take_held().into_iter().chain([held]) {
+                self.show(net, held, false);
+            }
+        } else if !self.agreement.is_full() {
+            self.agreement.hold(shown, held);
+            self.show_agreed(net);
+        }
+    }
+
+    /// Takes what is held into the replicated view, as far as a majority bears it out.
+    pub fn show_agreed(&mut self, net: &mut Net) {
+        let Some(shown) = self.replicated.as_ref().map(|it| it.version) else { return };
+        let is_root = self.parent.is_none();
+        let teller = if is_root { Some(net.me.id) } else { self.signers.front().map(|&(_, signer)| signer) };
+        let agreed = self.agreement.agreed(net, self.cell, teller).unwrap_or(shown);
+        let released = self.agreement.release(agreed);
+        let first_with_events = released.iter().position(|it| it.batch.version() > shown).filter(|_| is_root);
+        for (place, held) in released.into_iter().enumerate() {
+            self.show(net, held, Some(place) == first_with_events);
+        }
+        if is_root || self.is_followed {
+            self.agreement.expect_words(net.now);
+        }
+    }
+
+    fn show(&mut self, net: &mut Net, Held { batch, sealed, is_drafted }: Held, with_words: bool) {
+        let Some(replicated) = self.replicated.as_mut() else { return };
         let care = match replicated.view.population() {
             QUIET_CELL.. => Care::Reliable,
             // The next tick makes up for a lost one.
@@ -451,7 +517,27 @@ impl Feed {
         };
         replicated.take(batch, sealed);
         replicated.forget_old(!self.children.is_empty());
+        for child in self.children.iter().filter(|child| with_words && child.sent.is_some()) {
+            self.agreement.pass_on(net, self.cell, &child.contact, care);
+        }
         self.pour(net, care);
+    }
+
+    /// Asks for the words that held events lack, if it is time to.
+    pub fn ask_for_words(&mut self, net: &mut Net, coordinator: Option<Contact>, attachment: Option<Hash>) {
+        let Some(asked) = self.agreement.take_turn_to_ask(net) else { return };
+        if self.parent.is_none() {
+            return self.agreement.ask_voters(net, self.cell, None);
+        }
+        let signer = self.parent.iter().chain(&coordinator).find(|it| self.is_signer(it.id));
+        if let Some(signer) = signer {
+            net.send(signer, Message::Feed(self.cell, FeedTalk::Word(WordTalk::Wanted)));
+            let config = self.agreement.voters.config;
+            net.send(signer, Message::Route(self.cell, RouteTalk::Where { doubt: false, config }));
+        }
+        if asked >= ASKED_BEFORE_SNAPSHOT {
+            self.subscribe(net, None, attachment);
+        }
     }
 
     fn holds(&self, batch: &EventBatch) -> bool {
@@ -461,9 +547,7 @@ impl Feed {
     pub fn take_early(&mut self, net: &mut Net) {
         self.early.sort_by_key(|(batch, _)| batch.after);
         for (batch, sealed) in std::mem::take(&mut self.early) {
-            if !self.holds(&batch)
-                && self.replicated.as_ref().is_some_and(|replicated| batch.after <= replicated.version)
-            {
+            if !self.holds(&batch) && self.reach().is_some_and(|(version, _)| batch.after <= version) {
                 self.take(net, batch, sealed);
             } else {
                 self.early.push((batch, sealed));
@@ -476,7 +560,7 @@ impl Feed {
         game: &dyn Game,
         net: &mut Net,
         from: Contact,
-        (version, tick): (Version, Tick),
+        (Events { version, digest }, tick): (Events, Tick),
         view: &[u8],
         proof: Option<SealedBatch>,
     ) {
@@ -494,9 +578,13 @@ impl Feed {
             _ => return,
         };
         let replicated = self.replicated.insert(ReplicatedView::new(view, version, tick, epoch));
+        replicated.digest = digest;
         if let Some((batch, sealed)) = proof {
             replicated.take(batch, sealed);
         }
+        // Those that go beyond it are judged afresh.
+        let held = self.agreement.take_held();
+        self.early.extend(held.into_iter().map(|it| (it.batch, it.sealed)));
         self.hear(net, from.id);
         self.pour(net, Care::Reliable);
         self.take_early(net);

@@ -120,7 +120,7 @@ impl Feeds {
                     net.signals.push_back(Signal::Proven(coordinator, Box::new(reply)));
                 }
             }
-            self.wake = Some(self.wake.map_or(feed.pour_at, |wake| wake.min(feed.pour_at)));
+            self.wake = Some(self.wake.map_or(feed.due(), |wake| wake.min(feed.due())));
             self.stirred = true;
         }
     }

@@ -9,6 +9,7 @@
 //! parent feeds only those whom the coordinator has assigned to it, or strangers could take all of its places and its
 //! uplink.
 
+mod agreement;
 mod cell_feed;
 mod drafts;
 mod locks;
@@ -18,18 +19,20 @@ use std::collections::{BTreeMap, VecDeque};
 
 use game::Game;
 use link::Care;
-use wire::{Blob, Bytes, CellId, ChunkRef, Contact, Epoch, Hash, PeerId, Time};
+use wire::{Blob, CellId, ChunkRef, Contact, Epoch, Hash, Index, PeerId, Time};
 
+pub(crate) use self::agreement::Voters;
 use self::cell_feed::{Feed, LEASE};
 pub(crate) use self::cell_feed::{seal, sign_pass};
 pub(crate) use self::drafts::{MAX_DRAFT_BYTES, WithReceipt};
 pub(crate) use self::locks::SplitKey;
-use self::replicated_view::Reach;
 pub(crate) use self::replicated_view::{EventBatch, PARENT_TICKS, ReplicatedView};
+use crate::cell::{Events, State};
 use crate::chunks::{Chunks, Reader};
-use crate::message::{CellRequest, FeedTalk, Hint, Message};
+use crate::message::{CellRequest, Code, CodedWord, FeedTalk, Hint, KeyTag, Message, RouteTalk};
 use crate::net::Net;
 use crate::routes::Routes;
+use crate::sizes::CROWD;
 
 /// Feeds that this peer keeps at others' bidding.
 const MAX_FEEDS: usize = 16;
@@ -84,7 +87,10 @@ impl Feeds {
     /// The player has moved on to `cell`.
     pub fn follow(&mut self, net: &mut Net, cell: CellId) {
         let left = self.followed.replace(cell).filter(|&left| left != cell);
-        left.into_iter().for_each(|left| self.hold_beyond(net, left, None));
+        if let Some(left) = left {
+            self.feeds.entry(left).and_modify(|feed| feed.is_followed = false);
+            self.hold_beyond(net, left, None);
+        }
         if let Some(feed) =
             left.and_then(|left| self.feeds.get_mut(&left)).filter(|feed| !feed.relay && feed.parent.is_some())
         {
@@ -93,27 +99,26 @@ impl Feeds {
         }
     }
 
-    /// Makes this peer the root of a cell's feed. `view` is as of `version`.
-    pub fn host(
-        &mut self,
-        net: &mut Net,
-        chunks: &mut Chunks,
-        cell: CellId,
-        (version, tick): Reach,
-        epoch: Epoch,
-        view: impl FnOnce() -> Bytes,
-    ) {
+    /// Makes this peer the root of a cell's feed.
+    pub fn host(&mut self, net: &mut Net, chunks: &mut Chunks, state: &State, epoch: Epoch, voters: Voters) {
+        let cell = state.id();
         let feed = self.feeds.entry(cell).or_insert_with(|| Feed::new(net, cell));
         if feed.has_left_era_of(epoch) {
             return;
         }
-        feed.until = net.now + LEASE;
+        (feed.until, feed.relay, feed.agreement.voters) = (net.now + LEASE, false, voters);
         if let Some(parent) = feed.parent.take() {
             net.send(&parent, Message::Feed(cell, FeedTalk::Unsubscribe));
         }
-        if feed.replicated.as_ref().is_none_or(|replicated| replicated.version < version) {
-            let view = self.game.load_view(&view()).expect("a game can read its own views");
-            feed.replicated = Some(ReplicatedView::new(view, version, tick, epoch));
+        if feed.agreement.last_held().is_some_and(|it| it.epoch != epoch) {
+            feed.agreement.take_held();
+        }
+        let (ours, end) = (state.events(), feed.replicated.as_ref().map(|it| feed.agreement.end(it.events())));
+        if end.is_none_or(|end| end.version <= ours.version && end != ours) {
+            let view = self.game.load_view(&state.game.cell().view()).expect("a game can read its own views");
+            let replicated = feed.replicated.insert(ReplicatedView::new(view, ours.version, state.game.tick(), epoch));
+            replicated.digest = ours.digest;
+            feed.agreement.take_held();
             feed.pour_at = net.now;
             self.wake = Some(net.now);
             self.stirred = true;
@@ -122,26 +127,100 @@ impl Feeds {
         self.mind_attachment(net, chunks, cell);
     }
 
-    /// Sends a committed batch down from the root. `view` is the one after it, if the batch is to be signed.
+    /// Sends the committed batch that led to `state` down from the root. `view` is the one after it, if the batch is to be signed.
+    /// Returns how many bytes that takes for each child.
     pub fn publish(
         &mut self,
         net: &mut Net,
-        chunks: &mut Chunks,
-        cell: CellId,
+        state: &State,
         mut batch: EventBatch,
         view: Option<&[u8]>,
         is_drafted: bool,
     ) -> usize {
+        let cell = state.id();
         batch.digest = view.map(EventBatch::digest_of);
         let sealed = seal(net, cell, &batch, view.is_some());
-        let size = wire::encoded_len(&sealed);
-        if let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| !feed.has_left_era_of(batch.epoch)) {
+        let mut size = wire::encoded_len(&sealed);
+        // What an earlier release has logged has no digest, and reaches the watchers as a snapshot.
+        let can_be_borne_out = state.digests_events() || batch.version() == batch.after;
+        if let Some(feed) = self.feeds.get_mut(&cell).filter(|it| can_be_borne_out && !it.has_left_era_of(batch.epoch))
+        {
+            if batch.version() > batch.after && !feed.is_crowd(view.is_some()) {
+                size += feed.agreement.voters.majority.saturating_sub(1) * size_of::<CodedWord>();
+            }
             feed.publish(net, batch, sealed, is_drafted);
-            self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.pour_at));
-            self.stirred = true;
-            self.mind_attachment(net, chunks, cell);
+            self.stir(cell);
         }
         size
+    }
+
+    fn stir(&mut self, cell: CellId) {
+        self.wake = Some(self.wake().min(self.feeds.get(&cell).map_or(Time::NEVER, Feed::due)));
+        self.stirred = true;
+    }
+
+    /// Whose word counts in the cell that the player is in. The root knows better.
+    pub fn set_voters(&mut self, net: &mut Net, cell: CellId, hint: &Hint) {
+        let Some(feed) = self.feeds.get_mut(&cell).filter(|it| it.parent.is_some()) else { return };
+        let known = &feed.agreement.voters;
+        if !feed.is_followed
+            || (known.config, &known.contacts, known.majority) != (hint.config, &hint.voters, hint.majority())
+        {
+            feed.is_followed = true;
+            feed.agreement.voters =
+                Voters { config: hint.config, contacts: hint.voters.clone(), majority: hint.majority() };
+            self.show_agreed(net, cell);
+        }
+    }
+
+    /// `voter` has said itself what its log has come to.
+    pub fn on_word(&mut self, net: &mut Net, cell: CellId, voter: PeerId, events: Events, codes: Vec<(KeyTag, Code)>) {
+        if let Some(feed) = self.feeds.get_mut(&cell).filter(|_| codes.len() <= 2 * CROWD) {
+            feed.agreement.on_word(net, cell, voter, events, codes);
+            self.show_agreed(net, cell);
+        }
+    }
+
+    pub fn on_passed_words(
+        &mut self,
+        net: &mut Net,
+        cell: CellId,
+        from: Contact,
+        config: Index,
+        words: Vec<CodedWord>,
+    ) {
+        let Some(feed) = self.feeds.get_mut(&cell).filter(|it| it.is_signer(from.id)) else { return };
+        let known = feed.agreement.voters.config;
+        if feed.is_followed && config > known {
+            net.send(&from, Message::Route(cell, RouteTalk::Where { doubt: false, config: known }));
+        }
+        feed.agreement.on_coded(words);
+        self.show_agreed(net, cell);
+    }
+
+    pub fn on_words_wanted(&mut self, net: &mut Net, cell: CellId, watcher: Contact) {
+        if let Some(feed) = self.feeds.get_mut(&cell).filter(|it| it.parent.is_none()) {
+            feed.agreement.on_wanted(net, cell, watcher);
+        }
+    }
+
+    fn show_agreed(&mut self, net: &mut Net, cell: CellId) {
+        if let Some(feed) = self.feeds.get_mut(&cell).filter(|it| it.agreement.last_held().is_some()) {
+            feed.show_agreed(net);
+            self.pass_on_attachment(net, cell);
+            self.stir(cell);
+        }
+    }
+
+    /// Whether the root holds events that no majority can bear out.
+    pub fn is_disputed(&self, cell: CellId) -> bool {
+        self.feeds.get(&cell).is_some_and(|it| it.parent.is_none() && it.agreement.is_disputed())
+    }
+
+    /// Whether its coordinator is believed alone.
+    pub fn is_crowd(&self, cell: CellId) -> bool {
+        let is_signed = self.replicated_view(cell).is_some_and(|it| it.proof().is_some());
+        self.feeds.get(&cell).is_some_and(|feed| feed.is_crowd(is_signed))
     }
 
     /// Gives a new root the batches that led up to its view, oldest first, for children that have missed some.
@@ -169,12 +248,12 @@ impl Feeds {
         }
     }
 
-    pub fn committed(&self, cell: CellId) -> Option<(Epoch, wire::Index)> {
+    pub fn committed(&self, cell: CellId) -> Option<(Epoch, Index)> {
         self.feeds.get(&cell)?.committed
     }
 
     /// At the root, before it publishes.
-    pub fn note_commit(&mut self, cell: CellId, epoch: Epoch, index: wire::Index) {
+    pub fn note_commit(&mut self, cell: CellId, epoch: Epoch, index: Index) {
         self.feeds.entry(cell).and_modify(|feed| feed.committed = Some((epoch, index)));
     }
 
@@ -183,7 +262,7 @@ impl Feeds {
         if let Some(feed) = self.feeds.get_mut(&cell).filter(|feed| feed.last_epoch != epoch) {
             feed.last_epoch = epoch;
             feed.take_early(net);
-            self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.pour_at));
+            self.wake = Some(self.wake.unwrap_or(Time::NEVER).min(feed.due()));
         }
     }
 
@@ -259,19 +338,17 @@ impl Feeds {
                 feed.committed = feed.committed.max(committed);
                 feed.on_batch(net, from, sealed, kept)
             }
-            FeedTalk::Snapshot { version, tick, view, proof } => {
-                feed.on_snapshot(self.game, net, from, (version, tick), &view, proof)
+            FeedTalk::Snapshot { events, tick, view, proof } => {
+                feed.on_snapshot(self.game, net, from, (events, tick), &view, proof)
             }
             FeedTalk::Attachment if feed.is_fed_by(from.id) && body.len() <= ChunkRef::MAX_LEN as usize => {
                 self.keep_attachment(cell, body)
             }
-            FeedTalk::Attachment => {}
+            FeedTalk::Attachment | FeedTalk::Word(_) => {}
             FeedTalk::Draft(..) | FeedTalk::Watchers(_) | FeedTalk::Notify(..) | FeedTalk::Receipt(..) => {}
         }
         self.pass_on_attachment(net, cell);
-        self.stirred = true;
-        let due = self.feeds.get(&cell).map_or(Time::NEVER, Feed::due);
-        self.wake = Some(self.wake().min(due));
+        self.stir(cell);
     }
 
     pub fn on_attachment_read(&mut self, net: &mut Net, cell: CellId, contents: Blob) {
@@ -295,7 +372,7 @@ impl Feeds {
     }
 
     /// At the root, reads the attachment from disk if it is not at hand.
-    fn mind_attachment(&mut self, net: &mut Net, chunks: &mut Chunks, cell: CellId) {
+    pub fn mind_attachment(&mut self, net: &mut Net, chunks: &mut Chunks, cell: CellId) {
         match self.replicated_view(cell).and_then(|replicated| replicated.view.attachment()) {
             Some(attachment) if self.attachment(attachment.hash).is_none() => {
                 _ = chunks.read(net, attachment.hash, Reader::Attachment(cell))
@@ -329,14 +406,15 @@ impl Feeds {
             if now >= feed.pour_at {
                 feed.pour(net, Care::Reliable);
             }
+            let wanted = feed.attachment();
+            let kept = wanted.filter(|wanted| self.attachments.iter().any(|(_, kept, _)| kept == wanted));
+            feed.ask_for_words(net, routes.coordinator(feed.cell), kept);
             let Some(parent) = feed.parent else { continue };
             if now >= feed.starves_at() {
                 feed.heard = now;
                 routes.request(net, feed.cell, CellRequest::Starved(parent.id));
             }
             if now >= feed.subscribed + LEASE / 3 {
-                let wanted = feed.attachment();
-                let kept = wanted.filter(|wanted| self.attachments.iter().any(|(_, kept, _)| kept == wanted));
                 feed.renew(net, parent, kept == wanted, kept);
             }
         }

@@ -8,6 +8,7 @@ use protocol::Committed;
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, Epoch, Hash, Tick, Version};
 
+use crate::cell::{EventDigest, Events};
 use crate::message::{Load, SealedBatch};
 
 /// Recent batches are kept for a child or a client that has missed some: this many at least, which is a long while
@@ -56,10 +57,18 @@ impl EventBatch {
         Version(self.after.0.saturating_add(self.events.len() as u64))
     }
 
-    fn into_events(self) -> impl Iterator<Item = Committed> {
+    /// Where each of its events after `before` leads.
+    pub fn digests_after(&self, before: Events) -> impl Iterator<Item = Events> {
+        self.committed().filter(move |it| it.version > before.version).scan(before.digest, |digest, committed| {
+            *digest = digest.followed_by(&committed);
+            Some(Events { version: committed.version, digest: *digest })
+        })
+    }
+
+    fn committed(&self) -> impl Iterator<Item = Committed> {
         let (after, tick) = (self.after, self.tick);
-        (1..).zip(self.events).map(move |(n, (cause, event))| {
-            let (ago, action) = match cause {
+        (1..).zip(&self.events).map(move |(n, (cause, event))| {
+            let (ago, action) = match *cause {
                 Cause::Other => (0, None),
                 Cause::Action(id) => (0, Some(id)),
                 Cause::Earlier(ago, action) => (ago, action),
@@ -68,7 +77,7 @@ impl EventBatch {
                 version: Version(after.0.saturating_add(n)),
                 tick: Tick(tick.0.saturating_sub(ago)),
                 action,
-                event,
+                event: event.clone(),
             }
         })
     }
@@ -81,6 +90,8 @@ impl EventBatch {
 pub(crate) struct ReplicatedView {
     pub view: Box<dyn View>,
     pub version: Version,
+    /// Of all events up to `version`, unless the snapshot that it began with was false.
+    pub digest: EventDigest,
     pub tick: Tick,
     pub epoch: Epoch,
     /// As of the latest batch.
@@ -99,12 +110,12 @@ pub(crate) struct Recent {
 
 impl ReplicatedView {
     pub fn new(view: Box<dyn View>, version: Version, tick: Tick, epoch: Epoch) -> Self {
-        Self { view, version, tick, epoch, load: Load::Light, recent: VecDeque::new() }
+        let digest = EventDigest::default();
+        Self { view, version, digest, tick, epoch, load: Load::Light, recent: VecDeque::new() }
     }
 
-    /// Whether a batch can be taken, and tells anything new.
-    pub fn is_next(&self, batch: &EventBatch) -> bool {
-        batch.after <= self.version && (batch.version(), batch.tick) > (self.version, self.tick)
+    pub fn events(&self) -> Events {
+        Events { version: self.version, digest: self.digest }
     }
 
     /// Applies the events of a batch that the view does not have yet, and remembers those that no earlier one had.
@@ -112,11 +123,11 @@ impl ReplicatedView {
         let after = if self.recent.is_empty() { batch.after } else { self.version };
         (self.tick, self.epoch) = (self.tick.max(batch.tick), self.epoch.max(batch.epoch));
         self.load = batch.load;
-        let events: Arc<[_]> = batch.into_events().filter(|committed| committed.version > after).collect();
+        let events: Arc<[_]> = batch.committed().filter(|committed| committed.version > after).collect();
         for committed in events.iter() {
             if committed.version > self.version {
                 self.view.apply(committed.tick, &committed.event);
-                self.version = committed.version;
+                (self.version, self.digest) = (committed.version, self.digest.followed_by(committed));
             }
         }
 
@@ -144,7 +155,7 @@ impl ReplicatedView {
     pub fn recall(&mut self, batch: EventBatch, sealed: SealedBatch) {
         if batch.version() == self.oldest() {
             let (after, tick) = (batch.after, batch.tick);
-            self.recent.push_front(Recent { after, tick, events: batch.into_events().collect(), sealed });
+            self.recent.push_front(Recent { after, tick, events: batch.committed().collect(), sealed });
         }
     }
 
@@ -165,7 +176,7 @@ impl ReplicatedView {
 
     pub fn snapshot(&self) -> crate::message::FeedTalk {
         let (view, proof) = (self.view.save(), self.proof().cloned());
-        crate::message::FeedTalk::Snapshot { version: self.version, tick: self.tick, view, proof }
+        crate::message::FeedTalk::Snapshot { events: self.events(), tick: self.tick, view, proof }
     }
 }
 

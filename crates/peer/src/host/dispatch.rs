@@ -128,6 +128,12 @@ impl Host {
         }
     }
 
+    pub fn on_word(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: crate::message::WordTalk) {
+        if let Some(replica) = self.touch(cell) {
+            replica.on_word(env, from, talk);
+        }
+    }
+
     pub fn on_signing(&mut self, env: &mut Env, from: Contact, cell: CellId, talk: SigningTalk) {
         if let Some(replica) = self.touch(cell) {
             replica.on_signing(env, from, talk);

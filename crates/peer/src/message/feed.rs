@@ -4,7 +4,8 @@ use group::Receipt;
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, Contact, Epoch, Hash, Index, Signature, Tick, Version};
 
-use super::{Appended, SessionReply};
+use super::{Appended, SessionReply, WordTalk};
+use crate::cell::Events;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum FeedTalk {
@@ -27,9 +28,9 @@ pub(crate) enum FeedTalk {
     Unsubscribe,
     /// With events, the coordinator says how far it has committed.
     Batch(SealedBatch, #[serde(skip_serializing_if = "Appended::is_absent")] Appended<(Epoch, Index)>),
-    /// `proof` is the signed batch that ends at `version`. A coordinator needs none.
+    /// `proof` is the signed batch that ends with these `events`. A coordinator needs none.
     Snapshot {
-        version: Version,
+        events: Events,
         tick: Tick,
         view: Bytes,
         proof: Option<SealedBatch>,
@@ -42,8 +43,9 @@ pub(crate) enum FeedTalk {
     Watchers(Vec<Contact>),
     /// The same: send them your receipt, once your disk has this entry. Add the share only if you know of just these incarnations.
     Notify(Epoch, Index, Option<KeyShare>, #[serde(skip_serializing_if = "Appended::is_absent")] Appended<[u8; 8]>),
-    /// From a voter to a watcher.
-    Receipt(Receipt, Vec<(Index, KeyShare)>),
+    /// From a voter to a watcher, and outside crowds with what its log has come to.
+    Receipt(Receipt, Vec<(Index, KeyShare)>, Option<Events>),
+    Word(WordTalk),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

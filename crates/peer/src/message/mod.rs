@@ -23,6 +23,7 @@ mod signing;
 mod successor;
 mod thaw;
 mod vetting;
+mod word;
 
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Hash};
@@ -51,6 +52,7 @@ pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Detail, Inventory, News, Notice, Parting, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 pub(crate) use self::vetting::VettingTalk;
+pub(crate) use self::word::{Code, CodedWord, KeyTag, WordTalk};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -144,7 +146,8 @@ impl Message {
                 | FeedTalk::Watchers(_)
                 | FeedTalk::Notify(..)
                 | FeedTalk::Receipt(..) => Needs::Seat,
-                FeedTalk::Subscribe { .. } | FeedTalk::Renew => Needs::Admission,
+                FeedTalk::Subscribe { .. } | FeedTalk::Renew | FeedTalk::Word(WordTalk::Wanted) => Needs::Admission,
+                FeedTalk::Word(_) => Needs::Seat,
                 FeedTalk::Unsubscribe | FeedTalk::Batch(..) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
                     Needs::Nothing
                 }
@@ -213,6 +216,7 @@ impl Message {
         match *self {
             Self::Answer(_, Answer::Beside(_)) => None,
             Self::Answer(cell, _)
+            | Self::Feed(cell, FeedTalk::Word(WordTalk::PassedOutcome(..)))
             | Self::Request(_, CellRequest::FromCell { from: cell, .. })
             | Self::Request(
                 _,

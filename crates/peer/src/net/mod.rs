@@ -3,6 +3,7 @@
 mod acquaintances;
 mod backlog;
 mod census;
+mod codes;
 mod costs;
 mod distrust;
 mod domains;
@@ -32,7 +33,8 @@ pub(crate) use self::rendezvous::RendezvousPeers;
 pub(crate) use self::slowness::STALL;
 use crate::lineages::Lineages;
 use crate::message::{
-    AdmissionTalk, Answer, BanTalk, CellRequest, ChunkTalk, Footing, Hint, Message, OfferTalk, SeatTalk,
+    AdmissionTalk, Answer, BanTalk, CellRequest, ChunkTalk, FeedTalk, Footing, Hint, Message, OfferTalk, SeatTalk,
+    WordTalk,
 };
 use crate::sizes::GROUP_SIZE;
 use crate::sizes::{CROWD, QUIET_TICK_EVERY, TICK_EVERY};
@@ -121,6 +123,7 @@ pub(crate) struct Net {
     pub signals: VecDeque<Signal>,
     pub effects: Vec<Effect>,
     pub repeats: repeats::Repeats,
+    pub pair_keys: codes::PairKeys,
 }
 
 impl Net {
@@ -229,6 +232,15 @@ impl Net {
     pub fn spread<'a>(&mut self, to: impl Iterator<Item = &'a Contact>, message: &Message, care: Care) {
         let head = encode(message);
         to.for_each(|to| self.links.send_with(self.now, to, Class::Event, care, head.clone(), Blob::default()));
+    }
+
+    /// Sends to each of the other voters who may be running.
+    pub fn ask_voters<'a>(&mut self, voters: impl Iterator<Item = &'a Contact>, question: Message) {
+        for voter in voters {
+            if voter.id != self.me.id && self.standing(voter.id) != Standing::Down {
+                self.send(voter, question.clone());
+            }
+        }
     }
 
     pub fn answer(&mut self, to: &Contact, cell: CellId, answer: Answer) {
@@ -399,6 +411,8 @@ fn class_of(message: &Message) -> Class {
         Message::Copies(_) | Message::Successor(_) | Message::Order(_) | Message::Overview(_) => Class::Lookup,
         Message::Answer(_, crate::message::Answer::Moderation(..)) => Class::Lookup,
         Message::Signing(..) | Message::Vetting(..) => Class::Commit,
+        // It must not fall behind the acknowledgment that it goes with.
+        Message::Feed(_, FeedTalk::Word(WordTalk::Events(..))) => Class::Commit,
         Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,
@@ -496,6 +510,7 @@ impl Net {
             signals,
             effects,
             repeats: Default::default(),
+            pair_keys: Default::default(),
         }
     }
 }

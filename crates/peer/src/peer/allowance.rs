@@ -11,7 +11,7 @@ use wire::{Map, PeerId, Time};
 use crate::io::Part;
 use crate::message::{
     AdmissionTalk, BanTalk, CellRequest, Comparison, CopyTalk, DepositTalk, FeedTalk, Message, OverviewTalk, PollTalk,
-    RouteTalk, SeatTalk, ThawTalk, VettingTalk,
+    RouteTalk, SeatTalk, ThawTalk, VettingTalk, WordTalk,
 };
 
 /// Enough for a peer that begins every lookup that it may at once.
@@ -146,6 +146,8 @@ fn cost_of(message: &Message) -> Option<Duration> {
         Message::Bans(_) => 100,
         // A whole view, or many events.
         Message::Route(_, RouteTalk::Peek | RouteTalk::InTransit) | Message::Feed(_, FeedTalk::Subscribe { .. }) => 250,
+        // A question to each voter.
+        Message::Feed(_, FeedTalk::Word(WordTalk::Wanted)) => 100,
         // A log to replay.
         Message::Route(_, RouteTalk::Check(_)) => 100,
         // A look at every cell that it names.

@@ -93,6 +93,7 @@ impl Peer {
             signals: Default::default(),
             effects: Vec::new(),
             repeats: Default::default(),
+            pair_keys: Default::default(),
         };
         // They are on the disk already.
         net.lineages.bans.take_records();

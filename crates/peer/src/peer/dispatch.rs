@@ -7,7 +7,7 @@ use wire::{Blob, CellId, Contact, NamedPeer};
 use super::Peer;
 use crate::cell::tree::ROOT;
 use crate::feed::WithReceipt;
-use crate::message::{Answer, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk};
+use crate::message::{Answer, ChunkTalk, CopyTalk, FeedTalk, Message, OrderTalk, PollTalk, RouteTalk, WordTalk};
 use crate::net::Signal;
 use crate::{Effect, admission};
 
@@ -265,8 +265,21 @@ impl Peer {
             Message::Feed(cell, FeedTalk::Draft(receipt, draft)) => {
                 env.on_receipt(from, cell, receipt, WithReceipt::Draft(draft))
             }
-            Message::Feed(cell, FeedTalk::Receipt(receipt, shares)) => {
+            Message::Feed(cell, FeedTalk::Word(WordTalk::PassedOutcome(voter, key, code))) => {
+                self.player.on_outcome_code(env, cell, voter, key, code)
+            }
+            Message::Feed(cell, FeedTalk::Word(WordTalk::Passed(config, words))) => {
+                env.feeds.on_passed_words(&mut env.net, cell, from, config, words)
+            }
+            Message::Feed(cell, FeedTalk::Word(WordTalk::Wanted)) => {
+                env.feeds.on_words_wanted(&mut env.net, cell, from)
+            }
+            Message::Feed(cell, FeedTalk::Word(talk)) => host.on_word(env, from, cell, talk),
+            Message::Feed(cell, FeedTalk::Receipt(receipt, shares, events)) => {
                 host.on_receipt(env, from.id, cell, receipt);
+                if let Some(events) = events.filter(|_| env.routes.is_voter(&env.net, cell, from.id)) {
+                    env.feeds.on_word(&mut env.net, cell, from.id, events, Vec::new());
+                }
                 env.on_receipt(from, cell, receipt, WithReceipt::Shares(shares))
             }
             Message::Feed(cell, talk) => {

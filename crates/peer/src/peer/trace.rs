@@ -61,7 +61,7 @@ impl Gist {
                 let (after, last) = (batch.after, batch.version());
                 (after < last).then_some((cell, Self::Events { after, last }))
             }
-            Message::Feed(cell, FeedTalk::Receipt(receipt, _)) => Some((cell, Self::Acknowledgment(receipt.index))),
+            Message::Feed(cell, FeedTalk::Receipt(receipt, ..)) => Some((cell, Self::Acknowledgment(receipt.index))),
             Message::Feed(
                 cell,
                 FeedTalk::Draft(receipt, Draft { content: Drafted::Batch(batch) | Drafted::Locked(batch, _), .. }),
@@ -69,8 +69,8 @@ impl Gist {
                 let batch: EventBatch = decode(&batch).ok()?;
                 Some((cell, Self::Draft { index: receipt.index, after: batch.after, last: batch.version() }))
             }
-            Message::Feed(cell, FeedTalk::Snapshot { version, .. }) => {
-                Some((cell, Self::Events { after: Version(0), last: version }))
+            Message::Feed(cell, FeedTalk::Snapshot { events, .. }) => {
+                Some((cell, Self::Events { after: Version(0), last: events.version }))
             }
             _ => None,
         }

@@ -1,6 +1,6 @@
 //! What the player makes of a cell's answers.
 
-use protocol::{Refusal, Scene, Staleness, Trouble, Wait};
+use protocol::{Outcome, Refusal, Scene, Staleness, Trouble, Wait};
 use wire::{Bug, CellId, Contact, Time};
 
 use super::standby::Standby;
@@ -20,6 +20,9 @@ impl Player {
         }
         match answer {
             Answer::Beside(greeting) => self.beginning.on_greeting(env, from, cell, greeting),
+            Answer::Outcome(key, saved @ Outcome::Saved { .. }) if self.actions.was_put_to(key, cell) => {
+                self.confirming.hold(cell, from.id, key, saved)
+            }
             Answer::Outcome(key, outcome) if self.actions.was_put_to(key, cell) => {
                 self.actions.on_outcome(&mut env.net, key, outcome)
             }

@@ -15,6 +15,7 @@ mod stale_read;
 mod stalls;
 mod travellers;
 mod vetting;
+mod words;
 
 use std::time::Duration;
 
@@ -32,7 +33,7 @@ use super::leadership::standby::{Standby, mind_silence};
 use super::membership::controller::MembershipController;
 use super::storage::new_chunks::NewChunks;
 use super::turns::{Pacing, is_awaited};
-use crate::cell::{Applied, Clock, DeferredApply, State};
+use crate::cell::{Applied, Clock, DeferredApply, State, StateAhead};
 use crate::chunks::Source;
 use crate::coordinator::{Coordinator, Desk};
 use crate::disk::Waiter;
@@ -88,6 +89,9 @@ pub(super) struct Replica {
     /// The last epoch in which the players were called ahead of an election.
     called_in: Epoch,
     signing: Option<Box<signing::Signing>>,
+    words: Option<Box<words::Words>>,
+    /// For signing and for words.
+    ahead: StateAhead,
     ousting: Ousting,
     /// Recruits whose lineages the coordinator has shown.
     introduced: Vec<PeerId>,
@@ -165,6 +169,8 @@ impl Replica {
             unanswered_since: None,
             called_in: Epoch(0),
             signing: None,
+            words: None,
+            ahead: StateAhead::default(),
             owed: None,
             callers: None,
             wake: Time::NEVER,
@@ -369,6 +375,7 @@ impl Replica {
                 return Fate::Removed;
             }
             self.sign_applied(env);
+            self.tend_state_ahead(env);
             let vigil =
                 self.awake.as_mut().map_or(Time::NEVER, |it| it.standby.keep_vigil(&mut env.net, &mut self.group));
             let ousting = self.ousting.tend(&mut env.net, &mut self.group);
@@ -386,6 +393,18 @@ impl Replica {
                 }
                 return Fate::WakeAt(wake);
             }
+        }
+    }
+
+    fn tend_state_ahead(&mut self, env: &Env) {
+        let is_following = self.is_stirring() && self.group.role() != Role::Coordinator;
+        if !is_following {
+            self.words = None;
+        }
+        if is_following && (self.crowd() > 0 || self.events_logged().is_some()) {
+            self.ahead.keep_up((env.game, &env.net.world, env.planted), &self.group);
+        } else {
+            self.ahead = StateAhead::default();
         }
     }
 

@@ -12,7 +12,7 @@ use crate::env::Env;
 use crate::host::membership::controller::MembershipController;
 use crate::host::recovery::orphans::ask_about_history;
 use crate::io::diverged_key;
-use crate::message::Message;
+use crate::message::{FeedTalk, Message};
 use crate::net::Net;
 use crate::sizes::{CROWD, GROUP_SIZE};
 use crate::{Edit, Key, Note, Rare};
@@ -53,9 +53,17 @@ impl Replica {
         let is_busy = self.coordinator().is_some_and(|it| it.is_heavily_loaded() && !it.awaits_relief);
         let is_coping = self.coordinator().is_some_and(|it| it.copes_by_cascading());
         let starved = self.starved_learner(env.net.now).filter(|_| !is_crowded);
+        let can_spare_any = !is_crowded && self.group.config().voters().count() >= VOTERS_TO_SPARE;
         for output in outputs.drain(..) {
             if let Output::Send(to, message) = &output {
-                message.receipt().inspect(|&receipt| self.sign_logged(env, receipt));
+                if let Some(receipt) = message.receipt() {
+                    self.sign_logged(env, receipt);
+                    match self.word_with(env, to, receipt).map(|word| Message::Feed(cell, FeedTalk::Word(word))) {
+                        Some(word) if can_spare_any => env.net.send_once(to, word),
+                        Some(word) => env.net.send(to, word),
+                        None => {}
+                    }
+                }
                 self.accompany(&mut env.net, to, message);
             }
             match output {
@@ -73,11 +81,7 @@ impl Replica {
                     let class = if goes_first { link::Class::Commit } else { link::Class::Lookup };
                     env.net.send_as(class, &to, Message::Group(cell, message), Default::default())
                 }
-                Output::Send(to, message)
-                    if message.is_routine()
-                        && !is_crowded
-                        && self.group.config().voters().count() >= VOTERS_TO_SPARE =>
-                {
+                Output::Send(to, message) if message.is_routine() && can_spare_any => {
                     env.net.send_once(&to, Message::Group(cell, message));
                 }
                 Output::Send(to, message) if message.snapshot().is_some() => {

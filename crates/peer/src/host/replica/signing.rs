@@ -4,7 +4,6 @@ use group::{ExportCertificate, Output, Receipt};
 use wire::Contact;
 
 use super::Replica;
-use crate::cell::StateAhead;
 use crate::env::Env;
 use crate::message::{CellMessage, CellRequest, Hint, Message, SigningRequest, SigningTalk};
 
@@ -17,7 +16,6 @@ const MAX_OF_OTHERS: usize = 16;
 pub(super) struct Signing {
     /// Each waits for its entry, and has its asker.
     requests: Vec<(Contact, SigningRequest)>,
-    ahead: StateAhead,
 }
 
 impl Replica {
@@ -63,17 +61,15 @@ impl Replica {
     /// An acknowledgment with this receipt is leaving.
     pub(super) fn sign_logged(&mut self, env: &mut Env, receipt: Receipt) {
         let Some(mut signing) = self.signing.take() else { return };
-        let Signing { requests, ahead } = &mut *signing;
-        requests.retain(|(asker, request)| {
+        signing.requests.retain(|(asker, request)| {
             let is_open = request.index > self.group.applied();
             let Some(receipt) = self.group.receipt_for(request.index, receipt).filter(|_| is_open) else { return true };
-            let state = ahead.at((env.game, &env.net.world, env.planted), &self.group, request.index);
+            let state = self.ahead.at((env.game, &env.net.world, env.planted), &self.group, request.index);
             if state.is_some_and(|(state, _)| state.bears_out(request.to, &request.summary)) {
                 self.sign(env, asker, request, Some(receipt));
             }
             false
         });
-        ahead.drop_if_small();
         self.signing = Some(signing);
     }
 
@@ -81,7 +77,6 @@ impl Replica {
     pub(super) fn sign_applied(&mut self, env: &mut Env) {
         let (applied, is_awake) = (self.group.applied(), self.awake.is_some());
         let Some(signing) = &mut self.signing else { return };
-        signing.ahead.keep_up((env.game, &env.net.world, env.planted), &self.group);
         for (asker, request) in Vec::from_iter(signing.requests.extract_if(.., |(_, it)| it.index <= applied)) {
             if self.rouse(env, applied).is_some_and(|it| it.state.bears_out(request.to, &request.summary)) {
                 self.sign(env, &asker, &request, None);

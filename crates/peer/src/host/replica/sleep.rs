@@ -80,7 +80,9 @@ impl Replica {
             let is_long = awake.log_bytes >= most || awake.sealed.want_a_checkpoint(now);
             let is_idle =
                 now >= awake.active.min(self.changed) + DOZE && self.group.can_change() && !env.net.is_backed_up();
-            let is_due = is_idle || is_long || !self.group.has_certified_checkpoint();
+            // A checkpoint shows whose state is wrong, and that replica halts.
+            let is_disputed = env.feeds.is_disputed(self.cell);
+            let is_due = is_idle || is_long || is_disputed || !self.group.has_certified_checkpoint();
             if is_due
                 && awake.sealed.draft().is_none_or(|it| it.verdict.is_none())
                 && env.net.condition() != Condition::Sick

@@ -1,0 +1,234 @@
+//! Holding events back until a majority of the cell's voters has come to the same.
+//!
+//! Each voter applies an entry as it logs it, and gives its *word*: the version and the [`EventDigest`] that it has got to. A
+//! watcher hears that in the voter's receipt. The word also goes to the coordinator beside the acknowledgment, with a [`Code`] for
+//! each player, and comes down beside the batch. So a watcher needs no session with any voter, and waits no longer for the
+//! words than for the batch. A later word covers a lost one, and whoever still lacks some has the coordinator ask the voters again.
+//!
+//! The root holds its batches too, so a coordinator with faulty memory publishes none of its mistakes. A crowd's are not held.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use link::Care;
+use wire::{CellId, Contact, Index, PeerId, Time, Version};
+
+use super::EventBatch;
+use crate::cell::{EventDigest, Events};
+use crate::message::{Code, CodedWord, FeedTalk, KeyTag, Message, SealedBatch, WordTalk};
+use crate::net::Net;
+use crate::sizes::CROWD;
+
+/// Of each voter. More than there are entries under way.
+const MAX_WORDS: usize = 32;
+const MAX_CODED: usize = 256;
+/// Several seconds of a busy cell. A watcher that is further behind does better with a snapshot.
+const MAX_HELD: usize = 256;
+/// Words come beside the batch, and at worst a packet after it. The wait doubles with each question, up to the second figure.
+const ASK_AFTER: (Duration, Duration) = (Duration::from_millis(60), Duration::from_secs(1));
+/// One who has asked is sent each word as it comes, for this long.
+const LISTENS_FOR: Duration = Duration::from_secs(5);
+
+/// A cell's voters, as far as this peer knows them.
+#[derive(Default, PartialEq)]
+pub(crate) struct Voters {
+    pub config: Index,
+    pub contacts: Vec<Contact>,
+    pub majority: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Agreement {
+    pub voters: Voters,
+    /// They follow on from the replicated view, without a gap.
+    held: VecDeque<Held>,
+    /// The digest after each of their events.
+    digests: Vec<Events>,
+    /// From the voters themselves.
+    words: Vec<Word>,
+    /// By way of the coordinator.
+    coded: Vec<CodedWord>,
+    /// When the voters are next to be asked, and how often they have been since anything was agreed.
+    asking: Option<(Time, u32)>,
+    listeners: Vec<(Contact, Time)>,
+}
+
+pub(super) struct Held {
+    pub batch: EventBatch,
+    pub sealed: SealedBatch,
+    pub is_drafted: bool,
+}
+
+struct Word {
+    voter: PeerId,
+    events: Events,
+    /// Only the root gets these.
+    codes: Vec<(KeyTag, Code)>,
+}
+
+impl Agreement {
+    pub fn last_held(&self) -> Option<&EventBatch> {
+        self.held.back().map(|it| &it.batch)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.held.len() >= MAX_HELD
+    }
+
+    /// `shown` is where the replicated view stands.
+    pub fn hold(&mut self, shown: Events, held: Held) {
+        self.digests.extend(held.batch.digests_after(self.end(shown)));
+        self.held.push_back(held);
+    }
+
+    /// Where the replicated view would stand with all that is held.
+    pub fn end(&self, shown: Events) -> Events {
+        self.digests.last().copied().unwrap_or(shown)
+    }
+
+    pub fn on_word(&mut self, net: &mut Net, cell: CellId, voter: PeerId, events: Events, codes: Vec<(KeyTag, Code)>) {
+        // The same word again may have codes for fewer players, or for more.
+        if let Some(same) = self.words.iter_mut().find(|it| (it.voter, it.events) == (voter, events)) {
+            same.codes.retain(|kept| !codes.contains(kept));
+            same.codes.splice(..0, codes.iter().copied());
+            same.codes.truncate(2 * CROWD);
+        } else {
+            if self.words.iter().filter(|it| it.voter == voter).count() >= MAX_WORDS {
+                self.words.extract_if(.., |it| it.voter == voter).next();
+            }
+            self.words.drain(..self.words.len().saturating_sub(MAX_WORDS * group::Configuration::MAX));
+            self.words.push(Word { voter, events, codes: codes.clone() });
+        }
+        self.listeners.retain(|&(_, until)| net.now < until);
+        let word = Word { voter, events, codes };
+        for (listener, _) in &self.listeners {
+            self.send(net, cell, listener, word.coded_for(listener.id).collect(), Care::Reliable);
+        }
+    }
+
+    pub fn on_coded(&mut self, words: Vec<CodedWord>) {
+        self.coded.extend(words);
+        self.coded.drain(..self.coded.len().saturating_sub(MAX_CODED));
+    }
+
+    fn digest_at(&self, version: Version) -> Option<EventDigest> {
+        let at = self.digests.binary_search_by_key(&version, |it| it.version).ok()?;
+        Some(self.digests[at].digest)
+    }
+
+    /// The latest held version that a majority bears out. The batches themselves are the word of their `teller`.
+    pub fn agreed(&self, net: &mut Net, cell: CellId, teller: Option<PeerId>) -> Option<Version> {
+        let (voters, end) = (&self.voters.contacts, self.digests.last()?.version);
+        let by_own_word = |voter: &Contact| {
+            let is_true =
+                |it: &&Word| it.voter == voter.id && self.digest_at(it.events.version) == Some(it.events.digest);
+            let said = self.words.iter().filter(is_true).map(|it| it.events.version).max();
+            if Some(voter.id) == teller { Some(end) } else { said }
+        };
+        let mut reached = Vec::from_iter(voters.iter().map(by_own_word));
+        // Codes are checked only where receipts are missing, since the first of each voter takes a key.
+        for word in self.coded.iter().rev() {
+            let Some(digest) = self.digest_at(word.version) else { continue };
+            let events = Events { version: word.version, digest };
+            for (place, voter) in voters.iter().enumerate().filter(|(_, it)| KeyTag::of(it.id) == word.voter) {
+                let is_needed = reached.iter().filter(|&&it| it >= Some(word.version)).count() < self.voters.majority;
+                if is_needed
+                    && reached[place] < Some(word.version)
+                    && net.is_code_of(voter.id, cell, &events, word.code)
+                {
+                    reached[place] = Some(word.version);
+                }
+            }
+        }
+        reached.sort_unstable_by(|one, other| other.cmp(one));
+        *reached.get(self.voters.majority.checked_sub(1)?)?
+    }
+
+    /// Whether so many voters have come to other events that no majority can bear these out.
+    pub fn is_disputed(&self) -> bool {
+        let differs = |it: &Word| self.digest_at(it.events.version).is_some_and(|ours| ours != it.events.digest);
+        let dissents = |voter: &&Contact| self.words.iter().any(|it| it.voter == voter.id && differs(it));
+        let Voters { contacts, majority, .. } = &self.voters;
+        !self.held.is_empty() && contacts.len() - contacts.iter().filter(dissents).count() < *majority
+    }
+
+    /// Gives up the batches that end no later than `agreed`.
+    pub fn release(&mut self, agreed: Version) -> Vec<Held> {
+        let count = self.held.iter().take_while(|it| it.batch.version() <= agreed).count();
+        let released = Vec::from_iter(self.held.drain(..count));
+        if let Some(shown) = released.last().map(|it| it.batch.version()) {
+            self.digests.retain(|it| it.version > shown);
+            self.words.retain(|it| it.events.version >= shown);
+            self.coded.retain(|it| it.version > shown);
+            self.asking = None;
+        }
+        released
+    }
+
+    /// Gives up all batches, and keeps the words.
+    pub fn take_held(&mut self) -> VecDeque<Held> {
+        (self.digests, self.asking) = Default::default();
+        std::mem::take(&mut self.held)
+    }
+
+    /// At the root: sends `watcher` each voter's first word that covers all that has been released.
+    pub fn pass_on(&self, net: &mut Net, cell: CellId, watcher: &Contact, care: Care) {
+        let first_of = |voter: &Contact| {
+            let words = self.words.iter().filter(|it| it.voter == voter.id);
+            words.flat_map(|it| it.coded_for(watcher.id)).fold(Vec::new(), |mut first: Vec<CodedWord>, word| {
+                first.retain(|it| it.version <= word.version);
+                first.extend(first.first().is_none_or(|it| it.version == word.version).then_some(word));
+                first
+            })
+        };
+        self.send(net, cell, watcher, self.voters.contacts.iter().flat_map(first_of).collect(), care);
+    }
+
+    fn send(&self, net: &mut Net, cell: CellId, watcher: &Contact, words: Vec<CodedWord>, care: Care) {
+        if !words.is_empty() {
+            let talk = FeedTalk::Word(WordTalk::Passed(self.voters.config, words));
+            net.spread([watcher].into_iter(), &Message::Feed(cell, talk), care);
+        }
+    }
+
+    /// At the root: `watcher` lacks words.
+    pub fn on_wanted(&mut self, net: &mut Net, cell: CellId, watcher: Contact) {
+        self.listeners.retain(|&(other, until)| net.now < until && other.id != watcher.id);
+        if self.listeners.len() < CROWD {
+            self.listeners.push((watcher, net.now + LISTENS_FOR));
+            self.pass_on(net, cell, &watcher, Care::Reliable);
+            self.ask_voters(net, cell, Some(watcher.id));
+        }
+    }
+
+    pub fn ask_voters(&self, net: &mut Net, cell: CellId, watcher: Option<PeerId>) {
+        net.ask_voters(self.voters.contacts.iter(), Message::Feed(cell, FeedTalk::Word(WordTalk::AskEvents(watcher))));
+    }
+
+    /// Starts the wait for words, unless it has begun.
+    pub fn expect_words(&mut self, now: Time) {
+        if !self.held.is_empty() {
+            self.asking.get_or_insert((now + ASK_AFTER.0, 0));
+        }
+    }
+
+    pub fn ask_at(&self) -> Time {
+        self.asking.map_or(Time::NEVER, |(at, _)| at)
+    }
+
+    /// If it is time to ask for words, how often that has been done in vain.
+    pub fn take_turn_to_ask(&mut self, net: &Net) -> Option<u32> {
+        let (_, asked) = self.asking.filter(|&(at, _)| net.now >= at)?;
+        let wait = (ASK_AFTER.0 * (4 << asked.min(4))).min(ASK_AFTER.1) + net.slowness();
+        self.asking = Some((net.now + wait, asked.saturating_add(1)));
+        Some(asked)
+    }
+}
+
+impl Word {
+    /// Two players may have one tag.
+    fn coded_for(&self, player: PeerId) -> impl Iterator<Item = CodedWord> {
+        let codes = self.codes.iter().filter(move |(tag, _)| *tag == KeyTag::of(player));
+        codes.map(|&(_, code)| CodedWord { voter: KeyTag::of(self.voter), version: self.events.version, code })
+    }
+}
