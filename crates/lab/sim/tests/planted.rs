@@ -270,12 +270,11 @@ fn a_coordinator_that_diverges_is_outvoted_too() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K14: players are shown a coordinator's mistakes")]
 fn no_player_is_shown_its_mistakes_meanwhile() {
     let mut sim = Sim::story(ONE_CELL);
     let [coordinator, speaker, ..] = cast(&mut sim);
     diverge(&mut sim, coordinator, speaker);
-    assert_eq!(kinds(sim), [Kind::Diverged], "known issue K14: players are shown a coordinator's mistakes");
+    assert_eq!(kinds(sim), [Kind::Diverged], "players are shown a coordinator's mistakes");
 }
 
 #[test]

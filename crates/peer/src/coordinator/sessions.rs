@@ -149,16 +149,11 @@ impl Coordinator {
     }
 
     pub(super) fn root_feed(&self, desk: &mut Desk) {
-        let (Env { net, chunks, feeds, .. }, state) = (&mut *desk.env, desk.state);
+        let (Env { net, chunks, feeds, planted, .. }, state) = (&mut *desk.env, desk.state);
         let config = desk.group.config();
         let contacts = config.voters().map(|it| it.contact).collect();
-        feeds.host(
-            net,
-            chunks,
-            state,
-            self.epoch,
-            Voters { config: config.index, contacts, majority: config.majority() },
-        );
+        let voters = Voters::new(config.index, contacts, config.majority(), *planted);
+ feeds.host(net, chunks, state, self.epoch, voters);
     }
 
     pub(super) fn redirect(&self, desk: &mut Desk, player: Contact) {

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use link::Care;
-use wire::{CellId, Contact, Index, PeerId, Time, Version};
+use wire::{Bug, CellId, Contact, Index, PeerId, Planted, Time, Version};
 
 use super::EventBatch;
 use crate::cell::{EventDigest, Events};
@@ -30,11 +30,19 @@ const ASK_AFTER: (Duration, Duration) = (Duration::from_millis(60), Duration::fr
 const LISTENS_FOR: Duration = Duration::from_secs(5);
 
 /// A cell's voters, as far as this peer knows them.
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 pub(crate) struct Voters {
     pub config: Index,
     pub contacts: Vec<Contact>,
     pub majority: usize,
+}
+
+impl Voters {
+    pub fn new(config: Index, contacts: Vec<Contact>, majority: usize, planted: Planted) -> Self {
+        // The words would hide these from the checker, whose tests they are.
+        let bugs = [Bug::AckBeforeMajority, Bug::ShowBeforeMajority, Bug::AcceptDeposedCoordinator];
+        Self { config, contacts, majority: if bugs.into_iter().any(|bug| planted.has(bug)) { 1 } else { majority } }
+    }
 }
 
 #[derive(Default)]

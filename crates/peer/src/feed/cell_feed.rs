@@ -314,6 +314,12 @@ impl Feed {
         self.children.iter_mut().filter(|child| child.contact.id == to.id).for_each(|it| it.served_until = net.now);
     }
 
+    pub fn on_restart(&mut self, peer: PeerId) {
+        for child in self.children.iter_mut().filter(|child| child.contact.id == peer) {
+            child.served_until = Time(0);
+        }
+    }
+
     pub fn on_renew(&mut self, now: Time, from: PeerId) {
         self.children.iter_mut().filter(|child| child.contact.id == from).for_each(|child| child.until = now + LEASE);
     }

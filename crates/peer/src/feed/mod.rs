@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use game::Game;
 use link::Care;
-use wire::{Blob, CellId, ChunkRef, Contact, Epoch, Hash, Index, PeerId, Time};
+use wire::{Blob, CellId, ChunkRef, Contact, Epoch, Hash, Index, PeerId, Planted, Time};
 
 pub(crate) use self::agreement::Voters;
 use self::cell_feed::{Feed, LEASE};
@@ -82,6 +82,11 @@ impl Feeds {
                 feed.told_kbit = vitals.uplink_kbit;
             }
         }
+    }
+
+    /// It has lost whatever it was sent, so a snapshot for it is no repeat.
+    pub fn on_restart(&mut self, peer: PeerId) {
+        self.feeds.values_mut().for_each(|feed| feed.on_restart(peer));
     }
 
     /// The player has moved on to `cell`.
@@ -160,15 +165,12 @@ impl Feeds {
     }
 
     /// Whose word counts in the cell that the player is in. The root knows better.
-    pub fn set_voters(&mut self, net: &mut Net, cell: CellId, hint: &Hint) {
+    pub fn set_voters(&mut self, net: &mut Net, cell: CellId, hint: &Hint, planted: Planted) {
         let Some(feed) = self.feeds.get_mut(&cell).filter(|it| it.parent.is_some()) else { return };
         let known = &feed.agreement.voters;
-        if !feed.is_followed
-            || (known.config, &known.contacts, known.majority) != (hint.config, &hint.voters, hint.majority())
-        {
+        if !feed.is_followed || known.config != hint.config || known.contacts != hint.voters {
             feed.is_followed = true;
-            feed.agreement.voters =
-                Voters { config: hint.config, contacts: hint.voters.clone(), majority: hint.majority() };
+            feed.agreement.voters = Voters::new(hint.config, hint.voters.clone(), hint.majority(), planted);
             self.show_agreed(net, cell);
         }
     }

@@ -105,6 +105,7 @@ impl Peer {
                 }
                 link::Output::Reset(peer) => self.host.on_peer(peer, true),
                 link::Output::Restarted(peer) => {
+                    self.env.feeds.on_restart(peer);
                     self.friends.on_restart(peer);
                     self.successors.on_restart(peer);
                     net.lineages.on_restart(peer);

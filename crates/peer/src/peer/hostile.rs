@@ -48,6 +48,8 @@ pub enum Lie {
     Elsewhere(CellId),
     /// To a player: take your events from me. After this version, an age has gone by.
     Feed(Version, Epoch),
+    /// The same, and after this version that has happened.
+    Event(Version, Epoch, protocol::Committed),
     /// To the member with this id: I have joined the group since you last heard, and coordinate it.
     Usurp(MemberId),
     /// To the member with this id: you have been removed.
@@ -346,6 +348,12 @@ impl Peer {
                     cell,
                     FeedTalk::Batch(SealedBatch { batch, signature: None }, crate::message::Appended(None)),
                 )
+            }
+            Lie::Event(after, epoch, committed) => {
+                let assign = FeedTalk::Assign { epoch, parent: me, relay: false, pass: None };
+                self.env.net.shout(&victim, &Message::Feed(cell, assign));
+                let batch = wire::encode(&EventBatch::new(epoch, after, committed.tick, vec![committed]));
+                Message::Feed(cell, FeedTalk::Batch(SealedBatch { batch, signature: None }, crate::message::Appended(None)))
             }
             Lie::Usurp(member) => Message::Group(cell, group::Message::forged(member, false)),
             Lie::Dismiss(member) => Message::Group(cell, group::Message::forged(member, true)),

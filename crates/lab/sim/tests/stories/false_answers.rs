@@ -96,13 +96,15 @@ fn no_voter_can_end_a_players_session() {
 }
 
 #[test]
-#[should_panic(expected = "known issue K49: a coordinator's word is taken")]
 fn no_client_is_told_saved_for_what_nobody_holds() {
     let (mut sim, player, _, liar) = at_play();
     sim.have_lie(liar, &[FeignSaved]);
     let id = sim.send(player, rules::Action::Say { text: "is this kept?".into() });
     sim.run_for(secs(1));
-    assert!(!sim.outcome(player, id).is_some_and(is_saved), "known issue K49: a coordinator's word is taken");
+    assert!(!sim.outcome(player, id).is_some_and(is_saved), "a coordinator's word is taken");
+    sim.within(15, "it has an outcome", |sim| sim.outcome(player, id).is_some());
+    sim.have_lie(liar, &[]);
+    sim.assert_promises_kept();
 }
 
 #[test]

@@ -101,6 +101,7 @@ fn events_that_have_gone_ahead_in_a_draft_get_no_second_copy() {
     let heard = overhear(&mut sim, guest, |sim| talk(sim, guest, 100));
     let receipts = heard.iter().filter(|(kind, ..)| kind == "FeedTalk Receipt").count();
     let others = received(&sim) - before - receipts;
+    let mut by = BTreeMap::new(); for (k, l, _) in &heard { *by.entry(format!("{k} {l:?}")).or_insert(0) += 1; } eprintln!("{by:#?} {others}"); //DBG
     assert!(others < 510, "{others} datagrams beside the receipts of 100 actions");
     sim.assert_promises_kept();
 }
