@@ -153,7 +153,7 @@ impl Coordinator {
         let config = desk.group.config();
         let contacts = config.voters().map(|it| it.contact).collect();
         let voters = Voters::new(config.index, contacts, config.majority(), *planted);
- feeds.host(net, chunks, state, self.epoch, voters);
+        feeds.host(net, chunks, state, self.epoch, voters);
     }
 
     pub(super) fn redirect(&self, desk: &mut Desk, player: Contact) {

@@ -67,7 +67,8 @@ fn nothing_is_shown_or_saved_while_the_words_are_lost_and_all_is_soon_after() {
         let (mut sim, player, _, coordinator) = seatless_player();
         let deaf = if at_the_coordinator { coordinator } else { player };
         sim.intercept(move |_, _, to, packet| {
-            let is_lost = is_one_of(&["FeedTalk Receipt"], packet) || to == deaf && is_one_of(&["FeedTalk Word"], packet);
+            let is_lost =
+                is_one_of(&["FeedTalk Receipt"], packet) || to == deaf && is_one_of(&["FeedTalk Word"], packet);
             if is_lost { Verdict::Drop } else { Verdict::Pass }
         });
         sim.run_for(FOUR_TRIPS);
