@@ -1,6 +1,6 @@
-//! One lying voter of five cannot have an entry dropped that was saved under an honest coordinator.
+//! One lying voter of four or five cannot have an entry dropped that was saved under an honest coordinator.
 //!
-//! The four honest voters are in the state. The liar votes for everybody, acknowledges everything, claims any log in order to be
+//! The honest voters are in the state. The liar votes for everybody, acknowledges everything, claims any log in order to be
 //! elected, and sends any log, a different one to each. A log has at most one entry for each epoch, and an entry is known by all
 //! that lies before it, as by its hash.
 //!
@@ -12,8 +12,7 @@ use stateright::{Model, Property};
 pub const SAVED_IS_KEPT: &str = "a voter that follows a coordinator has all that was saved under honest ones before";
 pub const ONE_COORDINATOR: &str = "the voters follow one coordinator in each epoch";
 
-const HONEST: usize = 4;
-/// With the liar they are a majority.
+/// With the liar they are a majority, of four as of five.
 const HOLDERS: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +21,7 @@ pub enum Guard {
     SignedVotes,
     /// A vote is for one candidate.
     NamesTheCandidate,
-    /// A majority and one more, so that the holders of a saved entry cannot all be left out.
+    /// Of five, a majority and one more, so that the holders of a saved entry cannot all be left out.
     OneMore,
     /// A vote counts only if its voter's log ended no later than the floor.
     NamesTheEnd,
@@ -38,6 +37,8 @@ pub enum Guard {
 
 #[derive(Clone, Copy)]
 pub struct Mandates {
+    /// Three or four.
+    pub honest: usize,
     /// Seven at most.
     pub epochs: u8,
     pub without: Option<Guard>,
@@ -78,7 +79,7 @@ struct Voter {
 pub struct State {
     epoch: u8,
     /// Sorted, since they are alike.
-    voters: [Voter; HONEST],
+    voters: Vec<Voter>,
     /// The honest candidate's log, and how much of that it vouches for.
     candidate: Option<(Log, Log)>,
     saved: Log,
@@ -108,7 +109,8 @@ impl Mandates {
             (Candidate::Liar, _) if self.lacks(Guard::SignedVotes) => return true,
             (Candidate::Liar, _) => ends.any(|end| end == floor) || self.lacks(Guard::FloorIsAVoters),
         };
-        is_a_floor && cleared + usize::from(self.lacks(Guard::OneMore)) > HOLDERS
+        // So many that one of them is among any holders.
+        is_a_floor && cleared + usize::from(self.lacks(Guard::OneMore)) + HOLDERS > self.honest
     }
 
     fn append(&self, voter: &mut Voter, opening: u8, from: Candidate, floor: Log, log: Log) -> Option<()> {
@@ -141,13 +143,13 @@ impl Model for Mandates {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::default()]
+        vec![State { voters: vec![Voter::default(); self.honest], ..State::default() }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let opening = 1 << state.epoch;
         steps.extend((state.epoch + 1 < self.epochs).then_some(Step::NextEpoch));
-        for voter in (0..HONEST).filter(|&it| state.voters[it].vote.is_none()) {
+        for voter in (0..self.honest).filter(|&it| state.voters[it].vote.is_none()) {
             steps.extend([
                 Step::Stand(voter),
                 Step::Vote(voter, Candidate::Honest),
@@ -160,7 +162,7 @@ impl Model for Mandates {
             };
             for floor in (0..opening).map(Log).filter(|&it| self.has_mandate(state, from, it)) {
                 for log in (1..2 * opening).map(Log).filter(may_send) {
-                    steps.extend((0..HONEST).map(|to| Step::Append { to, from, floor, log }));
+                    steps.extend((0..self.honest).map(|to| Step::Append { to, from, floor, log }));
                 }
             }
         }
@@ -202,7 +204,7 @@ impl Model for Mandates {
                 state.followers(Candidate::Honest).next().is_none() || state.followers(Candidate::Liar).next().is_none()
             }),
             Property::<Self>::sometimes("the liar coordinates after something was saved", |_, state| {
-                state.saved != Log(0) && state.followers(Candidate::Liar).count() == HONEST
+                state.saved != Log(0) && state.followers(Candidate::Liar).count() == state.voters.len()
             }),
         ]
     }

@@ -6,6 +6,12 @@ use std::time::Duration;
 pub const GROUP_SIZE: usize = 9;
 /// Suspicion alone never shrinks a group below this while there are recruits: a wrong guess must not leave a cell on one or two disks.
 pub const SHED_FLOOR: usize = 5;
+
+/// Its elections do from four voters on. The guards on what a coordinator proposes or neglects need five.
+pub(crate) fn withstands_a_liar(group: &group::Group) -> bool {
+    group.is_wary() && group.config().voters().count() >= SHED_FLOOR
+}
+
 /// A group that is down to this many voters gets recruits who have no room for others. It takes seven losses in a row
 /// to freeze a cell, so what counts is how long the later ones last: `journal/durability.md`.
 pub(crate) const ENDANGERED: usize = GROUP_SIZE - 2;

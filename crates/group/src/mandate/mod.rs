@@ -4,7 +4,7 @@
 //! names the *floor*: the latest of those ends that its own log passes through. A member takes no entries from it that lead elsewhere.
 //!
 //! A voter whose log ended no later than the floor is *cleared*. Two majorities may share only a liar, so a member follows at once
-//! only if a majority and one more are cleared. Otherwise it asks the rest ([`claims`]).
+//! only if so many are cleared that they share two with every majority. Otherwise it asks the rest ([`claims`]).
 //!
 //! Only one member may lie. So if the coordinator does, any other voter's word is true, and a member that has missed the election
 //! needs only one who *seconds* it.
@@ -23,8 +23,8 @@ use self::claims::Claim;
 use crate::log::Tip;
 use crate::{Configuration, Group, LogHash};
 
-/// The fewest voters among whom one liar is withstood.
-pub(crate) const SAFE_FROM_A_LIAR: usize = 5;
+/// The fewest voters among whom one liar is withstood. Of three, the liar and either other are a majority.
+pub(crate) const SAFE_FROM_A_LIAR: usize = 4;
 
 /// The last entry of a log, and with its hash all before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

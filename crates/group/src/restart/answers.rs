@@ -111,7 +111,7 @@ impl Group {
         peer: PeerId,
         holder: MemberId,
         epoch: Epoch,
-        snapshot: LogSnapshot,
+        mut snapshot: LogSnapshot,
     ) {
         // A deposed coordinator's leavings can end in a later epoch than an entry that was committed after them.
         let committed = self.committed();
@@ -136,6 +136,10 @@ impl Group {
             // The configuration may have changed, and with it whom to ask.
             confirmation.hurry();
             self.note(Notable::OldDiskRefuted);
+            // One voter's word commits nothing that no certificate shows. A coordinator soon says how far the log is committed.
+            if self.is_wary() {
+                snapshot.committed = snapshot.committed.min(snapshot.checkpoint.index.max(snapshot.config.index));
+            }
             let snapshot = self.keeping_what_is_committed(snapshot);
             self.adopt(snapshot, epoch.max(self.epoch()), Some(self.me));
             self.weigh_answers(now, false);

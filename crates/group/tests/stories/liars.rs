@@ -505,9 +505,8 @@ fn a_winner_cannot_drop_a_saved_entry_whose_honest_holders_are_cut_off() {
     assert!(!is_dropped, "known issue K53: only the liar could have told of the entry");
 }
 
-#[test]
-#[should_panic(expected = "known issue K54: a fetched log needs no mandate")]
-fn a_rebooted_member_takes_no_entries_from_a_follower_that_has_made_them_up() {
+/// C has rebooted, and the liar has given it a log with an entry more, which it calls committed.
+fn fetched_from_the_liar() -> Crew {
     let mut crew = with_a_liar();
     crew.deceived = true;
     let log = LogSnapshot { committed: crew.group('C').last_index().next(), ..log_with(&crew, &[2]) };
@@ -516,19 +515,52 @@ fn a_rebooted_member_takes_no_entries_from_a_follower_that_has_made_them_up() {
     crew.reboot("C");
     crew.run_for(A_MOMENT);
     tell(&mut crew, "C", 2, Lie::Fetched(log));
-    assert!(!has_committed(&crew, 'C', "forged"), "known issue K54: a fetched log needs no mandate");
+    crew
 }
 
 #[test]
-#[should_panic(expected = "known issue K55: the guards begin at five voters")]
-fn one_of_four_who_has_not_won_is_not_followed() {
-    let mut crew = Crew::of("ABCE");
-    crew.assert_agreed("ABCE");
+fn a_rebooted_member_commits_no_entries_on_the_word_of_a_follower_that_has_made_them_up() {
+    assert!(!has_committed(&fetched_from_the_liar(), 'C', "forged"));
+}
+
+#[test]
+#[should_panic(expected = "known issue K54: a fetched log needs no mandate")]
+fn nor_does_it_log_them() {
+    assert!(deceived(&fetched_from_the_liar()).is_empty(), "known issue K54: a fetched log needs no mandate");
+}
+
+fn is_followed_unelected(voters: &'static str) -> bool {
+    let mut crew = Crew::of(voters);
+    crew.assert_agreed(voters);
     crew.hold(muted);
     crew.deceived = true;
     let after = crew.group('C').end();
     tell(&mut crew, "C", 3, Lie::Append { after, entries: vec![entry(3)], is_committed: true });
-    assert!(!has_committed(&crew, 'C', "forged"), "known issue K55: the guards begin at five voters");
+    has_committed(&crew, 'C', "forged")
+}
+
+#[test]
+fn one_of_four_who_has_not_won_is_not_followed() {
+    assert!(!is_followed_unelected("ABCE"));
+}
+
+#[test]
+#[should_panic(expected = "known issue K55: the guards begin at four voters")]
+fn nor_is_one_of_three() {
+    assert!(!is_followed_unelected("ACE"), "known issue K55: the guards begin at four voters");
+}
+
+#[test]
+fn any_three_of_four_elect_and_save_and_take_the_fourth_back() {
+    for (gone, rest) in [("A", "BCE"), ("B", "ACE"), ("E", "ABC")] {
+        let mut crew = Crew::of("ABCE");
+        crew.assert_agreed("ABCE");
+        crew.crash(gone);
+        crew.run_for(A_WHILE);
+        crew.save(rest, "by three");
+        crew.reboot(gone);
+        crew.assert_agreed("ABCE");
+    }
 }
 
 /// The group has grown to five. C has yet to hear of that when the liar poses as its coordinator.
@@ -553,12 +585,8 @@ fn posed_to_a_laggard() -> Crew {
 }
 
 #[test]
-#[should_panic(expected = "known issue 534: a laggard still counts four voters")]
 fn one_of_five_who_has_not_won_is_not_followed_by_a_laggard() {
-    assert!(
-        !has_committed(&posed_to_a_laggard(), 'C', "forged"),
-        "known issue 534: a laggard still counts four voters"
-    );
+    assert!(!has_committed(&posed_to_a_laggard(), 'C', "forged"));
 }
 
 #[test]

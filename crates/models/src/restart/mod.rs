@@ -56,7 +56,7 @@ pub enum Guard {
     VoidOldLife,
     /// It adopts the most up-to-date log among the answers.
     AdoptLog,
-    /// With that log it takes the commit index.
+    /// With that log it takes the commit index. Among four voters or more it does only up to the last change, which is certified.
     AdoptCommit,
     /// It adopts no log that lacks what it knows to be committed.
     KeepCommitted,

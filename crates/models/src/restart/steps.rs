@@ -228,7 +228,10 @@ impl Restarts {
         require(given.log.starts_with(&committed) || !self.has(Guard::KeepCommitted))?;
         (new.log, *epoch) = (given.log, given.epoch.max(*epoch));
         if self.has(Guard::AdoptCommit) {
-            new.commit = new.commit.max(given.commit);
+            let configuration = |index| given.log.at(index).configuration;
+            let unchanged = (0..=given.commit).rev().take_while(|&it| configuration(it) == configuration(given.commit));
+            let is_wary = self.configurations[usize::from(committed.last().configuration)].len() >= 4;
+            new.commit = new.commit.max(unchanged.last().filter(|_| is_wary).unwrap_or(given.commit));
         }
         Some(())
     }

@@ -7,6 +7,7 @@ use crate::Falsehood;
 use crate::cell::{NOWHERE, State};
 use crate::env::{Altered, Env};
 use crate::message::{CellRequest, Message, VettingTalk};
+use crate::sizes::withstands_a_liar;
 
 const AGAIN: std::time::Duration = std::time::Duration::from_secs(1);
 const TO_FELLOWS: [Falsehood; 6] = [
@@ -51,7 +52,7 @@ impl Altered for Consensus {
     fn drives(&mut self, env: &mut Env, cell: CellId, group: &mut Group, _: Option<&State>) {
         let next = self.next.entry(cell).or_default();
         // A smaller group has no guards, and would be wrecked for good.
-        if env.net.now < *next || !group.is_wary() || group.role() != Role::Follower && !group.can_change() {
+        if env.net.now < *next || !withstands_a_liar(group) || group.role() != Role::Follower && !group.can_change() {
             return;
         }
         // Its honest part would undo a slower takeover.
@@ -102,7 +103,7 @@ impl Altered for Consensus {
 
     fn carries_out(&mut self, env: &mut Env, cell: CellId, group: &Group, outputs: &mut Vec<Output>) {
         let has_led = group.role() == Role::Coordinator || self.stalled.get(&cell) == Some(&group.epoch());
-        if has_led && group.is_wary() && neglects(env, cell, group.epoch(), Falsehood::Stall) {
+        if has_led && withstands_a_liar(group) && neglects(env, cell, group.epoch(), Falsehood::Stall) {
             // Its honest part resigns before long, and nobody is to hear of that either.
             self.stalled.insert(cell, group.epoch());
             outputs.retain(|it| !matches!(it, Output::Send(..)));

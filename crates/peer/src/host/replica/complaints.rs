@@ -14,7 +14,7 @@ use crate::cell::Complaint;
 use crate::env::Env;
 use crate::message::{Message, VettingTalk};
 use crate::net::Peers;
-use crate::sizes::CROWD;
+use crate::sizes::{CROWD, withstands_a_liar};
 
 /// A commit, and the longest that a prompt follower then waits to be told of it.
 const PATIENCE: Duration = Duration::from_millis(2200);
@@ -40,7 +40,7 @@ struct Open {
 
 impl Replica {
     pub fn on_complaint(&mut self, env: &mut Env, player: PlayerId, complaint: Option<Box<Complaint>>) {
-        let can_judge = self.group.role() == Role::Follower && self.group.is_wary();
+        let can_judge = self.group.role() == Role::Follower && withstands_a_liar(&self.group);
         let Some(coordinator) = self.group.coordinator().filter(|_| can_judge) else { return };
         if self.complaints().open.iter().any(|it| it.player == player) || !self.has_ground(env, player, &complaint) {
             return;
