@@ -52,6 +52,7 @@ export const MURAL_SPOT = {
 };
 
 export const breaches: Record<Breach, string> = {
+  "already_made": "that has been made into something already. Collect what is finished",
   "already_settled": "that ground has been settled meanwhile",
   "already_shared": "that player is a keeper already",
   "already_there": "you are already there",
