@@ -16,6 +16,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [What a lying coordinator can put into its log](forged-entries.md)
 - [Stories that fail when the timing shifts](stories-that-flip.md)
 - [Epochs that liars used up, and what a player still believes](used-up-epochs.md)
+- [`saved` is a majority's word](a-majoritys-word.md)
 - [Three trips: voters answer the watchers](three-trips.md)
 - [Two trips: measured, and not kept](two-trips.md)
 - [Fault tests that were changed](changed-tests.md)

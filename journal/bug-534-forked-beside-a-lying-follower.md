@@ -21,6 +21,6 @@ But one liar has spoilt an honest replica, so the group survives one fault less.
 
 **A wrong guess.** A follower that sends another entry for a saved place, in the coordinator's own epoch, also makes every honest voter report a fork, and replaces nothing. That alarm names the liar, and is one of [K65](bug-k65-hearsay.md).
 
-**Not mended,** and no fix was tried. Guards that begin once a fifth voter is logged would only narrow the gap, since a laggard may lack that entry too. Closing it takes guards in groups of four.
+**Fix.** Guards that begin once a fifth voter is logged would only narrow the gap, since a laggard may lack that entry too. So they [begin at four](bug-k55-small-groups.md). A laggard that still counts three voters is as exposed as a group of three.
 
-**Tests.** `liars::one_of_five_who_has_not_won_is_not_followed_by_a_laggard` is expected to fail. `liars::the_others_keep_what_was_saved_and_go_on_without_that_laggard` passes.
+**Tests.** `liars::one_of_five_who_has_not_won_is_not_followed_by_a_laggard` failed before.

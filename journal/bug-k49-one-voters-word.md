@@ -1,6 +1,7 @@
 # K49. A player took one voter's word (mended in part)
 
 The ends of a session are mended. **The part for `saved`, `264d497d`, was [taken out again](#why-saved-went-out-again).** What follows describes both as they were built.
+**Since then [`saved` and events have become a majority's word](a-majoritys-word.md),** outside crowds. That page says what is left of them.
 
 **Found by** a reader of the code, which is a model.
 
@@ -45,4 +46,4 @@ Only an updated voter can second. His own replica got its entries in batches, an
 Four marginal tests also failed with it, and were not traced: `breakdown::an_action_takes_three_trips_…`, `quic_model`, `homes::a_crowd_whose_nine_hosts_…` and `homes::an_upload_that_lasts_five_minutes_…`.
 A liar could get round it by feigning a crowd, so the old bug was not clearly the worse one.
 
-To bring it back, ask for a second word only in cells under rules 19, where no voter is old, and trace those four. `no_client_is_told_saved_for_what_nobody_holds` is an expected failure again.
+To bring it back, ask for a second word only in cells under rules 19, where no voter is old, and trace those four. `no_client_is_told_saved_for_what_nobody_holds` was an expected failure again.

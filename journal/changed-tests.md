@@ -988,3 +988,11 @@ No cell is played under rules 18 any more. No second reader yet.
 
 No second reader yet. [The design has changed](rulings-of-one-world.md), so tests that demanded that a follower brings a ban, an expulsion or a takeover now demand that it is listed, does not hold, and holds once it is renewed.
 Those are all of `followers::`, `inheritance::a_takeover_that_no_cell_has_taken_up_…`, and `losses::a_bystander_brings_a_takeover`, which is renamed. The unit tests of what a follower brings, in `succession/tests`, went with that code. `a_follower_brings_no_ban_and_no_expulsion` replaces them.
+
+## A majority's word
+
+No second reader yet.
+
+- `packets::events_that_have_gone_ahead_in_a_draft_get_no_second_copy` summed all datagrams of 100 actions, under a limit of 510. [Three bursts](a-majoritys-word.md#what-failed) made that 612. It now counts each action by itself, and demands that a quarter have only the draft and the batch beside their receipts. A second copy leaves none such.
+- The planted bugs `AckBeforeMajority`, `ShowBeforeMajority` and `AcceptDeposedCoordinator` now also turn the words off, which hid them from the judge. Their tests are unchanged.
+- `liars::a_rebooted_member_takes_no_entries_…` checked only for a commit. That part passes under a truer name, and `nor_does_it_log_them` is the expected failure. `nor_is_one_of_three` takes the place of K55's at four.

@@ -74,7 +74,7 @@ impl Coordinator {
     }
 
     /// Outside crowds, a player believes `saved` only from a majority (`player/confirming.rs`).
-    pub(super) fn have_borne_out(&self, desk: &mut Desk, player: PlayerId, key: RequestKey, outcome: Outcome) {
+    pub fn have_borne_out(&self, desk: &mut Desk, player: PlayerId, key: RequestKey, outcome: Outcome) {
         if matches!(outcome, Outcome::Saved { .. }) && desk.state.game.present_count() < CROWD {
             let question = Message::Feed(self.cell, FeedTalk::Word(WordTalk::AskOutcome(player, key)));
             desk.env.net.ask_voters(desk.group.config().voters().map(|it| &it.contact), question);

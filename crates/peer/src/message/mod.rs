@@ -146,7 +146,9 @@ impl Message {
                 | FeedTalk::Watchers(_)
                 | FeedTalk::Notify(..)
                 | FeedTalk::Receipt(..) => Needs::Seat,
-                FeedTalk::Subscribe { .. } | FeedTalk::Renew | FeedTalk::Word(WordTalk::Wanted) => Needs::Admission,
+                FeedTalk::Subscribe { .. }
+                | FeedTalk::Renew
+                | FeedTalk::Word(WordTalk::Wanted | WordTalk::WantedOutcome(_)) => Needs::Admission,
                 FeedTalk::Word(_) => Needs::Seat,
                 FeedTalk::Unsubscribe | FeedTalk::Batch(..) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
                     Needs::Nothing

@@ -13,6 +13,8 @@ pub(crate) enum WordTalk {
     Passed(Index, Vec<CodedWord>),
     /// From a watcher to the coordinator: I hold events that too few have borne out.
     Wanted,
+    /// The same from a player who is told that its departure is saved, and does not follow the events that would show it.
+    WantedOutcome(RequestKey),
     /// From the coordinator to a voter: give your word again, and to this watcher too.
     AskEvents(Option<PlayerId>),
     /// The same: what came of this request?

@@ -21,7 +21,7 @@ impl Player {
         match answer {
             Answer::Beside(greeting) => self.beginning.on_greeting(env, from, cell, greeting),
             Answer::Outcome(key, saved @ Outcome::Saved { .. }) if self.actions.was_put_to(key, cell) => {
-                self.confirming.hold(cell, from.id, key, saved)
+                self.hold_saved(env, from, cell, key, saved)
             }
             Answer::Outcome(key, outcome) if self.actions.was_put_to(key, cell) => {
                 self.actions.on_outcome(&mut env.net, key, outcome)

@@ -4,12 +4,12 @@
 //! makes up for whatever is lost.
 
 use protocol::Outcome;
-use wire::{CellId, PeerId};
+use wire::{CellId, Contact, PeerId};
 
-use super::Player;
+use super::{Place, Player};
 use crate::cell::RequestKey;
 use crate::env::Env;
-use crate::message::Code;
+use crate::message::{Code, FeedTalk, Message, WordTalk};
 
 #[derive(Default)]
 pub(super) struct Confirming(Vec<Unconfirmed>);
@@ -32,10 +32,6 @@ impl Confirming {
         });
         &mut self.0[at]
     }
-
-    pub fn hold(&mut self, cell: CellId, teller: PeerId, key: RequestKey, saved: Outcome) {
-        self.of(cell, key).told = Some((teller, saved));
-    }
 }
 
 impl Unconfirmed {
@@ -54,6 +50,15 @@ impl Unconfirmed {
 }
 
 impl Player {
+    pub(super) fn hold_saved(&mut self, env: &mut Env, teller: Contact, cell: CellId, key: RequestKey, saved: Outcome) {
+        self.confirming.of(cell, key).told = Some((teller.id, saved));
+        // Nobody is asked about a departure, since its player mostly sees the event.
+        let sees_events = matches!(&self.place, Place::In(visit) if visit.cell == cell);
+        if self.actions.is_crossing() && !sees_events {
+            env.net.send(&teller, Message::Feed(cell, FeedTalk::Word(WordTalk::WantedOutcome(key))));
+        }
+    }
+
     pub fn on_outcome_code(&mut self, env: &mut Env, cell: CellId, voter: PeerId, key: RequestKey, code: Code) {
         if self.actions.was_put_to(key, cell) {
             let codes = &mut self.confirming.of(cell, key).codes;

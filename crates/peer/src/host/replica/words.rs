@@ -104,10 +104,15 @@ impl Replica {
     }
 
     pub fn on_word(&mut self, env: &mut Env, from: Contact, talk: WordTalk) {
-        if self.group.config().on_peer(from.id).is_none() || self.group.is_halted() {
-            return;
-        }
         match talk {
+            WordTalk::WantedOutcome(key) if self.is_coordinating_awake() => {
+                self.coordinate(env, |coordinator, desk| {
+                    if let Some(outcome) = desk.state.outcome_of(from.id, key) {
+                        coordinator.have_borne_out(desk, from.id, key, outcome);
+                    }
+                });
+            }
+            _ if self.group.config().on_peer(from.id).is_none() || self.group.is_halted() => {}
             WordTalk::Events(events, codes) => {
                 env.feeds.on_word(&mut env.net, self.cell, from.id, events, codes);
                 if self.is_coordinating_awake() {
@@ -132,7 +137,8 @@ impl Replica {
                     self.send_word(&mut env.net, &player, WordTalk::PassedOutcome(from.id, key, code));
                 }
             }
-            WordTalk::Outcome(..) | WordTalk::Passed(..) | WordTalk::Wanted | WordTalk::PassedOutcome(..) => {}
+            WordTalk::Outcome(..) | WordTalk::WantedOutcome(_) => {}
+            WordTalk::Passed(..) | WordTalk::Wanted | WordTalk::PassedOutcome(..) => {}
         }
     }
 }
