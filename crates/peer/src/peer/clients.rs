@@ -228,7 +228,8 @@ impl Peer {
             admission: self.admission(),
             lineage: self.ancestry(),
             addr: net.me.addr,
-            reach: net.links.own_vitals().reach,
+            reach: net.links.proven_reach(),
+            is_hidden: net.links.own_vitals().reach.is_hidden(),
             go_between: net.me.via.map(|via| via.id),
             mapped: self.mapped,
             dht_answers: self.dht.answers,
@@ -241,6 +242,7 @@ impl Peer {
                 .map(|it| it.addr)
                 .collect(),
             homestead: self.player.private().and_then(|private| self.env.game.homestead(private)),
+            friends: self.friends.releases(net),
             knows_homestead: self.player.private().is_some(),
             home_is_full: !net
                 .world
