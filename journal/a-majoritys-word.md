@@ -43,6 +43,7 @@ COSTS
 | --- | --- | --- |
 | Three of `planted` | The words hid the planted bugs from the judge. | Those bugs turn the words off too. |
 | `false_answers::a_player_who_was_told_of_more_crossings_…` | An old bug. A peer that restarted within three seconds of a snapshot was refused another, as if that were still on its way. And a traveller who had no view of its cell waited for its landing to have its departure borne out. | Both mended. |
+| `failovers::one_whose_router_overflows_…` | An old bug, which one seed now met. A coordinator that had followed a short reign kept its cell for 20 s, even behind somebody else's upload. | Mended. |
 | `packets::events_that_have_gone_ahead_…` | 612 datagrams for 430. Four retries brought 32 words. Three actions met bursts of 35 to 80 datagrams with no message in them, from others than the coordinator. They look like probes of an uplink, which we did not confirm. | It [counts each action by itself](changed-tests.md#a-majoritys-word). |
 
 **A wrong guess.** We first blamed that count on words that left in datagrams of their own. They share the batch's.

@@ -249,6 +249,7 @@ impl Leadership {
     /// Whether the last handover has been no relief for long, and the next promises none.
     fn is_going_round(&self, net: &Net, group: &Group) -> bool {
         self.follows_a_short_reign
+            && !net.links.is_uplink_shared()
             && net.links.own_vitals().is_strained()
             && group.reigning_since().is_some_and(|since| net.now - since < TERM_OF_A_RESTLESS_CELL)
             && !group.config().voters().any(|voter| is_much_stronger(net, voter.contact.id))
