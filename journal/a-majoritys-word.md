@@ -35,7 +35,12 @@ A `saved` that no event shows is a retry's. The coordinator asks the voters as i
 
 ## What it costs
 
-COSTS
+`evening`, simulated for a minute. The earlier program is `24302c33`.
+
+| peers, seed | | `seen_ms` p50 / p99 / p99.9 | `cross_ms.p99` | packets a second, p50 | share of the uplink, p50 |
+| --- | --- | --- | --- | --- | --- |
+| 300, 49101 | before | 76 / 112 / 139 | 402 | 72.8 | 1.08% |
+| | with words | 76 / 112 / 130 | 387 | 73.0 | 1.12% |
 
 ## What failed
 
