@@ -24,10 +24,11 @@ impl State {
         if commands.iter().any(|command| self.is_beyond(world, command)) {
             return Err(Malformed);
         }
+        let setting = &mut Setting { world, planted, epoch: entry.epoch, out };
+        self.cut_before(setting, tick, &commands);
         if commands.iter().any(|command| matches!(command, Command::DigestEvents)) {
             self.additions.event_digest.get_or_insert_default();
         }
-        let setting = &mut Setting { world, planted, epoch: entry.epoch, out };
         self.game.set_era(Era::of(entry.epoch));
         self.play(setting, None, |game, effects| game.advance(tick, effects));
         self.border.expire_reservations(self.game.tick());
@@ -107,7 +108,8 @@ impl State {
                 setting.out.facts.push(Fact::Delivered { from, departure, player, receipt });
             }
             Command::Import(import) => self.import(setting, *import),
-            Command::Countersign(_) | Command::DigestEvents => {}
+            Command::OldImport(import) => self.import(setting, (*import).into()),
+            Command::Countersign(_) | Command::Cut { .. } | Command::DigestEvents => {}
             Command::Forget(number) => {
                 if let Some((to, traveller)) = self.border.outbound.remove(&number)
                     && setting.planted.has(Bug::AbortAfterDeparture)
