@@ -1005,3 +1005,8 @@ No second reader yet.
 - `packets::events_that_have_gone_ahead_in_a_draft_get_no_second_copy` summed all datagrams of 100 actions, under a limit of 510. [Three bursts](a-majoritys-word.md#what-failed) made that 612. It now counts each action by itself, and demands that eleven have only the draft and the batch beside their receipts. Sixteen do, and a second copy leaves none.
 - The planted bugs `AckBeforeMajority`, `ShowBeforeMajority` and `AcceptDeposedCoordinator` now also turn the words off, which hid them from the judge. Their tests are unchanged.
 - `liars::a_rebooted_member_takes_no_entries_…` checked only for a commit. That part passes under a truer name, and `nor_does_it_log_them` is the expected failure. `nor_is_one_of_three` takes the place of K55's at four.
+## Cuts
+
+`cuts::a_coordinator_cannot_put_an_image_of_its_own_into_a_backup` first demanded that no image at all be believed. In one world the liar handed its cell over after twelve refused lies, and its successor gave a true image.
+It now tells the two apart by the image's index, and demands that the lie was told. No second reader yet.
+`a_round_of_copying_ends_in_time_though_fetches_are_slow` lost its half about backups, which no longer go in rounds.

@@ -20,7 +20,7 @@ use self::reading::ReadMarks;
 pub(crate) use self::reading::Reading;
 use crate::ClientId;
 use crate::backup::{Outline, Patch, Snapshot};
-use crate::cell::{Mail, tree};
+use crate::cell::{Posting, tree};
 use crate::env::Env;
 use crate::message::{CellRequest, ChunkTalk, CopyTalk, Message, ModerationRequest, RouteTalk};
 use crate::net::Net;
@@ -87,7 +87,7 @@ pub(crate) enum Subject {
     Changes,
     Chunk(Hash),
     StaleRead(Reading),
-    Mail(Box<Mail>),
+    Mail(Box<Posting>),
     Collect(Box<Collect>),
     Moderation(ModerationRequest),
 }
@@ -184,6 +184,7 @@ impl Inquiries {
         scene.stale.get_or_insert(Staleness::OutOfTouch);
         let Subject::StaleRead(reading) = &inquiry.subject else { return };
         let read = reading.among(game.letters(&scene.private), hashes.unwrap_or_default());
+        scene.private = game.unseal(scene.private, net.me.id, &|sender| wire::Seal::between(&net.identity, sender));
         if player.show_from_afar(net, inquiry.asker(), inquiry.tag, proposals, scene, read) {
             self.open.remove(at);
             return;

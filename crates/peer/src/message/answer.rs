@@ -39,6 +39,8 @@ pub(crate) enum Answer {
     Snapshot(Tag, Box<Snapshot>),
     /// That mail is committed.
     Posted(Tag, Option<game::Breach>),
+    /// Other mail has come first. Make sure of your login, and then post that again with this stamp.
+    Unstamped(Tag, crate::cell::Stamp),
     /// One member's last committed state, for somebody who is not in the cell, and how many proposals led to it.
     /// Last come the hashes of the asker's letters, if the scene does not give them.
     Afar(Tag, u64, Box<protocol::Scene>, Option<Vec<wire::Hash>>),
@@ -53,8 +55,10 @@ pub(crate) enum Answer {
     Invites(u32, Listing),
     /// One member's committed log, as a snapshot.
     Copy(Tag, Box<Patch>),
-    /// This copy of a long action was not proposed, since its player has had its share of the uplink. A later one may be.
+    /// This copy was not proposed, since its player has had its share of the uplink, or its predecessor has not come. A later one may be.
     NotYet(RequestKey),
+    /// This action waits for its predecessor, which may have been lost.
+    Early(RequestKey),
     /// This child of mine has not been born.
     Unborn(CellId),
     /// This one just has, with these founders.
