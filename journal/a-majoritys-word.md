@@ -41,6 +41,8 @@ A `saved` that no event shows is a retry's. The coordinator asks the voters as i
 | --- | --- | --- | --- | --- | --- |
 | 300, 49101 | before | 76 / 112 / 139 | 402 | 72.8 | 1.08% |
 | | with words | 76 / 112 / 130 | 387 | 73.0 | 1.12% |
+| 200, 49102 | before | 76 / 112 / 136 | 318 | 58.5 | 0.89% |
+| | with words | 76 / 111 / 132 | 353 | 59.9 | 0.98% |
 
 ## What failed
 
@@ -49,6 +51,7 @@ A `saved` that no event shows is a retry's. The coordinator asks the voters as i
 | Three of `planted` | The words hid the planted bugs from the judge. | Those bugs turn the words off too. |
 | `false_answers::a_player_who_was_told_of_more_crossings_…` | An old bug. A peer that restarted within three seconds of a snapshot was refused another, as if that were still on its way. And a traveller who had no view of its cell waited for its landing to have its departure borne out. | Both mended. |
 | `failovers::one_whose_router_overflows_…` | An old bug, which one seed now met. A coordinator that had followed a short reign kept its cell for 20 s, even behind somebody else's upload. | Mended. |
+| `costs::nor_for_shorter_ones`, `crowds::the_tree_outlives_…`, `homes::a_crowd_whose_nine_hosts_…` | **Not traced.** Each failed once, and passed after the next merge of unrelated changes. In the first a line got no `saved` for 26 s, and the test does not repeat one that is refused. It then passed on thirteen other seeds. The last is [known to flip](stories-that-flip.md). | |
 | `packets::events_that_have_gone_ahead_…` | 612 datagrams for 430. Four retries brought 32 words. Three actions met bursts of 35 to 80 datagrams with no message in them, from others than the coordinator. They look like probes of an uplink, which we did not confirm. | It [counts each action by itself](changed-tests.md#a-majoritys-word). |
 
 **A wrong guess.** We first blamed that count on words that left in datagrams of their own. They share the batch's.
