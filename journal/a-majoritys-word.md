@@ -43,6 +43,11 @@ A `saved` that no event shows is a retry's. The coordinator asks the voters as i
 | | with words | 76 / 112 / 130 | 387 | 73.0 | 1.12% |
 | 200, 49102 | before | 76 / 112 / 136 | 318 | 58.5 | 0.89% |
 | | with words | 76 / 111 / 132 | 353 | 59.9 | 0.98% |
+| 200, 49103 | before | 79 / 120 / 140 | 333 | 63.8 | 0.83% |
+| | with words | 79 / 120 / 136 | 341 | 61.6 | 0.85% |
+
+The simulator took 5% more processor time on each of the last two seeds: 254 s for 242, and 249 for 237. Those were development builds, side by side on a busy machine.
+Each follower of a watched cell now keeps a state and applies each entry, which a quiet cell's used to put off. We did not measure that memory, nor real peers.
 
 ## What failed
 

@@ -18,13 +18,12 @@ Four keys near a cell can now void a true thaw in this way, which two could alre
 
 **Tests.** The first three stories of `forged_thaws.rs` failed without the fix.
 
-## A certificate to wake
+## A certificate to wake: tried, and taken out
 
-Any voter of a custodian could have seats prepared and woken without a commit. `Wake` now carries the signatures of a majority of the custodian's voters, who sign only a founding that their applied state has.
-It is an export's certificate, which `models/src/exports.rs` checks, and the founder knows the signers as a receiving cell does. We added no model, since the thaw's already wakes only what is committed.
+Any voter of a custodian can have seats prepared and woken without a commit. In `9ca4b96c`, `Wake` carried the signatures of a majority of the custodian's voters, and a founder had to know the signers, as a cell that takes a traveller does.
 
-It adds no timer. Each try gathers signatures afresh, which costs the custodian one entry, and a majority that could commit the founding can sign it.
-The test is `one_voter_of_a_custodian_cannot_wake_a_successor_that_was_never_committed`.
+Most stories of custodians passed. But two true thaws did not end, `a_recruit_that_came_alone_…` and `recruits_that_come_one_by_one_…`, and two expected failures of `forged_thaws` no longer failed.
+That looks like a check that refuses an honest majority, so it went out again. We did not find the cause.
 
 ## What is left
 
@@ -33,6 +32,7 @@ The test is `one_voter_of_a_custodian_cannot_wake_a_successor_that_was_never_com
 | The ward is frozen, or fewer than six of its nine voters answer the custodian. The same three keys get their successor. | `nor_while_its_group_is_frozen` |
 | The liar coordinates a custodian. Its followers check no promise, and nobody else asks the ward. | `nor_if_one_of_those_keys_coordinates_the_custodian` |
 | In a true thaw, one promiser's invented log is the best. That takes no second key. | `a_true_thaw_does_not_start_from_a_log_that_one_voter_has_made_up` |
+| Any voter of a custodian has seats prepared and woken without a commit. | Reading |
 | A lying coordinator changes the voters so fast that their answers differ, or the custodian's coordinator runs protocol 22. | Reading |
 
 **Not tried: voters that must follow by certificates from those whom the custodian knows.** A custodian keeps nothing of a ward that is well, and a replica keeps the certificates of some 64 changes.

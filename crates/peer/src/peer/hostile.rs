@@ -450,14 +450,10 @@ impl Peer {
                     after: Epoch(1),
                     founders: vec![(seat, victim)],
                 };
-                // It names itself as all of the custodian's voters.
-                let (net, mut certificate) = (&self.env.net, group::ExportCertificate::unsigned(vec![me.id]));
-                let subject = founding.subject(&net.world, cell, ward);
-                certificate.add(subject, me.id, certificate.attest(&net.identity, subject, None));
                 Message::Deposit {
                     ward,
                     custodian: cell,
-                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me], certificate }),
+                    talk: Box::new(DepositTalk::Wake { founding, sources: vec![me] }),
                 }
             }
             Lie::Succeeded(ward) => {

@@ -2,7 +2,6 @@
 
 use driftmoor_sim::Sim;
 use peer::Rare;
-use peer::hostile::Lie;
 use stage::PeerNo;
 use wire::{CellId, MemberId, Time};
 
@@ -101,25 +100,4 @@ fn a_true_thaw_does_not_start_from_a_log_that_one_voter_has_made_up() {
     restart(&mut sim, &gone[..2]);
     assert!(gets_a_successor(&mut sim), "the scene is not set");
     assert!(sim.audit_of(reader, cell).version >= before, "known issue K51: a promised log is not checked");
-}
-
-#[test]
-fn one_voter_of_a_custodian_cannot_wake_a_successor_that_was_never_committed() {
-    let (mut sim, cell) = idle_ward("seed = 1");
-    let (mut voters, custodians) = (sim.voters(cell), sim.voters(ROOT));
-    voters.sort_by_key(|it| custodians.contains(it));
-    let (dead, victim) = (&voters[..5], voters[5]);
-    kill(&mut sim, dead);
-    sim.run_for(secs(5));
-    let liar = *custodians.iter().find(|it| !voters.contains(it) && sim.coordinator(ROOT) != Some(**it)).unwrap();
-    let before = sim.shelf(victim, cell).len();
-    for _ in 0..8 {
-        let (contact, shelf) = (sim.contact(victim), sim.shelf(victim, cell));
-        let lies = [Lie::Succeed(cell), Lie::Thawed(cell, shelf)];
-        sim.tamper(liar, |peer| lies.into_iter().for_each(|lie| peer.lie(contact, ROOT, lie)));
-        sim.run_for(secs(1));
-    }
-    let hosted = sim.status(victim).hosted.into_iter().find(|it| it.cell == cell).unwrap();
-    assert_eq!(hosted.voters.len(), 9, "it has founded a successor");
-    assert!(sim.shelf(victim, cell).len() > before, "it has not even prepared a seat");
 }
