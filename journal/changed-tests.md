@@ -1005,6 +1005,14 @@ No second reader yet.
 - `packets::events_that_have_gone_ahead_in_a_draft_get_no_second_copy` summed all datagrams of 100 actions, under a limit of 510. [Three bursts](a-majoritys-word.md#what-failed) made that 612. It now counts each action by itself, and demands that eleven have only the draft and the batch beside their receipts. Sixteen do, and a second copy leaves none.
 - The planted bugs `AckBeforeMajority`, `ShowBeforeMajority` and `AcceptDeposedCoordinator` now also turn the words off, which hid them from the judge. Their tests are unchanged.
 - `liars::a_rebooted_member_takes_no_entries_…` checked only for a commit. That part passes under a truer name, and `nor_does_it_log_them` is the expected failure. `nor_is_one_of_three` takes the place of K55's at four.
+## Rulings that no cell holds, and signers of protocol 22
+
+No second reader yet. A ban by a moderator who is cut off is now [not confirmed](rulings-in-the-root.md). So the stories of `dismissals::` that make one demand that error, and keep their other checks. The expected failure of K12 is replaced by six stories.
+The expected failures of 487 and 488 went with the peers of protocol 22 that they imitated.
+
+## Rivals without the news
+
+No second reader yet. `rivals::rivals_who_swap_invites_without_the_news_can_still_play` was an expected failure, and asked that either of the two saves. It now demands that the first founder's `join` is refused, and that both save in her world.
 ## Cuts
 
 `cuts::a_coordinator_cannot_put_an_image_of_its_own_into_a_backup` first demanded that no image at all be believed. In one world the liar handed its cell over after twelve refused lies, and its successor gave a true image.

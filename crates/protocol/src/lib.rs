@@ -20,7 +20,9 @@ use std::sync::Arc;
 pub use dialect::{Dialect, Opaque, Progress, ReplyIn, RequestIn, Value};
 use game::Breach;
 pub use invitations::{Admission, Expellee, Forecast, Guest, Invitation, InviteOptions, Queued, Rejection};
-pub use moderation::{Ban, BanList, Inbox, LeftKind, LeftRuling, MAX_REPORT, Moderation, Newcomer, PlayerReport};
+pub use moderation::{
+    Ban, BanList, Inbox, LeftKind, LeftRuling, MAX_REPORT, Moderation, NOT_CONFIRMED, Newcomer, PlayerReport,
+};
 pub use orders::{Amendment, InForce, STILL_FETCHING};
 pub use outcome::{Outcome, Refusal};
 pub use overview::{CellList, Overview, PlayerCount, RefusalCount, ReleaseCount, Timings};
@@ -351,6 +353,10 @@ pub enum Reply<S = Scene, E = Bytes, B = Breach, L = Audit> {
         invites: Vec<Invitation>,
         /// False if the maker's home cell did not answer. Then these are only those whose guests this peer has met.
         is_complete: bool,
+        /// After an expulsion: it holds at each peer that hears of it, but cell 0 is not known to hold it, so it may be lost.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        #[ts(as = "Option<bool>", optional)]
+        is_unconfirmed: bool,
     },
     /// The unconfirmed replicas that took the owner's word. A bare majority will do for them now.
     Vouched {

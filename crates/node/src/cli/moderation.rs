@@ -192,7 +192,12 @@ impl Command {
                 bail!("{error}{caution}");
             }
         }
-        Ok(format!("{done}. Keep this peer online for a minute, so that the others hear of it."))
+        // A takeover may have gone ahead without any cell, and an order's rulings follow it.
+        let advice = match change {
+            Moderation::Ban { .. } | Moderation::Unban { .. } | Moderation::Approve { .. } => "",
+            _ => " Keep this peer online for a minute, so that the others hear of it.",
+        };
+        Ok(format!("{done}.{advice}"))
     }
 }
 
@@ -258,7 +263,7 @@ fn describe(list: BanList) -> String {
     sheet.line(&format!("Moderators: {}", moderators.len()));
     moderators.iter().for_each(|key| sheet.line(&format!("  {key}")));
     sheet.line(&format!("Banned keys: {count}"));
-    for Ban { key, by, until } in latest {
+    for Ban { key, by, until, .. } in latest {
         sheet.line(&format!("  {key} by {by:.8}, {}", term(until)));
     }
     if left_count > 0 {

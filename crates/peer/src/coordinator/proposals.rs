@@ -29,6 +29,7 @@ impl Coordinator {
         let ahead = match question {
             // The answer tells what came of commands that were submitted for it, or for an earlier copy of it.
             Question::Invites { .. } | Question::Admission(..) | Question::Inbox(_) => self.queue.len(),
+            Question::LastPages(..) => 0,
             Question::EndOfTurn(_) | Question::Login { .. } | Question::Mail(..) => self.queue.len(),
             Question::Audit(_) | Question::Snapshot(_) | Question::SessionRequest { .. } | Question::Order(_) => 0,
             Question::Cut(..) => 0,
@@ -100,6 +101,7 @@ impl Coordinator {
         commands.extend(self.cut_for(desk, &commands));
         let mut proposal = Proposal { tick: desk.clock.tick_at(now), commands };
         desk.env.alter(|lie, env| lie.proposes(env, desk.group, desk.state, &mut proposal));
+        let trial = self.try_out(desk, &mut proposal);
         countersign(desk, &mut proposal.commands);
         let data = encode(&proposal);
 
@@ -110,7 +112,9 @@ impl Coordinator {
         self.propose_by = if self.queue.is_empty() { Time::NEVER } else { now };
 
         desk.group.expect_entries_every(self.tick_interval(&desk.env.net));
-        self.draft(desk, &data);
+        if let Some(trial) = trial {
+            self.draft(desk, trial);
+        }
         let index = desk.group.propose(data);
         for command in proposal.commands.iter().filter(|_| index.is_some()) {
             if let Command::Switch { order, .. } = command {

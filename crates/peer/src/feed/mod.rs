@@ -60,6 +60,17 @@ impl Feeds {
         self.feeds.get(&cell)?.replicated.as_ref()
     }
 
+    /// Forgets the views that have panicked, so that they are fetched anew. Returns the cell of one of them.
+    pub fn drop_broken_views(&mut self) -> Option<CellId> {
+        let mut dropped = None;
+        for (&cell, feed) in &mut self.feeds {
+            if feed.replicated.take_if(|replicated| replicated.view.is_broken()).is_some() {
+                (dropped, self.stirred) = (Some(cell), true);
+            }
+        }
+        dropped
+    }
+
     pub fn attachment(&self, hash: Hash) -> Option<&Blob> {
         self.attachments.iter().find(|(_, kept, _)| *kept == hash).map(|(.., contents)| contents)
     }
@@ -120,7 +131,8 @@ impl Feeds {
         }
         let (ours, end) = (state.events(), feed.replicated.as_ref().map(|it| feed.agreement.end(it.events())));
         if end.is_none_or(|end| end.version <= ours.version && end != ours) {
-            let view = self.game.load_view(&state.game.cell().view()).expect("a game can read its own views");
+            let view = self.game.load_view(&state.game.cell().view());
+            let view = view.unwrap_or_else(|_| game::guard::fail("load_view", "it cannot read the cell's own view"));
             let replicated = feed.replicated.insert(ReplicatedView::new(view, ours.version, state.game.tick(), epoch));
             replicated.digest = ours.digest;
             feed.agreement.take_held();
