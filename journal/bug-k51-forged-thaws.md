@@ -22,8 +22,8 @@ Four keys near a cell can now void a true thaw in this way, which two could alre
 
 Any voter of a custodian can have seats prepared and woken without a commit. In `9ca4b96c`, `Wake` carried the signatures of a majority of the custodian's voters, and a founder had to know the signers, as a cell that takes a traveller does.
 
-Most stories of custodians passed. But two true thaws did not end, `a_recruit_that_came_alone_…` and `recruits_that_come_one_by_one_…`, and two expected failures of `forged_thaws` no longer failed.
-That looks like a check that refuses an honest majority, so it went out again. We did not find the cause.
+It went out again because four stories of thaws failed with it. That was a wrong guess: they fail without it too, as their scenes are not set. The other stories of custodians passed with it.
+It has stayed out because its test also passes with the check of the signers turned off, and so shows nothing yet.
 
 ## What is left
 

@@ -95,7 +95,8 @@ impl Coordinator {
         let mut commands: Vec<_> = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
         let withheld = withhold_unvouched(desk, &mut commands);
         // An idle cell's image stays as it is.
-        if !desk.state.digests_events() && !(commands.is_empty() && self.audience.is_empty()) {
+        let is_idle = commands.is_empty() && self.audience.is_empty();
+        if !is_idle && !desk.state.digests_events() {
             commands.push(Command::DigestEvents);
         }
         commands.extend(self.cut_for(desk, &commands));
