@@ -57,6 +57,8 @@ Each follower of a watched cell now keeps a state and applies each entry, which 
 | `false_answers::a_player_who_was_told_of_more_crossings_…` | An old bug. A peer that restarted within three seconds of a snapshot was refused another, as if that were still on its way. And a traveller who had no view of its cell waited for its landing to have its departure borne out. | Both mended. |
 | `failovers::one_whose_router_overflows_…` | An old bug, which one seed now met. A coordinator that had followed a short reign kept its cell for 20 s, even behind somebody else's upload. | Mended. |
 | `costs::nor_for_shorter_ones`, `crowds::the_tree_outlives_…`, `homes::a_crowd_whose_nine_hosts_…` | **Not traced.** Each failed once, and passed after the next merge of unrelated changes. In the first a line got no `saved` for 26 s, and the test does not repeat one that is refused. It then passed on thirteen other seeds. The last is [known to flip](stories-that-flip.md). | |
+| `short_cuts::a_traveller_asks_for_the_view_…` | The source named an earlier coordinator of the destination, and the story drops the assignment that would correct that. No word was missing. | Not mended. |
+| Two of `custodians` (`thaws_beside_the_shed`), and `forged_thaws::nor_if_one_of_those_keys_…` | The first two say that their scene is not set. The last is an expected failure that no longer failed as expected, and was not traced. | Not mended. |
 | `packets::events_that_have_gone_ahead_…` | 612 datagrams for 430. Four retries brought 32 words. Three actions met bursts of 35 to 80 datagrams with no message in them, from others than the coordinator. They look like probes of an uplink, which we did not confirm. | It [counts each action by itself](changed-tests.md#a-majoritys-word). |
 
 **A wrong guess.** We first blamed that count on words that left in datagrams of their own. They share the batch's.
