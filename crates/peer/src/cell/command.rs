@@ -213,6 +213,8 @@ pub(crate) enum Command {
 
     /// At the addressee's home. The sender knows its request by the number.
     Post(Contact, protocol::Tag, Box<super::Posting>),
+    /// From the head of this entry on, the state has a digest of its events.
+    DigestEvents,
 }
 
 impl Command {
@@ -232,6 +234,7 @@ impl Command {
             UnorderedAct { .. } | UnorderedDepart { .. } | UnorderedAbort { .. } => false,
             Post(..) => false,
             Countersign(_) | OldImport(_) | Cut { .. } => false,
+            DigestEvents => false,
         }
     }
 }
