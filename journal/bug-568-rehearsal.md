@@ -16,6 +16,6 @@
 
 **Cost.** A founding from a backup with a friend in reach takes at least 5 s if cell 0 is frozen.
 
-**Left.** If nobody is online, a healthy world looks lost. The form's own warning is all that there is then.
+**Left.** If nobody is online, a healthy world looks lost. The launcher's own warning is all that there is then, and the command goes ahead, as plain `refound` does.
 
 **Tests.** `rehearsals::` on processes, and "a backup is tried out beside its running world" in a browser.

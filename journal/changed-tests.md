@@ -1011,3 +1011,4 @@ No second reader yet. `rivals::rivals_who_swap_invites_without_the_news_can_stil
 `cuts::a_coordinator_cannot_put_an_image_of_its_own_into_a_backup` first demanded that no image at all be believed. In one world the liar handed its cell over after twelve refused lies, and its successor gave a true image.
 It now tells the two apart by the image's index, and demands that the lie was told. No second reader yet.
 `a_round_of_copying_ends_in_time_though_fetches_are_slow` lost its half about backups, which no longer go in rounds.
+The card's test "beside Follow, a card waits for nobody" demanded what [568](bug-568-rehearsal.md) calls a bug, and now demands the opposite.

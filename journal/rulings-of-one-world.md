@@ -19,7 +19,7 @@ A takeover is signed anew by its heir, on request. Before, that happened by itse
 
 **Cost.** A ban that only a follower holds does not count until somebody renews it. A follower keeps the old world's bans in memory beside the new.
 
-**Left.** The signatures still name the tree of invites and not the world. A successor's founder may be of no staff and cannot sign anything anew, so a successor must accept pages that were signed for its ancestor, and an order's encoding is final.
+**Left (660).** The signatures still name the tree of invites and not the world. A successor's founder may be of no staff and cannot sign anything anew, so a successor must accept pages that were signed for its ancestor, and an order's encoding is final.
 A member with altered code can therefore still carry a genuine ruling of the old world's staff across. To stop that, the successor's secret could commit to a list of what its founding took.
 
 **Tests.** `followers::` and `losses::a_takeover_that_only_a_bystander_holds_…` on processes. Two of them were the expected failures of 469.

@@ -29,14 +29,14 @@ test("two friends who have each founded a successor are told of the other's, unt
   await expect.poll(() => state(bo, "Ada's")).toBe("state hosting");
 });
 
-test("beside Follow, a card waits for nobody", async () => {
+test("beside Follow, a card still says who must come", async () => {
   const [ada, bo] = await twoFriends();
   await bo.post("worlds/1/leave", null);
   expect((await ada.post("worlds/1/succeed", "refound")).succeeded).toBe(true);
   await Promise.all([bo.page.waitForEvent("popup"), bo.press("Ada's", "Play")]);
   await button(bo.page, "Follow").waitFor();
   expect(await bo.card("Ada's").locator(".state").innerText()).toBe("It has a successor");
-  expect(await bo.card("Ada's").innerText()).not.toMatch(/online/);
+  await expect.poll(() => bo.card("Ada's").innerText()).toMatch(/online[^]*may have gone on to the successor/);
 });
 
 test("the card of a world that has moved says so, and plays only once the move is taken back", async () => {

@@ -117,3 +117,19 @@ test("a newcomer on probation is asked for a name only once that has ended", asy
   peer.bans.screening = "none";
   await field.waitFor();
 });
+
+test("a moderator is shown what the old world had decided, and can renew all but another's takeover", async () => {
+  const left = (kind: "ban" | "takeover", digit: string) => ({
+    kind,
+    key: digit.repeat(16),
+    by: "9".repeat(64),
+    until: null,
+  });
+  Object.assign(peer.bans, { may_ban: true, left_count: 2, left_behind: [left("takeover", "9"), left("ban", "a")] });
+  await reopen();
+  for (const name of ["Help & invite", "Moderate", "Staff"]) await page.getByRole("button", { name }).click();
+  await page.getByText("aaaaaaaa was banned for good").waitFor();
+  await page.setViewportSize({ width: 390, height: 780 });
+  await picture("left-behind");
+  expect(await page.getByRole("button", { name: "Renew" }).count()).toBe(1);
+});

@@ -168,9 +168,9 @@ impl Founding<'_> {
             let time = FIND_FRIENDS.saturating_sub(collect::uptime(&client).await?).max(LOOK_ROUND);
             let friends = collect::friends(&client, &inheritance.acquaintances(), Instant::now() + time).await?;
             self.read(None)?;
-            let (is_alone, file) = (friends.is_empty(), self.collected());
+            let (is_hosted, file) = (old.was_running || !friends.is_empty(), self.collected());
             let collecting = collect::collect(self.game, &client, friends, &sources, &file);
-            let (collected, ()) = tokio::try_join!(collecting, self.refuse_a_running_world(&client, is_alone))?;
+            let (collected, ()) = tokio::try_join!(collecting, self.refuse_a_running_world(&client, is_hosted))?;
             if let Some(lacks) = collected.lacks().filter(|_| !self.consent.partial) {
                 let advice = "Try again once that is mended, or name that friend's backup with --from";
                 bail!("nothing was changed, since a friend has not given all. {lacks} {advice}. {}", self.overrule());
@@ -182,8 +182,8 @@ impl Founding<'_> {
     }
 
     /// One who founds from a backup may only mean to try it out, and may have no peer that shows how the world is.
-    async fn refuse_a_running_world(&self, client: &Client, is_alone: bool) -> Result<()> {
-        if self.from.is_empty() || self.consent.even_if_running || is_alone && !self.holds_the_world {
+    async fn refuse_a_running_world(&self, client: &Client, is_hosted: bool) -> Result<()> {
+        if self.from.is_empty() || self.consent.even_if_running || !is_hosted {
             return Ok(());
         }
         let commits = timeout(SIGN_OF_LIFE, client.snapshot(CellId(0))).await.is_ok_and(|it| it.is_ok());

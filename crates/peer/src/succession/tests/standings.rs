@@ -77,3 +77,13 @@ fn a_follower_brings_no_ban_and_no_expulsion() {
     let brought = Inheritance::of(family.0, me, records, Duration::ZERO).follow(&successor);
     assert_eq!(are_out(&Authority::load(&successor, me, &brought).lineages), [false; 2]);
 }
+
+#[test]
+#[should_panic(expected = "known issue 660: it counts")]
+fn nor_can_one_with_altered_code() {
+    let (family, old, mut new) = (Family::new(), Bans::default(), Bans::default());
+    let ban = old.next_ruling(prefix(identity(2).id()), u32::MAX);
+    let successor = family.0.succeeded_by([9; 32]).with_members_of(&family.line(&[8]));
+    new.merge(&successor, old.sign(&family.0, &identity(ADA), vec![ban]).unwrap());
+    assert!(new.is_empty(), "known issue 660: it counts");
+}
