@@ -2,6 +2,7 @@
 
 mod dating;
 mod imports;
+pub(super) mod traces;
 
 use wire::{Order, RulesId, encoded_len};
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use wire::{CellId, Contact, PlayerId};
 
-use super::{Login, Setting, Start, State, Whereabouts};
+use crate::cell::{Login, Setting, Start, State, Whereabouts};
 
 /// Everybody, in a world of friends. Each takes 35 bytes.
 const MAX_LEAVERS: usize = 64;
@@ -33,13 +33,13 @@ pub(crate) struct Finding {
 }
 
 impl Traces {
-    pub(super) fn note_leaver(&mut self, player: PlayerId, to: CellId) {
+    pub(in crate::cell) fn note_leaver(&mut self, player: PlayerId, to: CellId) {
         self.leavers.retain(|&(other, _)| other != player);
         self.leavers.drain(..(self.leavers.len() + 1).saturating_sub(MAX_LEAVERS));
         self.leavers.push_back((player, to));
     }
 
-    pub(super) fn note_stay(&mut self, player: PlayerId, cell: CellId) {
+    pub(in crate::cell) fn note_stay(&mut self, player: PlayerId, cell: CellId) {
         let stays = self.stays.entry(player).or_default();
         stays.retain(|&other| other != cell);
         stays.drain(..(stays.len() + 1).saturating_sub(MAX_STAYS));
@@ -48,7 +48,11 @@ impl Traces {
 }
 
 impl State {
-    pub(super) fn end_search(&mut self, setting: &mut Setting, Finding { player, login, at, now, anew }: Finding) {
+    pub(in crate::cell) fn end_search(
+        &mut self,
+        setting: &mut Setting,
+        Finding { player, login, at, now, anew }: Finding,
+    ) {
         if self.homed.get(&player.id) != Some(&at) || !setting.world.contains(now.cell) {
             return;
         }
