@@ -18,6 +18,13 @@ Four keys near a cell can now void a true thaw in this way, which two could alre
 
 **Tests.** The first three stories of `forged_thaws.rs` failed without the fix.
 
+## A certificate to wake: tried, and taken out
+
+Any voter of a custodian can have seats prepared and woken without a commit. In `9ca4b96c`, `Wake` carried the signatures of a majority of the custodian's voters, and a founder had to know the signers, as a cell that takes a traveller does.
+
+It went out again because four stories of thaws failed with it. That was a wrong guess: they fail without it too, as their scenes are not set. The other stories of custodians passed with it.
+It has stayed out because its test also passes with the check of the signers turned off, and so shows nothing yet.
+
 ## What is left
 
 | hole | shown by |

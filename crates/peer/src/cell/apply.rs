@@ -37,6 +37,9 @@ impl State {
         }
         let setting = &mut Setting { world, planted, epoch: entry.epoch, out };
         self.cut_before(setting, tick, &commands);
+        if commands.iter().any(|command| matches!(command, Command::DigestEvents)) {
+            self.additions.event_digest.get_or_insert_default();
+        }
         self.game.set_era(Era::of(entry.epoch));
         self.play(setting, None, |game, effects| game.advance(tick, effects));
         self.border.expire_reservations(self.game.tick());
@@ -130,7 +133,7 @@ impl State {
             }
             Command::Import(import) => self.import(setting, *import),
             Command::OldImport(import) => self.import(setting, (*import).into()),
-            Command::Countersign(_) | Command::Cut { .. } => {}
+            Command::Countersign(_) | Command::Cut { .. } | Command::DigestEvents => {}
             Command::Forget(number) => {
                 if let Some((to, traveller)) = self.border.outbound.remove(&number)
                     && setting.planted.has(Bug::AbortAfterDeparture)
@@ -203,7 +206,9 @@ impl State {
         for (number, (tick, event)) in (1..).zip(effects.events) {
             self.version = self.version.next();
             let action = action.filter(|_| number == count);
-            setting.out.events.push(Committed { version: self.version, tick, action, event });
+            let committed = Committed { version: self.version, tick, action, event };
+            self.additions.event_digest = self.additions.event_digest.map(|it| it.followed_by(&committed));
+            setting.out.events.push(committed);
         }
         setting.out.sealed.append(&mut effects.chunks);
         result

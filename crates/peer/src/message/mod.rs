@@ -24,6 +24,7 @@ mod signing;
 mod successor;
 mod thaw;
 mod vetting;
+mod word;
 
 use serde::{Deserialize, Serialize};
 use wire::{Bytes, CellId, Hash};
@@ -53,6 +54,7 @@ pub(crate) use self::signing::{SigningRequest, SigningTalk};
 pub(crate) use self::successor::{Detail, Inventory, News, Notice, SuccessorTalk};
 pub(crate) use self::thaw::{DepositTalk, ThawTalk, Wants};
 pub(crate) use self::vetting::VettingTalk;
+pub(crate) use self::word::{Code, CodedWord, KeyTag, WordTalk};
 pub(crate) use crate::cell::{BanPage, Expulsion, KeyPrefix, Ruling};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -147,7 +149,10 @@ impl Message {
                 | FeedTalk::Watchers(_)
                 | FeedTalk::Notify(..)
                 | FeedTalk::Receipt(..) => Needs::Seat,
-                FeedTalk::Subscribe { .. } | FeedTalk::Renew => Needs::Admission,
+                FeedTalk::Subscribe { .. }
+                | FeedTalk::Renew
+                | FeedTalk::Word(WordTalk::Wanted | WordTalk::WantedOutcome(_)) => Needs::Admission,
+                FeedTalk::Word(_) => Needs::Seat,
                 FeedTalk::Unsubscribe | FeedTalk::Batch(..) | FeedTalk::Snapshot { .. } | FeedTalk::Attachment => {
                     Needs::Nothing
                 }
@@ -217,6 +222,7 @@ impl Message {
         match *self {
             Self::Answer(_, Answer::Beside(_)) => None,
             Self::Answer(cell, _)
+            | Self::Feed(cell, FeedTalk::Word(WordTalk::PassedOutcome(..)))
             | Self::Request(_, CellRequest::FromCell { from: cell, .. })
             | Self::Request(
                 _,
