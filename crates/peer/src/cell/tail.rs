@@ -20,6 +20,7 @@ pub(crate) struct Additions {
     pub threads: super::postings::Threads,
     /// Only the root has any.
     pub rulings: super::rulings::HeldRulings,
+    pub event_digest: Option<super::EventDigest>,
 }
 
 #[derive(Default)]

@@ -92,8 +92,13 @@ impl Coordinator {
             fits
         };
         let count = self.queue.iter().take_while(fits).count();
-        let mut commands = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
+        let mut commands: Vec<_> = self.heading(desk).into_iter().chain(self.queue.drain(..count)).collect();
         let withheld = withhold_unvouched(desk, &mut commands);
+        // An idle cell's image stays as it is.
+        let is_idle = commands.is_empty() && self.audience.is_empty();
+        if !is_idle && !desk.state.digests_events() {
+            commands.push(Command::DigestEvents);
+        }
         commands.extend(self.cut_for(desk, &commands));
         let mut proposal = Proposal { tick: desk.clock.tick_at(now), commands };
         desk.env.alter(|lie, env| lie.proposes(env, desk.group, desk.state, &mut proposal));

@@ -7,6 +7,7 @@ use super::budget::{ARRIVAL_BYTES, SESSION_BYTES};
 use super::{Coordinator, Desk, FULL_QUEUE, Question, Repeatable};
 use crate::cell::{Command, Login, SessionRecord, State, tree as family};
 use crate::env::Env;
+use crate::feed::Voters;
 use crate::message::{Answer, Entrance, Hint, SessionReply};
 
 /// About how big a view is: in itself, and for each avatar in it.
@@ -146,8 +147,11 @@ impl Coordinator {
     }
 
     pub(super) fn root_feed(&self, desk: &mut Desk) {
-        let (Env { net, chunks, feeds, .. }, state) = (&mut *desk.env, desk.state);
-        feeds.host(net, chunks, self.cell, (state.version, state.game.tick()), self.epoch, || state.game.cell().view());
+        let (Env { net, chunks, feeds, planted, .. }, state) = (&mut *desk.env, desk.state);
+        let config = desk.group.config();
+        let contacts = config.voters().map(|it| it.contact).collect();
+        let voters = Voters::new(config.index, contacts, config.majority(), *planted);
+        feeds.host(net, chunks, state, self.epoch, voters);
     }
 
     pub(super) fn redirect(&self, desk: &mut Desk, player: Contact) {
