@@ -1019,3 +1019,7 @@ No second reader yet. `rivals::rivals_who_swap_invites_without_the_news_can_stil
 It now tells the two apart by the image's index, and demands that the lie was told. No second reader yet.
 `a_round_of_copying_ends_in_time_though_fetches_are_slow` lost its half about backups, which no longer go in rounds.
 The card's test "beside Follow, a card waits for nobody" demanded what [568](bug-568-rehearsal.md) calls a bug, and now demands the opposite.
+
+## Founding from a backup beside a running world
+
+No second reader yet. That now [takes consent](bug-568-rehearsal.md), so the process tests of `collections::`, `inheritance::`, `losses::` and `successors::` that found from a backup give `--even-if-running`. Their checks are the same.

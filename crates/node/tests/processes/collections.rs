@@ -49,7 +49,7 @@ async fn with_only_the_key(world: &World, peer: usize) -> (World, String) {
 async fn a_key_and_a_backup_take_all_that_a_friend_on_a_home_line_has_played_since() {
     let (old, logbooks) = played_on_alone(8, "10Mbit").await;
     let (mut new, file) = with_only_the_key(&old, 0).await;
-    new.add(&["refound", "--from", &file]).await;
+    new.add(&["refound", "--even-if-running", "--from", &file]).await;
     assert!(one_line(&new.output(0)).contains("every friend in reach: 1"), "{}", new.output(0));
     for (cell, written) in logbooks {
         assert!(logbook(new.client(0), cell).await == written, "the logbook of cell {cell} differs");
@@ -61,7 +61,7 @@ async fn a_key_and_a_backup_take_all_that_a_friend_on_a_home_line_has_played_sin
 async fn a_friend_who_stops_half_way_is_named_and_nothing_is_founded() {
     let (world, _) = played_on_alone(2, "500kbit").await;
     let (new, file) = with_only_the_key(&world, 0).await;
-    let refound = ["refound", "--from", &file, "--listen", "127.0.0.1:0"];
+    let refound = ["refound", "--even-if-running", "--from", &file, "--listen", "127.0.0.1:0"];
     let sent = async || Some(world.client(1).status().await.ok()?.uplink.sent.values().sum::<u64>());
     let interrupt = async {
         eventually("the collecting to begin", async || sent().await.filter(|&bytes| bytes > 100_000)).await;
@@ -112,7 +112,11 @@ async fn a_key_and_a_backup_found_no_rival_to_a_friends_successor() {
     old.stop(0, Signal::TERM).await;
     let (new, file) = with_only_the_key(&old, 0).await;
     succeed(&mut old, 1, &["refound"]).await;
-    assert_fails(new.cli(0, &["refound", "--from", &file, "--listen", "127.0.0.1:0"]).await, 1, "--anyway");
+    assert_fails(
+        new.cli(0, &["refound", "--even-if-running", "--from", &file, "--listen", "127.0.0.1:0"]).await,
+        1,
+        "--anyway",
+    );
     let mut left = Vec::from_iter(fs::read_dir(new.folder(0)).unwrap().map(|it| it.unwrap().file_name()));
     left.retain(|name| name != "lock");
     assert_eq!(left, ["key"]);

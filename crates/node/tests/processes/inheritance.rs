@@ -77,7 +77,7 @@ async fn a_friends_old_backup_lifts_no_ban_and_has_neither_her_mutes_nor_the_inb
     eventually("the appointment", async || world.client(1).moderate(None).await.ok()?.may_ban.then_some(())).await;
     ok(&world, 1, &["ban", &troll.to_string()]).await;
 
-    succeed(&mut world, 1, &["refound", "--from", &backup]).await;
+    succeed(&mut world, 1, &["refound", "--even-if-running", "--from", &backup]).await;
     let has = |wanted: &[u8]| fs::read(&backup).unwrap().windows(wanted.len()).any(|it| it == wanted);
     let list = world.client(1).moderate(None).await.unwrap();
     assert_eq!((list.count, list.muted.len(), has(&[7; 32]), has(b"a secret complaint")), (1, 0, false, false));
@@ -127,9 +127,9 @@ async fn a_key_with_only_a_friends_backup_founds_no_world_without_the_members_un
     ok(&old, 0, &["backup", &backup]).await;
     fs::write(&key, ok(&old, 1, &["key", "export", "--anyway"]).await).unwrap();
     ok(&new, 0, &["key", "import", &key]).await;
-    let ran = new.cli(0, &["refound", "--from", &backup, "--listen", "127.0.0.1:0"]).await;
+    let ran = new.cli(0, &["refound", "--even-if-running", "--from", &backup, "--listen", "127.0.0.1:0"]).await;
     assert_fails(ran, 1, "Let a friend found it");
-    new.add(&["refound", "--partial", "--from", &backup]).await;
+    new.add(&["refound", "--even-if-running", "--partial", "--from", &backup]).await;
     say(&old, 1, "the same key plays on in its own folder").await;
 }
 

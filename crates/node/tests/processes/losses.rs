@@ -23,7 +23,7 @@ pub async fn refound_as(world: &mut World, peer: usize, backup: &str) -> String 
     let [listen, http] = [profile.listen, profile.http].map(|it| it.to_string());
     fs::remove_dir_all(world.folder(peer)).unwrap();
     ok(world, peer, &["key", "import", &key]).await;
-    world.start(peer, &["refound", "--from", backup, "--listen", &listen, "--http", &http]);
+    world.start(peer, &["refound", "--even-if-running", "--from", backup, "--listen", &listen, "--http", &http]);
     world.reconnect_in_successor(peer).await;
     eventually("the report", async || Some(one_line(&world.output(peer))).filter(|it| it.contains("is hosting"))).await
 }

@@ -194,7 +194,7 @@ async fn a_backup_on_a_fresh_machine_asks_for_the_key_and_with_it_has_the_avatar
 
     assert_fails(new.cli(0, &["refound", "--from", &file]).await, 1, "key import");
     new.cli(0, &["key", "import", &key]).await;
-    new.add(&["refound", "--from", &file]).await;
+    new.add(&["refound", "--even-if-running", "--from", &file]).await;
     belongings.check_player(new.client(0)).await;
     assert_eq!(news(&old, 0).await.world, new.client(0).world().id);
     succeed(&mut old, 0, &["follow"]).await;
