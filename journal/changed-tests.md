@@ -1036,3 +1036,10 @@ The card's test "beside Follow, a card waits for nobody" demanded what [568](bug
 ## Founding from a backup beside a running world
 
 No second reader yet. That now [takes consent](bug-568-rehearsal.md), so the process tests of `collections::`, `inheritance::`, `losses::` and `successors::` that found from a backup give `--even-if-running`. Their checks are the same.
+
+## Tests in real time, after those changes met
+
+No second reader yet.
+
+- `copies::a_letter_reaches_every_friends_copies_…` looked for each letter's plain words in every folder. Letters are [now sealed](bug-563-sealed-letters.md), so it looks for their exact sealed words.
+- The page's `so it does into a successor on the same machine…` now demands, and answers, the question that the launcher [asks on purpose](bug-568-rehearsal.md) if that world is on the machine. Its check is the same.

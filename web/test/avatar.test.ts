@@ -137,6 +137,8 @@ test("so it does into a successor on the same machine, with the avatar that is o
   await leaveWithALetter(ada);
   await ada.fill("Found a world from a backup", {});
   await ada.page.locator("input[type=file]").setInputFiles(await backup.path());
+  await button(ada.page, "Found it").click();
+  await ada.page.getByRole("dialog", { name: "Give that world up?" }).waitFor();
   await ada.submit();
   await expectTheLetter(ada, "-2");
 });

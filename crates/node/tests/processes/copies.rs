@@ -1,9 +1,10 @@
 //! The copies that friends keep of the cells that they do not host.
 
+use game::Game;
 use group::{Checkpoint, Entry, Payload};
 use peer::backup::Snapshot;
 use rules::{Action, Letter};
-use wire::{Bytes, CellId, Data, Epoch, Index};
+use wire::{Bytes, CellId, Data, Epoch, Index, Seal};
 
 use crate::world::{World, eventually, fresh, save};
 
@@ -32,18 +33,27 @@ async fn a_letter_reaches_every_friends_copies_though_nobody_is_in_the_cell_of_i
         until_all_have(&world, line).await;
     }
 
+    let (writer, mut posted) = (store::read_identity(&world.folder(0)).unwrap().unwrap(), Vec::new());
     for peer in 1..4 {
-        let text = format!("greetings to {peer}");
+        let (text, reader) = (format!("greetings to {peer}"), world.client(peer).player());
         let letter = Action::Letter {
             name: "P0".into(),
             letter: Letter { sent: 1, text, home: None, festival: None },
             nonce: None,
         };
-        assert_eq!(world.client(0).post(world.client(peer).player(), letter).await.unwrap(), None);
+        posted.push(sealed_words(&letter, &Seal::between(&writer, reader).unwrap()));
+        assert_eq!(world.client(0).post(reader, letter).await.unwrap(), None);
     }
-    for peer in 1..4 {
-        until_all_have(&world, &format!("greetings to {peer}")).await;
+    for words in posted {
+        until_all_have(&world, &words).await;
     }
+}
+
+/// The letter's text as its mailbox keeps it.
+fn sealed_words(letter: &Action, seal: &Seal) -> String {
+    let sealed = rules::Driftmoor.seal(wire::encode(letter), seal).unwrap();
+    let Ok(Action::Letter { letter, .. }) = wire::decode(&sealed) else { panic!("it is no longer a letter") };
+    letter.text
 }
 
 /// The copy with 1,000 more entries, and all of an earlier epoch than the cell's. They are committed if they were given up.
