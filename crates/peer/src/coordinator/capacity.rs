@@ -40,6 +40,9 @@ const PACKETS: f32 = 1.08;
 pub(super) const LEAST_COPIES: usize = 2;
 /// The share of its rate that a cell keeps while a learner catches up, however much of its log is signatures.
 const BESIDE_A_LEARNER: f32 = 0.74;
+/// That leaves one learner enough. Several share it, and all fall further behind. So a group that has been short of voters for
+/// this long reckons with two copies for each, and keeps only that share.
+const SLOW_REPAIR: (Duration, f32) = (Duration::from_secs(15), 0.5);
 /// With fewer children to the root, or to a relay, the tree would be too deep to show an action within half a second.
 const LEAST_FAN_OUT: f32 = 4.0;
 /// A cell is full after so many windows in a row, which the actions that pile up in a stall do not last. A far overfilled one counts twice.
@@ -85,6 +88,8 @@ pub(super) struct Capacity {
     /// How long the queue is, in seconds. Players are slowed by that share more, until it has drained.
     queue_s: f32,
     limits: Map<PlayerId, RateLimit>,
+    /// Since when the group has lacked voters.
+    short_since: Option<Time>,
 }
 
 impl Capacity {
@@ -219,8 +224,15 @@ impl Coordinator {
             !it.voter && net.standing(it.contact.id) == Standing::Up && !desk.group.keeps_up(net.now, it.id)
         };
         let lagging = desk.group.config().members.iter().filter(|it| lags(it)).count();
-        let kept_copies = if lagging > 0 { GROUP_SIZE / 2 } else { 0 };
-        let at_most = at_root(copies.saturating_sub(lagging)) / BESIDE_A_LEARNER;
+        let is_short = desk.group.config().voters().count() < GROUP_SIZE;
+        capacity.short_since = is_short.then(|| capacity.short_since.unwrap_or(net.now));
+        let is_slow = capacity.short_since.is_some_and(|since| net.now - since >= SLOW_REPAIR.0);
+        let (kept_copies, kept_share) = match lagging {
+            0 => (0, BESIDE_A_LEARNER),
+            _ if is_slow => (copies + lagging, SLOW_REPAIR.1),
+            _ => (GROUP_SIZE / 2, BESIDE_A_LEARNER),
+        };
+        let at_most = at_root(copies.saturating_sub(lagging)) / kept_share;
         let mut fill = log_kbit * at_root(copies.max(kept_copies)).min(at_most).max(at_relays);
         // Whatever the arithmetic has missed shows as a queue. Behind slow disks there is always one, and it does no harm.
         let queue_s = self.queue.len() as f32 / (capacity.actions + CROWD) as f32 / taken * span_ms / 1000.0;
