@@ -39,15 +39,22 @@ In a queue each action came to the head only when it was nearly out of time. And
 | packets a second, mean | 118 | 117 |
 | refused, of about 59,900 | 29 | 10 |
 
-**Open (620).** Four stories fail that pass just before this change. None shows a wrong order, and the cause has not been found.
+**Four stories (620)** failed just after this change, and were put down to it. None showed a wrong order.
 
-| story | what it shows |
-| --- | --- |
-| `crowds::a_relay_that_dies_stalls_or_drops_…` and `…_alters_batches_…` | A silence of 1.4 s, where the limit is 1. |
-| `overload::a_cell_that_is_offered_three_times_too_much_…` | 326 of 991 are late. The cell changes hands in the judged seconds. Before that it saves about 190 a second, where it saved 275. |
-| `overload::a_full_cell_that_loses_its_coordinator_…` | It ends with seven running voters of nine. |
+| story | what it showed | what was found |
+| --- | --- | --- |
+| `overload::a_full_cell_that_loses_its_coordinator_…` | Seven running voters of nine. | An older fault, mended below. |
+| `overload::a_cell_that_is_offered_three_times_too_much_…` | 326 of 991 late, and 190 saved a second for 275. | It passed again half an hour later, with no change meant for it. |
+| `crowds::a_relay_that_dies_stalls_or_drops_…` and `…_alters_batches_…` | A silence of 1.4 s, where the limit is 1. | So did these. |
 
-Two guesses, neither tried. `release_successors` sends an action again whenever the one before it was a retry, even one whose number was long decided. And `Early` costs a full coordinator a reliable message for each action that it holds.
+In the first, the trace shows a steady cell with no queue, and two learners that have their snapshots. The cell kept 74% of its rate, which left 340 kbit/s for them.
+Each needed 215 only to keep pace with the log, so both fell further behind for as long as the cell was full.
+Now a group that has been short for fifteen seconds reckons with two copies of the log for each learner, and keeps at least half its rate. It has nine voters 21 s after the deaths, where it had seven after 45.
+Not from the start, since a cell should keep two thirds of its rate through an ordinary repair. Serving one learner at a time was not built: by arithmetic the second would have needed until the 55th second.
+
+The other three were not traced, since no build at hand still failed them. Any change of a message's size gives these stories another course, so they may fail again.
+The guesses were that refused actions hold up or multiply later ones, and that `Early` costs too much. Nothing bore them out: in the passing run the full cell takes its usual 300 kbit/s of log.
+But 190 is near 74% of 275, and a tenth member that lags costs just that. In the mended run one did so for 25 s, until the load ended. A whole group is not slowed further for it.
 
 **Cost.** An action behind a crossing waits for it, which takes four seconds if the destination is silent. The retry of an `unknown` action is refused if the player has acted since.
 
