@@ -230,6 +230,11 @@ impl Host {
                     replica.coordinate(env, |parent, desk| parent.on_founders_found(desk, child, closest))
                 });
             }
+            Quest::Holders { custodian, ward } => {
+                self.touch(custodian).and_then(|replica| {
+                    replica.coordinate(env, |it, desk| it.custodian.on_found(&desk.env.net, ward, &closest))
+                });
+            }
             Quest::Census(_) => env.net.on_census(&closest),
             Quest::Route(_) | Quest::Kin(_) | Quest::Range(_) => {}
         }

@@ -90,6 +90,11 @@ pub(crate) enum Quest {
         parent: CellId,
         child: CellId,
     },
+    /// Of a deposit that seems lost. Any founder will do, but its last holder may be the slowest to answer.
+    Holders {
+        custodian: CellId,
+        ward: CellId,
+    },
 }
 
 pub(crate) struct Net {
@@ -281,7 +286,9 @@ impl Net {
             Quest::Route(cell) | Quest::Kin(cell) => self.overlay.find_cell(self.now, self.key(cell), cell),
             // A crossing waits for it, and a friend who is back is soon recruited.
             Quest::Founders { child, .. } => self.overlay.find_peers_at_hand(self.now, self.key(child)),
-            Quest::Recruits(cell) => self.overlay.find_peers(self.now, self.key(cell)),
+            Quest::Recruits(cell) | Quest::Holders { ward: cell, .. } => {
+                self.overlay.find_peers(self.now, self.key(cell))
+            }
             Quest::Census(key) | Quest::Range(key) => self.overlay.find_peers(self.now, key),
         };
         self.quests.insert(lookup, quest);

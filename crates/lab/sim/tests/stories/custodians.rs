@@ -10,7 +10,7 @@ use stage::scenario::DiskFate;
 use wire::{CellId, Lane, MemberId, Time};
 
 pub use crate::custody::world;
-use crate::custody::{withhold_removal, world_apart, world_with};
+use crate::custody::{settled_custodian, withhold_removal, world_apart, world_with};
 use crate::telling::{Telling, secs};
 use crate::thaws::{MIDDLE, ROOT, power_cut, shared, visit, wards_of_root};
 
@@ -639,7 +639,7 @@ fn thaws_with_a_recruit_first(do_the_shed_return: bool, is_the_shedding_known: b
 /// Six voters then come in these turns, and the first three of the nine are the recruits.
 fn thaws_beside_the_shed(turns: &[&[usize]]) {
     let (mut sim, cell) = world();
-    let (before, custodian) = (sim.voters(cell), sim.coordinator(ROOT).unwrap());
+    let (custodian, before) = (settled_custodian(&mut sim), sim.voters(cell));
     let mut shed = before.clone();
     shed.sort_by_key(|voter| sim.voters(ROOT).contains(voter));
     shed.truncate(3);

@@ -63,6 +63,16 @@ fn neighbourhood(sim: &Sim, cell: CellId) -> Vec<PeerNo> {
     peers
 }
 
+/// Waits for a coordinator of the root that outlasts two reviews of its place. The first few hand over to better placed voters.
+pub fn settled_custodian(sim: &mut Sim) -> PeerNo {
+    let stays = |_| {
+        let custodian = sim.coordinator(ROOT);
+        let has_gone = sim.run_until(secs(30), |sim| sim.coordinator(ROOT) != custodian);
+        custodian.filter(|_| !has_gone)
+    };
+    (0..10).find_map(stays).expect("the scene is not set: the root keeps changing hands")
+}
+
 /// The coordinator tells nobody of this voter's removal, since whoever heard would pass it on. Nor can it recruit or hand
 /// over. All else reaches its followers, or it would propose nothing.
 pub fn withhold_removal(sim: &mut Sim, cell: CellId, coordinator: PeerNo, voter: PeerNo) {

@@ -5,7 +5,8 @@ use peer::Rare;
 use stage::PeerNo;
 use wire::{CellId, MemberId, Time};
 
-use crate::custodians::{kill, restart};
+use crate::custodians::{kill, restart, runs};
+use crate::custody::settled_custodian;
 use crate::telling::{Telling, secs};
 use crate::thaws::{MIDDLE, ROOT, shared, wards_of_root};
 
@@ -80,7 +81,8 @@ fn nor_while_its_group_is_frozen() {
 #[should_panic(expected = "known issue K51: a custodian's followers check nothing")]
 fn nor_if_one_of_those_keys_coordinates_the_custodian() {
     let (mut sim, cell) = idle_ward("");
-    let keys = [sim.coordinator(cell).unwrap(), sim.coordinator(ROOT).unwrap(), outsiders(&sim, cell)[0]];
+    let custodian = settled_custodian(&mut sim);
+    let keys = [sim.coordinator(cell).unwrap(), custodian, outsiders(&sim, cell)[0]];
     pass_for_the_group(&mut sim, cell, keys);
     assert!(!gets_a_successor(&mut sim), "known issue K51: a custodian's followers check nothing");
 }
@@ -98,6 +100,10 @@ fn a_true_thaw_does_not_start_from_a_log_that_one_voter_has_made_up() {
     sim.run_for(secs(45));
     kill(&mut sim, &Vec::from_iter(voters.into_iter().filter(|it| !gone.contains(it))));
     restart(&mut sim, &gone[..2]);
-    assert!(gets_a_successor(&mut sim), "the scene is not set");
+    // Those two may be among the founders. They take the log for a fork, so the custodian never sees all of them wake.
+    assert!(
+        sim.run_until(secs(60), |sim| runs(sim, cell) && !gone.contains(&sim.coordinator(cell).unwrap())),
+        "the scene is not set"
+    );
     assert!(sim.audit_of(reader, cell).version >= before, "known issue K51: a promised log is not checked");
 }

@@ -33,8 +33,16 @@ fn lose(sim: &mut Sim, kind: &'static str, receiver: PeerNo) -> Arc<Mutex<BTreeS
 }
 
 fn lands_at_once_without(kind: &'static str) {
-    let (mut sim, Journey { traveller, to, crossing, .. }, _) = back_from_the_destination();
-    sim.run_for(secs(2));
+    let (mut sim, Journey { traveller, from, to, crossing, .. }, _) = back_from_the_destination();
+    // Nobody tells the source of a handover in a cell that has emptied, so after one the traveller visits again.
+    let is_known = (0..5).any(|_| {
+        let visited = sim.coordinator(to);
+        sim.run_for(secs(2));
+        let has_stayed = sim.coordinator(to) == visited;
+        (!has_stayed).then(|| [to, from].map(|cell| sim.travel(traveller, cell)));
+        has_stayed
+    });
+    assert!(is_known, "the scene is not set");
     lose(&mut sim, kind, traveller);
     sim.send(traveller, crossing);
     assert!(sim.run_until(AT_ONCE, |sim| sim.cell_of(traveller) == Some(to)));

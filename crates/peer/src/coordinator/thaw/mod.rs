@@ -468,6 +468,8 @@ impl Ward {
         known.retain(|peer| net.standing(peer.id) == Standing::Up);
         if known.len() > HOLDERS {
             visit.begin(net, cell, &known);
+        } else if self.is_lost && !matches!(visit.purpose, Purpose::Offer(..)) {
+            net.look_up(Quest::Holders { custodian: desk.state.id(), ward: cell });
         } else {
             net.look_up(Quest::Founders { parent: desk.state.id(), child: cell });
         }
