@@ -1043,3 +1043,12 @@ No second reader yet.
 
 - `copies::a_letter_reaches_every_friends_copies_…` looked for each letter's plain words in every folder. Letters are [now sealed](bug-563-sealed-letters.md), so it looks for their exact sealed words.
 - The page's `so it does into a successor on the same machine…` now demands, and answers, the question that the launcher [asks on purpose](bug-568-rehearsal.md) if that world is on the machine. Its check is the same.
+## Scenes that rested on who coordinates
+
+No second reader yet. Seeds, limits and the checks of the outcome are the same.
+
+| test | change |
+| --- | --- |
+| `custodians::recruits_that_come_one_by_one_…`, `a_recruit_that_came_alone_…`, `forged_thaws::nor_if_one_of_those_keys_…` | They need one peer to coordinate the root throughout, and it handed over to a better placed voter. They now begin once a coordinator has stayed for 30 s. Dropping the handover's messages was tried: the coordinator resigns all the same. |
+| `short_cuts::a_traveller_asks_for_the_view_…`, and the three that share its scene | The destination changed hands in the two seconds after the traveller's visit, so the source named its former coordinator. Then the traveller needs `Assign`, which the story loses. It now visits again after such a handover. |
+| `forged_thaws::a_true_thaw_…`, an expected failure | It waited until the custodian had seen every founder wake. Two honest voters are among the founders, raise `forked` at the made-up log, and never do. It now waits until the successor runs, and fails on the same check. |
