@@ -77,8 +77,11 @@ impl Coordinator {
     }
 
     /// Outside crowds, a player believes `saved` only from a majority (`player/confirming.rs`).
+    /// Behind a queue most copies are of actions whose events are on their way. So only one in eight is borne out,
+    /// which does for any other, since it is sent again.
     pub fn have_borne_out(&self, desk: &mut Desk, player: PlayerId, key: RequestKey, outcome: Outcome) {
-        if matches!(outcome, Outcome::Saved { .. }) && desk.state.game.present_count() < CROWD {
+        let is_needed = matches!(outcome, Outcome::Saved { .. }) && desk.state.game.present_count() < CROWD;
+        if is_needed && (!desk.env.net.is_backed_up() || desk.env.net.rng.u8(..8) == 0) {
             let question = Message::Feed(self.cell, FeedTalk::Word(WordTalk::AskOutcome(player, key)));
             desk.env.net.ask_voters(desk.group.config().voters().map(|it| &it.contact), question);
         }

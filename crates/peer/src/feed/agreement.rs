@@ -26,8 +26,10 @@ const MAX_CODED: usize = 256;
 const MAX_HELD: usize = 256;
 /// Words come beside the batch, and at worst a packet after it. The wait doubles with each question, up to the second figure.
 const ASK_AFTER: (Duration, Duration) = (Duration::from_millis(60), Duration::from_secs(1));
-/// One who has asked is sent each word as it comes, for this long.
+/// One who has asked is sent each word as it comes, for this long. A root that is short of uplink sends them with each batch.
 const LISTENS_FOR: Duration = Duration::from_secs(5);
+/// Such a root asks the voters for its watchers no more often than this.
+const ASK_SPARINGLY: Duration = Duration::from_secs(1);
 
 /// A cell's voters, as far as this peer knows them.
 #[derive(Default)]
@@ -59,6 +61,7 @@ pub(super) struct Agreement {
     /// When the voters are next to be asked, and how often they have been since anything was agreed.
     asking: Option<(Time, u32)>,
     listeners: Vec<(Contact, Time)>,
+    spares_voters_until: Time,
 }
 
 pub(super) struct Held {
@@ -108,6 +111,9 @@ impl Agreement {
             self.words.push(Word { voter, events, codes: codes.clone() });
         }
         self.listeners.retain(|&(_, until)| net.now < until);
+        if is_short_of_uplink(net) {
+            return;
+        }
         let word = Word { voter, events, codes };
         for (listener, _) in &self.listeners {
             self.send(net, cell, listener, word.coded_for(listener.id).collect(), Care::Reliable);
@@ -205,8 +211,17 @@ impl Agreement {
         if self.listeners.len() < CROWD {
             self.listeners.push((watcher, net.now + LISTENS_FOR));
             self.pass_on(net, cell, &watcher, Care::Reliable);
-            self.ask_voters(net, cell, Some(watcher.id));
+            if !is_short_of_uplink(net) || net.now >= self.spares_voters_until {
+                self.spares_voters_until = net.now + ASK_SPARINGLY;
+                self.ask_voters(net, cell, Some(watcher.id));
+            }
         }
+    }
+
+    /// At the root: those who have asked, and are not sent each word as it comes.
+    pub fn waiting(&self, net: &Net) -> Vec<Contact> {
+        let is_waiting = |&&(_, until): &&(Contact, Time)| net.now < until && is_short_of_uplink(net);
+        self.listeners.iter().filter(is_waiting).map(|&(listener, _)| listener).collect()
     }
 
     pub fn ask_voters(&self, net: &mut Net, cell: CellId, watcher: Option<PeerId>) {
@@ -231,6 +246,11 @@ impl Agreement {
         self.asking = Some((net.now + wait, asked.saturating_add(1)));
         Some(asked)
     }
+}
+
+/// Its own queue is then why words are late, and more messages would bring more questions.
+fn is_short_of_uplink(net: &Net) -> bool {
+    net.is_backed_up() || net.links.own_vitals().is_strained()
 }
 
 impl Word {

@@ -523,8 +523,12 @@ impl Feed {
         };
         replicated.take(batch, sealed);
         replicated.forget_old(!self.children.is_empty());
-        for child in self.children.iter().filter(|child| with_words && child.sent.is_some()) {
-            self.agreement.pass_on(net, self.cell, &child.contact, care);
+        if with_words {
+            let mut watchers = Vec::from_iter(self.children.iter().filter(|it| it.sent.is_some()).map(|it| it.contact));
+            let mut waiting = self.agreement.waiting(net);
+            waiting.retain(|it| watchers.iter().all(|child| child.id != it.id));
+            watchers.append(&mut waiting);
+            watchers.iter().for_each(|watcher| self.agreement.pass_on(net, self.cell, watcher, care));
         }
         self.pour(net, care);
     }
@@ -539,7 +543,9 @@ impl Feed {
         if let Some(signer) = signer {
             net.send(signer, Message::Feed(self.cell, FeedTalk::Word(WordTalk::Wanted)));
             let config = self.agreement.voters.config;
-            net.send(signer, Message::Route(self.cell, RouteTalk::Where { doubt: false, config }));
+            if asked > 0 || !net.vitals(signer.id).is_strained() {
+                net.send(signer, Message::Route(self.cell, RouteTalk::Where { doubt: false, config }));
+            }
         }
         if asked >= ASKED_BEFORE_SNAPSHOT {
             self.subscribe(net, None, attachment);

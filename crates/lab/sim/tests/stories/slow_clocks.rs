@@ -64,7 +64,7 @@ fn so_does_one_whose_clock_has_long_run_at_under_half_speed() {
             sim.run_for(secs(quarters) / 4);
         })
     };
-    assert!((120..132).step_by(3).all(is_in_time), "known issue K13: the mark is late");
+    assert!((120..168).step_by(3).all(is_in_time), "known issue K13: the mark is late");
 }
 
 /// The coordinator's clock runs at `rate`, and all that is sent to the player takes a quarter of a second longer each second.
