@@ -1052,3 +1052,5 @@ No second reader yet. Seeds, limits and the checks of the outcome are the same.
 | `custodians::recruits_that_come_one_by_one_…`, `a_recruit_that_came_alone_…`, `forged_thaws::nor_if_one_of_those_keys_…` | They need one peer to coordinate the root throughout, and it handed over to a better placed voter. They now begin once a coordinator has stayed for 30 s. Dropping the handover's messages was tried: the coordinator resigns all the same. |
 | `short_cuts::a_traveller_asks_for_the_view_…`, and the three that share its scene | The destination changed hands in the two seconds after the traveller's visit, so the source named its former coordinator. Then the traveller needs `Assign`, which the story loses. It now visits again after such a handover. |
 | `forged_thaws::a_true_thaw_…`, an expected failure | It waited until the custodian had seen every founder wake. Two honest voters are among the founders, raise `forked` at the made-up log, and never do. It now waits until the successor runs, and fails on the same check. |
+- Marbles' `the_second_release_rolls_through_a_world_of_the_first` demanded that yards switch when two of three voters have updated, which [is now held back](bug-560-too-old-is-absent.md).
+  It demands that refusal, and then has a fourth friend join with the second release. Its other checks and its time limit are the same.

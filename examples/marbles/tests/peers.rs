@@ -143,7 +143,7 @@ async fn run_until(release: &str, folder: &Path, arguments: &[&str], words: &str
 }
 
 async fn second_story(root: &Path) {
-    let [ann, bo, cy, tables] = ["ann", "bo", "cy", "tables"].map(|name| root.join(name));
+    let [ann, bo, cy, di, tables] = ["ann", "bo", "cy", "di", "tables"].map(|name| root.join(name));
     let mut peers = vec![start(FIRST, &ann, &["new", "--local", "--cells", "9"]).await];
     for friend in [&bo, &cy] {
         let invite = peers[0].1.invite().await.unwrap();
@@ -156,7 +156,7 @@ async fn second_story(root: &Path) {
         peers[peer].1.clone()
     };
 
-    update(0, &ann).await;
+    let founder = update(0, &ann).await;
     run_until(FIRST, &cy, &["act", &format!(r#"{{"take": [{}, 2]}}"#, marble.0)], "saved").await;
     run_until(SECOND, &ann, &["act", r#""grab""#], "too_new").await;
     run_until(SECOND, &ann, &["releases"], "rules 2: 1 of the peers asked (33%)").await;
@@ -176,6 +176,9 @@ async fn second_story(root: &Path) {
     }
     assert!(answer.contains("That is order 1"));
     run_until(FIRST, &cy, &["status"], "example.org/marbles").await;
+    // A yard keeps its rules, and Cy his vote, until three voters have the new ones.
+    run_until(SECOND, &bo, &["act", r#""grab""#], "too_new").await;
+    let _third = start(SECOND, &di, &["join", &founder.invite().await.unwrap()]).await;
     for (grabs, way) in [(2, r#"{"go": "west"}"#), (3, r#"{"go": "north"}"#), (3, r#"{"go": "east"}"#)] {
         for action in [vec![r#""grab""#; grabs], vec![way]].concat() {
             run_until(SECOND, &bo, &["act", action], "saved").await;
