@@ -733,6 +733,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - 562: [562. An action was overtaken by the next](bug-562-order-of-actions.md)
 - 563: [563. Anybody could read a letter](bug-563-sealed-letters.md)
 - 630: [A won thaw never found the last holder of its log](bug-630-the-slowest-holder.md)
+- 631: [The voters' words overran thin lines](bug-631-words-on-thin-lines.md)
 - K81: [K81. Under load an action stayed `unknown`](bug-k81-unknown-under-load.md)
 - K82: [K82. A first `status` gave no cause](bug-k82-first-status.md)
 - K83: [K83. A first sail was refused under load](bug-k83-first-sails.md)

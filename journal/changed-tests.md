@@ -1054,3 +1054,5 @@ No second reader yet. Seeds, limits and the checks of the outcome are the same.
 | `forged_thaws::a_true_thaw_…`, an expected failure | It waited until the custodian had seen every founder wake. Two honest voters are among the founders, raise `forked` at the made-up log, and never do. It now waits until the successor runs, and fails on the same check. |
 - Marbles' `the_second_release_rolls_through_a_world_of_the_first` demanded that yards switch when two of three voters have updated, which [is now held back](bug-560-too-old-is-absent.md).
   It demands that refusal, and then has a fourth friend join with the second release. Its other checks and its time limit are the same.
+| `slow_clocks::so_does_one_whose_clock_has_long_run_…`, an expected failure | None of its four phases was late any more. It tries those and twelve more, and one is. |
+| `repairs::a_busy_cell_on_the_thinnest_uplinks_replaces_four_voters`, `a_cell_whose_play_fills_the_lines_…` | **A regression, and neither test was wrong.** Their scenes and checks stand. Both are expected failures of [631](bug-631-words-on-thin-lines.md). |
