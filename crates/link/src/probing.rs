@@ -240,6 +240,9 @@ impl Links {
         } else if burst.arrived.is_some() {
             // The stragglers are dead or lost, and not worth the whole wait.
             self.probing.wake = self.probing.wake.min(now + SOON / 2);
+        } else if burst.gaps.len() >= ROOM_SHOWN_BY && !self.uplink.is_clear(now) {
+            // Nor is the sink, while a queue waits to be explained.
+            self.probing.wake = self.probing.wake.min(now + SOON);
         }
     }
 
