@@ -23,8 +23,6 @@ const PADDING: [u8; Packet::MAX_PROBE - 1] = [0; _];
 const PACKETS: std::ops::RangeInclusive<u32> = 2..=100;
 /// The partners that are asked, the one that gets the padding included.
 const ASKED: usize = 7;
-/// If so many of them answer, the router had room, though the one that got the padding is silent.
-const ROOM_SHOWN_BY: usize = ASKED - 2;
 /// Beyond the wait in the router.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// Between probes that have yet to agree. After that they cost a packet a second, so a thin line is probed more often.
@@ -240,9 +238,6 @@ impl Links {
         } else if burst.arrived.is_some() {
             // The stragglers are dead or lost, and not worth the whole wait.
             self.probing.wake = self.probing.wake.min(now + SOON / 2);
-        } else if burst.gaps.len() >= ROOM_SHOWN_BY && !self.uplink.is_clear(now) {
-            // Nor is the sink, while a queue waits to be explained.
-            self.probing.wake = self.probing.wake.min(now + SOON);
         }
     }
 
@@ -257,12 +252,7 @@ impl Links {
         let was_lost = std::mem::replace(&mut self.probing.was_lost, arrived.is_none());
         let Some(arrived) = arrived else {
             self.probing.aim_kbit = Some(aimed / 2);
-            tracing::debug!(answers = gaps.len(), was_lost, "a probe was lost");
-            // One lost datagram would make another's upload pass for a sag.
-            if was_lost || gaps.len() < ROOM_SHOWN_BY {
-                self.uplink.take_lost_probe(now, &self.transport.meter);
-            }
-            return;
+            return self.uplink.take_lost_probe(now, &self.transport.meter);
         };
         self.probing.concluded_at = now;
         gaps.sort_unstable();
