@@ -1054,3 +1054,10 @@ No second reader yet. Seeds, limits and the checks of the outcome are the same.
 | `forged_thaws::a_true_thaw_…`, an expected failure | It waited until the custodian had seen every founder wake. Two honest voters are among the founders, raise `forked` at the made-up log, and never do. It now waits until the successor runs, and fails on the same check. |
 - Marbles' `the_second_release_rolls_through_a_world_of_the_first` demanded that yards switch when two of three voters have updated, which [is now held back](bug-560-too-old-is-absent.md).
   It demands that refusal, and then has a fourth friend join with the second release. Its other checks and its time limit are the same.
+
+## Two stories of crowds that are now expected to fail
+
+No second reader yet. Their seeds, limits and checks are the same. [Both are open](bug-621-an-upload-passes-for-a-sag.md).
+
+- `crowds::a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload` (621).
+- `rushes::a_rush_on_hosts_whose_lines_have_sagged_unseen_…` (622).

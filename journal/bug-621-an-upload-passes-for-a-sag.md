@@ -1,0 +1,22 @@
+# 621. Another's upload passes for a sag
+
+**Found by** `crowds::a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload`, at its second seed. It is open.
+
+**Cause.** A bandwidth probe counts as lost if the partner that got its padding is silent. Here the six others answered. A second later the estimate was cut blindly, from 17.7 to 2.4 Mbit/s.
+A cut by half is taken for a sag, which may have struck the other voters too, so the coordinator keeps the crowd for two more seconds.
+
+| tried, and taken out again | the crowd's story, whose limit is 2 s |
+| --- | --- |
+| Nothing | Over 3 s at the second seed. |
+| No cut for a first lost probe, if five others answered | That seed hands over 1.2 s after the upload begins. The slowest of the four is done after 2.12 s. |
+| Also end such a probe 200 ms after their answers (`f9ec1db7` has both) | Still 2.12 s, so most likely another seed with another cause. And `estimate::a_sag_is_found_and_told_to_partners_within_five_seconds` fails. |
+
+Which of the two steps breaks the last was not tried. The next thing to look at is how long the order to take over needs through a full router.
+
+## 622. A late sail in a rush
+
+`rushes::a_rush_on_hosts_whose_lines_have_sagged_unseen_…` has one sail of 2.03 s at its third seed, where the limit is 2. It is open too.
+The relief is elected 1.3 s after that sail, and lets its neighbours in the queue in within 0.4 s. It holds a message from this sailor's cell for want of a proof ("a claim needs proof"), and the sail is saved 0.43 s after that.
+So a relief probably lacks what its predecessor had checked. Nothing was tried.
+
+While these two are expected to fail, their later seeds do not run.
