@@ -153,6 +153,7 @@ impl SessionRecord {
     pub(super) fn forget_actions(&mut self) {
         self.recent.drain(..self.recent.len().saturating_sub(1));
         self.limits.forgotten = None;
+        self.limits.decided = Default::default();
     }
 }
 

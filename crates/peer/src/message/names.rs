@@ -1,6 +1,6 @@
 //! The names of a message's variants, for traces and tests.
 
-use super::{CellRequest, Message};
+use super::{CellRequest, FeedTalk, Message};
 
 pub(crate) fn kinds(message: &Message) -> Vec<String> {
     fn kind(of: &str, text: &str) -> String {
@@ -18,6 +18,7 @@ pub(crate) fn kinds(message: &Message) -> Vec<String> {
         Message::Request(_, it) => vec![of(it)],
         Message::Answer(_, it) => vec![of(it)],
         Message::Route(_, it) => vec![of(it)],
+        Message::Feed(_, it @ FeedTalk::Word(talk)) => vec![of(it), of(talk)],
         Message::Feed(_, it) => vec![of(it)],
         Message::Seat(_, it) => vec![of(it)],
         Message::Offer(_, it) => vec![of(it)],

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use wire::{Contact, Identity, Lineage, Planted, World};
 
 use super::*;
-use crate::message::{CellRequest, Expulsion, Message};
+use crate::message::{CellRequest, Expulsion, FeedTalk, Message};
 use crate::{Boot, Origin};
 
 /// The enums whose variants are kinds of message.
@@ -30,6 +30,7 @@ const OPEN: [(&str, &str); 6] = [
     (
         "only from a member of the configuration",
         "Group, Append Share, Append Shared, Offer Retiring, Offer Room, Offer Clock, Feed Watchers, Feed Notify, Feed Receipt, \
+        Feed Word Events, Feed Word Passed, Feed Word AskEvents, Feed Word AskOutcome, Feed Word Outcome, Feed Word PassedOutcome, \
         Signing Sign, Signing Signed, Signing Dial, Vetting Endorse, Vetting Endorsed, Vetting Doubt, Vetting Opinion, Vetting Overdue, \
         Vetting Unanswered, Vetting Recruit, Vetting Neglects",
     ),
@@ -68,7 +69,8 @@ fn every_kind() -> Vec<(String, Message)> {
                 name.dedup();
                 name.truncate(match message {
                     Message::Group(..) | Message::Overlay(_) => 1,
-                    Message::Request(_, CellRequest::FromCell { .. } | CellRequest::Thaw(..)) => 3,
+                    Message::Request(_, CellRequest::FromCell { .. } | CellRequest::Thaw(..))
+                    | Message::Feed(_, FeedTalk::Word(_)) => 3,
                     _ => 2,
                 });
                 kinds.entry((name.join(" "), format!("{:?}", message.needs()).len())).or_insert(message);

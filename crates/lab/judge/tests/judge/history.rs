@@ -221,7 +221,7 @@ fn a_retry_of_an_action_that_took_effect_is_not_refused() {
 #[test]
 fn a_retry_across_a_border_is_applied_once_however_late() {
     for late in [0, 60_000] {
-        twins(&[Duplicated], |lab, wrong| {
+        twins(&[Duplicated, WrongOutcome], |lab, wrong| {
             let id = lab.act(ADA, &WALK);
             let version = lab.cell(HERE).version;
             lab.cross(ADA, THERE);
