@@ -25,3 +25,7 @@ The parts were not timed apart. One run from an empty `target`, with the gate's 
 **What it costs.** Tests in real time now meet a busy machine, and several that rested on timing had to be [mended](changed-tests.md).
 
 **Not done.** The gate took 29 minutes on 30 cores, where the aim is 15. For two cores, see [rare-failures.md](rare-failures.md).
+
+**Since.** Link-time optimisation of five programs was two of a release build's three minutes, so a plain `cargo build` now makes only the peer and the lab. The gain was not timed on a quiet machine.
+All crates that a simulation runs through are now optimised for the tests. Their profile is flat: signatures 12%, TLS 10%, QUIC 13%, and no function over 7%.
+A build of every test from nothing takes 65 core-minutes. The whole check is not yet under 15 minutes.
