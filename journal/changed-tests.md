@@ -1044,3 +1044,4 @@ No second reader yet. That now [takes consent](bug-568-rehearsal.md), so the pro
 - The gate's test lists the voters' words among the kinds that are checked against the configuration.
 - Two of `link`'s stories became expected failures, with their limits and seeds unchanged (603, 604). Nothing that they test was changed. The likely cause, not confirmed, is that a ping is one byte longer, for a goodbye's rank.
   Sending the rank only in a goodbye would show that, and would save the byte.
+- A snapshot may now list twice as many chunks, for its cell's images. So the story of one with too many sends 34,000, where 20,000 were over the old bound.

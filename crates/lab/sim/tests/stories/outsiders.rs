@@ -227,7 +227,7 @@ fn a_snapshot_of_more_chunks_than_a_cell_can_have_is_not_looked_at_whoever_sends
         }
         sim.status(FOUNDER).chunk_bytes > before
     };
-    assert_eq!([20_000, 1_000].map(|count| fetches(&mut sim, count)), [false, true]);
+    assert_eq!([34_000, 1_000].map(|count| fetches(&mut sim, count)), [false, true]);
 }
 
 /// So few are online that the world is small. It was not always, so not everybody who is admitted is believed.
