@@ -1045,3 +1045,18 @@ No second reader yet. That now [takes consent](bug-568-rehearsal.md), so the pro
 - Two of `link`'s stories became expected failures, with their limits and seeds unchanged (603, 604). Nothing that they test was changed. The likely cause, not confirmed, is that a ping is one byte longer, for a goodbye's rank.
   Sending the rank only in a goodbye would show that, and would save the byte.
 - A snapshot may now list twice as many chunks, for its cell's images. So the story of one with too many sends 34,000, where 20,000 were over the old bound.
+## Tests in real time, after those changes met
+
+No second reader yet.
+
+- `copies::a_letter_reaches_every_friends_copies_…` looked for each letter's plain words in every folder. Letters are [now sealed](bug-563-sealed-letters.md), so it looks for their exact sealed words.
+- The page's `so it does into a successor on the same machine…` now demands, and answers, the question that the launcher [asks on purpose](bug-568-rehearsal.md) if that world is on the machine. Its check is the same.
+## Scenes that rested on who coordinates
+
+No second reader yet. Seeds, limits and the checks of the outcome are the same.
+
+| test | change |
+| --- | --- |
+| `custodians::recruits_that_come_one_by_one_…`, `a_recruit_that_came_alone_…`, `forged_thaws::nor_if_one_of_those_keys_…` | They need one peer to coordinate the root throughout, and it handed over to a better placed voter. They now begin once a coordinator has stayed for 30 s. Dropping the handover's messages was tried: the coordinator resigns all the same. |
+| `short_cuts::a_traveller_asks_for_the_view_…`, and the three that share its scene | The destination changed hands in the two seconds after the traveller's visit, so the source named its former coordinator. Then the traveller needs `Assign`, which the story loses. It now visits again after such a handover. |
+| `forged_thaws::a_true_thaw_…`, an expected failure | It waited until the custodian had seen every founder wake. Two honest voters are among the founders, raise `forked` at the made-up log, and never do. It now waits until the successor runs, and fails on the same check. |
