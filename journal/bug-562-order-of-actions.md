@@ -56,6 +56,9 @@ The other three were not traced, since no build at hand still failed them. Any c
 The guesses were that refused actions hold up or multiply later ones, and that `Early` costs too much. Nothing bore them out: in the passing run the full cell takes its usual 300 kbit/s of log.
 But 190 is near 74% of 275, and a tenth member that lags costs just that. In the mended run one did so for 25 s, until the load ended. A whole group is not slowed further for it.
 
+**Two late retries swapped.** The judge caught it in `repairs`, where a cell refuses most of twenty actions a second. The peer remembered 256 numbers, and gave an older retry the last that it had dropped.
+That number rises with time, so of two old retries the one that came later passed for the later action. Now the dropped numbers are kept as runs, which is exact for any number of consecutive ids, and for 4,096 others. Beyond that the fault remains.
+
 **Cost.** An action behind a crossing waits for it, which takes four seconds if the destination is silent. The retry of an `unknown` action is refused if the player has acted since.
 
 **Tests.** The stories in `order_of_actions`. The lab's judge checks the order in every run.

@@ -45,18 +45,20 @@ pub fn orders_in(tapes: &[Vec<u8>]) -> impl Iterator<Item = &[u8]> {
 /// Each follows a true message, and has its sender and its first bytes: the cell, and in a group the member ids and the epoch.
 /// So it gets as far into the peer as that did. The rest of it is zeros, for the fuzzer to fill in.
 pub fn the_rest(tapes: &[Vec<u8>]) -> Vec<Vec<u8>> {
-    let (mut known, mut tried, mut made) = (messages_in(tapes), BTreeSet::new(), Vec::new());
+    let (told, mut tried, mut made) = (messages_in(tapes), BTreeSet::new(), Vec::new());
+    // Some kinds count only from a voter, so each is made once for each sender.
+    let mut known = BTreeSet::new();
     let mut models = VecDeque::from_iter(tapes.iter().rev().cloned());
     while let Some(tape) = models.pop_front() {
         let Some((source, model)) = last_message(&tape) else { continue };
-        if !kinds_of(model).is_some_and(|(kinds, _)| tried.insert(kinds)) {
+        if !kinds_of(model).is_some_and(|(kinds, _)| tried.insert((source, kinds))) {
             continue;
         }
         for (at, variant) in (0..model.len().min(HEAD)).rev().flat_map(|at| (0..VARIANTS).map(move |it| (at, it))) {
             let bytes = [&model[..at], &[variant], &[0; 512]].concat();
-            if let Some((kinds, len)) = kinds_of(&bytes).filter(|(kinds, _)| kinds.iter().any(|it| !known.contains(it)))
-            {
-                known.extend(kinds);
+            let is_new = |kind: &String| !told.contains(kind) && !known.contains(&(source, kind.clone()));
+            if let Some((kinds, len)) = kinds_of(&bytes).filter(|(kinds, _)| kinds.iter().any(is_new)) {
+                known.extend(kinds.into_iter().map(|kind| (source, kind)));
                 made.push([&tape[..], NEXT, &[0, source, 0], &bytes[..len]].concat());
                 models.extend(made.last().cloned());
             }

@@ -30,7 +30,7 @@ const OPEN: [(&str, &str); 6] = [
     (
         "only from a member of the configuration",
         "Group, Append Share, Append Shared, Offer Retiring, Offer Room, Offer Clock, Feed Watchers, Feed Notify, Feed Receipt, \
-        Feed Word Events, Feed Word Passed, Feed Word AskEvents, Feed Word AskOutcome, Feed Word Outcome, Feed Word PassedOutcome, \
+        Feed Word Events, Feed Word Passed, Feed Word AskEvents, Feed Word AskOutcome, Feed Word Outcome, \
         Signing Sign, Signing Signed, Signing Dial, Vetting Endorse, Vetting Endorsed, Vetting Doubt, Vetting Opinion, Vetting Overdue, \
         Vetting Unanswered, Vetting Recruit, Vetting Neglects",
     ),

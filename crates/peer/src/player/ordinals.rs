@@ -8,6 +8,8 @@ use crate::cell::{Ordinal, RequestKey};
 
 /// Several times what a session record holds.
 const REMEMBERED: usize = 256;
+/// Minutes of hasty play by a client whose ids have gaps.
+const MAX_RUNS: usize = 4096;
 /// More than a lying coordinator can use up in an evening, by forging a crowd's unsigned actions.
 const LEAP: u64 = 1 << 24;
 
@@ -19,27 +21,65 @@ pub(super) struct Ordinals {
     last: Ordinal,
     /// The oldest first.
     given: VecDeque<(Name, Ordinal)>,
-    /// The highest id and the highest number that `given` has dropped.
+    /// What `given` has dropped, the oldest first. A client that counts its ids up makes one run of any length.
+    runs: VecDeque<Run>,
+    /// The highest id and the highest number that `runs` has dropped.
     forgotten: Option<(ActionId, Ordinal)>,
+}
+
+/// Consecutive ids that were given consecutive numbers.
+struct Run {
+    last_id: ActionId,
+    last: Ordinal,
+    len: u64,
+}
+
+impl Run {
+    fn ordinal_of(&self, id: ActionId) -> Option<Ordinal> {
+        let back = self.last_id.0.checked_sub(id.0).filter(|&back| back < self.len)?;
+        Some(Ordinal(self.last.0 - back))
+    }
 }
 
 impl Ordinals {
     pub fn give(&mut self, key: RequestKey, is_retry: bool) -> Ordinal {
         let name = (key.id, key.fingerprint.digest);
-        match (self.given.iter().position(|(it, _)| *it == name), self.forgotten) {
-            (Some(at), _) if is_retry => return self.given[at].1,
-            (Some(at), _) => _ = self.given.remove(at),
-            (None, Some((id, ordinal))) if is_retry && key.id <= id => return ordinal,
-            (None, _) => {}
+        match self.given.iter().position(|(it, _)| *it == name) {
+            Some(at) if is_retry => return self.given[at].1,
+            Some(at) => _ = self.given.remove(at),
+            None => {
+                if is_retry && let Some(ordinal) = self.recall(key.id) {
+                    return ordinal;
+                }
+            }
         }
         self.last.0 += 1;
         self.given.push_back((name, self.last));
         if self.given.len() > REMEMBERED
             && let Some(((id, _), ordinal)) = self.given.pop_front()
         {
-            self.forgotten = Some((self.forgotten.map_or(id, |(highest, _)| highest.max(id)), ordinal));
+            self.add_to_runs(id, ordinal);
         }
         self.last
+    }
+
+    fn recall(&self, id: ActionId) -> Option<Ordinal> {
+        let forgotten = self.forgotten.filter(|&(highest, _)| id <= highest).map(|(_, ordinal)| ordinal);
+        self.runs.iter().rev().find_map(|run| run.ordinal_of(id)).or(forgotten)
+    }
+
+    fn add_to_runs(&mut self, id: ActionId, ordinal: Ordinal) {
+        match self.runs.back_mut() {
+            Some(run) if (run.last_id.0 + 1, run.last.0 + 1) == (id.0, ordinal.0) => {
+                *run = Run { last_id: id, last: ordinal, len: run.len + 1 };
+            }
+            _ => self.runs.push_back(Run { last_id: id, last: ordinal, len: 1 }),
+        }
+        if self.runs.len() > MAX_RUNS
+            && let Some(Run { last_id, last, .. }) = self.runs.pop_front()
+        {
+            self.forgotten = Some((self.forgotten.map_or(last_id, |(highest, _)| highest.max(last_id)), last));
+        }
     }
 
     /// The cell has decided a number that was never given, so the next ones must get beyond that.

@@ -220,8 +220,9 @@ fn a_retry_of_an_action_that_took_effect_is_not_refused() {
 
 #[test]
 fn a_retry_across_a_border_is_applied_once_however_late() {
-    for late in [0, 60_000] {
-        twins(&[Duplicated, WrongOutcome], |lab, wrong| {
+    // The judge forgets a settled action, and then no longer knows its place in the order.
+    for (late, broken) in [(0, &[Duplicated, WrongOutcome][..]), (60_000, &[Duplicated])] {
+        twins(broken, |lab, wrong| {
             let id = lab.act(ADA, &WALK);
             let version = lab.cell(HERE).version;
             lab.cross(ADA, THERE);
