@@ -1060,3 +1060,14 @@ No second reader yet. Seeds, limits and the checks of the outcome are the same.
 | `custodians::recruits_that_come_one_by_one_…`, `a_recruit_that_came_alone_…`, `forged_thaws::nor_if_one_of_those_keys_…` | They need one peer to coordinate the root throughout, and it handed over to a better placed voter. They now begin once a coordinator has stayed for 30 s. Dropping the handover's messages was tried: the coordinator resigns all the same. |
 | `short_cuts::a_traveller_asks_for_the_view_…`, and the three that share its scene | The destination changed hands in the two seconds after the traveller's visit, so the source named its former coordinator. Then the traveller needs `Assign`, which the story loses. It now visits again after such a handover. |
 | `forged_thaws::a_true_thaw_…`, an expected failure | It waited until the custodian had seen every founder wake. Two honest voters are among the founders, raise `forked` at the made-up log, and never do. It now waits until the successor runs, and fails on the same check. |
+- Marbles' `the_second_release_rolls_through_a_world_of_the_first` demanded that yards switch when two of three voters have updated, which [is now held back](bug-560-too-old-is-absent.md).
+  It demands that refusal, and then has a fourth friend join with the second release. Its other checks and its time limit are the same.
+
+## Two stories of crowds that are now expected to fail
+
+No second reader yet. Their seeds, limits and checks are the same. [Both are open](bug-621-an-upload-passes-for-a-sag.md).
+
+- `crowds::a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload` (621).
+- `rushes::a_rush_on_hosts_whose_lines_have_sagged_unseen_…` (622).
+- The audit's search for the key in a backup passes over windows of nothing but zeros, which are the key file's padding. A tester found that those were its only match.
+- K15's expected failure became a test of the definition that one id with one action and no nonce is one request. It now demands the `saved` that it used to call wrong.
