@@ -1054,3 +1054,5 @@ No second reader yet. Seeds, limits and the checks of the outcome are the same.
 | `forged_thaws::a_true_thaw_…`, an expected failure | It waited until the custodian had seen every founder wake. Two honest voters are among the founders, raise `forked` at the made-up log, and never do. It now waits until the successor runs, and fails on the same check. |
 - Marbles' `the_second_release_rolls_through_a_world_of_the_first` demanded that yards switch when two of three voters have updated, which [is now held back](bug-560-too-old-is-absent.md).
   It demands that refusal, and then has a fourth friend join with the second release. Its other checks and its time limit are the same.
+- The audit's "it holds no key" took 24 zero bytes of the key file's padding for a piece of the key, and a backup now has such a run. No other piece was in it. It passes over that one piece.
+- The audit's scene `backup` gives `--partial` if `backup` did not exit with 0, since a partial file is now refused without it. That scene was not run again.

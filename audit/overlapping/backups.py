@@ -16,13 +16,13 @@ from world import spawn
 from .scene import scene
 
 
-async def refound(world, sources):
+async def refound(world, sources, *options):
     """What a new world holds that is made from these files or folders. It has another history, so it is one note."""
     folder = world.root / f"refounded-{next(action_ids)}"
     places = [f"--dir={folder}", f"--marks={folder}.marks", f"--state={folder}.state", f"--listen={world.net}.251:0"]
     with open(f"{folder}.txt", "w") as said:
         command = [world.binary, "new", "--local", "--dht=off", "--lan=off", "--map-port=never", *places, "--from", *map(str, sources)]
-        process = spawn(command, stdout=said, stderr=said)
+        process = spawn([*command, *options], stdout=said, stderr=said)
     world.ending.append(process)
     line, found = Line(folder), {"avatars": [], "items": [], "written": [], "unread": [], "new_items": []}
     for cell in range(world.cells):
@@ -60,7 +60,8 @@ async def backup(world, rng):
     world.say(f"    `backup` exits with {code}")
     await world.heal(rng)
     if file.exists():
-        world.recorder.note("refounded", is_whole=code == 0, **await refound(world, [file]))
+        consent = [] if code == 0 else ["--partial"]
+        world.recorder.note("refounded", is_whole=code == 0, **await refound(world, [file], *consent))
         file.unlink()
 
 

@@ -42,7 +42,8 @@ async def bad_backups_are_refused(stage):
     done = await asyncio.to_thread(subprocess.run, command, preexec_fn=little_room, restore_signals=False, capture_output=True)
     stage.expect("K3", "a backup that fills the disk fails, and leaves the last one", done.returncode and file.read_bytes() == whole)
     key = (ada.folder / "key").read_bytes()
-    stage.expect("K3", "it holds no key", not any(key[at : at + 24] in whole for at in range(len(key) - 24)))
+    pieces = {key[at : at + 24] for at in range(len(key) - 24)} - {bytes(24)}  # The file's padding is no secret.
+    stage.expect("K3", "it holds no key", pieces and not any(piece in whole for piece in pieces))
 
 
 @trial
