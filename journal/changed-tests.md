@@ -1056,3 +1056,10 @@ No second reader yet. Seeds, limits and the checks of the outcome are the same.
   It demands that refusal, and then has a fourth friend join with the second release. Its other checks and its time limit are the same.
 - The audit's "it holds no key" took 24 zero bytes of the key file's padding for a piece of the key, and a backup now has such a run. No other piece was in it. It passes over that one piece.
 - The audit's scene `backup` gives `--partial` if `backup` did not exit with 0, since a partial file is now refused without it. That scene was not run again.
+
+## Two stories of crowds that are now expected to fail
+
+No second reader yet. Their seeds, limits and checks are the same. [Both are open](bug-621-an-upload-passes-for-a-sag.md).
+
+- `crowds::a_crowd_soon_leaves_a_coordinator_whose_household_begins_to_upload` (621).
+- `rushes::a_rush_on_hosts_whose_lines_have_sagged_unseen_…` (622).
