@@ -67,10 +67,16 @@ fn a_destination_that_has_just_committed_answers_without_another_write() {
     let (mut sim, journey, _) = back_from_the_destination();
     let talker = sim.all_but(&[journey.traveller])[0];
     (sim.cell_of(talker) != Some(journey.to)).then(|| sim.travel(talker, journey.to));
-    for _ in 0..25 {
-        sim.send(talker, Action::Walk { to: rules::Spot::CENTRE });
-        sim.run_for(Duration::from_millis(20));
-    }
+    // The first walks may draw the lead to a voter nearer the talker, and one who takes over has to write.
+    let keeps_its_coordinator = |_| {
+        let coordinator = sim.coordinator(journey.to);
+        for _ in 0..150 {
+            sim.send(talker, Action::Walk { to: rules::Spot::CENTRE });
+            sim.run_for(Duration::from_millis(20));
+        }
+        coordinator.is_some() && sim.coordinator(journey.to) == coordinator
+    };
+    assert!((0..5).any(keeps_its_coordinator), "the scene is not set");
     let hosts = sim.destinations_majority(&journey);
     hosts.iter().for_each(|host| sim.condition(*host, |disk| disk.fsync = secs(2)));
     let crossing = sim.send(journey.traveller, journey.crossing.clone());
