@@ -28,4 +28,4 @@ The parts were not timed apart. One run from an empty `target`, with the gate's 
 
 **Since.** Link-time optimisation of five programs was two of a release build's three minutes, so a plain `cargo build` now makes only the peer and the lab. The gain was not timed on a quiet machine.
 All crates that a simulation runs through are now optimised for the tests. Their profile is flat: signatures 12%, TLS 10%, QUIC 13%, and no function over 7%.
-A build of every test from nothing takes 65 core-minutes. The whole check is not yet under 15 minutes.
+The swarm now has a stage of its own, with three tests at a time on all cores, and every other simulation has one thread. A build of every test from nothing takes 65 core-minutes. The whole check is not yet under 15 minutes.

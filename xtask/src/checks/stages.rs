@@ -41,7 +41,9 @@ pub enum Stage {
     Clippy,
     /// The examples in Rust's documentation
     DocTests,
-    /// Rust tests that read no clock
+    /// Worlds with random faults
+    Swarm,
+    /// The other Rust tests that read no clock
     VirtualTime,
     /// Rust tests with real processes, sockets or disks
     RealTime,
@@ -59,7 +61,7 @@ impl Stage {
             // The page is part of the program.
             WebLint | Build | WindowsBuild => &[Page],
             // Clippy would otherwise take Cargo's lock first, and hold up every test.
-            Clippy | DocTests | VirtualTime | RealTime | Web => &[Build],
+            Clippy | DocTests | Swarm | VirtualTime | RealTime | Web => &[Build],
             Windows => &[Build, WindowsBuild],
         }
     }
@@ -91,7 +93,12 @@ impl Stage {
             Self::WindowsBuild => wine::build(),
             Self::Clippy => clippy("--all-targets").and(clippy("--test windows")),
             Self::DocTests => run(&mut cargo("test --workspace --locked --no-fail-fast --doc")),
-            Self::VirtualTime => test("not group(real-time)"),
+            // Each of these spreads its seeds over all cores.
+            Self::Swarm => run(tests("package(driftmoor-swarm)")?.arg("--test-threads=3")),
+            // These are many, and a simulation's threads would only spin while they wait for each other.
+            Self::VirtualTime => {
+                run(tests("not group(real-time) & not package(driftmoor-swarm)")?.env("RAYON_NUM_THREADS", "1"))
+            }
             Self::RealTime => test_in_real_time(),
             Self::Web => web::test((cores() / CORES_A_BROWSER).max(1)),
             Self::Windows => wine::test(),
@@ -115,10 +122,11 @@ fn build() -> Result<()> {
     run(cargo("metadata --locked --all-features --format-version 1").stdout(metadata))
 }
 
-fn test(filter: &str) -> Result<()> {
+fn tests(filter: &str) -> Result<Command> {
     let mut tests = nextest("run")?;
     tests.arg("--binaries-metadata").arg(output_dir().join(BINARIES));
-    run(tests.arg("--cargo-metadata").arg(output_dir().join(METADATA)).args(["--filterset", filter]))
+    tests.arg("--cargo-metadata").arg(output_dir().join(METADATA)).args(["--filterset", filter]);
+    Ok(tests)
 }
 
 fn test_in_real_time() -> Result<()> {
@@ -127,7 +135,7 @@ fn test_in_real_time() -> Result<()> {
     if let Err(error) = routers {
         eprintln!("SKIPPED: the tests across the kernel's NAT: {error}");
     }
-    test("group(real-time)")
+    run(&mut tests("group(real-time)")?)
 }
 
 fn test_the_audit() -> Result<()> {
