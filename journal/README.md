@@ -734,6 +734,7 @@ Up to 68 they are numbered as the review at `ac880b5` found them. Earlier ones a
 - K78: [K78. Crossings into two frozen cells were not refused with the reason](bug-k78-two-frozen-cells.md)
 - 562: [562. An action was overtaken by the next](bug-562-order-of-actions.md)
 - 621, 622: [621 and 622. Another's upload passes for a sag, and a late sail in a rush](bug-621-an-upload-passes-for-a-sag.md)
+- 623: [623. A crowd whose peers are short of processor time does not recover](bug-623-a-starved-crowd-stays-behind.md)
 - 563: [563. Anybody could read a letter](bug-563-sealed-letters.md)
 - 630: [A won thaw never found the last holder of its log](bug-630-the-slowest-holder.md)
 - K81: [K81. Under load an action stayed `unknown`](bug-k81-unknown-under-load.md)

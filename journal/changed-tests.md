@@ -1073,3 +1073,13 @@ No second reader yet. Their seeds, limits and checks are the same. [Both are ope
 - `rushes::a_rush_on_hosts_whose_lines_have_sagged_unseen_…` (622).
 - The audit's search for the key in a backup passes over windows of nothing but zeros, which are the key file's padding. A tester found that those were its only match.
 - K15's expected failure became a test of the definition that one id with one action and no nonce is one request. It now demands the `saved` that it used to call wrong.
+
+## Two scenes that a handover upset, and a starved crowd
+
+No second reader yet. Their seeds, limits and assertions are the same. Neither of the first two was run against a planted fault.
+
+- `transfers::a_destination_that_has_just_committed_…`: the talker's half second of walks ended just as the destination handed over, and the crossing met a new coordinator who had committed nothing.
+  The talker now walks in spells of three seconds, until one ends with the coordinator that it began with.
+- `thaws::a_promise_that_arrives_after_its_release_…`: the root handed over between the recording and the playback, so the packets went to a former coordinator and no thaw began.
+  All are still played, and those for the old coordinator now go to the present one too.
+- `starved::a_crowd_does_not_bury_…` is expected to fail ([623](bug-623-a-starved-crowd-stays-behind.md)). It checks the promises before the shares.
