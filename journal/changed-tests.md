@@ -1085,4 +1085,4 @@ No second reader yet. Their seeds, limits and assertions are the same. Neither o
 - `thaws::a_promise_that_arrives_after_its_release_…`: the root handed over between the recording and the playback, so the packets went to a former coordinator and no thaw began.
   All are still played, and those for the old coordinator now go to the present one too.
 - `starved::a_crowd_does_not_bury_…` is expected to fail ([623](bug-623-a-starved-crowd-stays-behind.md)). It checks the promises before the shares.
-- Seed 41000000003 of the swarm's worlds with hundreds of cells passed before the merges, and now ends with six voters of seven in a cell. It is an expected failure of its own (607), with the same limits. The cause is not traced.
+- Seed 41000000003 of the swarm's worlds with hundreds of cells passed before the merges, and now ends with six voters of seven in a cell. It is an expected failure of its own (607), with the same limits. With eight minutes of settling it recovers, so it is slow and not stuck. The cause is not traced.
