@@ -34,6 +34,7 @@ mod report;
 mod setup;
 mod share;
 mod tally;
+mod time_use;
 mod transcript;
 mod violation;
 
@@ -47,5 +48,6 @@ pub use recorder::Recorder;
 pub use report::{Line, Report, Verdict, brief, is_figure};
 pub use setup::{Expect, Machine, Mode, Setup, Share};
 pub use share::merge;
+pub use time_use::{Spent, TimeUse};
 pub use transcript::{Past, Recollection, Transcript};
 pub use violation::{Kind, Violation};

@@ -56,4 +56,5 @@ pub struct Machine {
     pub busy: Option<f64>,
     /// Measures of the lab itself, such as how late its emulator ran. They go into the report under `lab`.
     pub lab: Vec<(String, f64)>,
+    pub time_use: crate::TimeUse,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hdrhistogram::Histogram;
-use judge::Machine;
+use judge::{Machine, TimeUse};
 use tokio::signal::unix::{SignalKind, signal};
 use wire::Time;
 
@@ -48,16 +48,29 @@ pub fn perform(
             over.store(true, Ordering::Relaxed);
             surveyed
         });
-        scope.spawn(|| {
-            watch(venue, over, METER_EVERY, || {
-                venue.all_seats().iter().for_each(|seat| seat.meter(venue, SHORTEST_SPAN));
-                Ok(())
-            })
-        });
+        let meter = scope.spawn(|| meter(venue, over));
         let machine = Show { venue, conductor, progress: &mut progress, over }.perform(inquiries);
         over.store(true, Ordering::Relaxed);
-        surveyor.join().expect("a survey does not panic").and(machine)
+        let machine = surveyor.join().expect("a survey does not panic").and(machine)?;
+        Ok(Machine { time_use: meter.join().expect("the meter does not panic")?, ..machine })
     })
+}
+
+/// Records every peer's usage until the show is over, and sums up the steps that were timed.
+fn meter(venue: &Venue, over: &AtomicBool) -> Result<TimeUse> {
+    let (scenario, mut time_use) = (venue.population.scenario(), TimeUse::default());
+    watch(venue, over, METER_EVERY, || {
+        let now = venue.clock.now();
+        let is_timed = (scenario.timed_from() + METER_EVERY..scenario.settles_at() + METER_EVERY).contains(&now);
+        for seat in venue.all_seats() {
+            if let Some(spent) = seat.meter(venue, SHORTEST_SPAN).filter(|_| is_timed) {
+                let steps_ended = (now - scenario.timed_from()).as_secs() / METER_EVERY.as_secs();
+                time_use.add(((steps_ended - 1) * METER_EVERY.as_secs()) as u32, seat.no.0, spent);
+            }
+        }
+        Ok(())
+    })?;
+    Ok(time_use)
 }
 
 impl Show<'_, '_> {
@@ -80,6 +93,7 @@ impl Show<'_, '_> {
             None => ask::of_founded(&self.conductor.judge, scenario),
         };
         self.audit(inquiries)?;
+        lab.push(("audit_s".into(), (self.venue.clock.now() - scenario.ends_at()).as_secs_f64()));
 
         let machines = self.venue.network.plan().machines();
         if machines > 1 {
@@ -87,7 +101,7 @@ impl Show<'_, '_> {
             self.play_until(scenario.ends_at() + AUDIT_TIME)?;
         }
         lab.push(("invites_written_by_lab".into(), self.conductor.written_invites as f64));
-        Ok(Machine { wall_s: 0.0, machines, busy, lab })
+        Ok(Machine { wall_s: 0.0, machines, busy, lab, ..Machine::default() })
     }
 
     fn play_until(&mut self, end: Time) -> Result<()> {
@@ -153,7 +167,7 @@ fn spread(name: &str, micros: &Histogram<u64>) -> [(String, f64); 4] {
 }
 
 /// Looks at regular times, of which the end of the warm-up is one, until the show is over.
-fn watch(venue: &Venue, over: &AtomicBool, every: Duration, look: impl Fn() -> Result<()>) -> Result<()> {
+fn watch(venue: &Venue, over: &AtomicBool, every: Duration, mut look: impl FnMut() -> Result<()>) -> Result<()> {
     let mut next = Time(venue.population.scenario().timed_from().0 % every.as_micros() as u64);
     while !over.load(Ordering::Relaxed) {
         let now = venue.clock.now();

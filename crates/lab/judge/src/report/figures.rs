@@ -159,6 +159,7 @@ pub(super) fn all(findings: &Findings, violations: &[Violation], excused: usize)
     }
     all["audit"] = json!({ "cells": findings.cells_audited, "pages_read": findings.pages_read });
     all["lab"] = findings.machine.lab.iter().map(|(name, value)| (name.clone(), number(Some(*value)))).collect();
+    all["time_use"] = findings.machine.time_use.json();
     let with_company = |(company, name): (Company, &str)| (name.to_owned(), whole.seen(|it| it.company == company));
     all["seen_ms_by_watchers"] = Company::NAMED.map(with_company).into_iter().collect();
     for heading in ["refusals", "breaches", "rare_paths", "lies"] {
@@ -260,7 +261,7 @@ fn ratio(part: u64, whole: u64) -> Value {
 }
 
 /// To six figures, which is more than any measure has.
-pub(super) fn number(value: Option<f64>) -> Value {
+pub(crate) fn number(value: Option<f64>) -> Value {
     match value {
         None => Value::Null,
         Some(f64::INFINITY) => "inf".into(),

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::path::Path;
 
 pub use figures::is_figure;
+pub(crate) use figures::number;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 pub use summary::brief;
@@ -101,6 +102,11 @@ impl Report {
         report.json["proofs"] = report.violations.iter().take(MAX_PROOFS).map(proof).collect();
         report.json["passed"] = report.passed().into();
         report
+    }
+
+    /// Adds a row for each machine of a run on many.
+    pub(crate) fn list_machines(&mut self, rows: Vec<Value>) {
+        self.json["machines"] = rows.into();
     }
 
     /// Whether every promise and every `[expect]` line held.

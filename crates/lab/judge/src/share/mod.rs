@@ -15,6 +15,7 @@ use crate::census::{Census, Claim, Holdings};
 use crate::record::{Error, Reader, SMALL, Writer};
 use crate::report::{Findings, Report, Sampling};
 use crate::tally::Span;
+use crate::time_use;
 
 const PREFIX: &str = "part-";
 const SUFFIX: &str = ".bin";
@@ -93,8 +94,11 @@ pub fn merge(paths: &[PathBuf]) -> Result<Report, Error> {
     {
         return Err(Error::NotOneRun);
     }
-    let first = parts.remove(0);
-    Ok(first.report_with(parts))
+    let row = |part: &Part| time_use::of_machine(part.index(), &part.findings.machine, &part.findings.tally);
+    let rows = parts.iter().map(row).collect();
+    let mut report = parts.remove(0).report_with(parts);
+    report.list_machines(rows);
+    Ok(report)
 }
 
 /// Of the machines' own measures, the report gives the worst.
@@ -105,6 +109,7 @@ fn add(sum: &mut Findings, mut part: Findings) {
     sum.pages_read += part.pages_read;
     sum.machine.wall_s = sum.machine.wall_s.max(part.machine.wall_s);
     sum.machine.busy = sum.machine.busy.into_iter().chain(part.machine.busy).reduce(f64::max);
+    sum.machine.time_use.absorb(&part.machine.time_use);
     for (name, value) in part.machine.lab {
         match sum.machine.lab.iter_mut().find(|(known, _)| *known == name) {
             Some((_, worst)) => *worst = worst.max(value),

@@ -30,6 +30,7 @@ struct Shared {
     offset_ns: AtomicI64,
     syncs_over_floor: AtomicI64,
     untracked: AtomicI64,
+    synced_ns: AtomicI64,
     real_syncs: [AtomicI64; SYNC_BUCKETS],
     unsynced: [[AtomicI64; 4]; UNSYNCED_FILES],
 }
@@ -110,6 +111,11 @@ impl Dials {
         runs.filter(|run| run[0] != 0)
             .map(|[inode, size, from, to]| Unsynced { inode, size, bytes: from..to })
             .collect()
+    }
+
+    /// How long syncs have taken since this was last asked.
+    pub fn take_sync_time(&self) -> Duration {
+        Duration::from_nanos(self.shared().synced_ns.swap(0, SeqCst) as u64)
     }
 
     pub fn count_syncs(&self, total: &mut Syncs) {

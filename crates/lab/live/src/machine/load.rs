@@ -22,9 +22,18 @@ pub fn cpu_time(pid: u32) -> Option<Duration> {
 
 /// How often a process's threads have gone to sleep, and so woken. Those that have ended are left out.
 pub fn wakeups(pid: u32) -> Option<u64> {
+    sum_of_threads(pid, "status", |text| text.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:")))
+}
+
+/// How long a process's threads have been ready to run, with no core free. Those that have ended are left out.
+pub fn time_awaiting_processor(pid: u32) -> Option<Duration> {
+    sum_of_threads(pid, "schedstat", |text| text.split_whitespace().nth(1)).map(Duration::from_nanos)
+}
+
+fn sum_of_threads(pid: u32, file: &str, field: fn(&str) -> Option<&str>) -> Option<u64> {
     let of_thread = |thread: fs::DirEntry| {
-        let status = fs::read_to_string(thread.path().join("status")).ok()?;
-        status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?.trim().parse::<u64>().ok()
+        let text = fs::read_to_string(thread.path().join(file)).ok()?;
+        field(&text)?.trim().parse::<u64>().ok()
     };
     Some(fs::read_dir(format!("/proc/{pid}/task")).ok()?.flatten().filter_map(of_thread).sum())
 }

@@ -13,6 +13,7 @@ mod tests;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
+use std::time::Duration;
 use std::{fs, io};
 
 use dials::Dials;
@@ -134,6 +135,11 @@ impl Computer {
             DiskFate::Old => harm::copy(&self.places.backup, folder),
             DiskFate::Corrupt => harm::corrupt(folder, rng),
         }
+    }
+
+    /// How long syncs have taken since this was last asked.
+    pub fn take_sync_time(&self) -> Duration {
+        self.dials.take_sync_time()
     }
 
     /// Adds the syncs since this was last called.

@@ -58,6 +58,7 @@ struct dials {
     dial clock_turn; // odd while the lab changes the next four
     dial since_ns, gained_ns, gain_ppm, offset_ns;
     dial syncs_over_floor, untracked;
+    dial synced_ns; // all the time that syncs have taken, as the peer saw it
     dial real_syncs[SYNC_BUCKETS];
     struct unsynced unsynced[UNSYNCED_FILES];
 };
@@ -319,6 +320,7 @@ static int slow_sync(int fd, int (*sync)(int)) {
     if (took > floor) dials->syncs_over_floor++;
     struct timespec until = from_ns(began + floor);
     while (REAL(clock_nanosleep)(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, NULL) == EINTR) {}
+    dials->synced_ns += took > floor ? took : floor;
     pthread_mutex_lock(&unsynced_lock);
     if (run && run->inode == (int64_t)file.st_ino) {
         if (run->to == covered) {

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use desk::Desk;
-use judge::{Life, Transcript, Usage};
+use judge::{Life, Spent, Transcript, Usage};
 pub use output::PeerLog;
 use parking_lot::{Mutex, RwLock};
 use shelves::{Change, Shelves};
@@ -97,8 +97,8 @@ struct Process {
     life: Life,
     uplink_mbit: f64,
     started: Time,
-    /// When its usage was last read, and its processor time then.
-    metered: (Time, Duration),
+    /// When its usage was last read, and how long it had then computed and waited for a core.
+    metered: (Time, Duration, Duration),
 }
 
 impl Seat {
@@ -139,7 +139,7 @@ impl Seat {
     pub fn welcome(&self, venue: &Arc<Venue>, output: PipeReader) -> Result<()> {
         let mut process = self.process.lock();
         let now = venue.clock.now();
-        (process.life, process.started, process.metered) = (Life::Started, now, (now, Duration::ZERO));
+        (process.life, process.started, process.metered) = (Life::Started, now, (now, Duration::ZERO, Duration::ZERO));
         *self.woken.lock() = (now, 0);
         venue.network.take_sent(self.no);
         venue.network.take_household(self.no);
@@ -239,15 +239,17 @@ impl Seat {
     }
 
     /// Records what the peer has used since this was last done, unless it has run for less than `least`.
-    pub fn meter(&self, venue: &Venue, least: Duration) {
+    pub fn meter(&self, venue: &Venue, least: Duration) -> Option<Spent> {
         let mut process = self.process.lock();
-        let (now, (since, cpu_before)) = (venue.clock.now(), process.metered);
-        let Some(pid) = process.computer.pid().filter(|_| process.life != Life::Stopped) else { return };
+        let (now, (since, cpu_before, queued_before)) = (venue.clock.now(), process.metered);
+        let pid = process.computer.pid().filter(|_| process.life != Life::Stopped)?;
         let (sent, cpu) = (venue.network.take_sent(self.no), load::cpu_time(pid));
         let household = venue.network.take_household(self.no);
-        process.metered = (now, cpu.unwrap_or(cpu_before));
+        let queued = load::time_awaiting_processor(pid).unwrap_or(queued_before);
+        let syncing = process.computer.take_sync_time();
+        process.metered = (now, cpu.unwrap_or(cpu_before), queued);
         if now - process.started < least {
-            return;
+            return None;
         }
         let usage = Usage {
             span: now - since,
@@ -259,7 +261,15 @@ impl Seat {
             stock: None,
             household,
         };
+        let spent = Spent {
+            running: usage.span.as_secs_f64(),
+            computing: usage.cpu.unwrap_or_default().as_secs_f64(),
+            awaiting_processor: queued.saturating_sub(queued_before).as_secs_f64(),
+            syncing: syncing.as_secs_f64(),
+            sending: sent.bytes as f64 * 8e-6 / process.uplink_mbit,
+        };
         self.desk.record(|recorder, now| recorder.usage(now, usage));
+        Some(spent)
     }
 
     /// Removes the files of a peer that has left for good.
