@@ -218,7 +218,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
         upload_kbit: max_upload_kbit.map(|max| max - discovery::dht_kbit(&profile, max)),
     });
 
-    let out_of_time = tokio::spawn(hosting.attend(mail.clone())?);
+    let out_of_time = tokio::spawn(hosting.attend(mail.clone()));
     if !is_visit {
         greet(dir, &identity, &profile.world, addr, &app.how_to_play(tabs.page()));
         let is_founder = profile.invite.is_none() || peer.has_refounded();
@@ -286,9 +286,10 @@ fn open_the_way_in(
             way => tell(way),
         }
     }
-    tokio::spawn(port_mapping::keep_mapped(when, profile.listen, mail, move |mapping| {
-        if mapping.is_ok()
-            && let Err(error) = std::fs::write(&marker, [])
+    let outside_port = port_mapping::last_port(dir).unwrap_or(port);
+    tokio::spawn(port_mapping::keep_mapped(when, profile.listen, outside_port, mail, move |mapping| {
+        if let Ok(outside) = &mapping
+            && let Err(error) = std::fs::write(&marker, outside.port().to_string())
         {
             tracing::debug!(%error, "the next run will not know that the port was forwarded");
         }

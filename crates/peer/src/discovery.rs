@@ -95,6 +95,7 @@ impl SearchSchedule {
 #[derive(Default)]
 pub(crate) struct DhtUse {
     pub answers: Option<bool>,
+    pub refuses: bool,
     pub sent: u64,
 }
 

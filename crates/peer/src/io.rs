@@ -138,6 +138,8 @@ pub enum Input {
     /// The shell has had a round with BitTorrent's DHT, on a socket of its own, in which it sent about so many bytes.
     DhtRound {
         answered: bool,
+        /// It holds a record that says where this peer is.
+        stored: bool,
         sent: u64,
     },
     /// Say goodbye. [`Effect::Exit`] follows within two seconds, or within twenty if other peers are leaving too.

@@ -25,6 +25,9 @@ pub struct Status {
     pub mapped: Option<SocketAddr>,
     /// Whether BitTorrent's DHT answered when it was last asked. It is not asked if it is off, or if other peers do that.
     pub dht_answers: Option<bool>,
+    /// It answered, but stored no record of where this peer is.
+    #[serde(default)]
+    pub dht_refuses: bool,
     /// Where the player is, once known.
     pub cell: Option<CellId>,
     /// Peers in the routing table.

@@ -91,16 +91,15 @@ impl TimeUse {
         if self.0.is_empty() {
             return Value::Null;
         }
-        let step = |(second, Step { all, busiest: (peer, its) }): (&u32, &Step)| {
-            json!({ "t": second, "mean_peer": all.json(), "busiest_peer": its.json(), "busiest_peer_number": peer })
-        };
+        let step = |(second, Step { all, busiest: (peer, its) }): (&u32, &Step)| json!({ "t": second, "mean_peer": all.json(), "busiest_peer": its.json(), "busiest_peer_number": peer });
         json!({ "mean_peer": self.total().json(), "steps": Value::from_iter(self.0.iter().map(step)) })
     }
 }
 
 /// One machine's own figures, which a merged report would otherwise hide behind the sum or the worst.
 pub(crate) fn of_machine(index: u32, machine: &Machine, tally: &Tally) -> Value {
-    let mut row = json!({ "machine": index, "busy": number(machine.busy), "mean_peer": machine.time_use.total().json() });
+    let mut row =
+        json!({ "machine": index, "busy": number(machine.busy), "mean_peer": machine.time_use.total().json() });
     for (name, value) in &machine.lab {
         if ["machine_stolen", "link_late_ms_p99", "own_cores", "ready_s", "audit_s"].contains(&name.as_str()) {
             row[name] = number(Some(*value));

@@ -7,7 +7,8 @@
 //!   merges all that it is given, and whoever finds itself missing writes again in its next round.
 //! - **The key changes daily,** so that nobody can follow a world for long. A peer uses today's and tomorrow's, so two
 //!   clocks that are less than a day apart always share one.
-//! - **A DHT node lives for one round.** It never serves strangers, and costs nothing in between.
+//! - **One DHT node serves many rounds.** It asks the same nodes from the same port, so a router needs few entries for it.
+//!   It ends before the crate would have it serve strangers.
 //! - **Under `--max-upload`** it rests after a round until its share has paid for that. The crate has its own socket and
 //!   counts no bytes, so they are estimated from the nodes that were asked.
 
@@ -20,6 +21,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use mainline::MutableItem;
 use mainline::async_dht::AsyncDht;
+use mainline::errors::PutMutableError;
 use peer::{Input, SearchSchedule};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wire::{Contact, HostName, is_local};
@@ -28,17 +30,16 @@ use super::record::{Keys, RECORD_LEN};
 use super::{PeerHandle, Schedule, is_loopback, names};
 use crate::panics;
 
-/// DHT nodes drop an item after two hours, and come and go sooner.
-const REFRESH: Duration = Duration::from_secs(15 * 60);
+/// DHT nodes drop an item after two hours, and come and go sooner. Our own node is replaced as often, since the nodes
+/// that it knows may all be liars. With its last round that is under 15 minutes, after which it might begin to serve.
+const REFRESH: Duration = Duration::from_secs(13 * 60);
 /// Nodes that lie could lead a lookup on for ever.
 const LONGEST_ROUND: Duration = Duration::from_secs(60);
-/// Nodes that are kept from one round to enter by in the next, which spares the well-known ones.
-const KEPT_NODES: usize = 8;
 /// A lookup asks about twenty nodes for the item.
 const MAX_VERSIONS: usize = 64;
 
 /// With their IP and UDP headers: a query, and a write of the record with its key and signature.
-const QUERY_BYTES: u64 = 150;
+const QUERY_BYTES: u64 = 135;
 const WRITE_BYTES: u64 = RECORD_LEN as u64 + 300;
 /// A record is written to so many of the closest nodes.
 const HOLDERS: u32 = 20;
@@ -60,6 +61,10 @@ pub(super) async fn search(
         };
         let outlook = tokio::select! {
             outlook = due => outlook?,
+            () = sleep_until(rendezvous.refresh_at), if rendezvous.node.is_some() => {
+                rendezvous.node = None;
+                continue;
+            }
             () = sleep(SearchSchedule::REDIAL), if !named.is_empty() => {
                 if peer.outlook().await?.is_alone { peer.dial(named.clone()).await? } else { named.clear() }
                 continue;
@@ -71,12 +76,13 @@ pub(super) async fn search(
         let round = panics::contain(rendezvous.round(today(), &contacts, &peer));
         let found = timeout(LONGEST_ROUND, round).await.ok().flatten();
         let sent = std::mem::take(rendezvous.sent.get_mut());
+        let stored = !std::mem::take(rendezvous.is_refused.get_mut()) && found.is_some();
         let is_missing = std::mem::take(rendezvous.is_missing.get_mut());
         if std::mem::replace(&mut was_missing, is_missing) && is_missing {
             schedule.collide();
         }
         paid_at = began + max_kbit.map_or(Duration::ZERO, |kbit| Duration::from_millis(sent * 8) / kbit.max(1));
-        peer.tell(Input::DhtRound { answered: found.is_some(), sent }).await?;
+        peer.tell(Input::DhtRound { answered: found.is_some(), stored, sent }).await?;
         if std::mem::replace(&mut worked, found.is_some()) && found.is_none() {
             tracing::info!("the DHT does not answer, so friends cannot find this peer through it. Still trying");
         }
@@ -92,35 +98,37 @@ struct Rendezvous {
     listen: SocketAddr,
     entry: Vec<HostName>,
     keys: Keys,
-    kept_nodes: Vec<SocketAddr>,
+    /// That of the last round, if the DHT answered it.
+    node: Option<AsyncDht>,
     refresh_at: Instant,
     /// Bytes in this round.
     sent: AtomicU64,
     /// A record of this round did not say where this peer is.
     is_missing: AtomicBool,
+    /// Nor would any node store one that does.
+    is_refused: AtomicBool,
 }
 
 impl Rendezvous {
     fn new(listen: SocketAddr, entry: Vec<HostName>, keys: Keys) -> Self {
-        let (sent, is_missing) = Default::default();
-        Self { listen, entry, keys, kept_nodes: Vec::new(), refresh_at: Instant::now(), sent, is_missing }
+        let (sent, is_missing, is_refused) = Default::default();
+        Self { listen, entry, keys, node: None, refresh_at: Instant::now(), sent, is_missing, is_refused }
     }
 
     /// `contacts` begin with this peer's own. Returns the others that the records name, if the DHT answers.
     async fn round(&mut self, day: u64, contacts: &[Contact], peer: &PeerHandle) -> Option<Vec<Contact>> {
         let is_stale = Instant::now() >= self.refresh_at;
-        if is_stale {
-            // They may all be liars who name only each other.
-            self.kept_nodes.clear();
-        }
-        let node = self.enter().await?;
-        let visits = join_all([day, day + 1].map(|day| self.visit(&node, day, contacts, is_stale, peer))).await;
+        let (node, is_new) = match self.node.take().filter(|_| !is_stale) {
+            Some(node) => (node, false),
+            None => (self.enter().await?, true),
+        };
+        let visits =
+            join_all([day, day + 1].map(|day| self.visit((&node, is_new), day, contacts, is_stale, peer))).await;
         let named = visits.into_iter().flatten().reduce(|one, other| merge([one, other]))?;
         if is_stale {
             self.refresh_at = Instant::now() + REFRESH;
         }
-        let nodes = node.to_bootstrap().await;
-        self.kept_nodes = nodes.iter().filter_map(|node| node.parse().ok()).take(KEPT_NODES).collect();
+        self.node = Some(node);
         Some(named)
     }
 
@@ -131,10 +139,7 @@ impl Rendezvous {
             IpAddr::V6(_) if is_loopback(self.listen) => Ipv4Addr::LOCALHOST,
             IpAddr::V6(_) => Ipv4Addr::UNSPECIFIED,
         };
-        let mut nodes = std::mem::take(&mut self.kept_nodes);
-        if nodes.is_empty() {
-            nodes = join_all(self.entry.iter().map(|node| names::resolve((ip, 0).into(), node))).await.concat();
-        }
+        let nodes = join_all(self.entry.iter().map(|node| names::resolve((ip, 0).into(), node))).await.concat();
         let build = move || mainline::Dht::builder().bootstrap(&nodes).bind_address(ip).port(0).build().ok();
         Some(panics::contain_blocking(build).await?.as_async())
     }
@@ -142,7 +147,7 @@ impl Rendezvous {
     /// Reads one day's record, and writes it if it is stale or does not say where this peer is.
     async fn visit(
         &self,
-        node: &AsyncDht,
+        (node, is_new): (&AsyncDht, bool),
         day: u64,
         contacts: &[Contact],
         is_stale: bool,
@@ -160,8 +165,9 @@ impl Rendezvous {
             }
         }
         let outcome = lookup.outcome.recv().await;
-        // A new node looks itself up too, which takes about as many queries.
-        self.sent.fetch_add(2 * u64::from(outcome.queried) * QUERY_BYTES, Ordering::Relaxed);
+        // A new node looks itself up too, and again once it knows its address.
+        let lookups = if is_new { 2 } else { 1 };
+        self.sent.fetch_add(lookups * u64::from(outcome.queried) * QUERY_BYTES, Ordering::Relaxed);
         if outcome.valid_responses() == 0 {
             return None;
         }
@@ -175,7 +181,9 @@ impl Rendezvous {
             // What others say of themselves is better than what we remember of them.
             let record = self.keys.encrypt(&merge([own, named.clone(), contacts.to_vec()]));
             self.sent.fetch_add(u64::from(outcome.valid_responses().min(HOLDERS)) * WRITE_BYTES, Ordering::Relaxed);
-            let _ = node.put_mutable(MutableItem::new(signer, &record, seq.saturating_add(1), None), None).await;
+            let put = node.put_mutable(MutableItem::new(signer, &record, seq.saturating_add(1), None), None).await;
+            // After a clash with another writer, the nodes do store records.
+            self.is_refused.fetch_or(is_missing && matches!(put, Err(PutMutableError::Query(_))), Ordering::Relaxed);
         }
         Some(named.into_iter().filter(|contact| contact.id != me.id).collect())
     }
@@ -233,6 +241,22 @@ mod tests {
         assert_eq!(round(&net, 1, DAY, contact(1, 2000)).await, []);
         assert_eq!(round(&net, 1, DAY, contact(2, 3000)).await, [contact(1, 2000)]);
         assert_eq!(round(&net, 2, DAY, contact(3, 4000)).await, []);
+    }
+
+    #[tokio::test]
+    async fn later_rounds_come_from_the_same_port() {
+        let (net, me, (mail, _mailbox)) = (testnet(), contact(1, 1000), crate::mail::mailbox());
+        let entry = net.bootstrap.iter().map(|node| node.parse().unwrap()).collect();
+        let (mut rendezvous, peer) = (
+            Rendezvous::new(me.addr, entry, Keys::of(&World::new([1; 32], 0, 1))),
+            PeerHandle(mail, Input::Discovered),
+        );
+        let mut ports = Vec::new();
+        for _ in 0..3 {
+            rendezvous.round(DAY, &[me], &peer).await.expect("the test network answers");
+            ports.push(rendezvous.node.as_ref().unwrap().info().await.local_addr());
+        }
+        assert_eq!(ports, [ports[0]; 3]);
     }
 
     #[tokio::test]

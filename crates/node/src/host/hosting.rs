@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,7 +10,7 @@ use peer::Input;
 use store::{Folder, Loan};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Start, host};
 use crate::App;
@@ -21,6 +22,10 @@ use crate::options::Options;
 const GLANCE: Duration = Duration::from_secs(2);
 /// Between looks for the loan's end.
 const GLANCE_WHILE_LENT: Duration = Duration::from_millis(50);
+/// A start that is asked to stop has this long to get as far as a goodbye. It is safe to end one at any moment.
+const TO_FINISH_STARTING: Duration = Duration::from_secs(2);
+/// As a shell reports a process that SIGTERM has ended.
+const TERMINATED: i32 = 143;
 
 #[derive(Clone)]
 pub struct Hosting {
@@ -30,6 +35,7 @@ pub struct Hosting {
     /// It outlives the runs, so no request to stop is lost between two of them.
     runtime: Handle,
     state: Arc<watch::Sender<State>>,
+    is_listening: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -44,7 +50,7 @@ enum State {
 impl Hosting {
     pub fn new(app: App, dir: &Path, options: Options) -> Self {
         let state = Arc::new(watch::Sender::new(State::Starting));
-        Self { app, dir: dir.to_owned(), options, runtime: Handle::current(), state }
+        Self { app, dir: dir.to_owned(), options, runtime: Handle::current(), state, is_listening: Arc::default() }
     }
 
     /// The same process, which still heeds a request to stop, for another folder.
@@ -70,6 +76,10 @@ impl Hosting {
 
     /// A run has a runtime of its own, so that its tasks and sockets end with it. It goes on if this is dropped.
     pub async fn run_once(&self, start: Start) -> Result<()> {
+        // Process 1 of a container never hears a signal for which it has no handler.
+        if !self.is_listening.swap(true, Ordering::Relaxed) {
+            self.listen_for_a_stop()?;
+        }
         let (this, (end, ended)) = (self.clone(), oneshot::channel());
         std::thread::Builder::new().name("shell".into()).spawn(move || {
             end.send(Builder::new_current_thread().enable_all().build().map_err(Into::into).and_then(|runtime| {
@@ -91,13 +101,10 @@ impl Hosting {
     }
 
     /// For a run whose peer is ready: has it leave when that is asked for. The future ends if it is out of time to do so.
-    pub fn attend(&self, mail: mpsc::Sender<Mail>) -> Result<impl Future<Output = ()> + use<>> {
-        if self.state() == State::Starting {
-            self.listen_for_a_stop()?;
-        }
+    pub fn attend(&self, mail: mpsc::Sender<Mail>) -> impl Future<Output = ()> + use<> {
         self.set(State::Running);
         let this = self.clone();
-        Ok(async move {
+        async move {
             let lending = async {
                 while !Loan::is_requested(&this.dir) {
                     sleep(GLANCE).await;
@@ -111,14 +118,21 @@ impl Hosting {
                 overstays(&mail).await
             };
             tokio::select! { () = overdue => {}, () = this.reaches(State::OutOfTime) => {} }
-        })
+        }
     }
 
     fn listen_for_a_stop(&self) -> Result<()> {
         let (_outer, this, (ask, mut asked)) = (self.runtime.enter(), self.clone(), mpsc::channel(1));
         let out_of_time = leave_on_request(ask, self.options.leave_with_input)?;
         tokio::spawn(async move {
-            tokio::join!(out_of_time, async { asked.recv().await.map(|_| this.set(State::Leaving)) });
+            let leave = async {
+                asked.recv().await;
+                if timeout(TO_FINISH_STARTING, this.has_started()).await.is_err() {
+                    std::process::exit(TERMINATED);
+                }
+                this.set(State::Leaving);
+            };
+            tokio::join!(out_of_time, leave);
             this.set(State::OutOfTime);
         });
         Ok(())

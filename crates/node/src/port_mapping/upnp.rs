@@ -1,72 +1,106 @@
 //! A mapping by UPnP, from routers that do not simply grant what is asked. Everything here blocks.
 
-use std::net::{SocketAddr, SocketAddrV4};
-use std::sync::mpsc;
+use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use igd_next::PortMappingProtocol::UDP;
-use igd_next::{AddPortError, Gateway, SearchOptions};
+use igd_next::{AddPortError, Gateway};
 
-use super::{LEASE, Lease, Router};
+use super::lease::{Grant, Lease};
+use super::{LEASE, RENEWAL, Router, SecondRouter, search};
 
-/// The search lets a router wait up to three seconds before it answers, and then two pages must be fetched.
-const SEARCH: Duration = Duration::from_secs(5);
 /// The outside ports that are tried, where other machines have taken some.
 const PORTS: usize = 16;
-/// How long a router may hold up the end of the process, for two requests.
-const REMOVAL: Duration = Duration::from_millis(800);
 /// More mappings than a home router holds.
 const MAX_LISTED: u32 = 1024;
 const DESCRIPTION: &str = "Driftmoor";
 
-pub fn map(router: Router) -> Result<Lease> {
-    let mut options = SearchOptions::default();
-    (options.bind_addr, options.broadcast_address) = ((*router.inside.ip(), 0).into(), router.search);
-    (options.timeout, options.allowed_gateway_ips) = (Some(SEARCH), vec![router.gateway.into()]);
-    let gateway = igd_next::search_gateway(options)?;
-    let ip = super::public(gateway.get_external_ip()?)?;
-    for port in (router.outside_port..=u16::MAX).take(PORTS) {
-        let add =
-            |time: Duration| gateway.add_port(UDP, port, router.inside.into(), time.as_secs() as u32, DESCRIPTION);
-        let (added, is_permanent) = match add(LEASE) {
-            Err(AddPortError::OnlyPermanentLeasesSupported) => (add(Duration::ZERO), true),
-            added => (added, false),
-        };
-        if !matches!(added, Err(AddPortError::PortInUse)) {
-            added?;
-            let permanent_at = is_permanent.then_some(gateway);
-            return Ok(Lease { outside: SocketAddr::new(ip, port), time: LEASE, permanent_at });
+/// Asks for `port`, or one soon after it. `held` is this router's last lease.
+pub fn map(router: Router, port: u16, held: Option<&Lease>) -> Result<Lease> {
+    // A router that has rebooted may take its orders at another address.
+    if let Some(Lease { grant: Grant::Upnp { service, .. }, .. }) = held
+        && let Ok(lease) = map_by(service, router, port, held)
+    {
+        return Ok(lease);
+    }
+    let mut failures = Vec::new();
+    for service in search::services(router)? {
+        match map_by(&service, router, port, held) {
+            Ok(lease) => return Ok(lease),
+            Err(error) => failures.push(error),
         }
     }
-    bail!("other machines have taken port {}, and those after it", router.outside_port)
+    // A connection that is not in use has no address, which says nothing of the one that is.
+    let is_unused = |error: &anyhow::Error| error.downcast_ref().is_some_and(|SecondRouter(ip)| ip.is_unspecified());
+    Err(failures.into_iter().min_by_key(is_unused).expect("a search that finds nothing fails"))
 }
 
-/// A mapping that would never lapse, and so is removed when this is dropped.
-pub struct Permanent {
-    pub gateway: Gateway,
-    pub port: u16,
-    pub inside: SocketAddrV4,
-}
-
-impl Drop for Permanent {
-    fn drop(&mut self) {
-        let (gateway, port, inside, (tell, told)) = (self.gateway.clone(), self.port, self.inside, mpsc::channel());
-        let remove = move || is_anothers(&gateway, port, inside) || gateway.remove_port(UDP, port).is_ok();
-        let _ = std::thread::Builder::new().spawn(move || tell.send(remove()));
-        if told.recv_timeout(REMOVAL) != Ok(true) {
-            tracing::info!("the router may go on forwarding UDP port {port} to this machine");
+fn map_by(service: &Gateway, router: Router, first_port: u16, held: Option<&Lease>) -> Result<Lease> {
+    let ip = super::public(service.get_external_ip()?)?;
+    for port in (first_port..=u16::MAX).take(PORTS) {
+        match add(service, port, router.inside) {
+            Ok(is_permanent) => return Ok(granted(service, router, (ip, port), is_permanent)),
+            Err(AddPortError::PortInUse) => {}
+            Err(error) => return Err(error.into()),
         }
+        if let Some(lease) = if_ours(service, router, (ip, port), held.filter(|held| held.outside.port() == port)) {
+            return Ok(lease);
+        }
+    }
+    bail!("other machines have taken port {first_port}, and those after it")
+}
+
+/// Some routers call a port taken even to its holder. Their list says whose it is. Without a list, it is ours while our lease runs.
+fn if_ours(service: &Gateway, router: Router, (ip, port): (IpAddr, u16), held: Option<&Lease>) -> Option<Lease> {
+    let listed = is_listed_as_ours(service, port, router.inside);
+    let kept = |held: &Lease| Lease { outside: SocketAddr::new(ip, port), ..held.clone() };
+    match (listed, held) {
+        (Some(false), _) | (None, None) => None,
+        (_, Some(Lease { grant: Grant::Upnp { is_permanent: true, .. }, .. })) => {
+            Some(granted(service, router, (ip, port), true))
+        }
+        (_, Some(held)) if held.time_left() > LEASE / 2 => Some(kept(held)),
+        (Some(true), _) => {
+            let renewed = service.remove_port(UDP, port).ok().and_then(|()| add(service, port, router.inside).ok());
+            renewed.map(|is_permanent| granted(service, router, (ip, port), is_permanent)).or(held.map(kept))
+        }
+        // It can be had again once it has lapsed, and the router's clock may be a little behind ours.
+        (None, Some(held)) => (held.ends.elapsed() < RENEWAL).then(|| kept(held)),
     }
 }
 
-/// A router that has rebooted may have given our port to another machine. It then refuses to renew ours. Some refuse
-/// any renewal, so their list has the last word.
-fn is_anothers(gateway: &Gateway, port: u16, inside: SocketAddrV4) -> bool {
-    let mut listed = (0..MAX_LISTED).map_while(|index| gateway.get_generic_port_mapping_entry(index).ok());
-    let ours = (port, inside.ip().to_string(), inside.port());
-    matches!(gateway.add_port(UDP, port, inside.into(), 0, DESCRIPTION), Err(AddPortError::PortInUse))
-        && !listed.any(|it| (it.external_port, it.internal_client, it.internal_port) == ours)
+fn granted(service: &Gateway, router: Router, outside: (IpAddr, u16), is_permanent: bool) -> Lease {
+    Lease::new(router, outside.into(), LEASE, Grant::Upnp { service: service.clone(), is_permanent })
+}
+
+/// Says whether the mapping is permanent.
+fn add(service: &Gateway, port: u16, inside: SocketAddrV4) -> Result<bool, AddPortError> {
+    match add_for(LEASE, service, port, inside) {
+        Err(AddPortError::OnlyPermanentLeasesSupported) => {
+            add_for(Duration::ZERO, service, port, inside).map(|()| true)
+        }
+        added => added.map(|()| false),
+    }
+}
+
+fn add_for(time: Duration, service: &Gateway, port: u16, inside: SocketAddrV4) -> Result<(), AddPortError> {
+    service.add_port(UDP, port, inside.into(), time.as_secs() as u32, DESCRIPTION)
+}
+
+/// `None` if the router does not list that port.
+fn is_listed_as_ours(service: &Gateway, port: u16, inside: SocketAddrV4) -> Option<bool> {
+    let mut listed = (0..MAX_LISTED).map_while(|index| service.get_generic_port_mapping_entry(index).ok());
+    let entry = listed.find(|it| (it.external_port, it.protocol) == (port, UDP))?;
+    Some((entry.internal_client, entry.internal_port) == (inside.ip().to_string(), inside.port()))
+}
+
+/// Says whether no mapping of ours is left. A router that has rebooted may have given the port to another machine.
+pub fn remove(service: &Gateway, port: u16, inside: SocketAddrV4, is_permanent: bool) -> bool {
+    let renewed = add_for(if is_permanent { Duration::ZERO } else { LEASE }, service, port, inside);
+    let is_anothers =
+        matches!(renewed, Err(AddPortError::PortInUse)) && is_listed_as_ours(service, port, inside) != Some(true);
+    is_anothers || service.remove_port(UDP, port).is_ok()
 }
 
 #[cfg(test)]
@@ -74,7 +108,8 @@ pub(super) mod tests {
     use std::io::{BufRead, BufReader, Read, Write};
     use std::net::{TcpListener, UdpSocket};
 
-    use super::*;
+    use std::sync::mpsc;
+    use std::time::Duration;
 
     /// Answers a search after `delay`, and a request with the error that `refuses` gives for its body. Returns those bodies.
     pub fn speak_upnp(
@@ -84,7 +119,10 @@ pub(super) mod tests {
     ) -> mpsc::Receiver<String> {
         let (http, (tell, told)) = (TcpListener::bind((ssdp.local_addr().unwrap().ip(), 0)).unwrap(), mpsc::channel());
         std::thread::spawn(move || {
-            let (_, from) = ssdp.recv_from(&mut [0; 512]).unwrap();
+            let mut search = [0; 512];
+            let (len, from) = ssdp.recv_from(&mut search).unwrap();
+            // A search that was passed on names its sender.
+            let from = String::from_utf8_lossy(&search[..len]).parse().unwrap_or(from);
             std::thread::sleep(delay);
             let here = format!("HTTP/1.1 200 OK\r\nLOCATION: http://{}/root\r\n\r\n", http.local_addr().unwrap());
             ssdp.send_to(here.as_bytes(), from).unwrap();
@@ -102,24 +140,18 @@ pub(super) mod tests {
     }
 
     fn page(request: &str, body: &str, error: Option<u16>) -> String {
+        // The first connection is not in use, as on many DSL routers.
         const DEVICE: &str = "<root><device><serviceList><service>\
+            <serviceType>urn:schemas-upnp-org:service:WANPPPConnection:1</serviceType>\
+            <controlURL>unused</controlURL></service><service>\
             <serviceType>urn:schemas-upnp-org:service:WANIPConnection:1</serviceType>\
             <SCPDURL>/actions</SCPDURL><controlURL>/control</controlURL></service></serviceList></device></root>";
-        let action = |name, arguments: &[&str]| {
-            let argument = |name| format!("<argument><name>New{name}</name><direction>in</direction></argument>");
-            let arguments = String::from_iter(arguments.iter().map(argument));
-            format!("<action><name>{name}</name><argumentList>{arguments}</argumentList></action>")
-        };
         let soap = |inner: &str| format!("<Envelope><Body>{inner}</Body></Envelope>");
         match error {
             _ if request.contains("/root") => DEVICE.into(),
-            _ if request.contains("/actions") => format!(
-                "<scpd><actionList>{}{}</actionList></scpd>",
-                action(
-                    "AddPortMapping",
-                    &["ExternalPort", "Protocol", "InternalPort", "InternalClient", "LeaseDuration"]
-                ),
-                action("DeletePortMapping", &["ExternalPort", "Protocol"]),
+            _ if request.contains("/unused") => soap(
+                "<GetExternalIPAddressResponse><NewExternalIPAddress>0.0.0.0</NewExternalIPAddress>\
+                 </GetExternalIPAddressResponse>",
             ),
             Some(code) => soap(&format!(
                 "<Fault><detail><UPnPError><errorCode>{code}</errorCode><errorDescription>No</errorDescription>\

@@ -33,8 +33,11 @@ pub fn describe(status: &Status, silence: Option<Silence>, reader: &Reader) -> S
     let untold = silence.filter(|it| status.waiting.is_empty() && (it.is_at_this_end() || status.hosted.is_empty()));
     sheet.section("", untold.into_iter().flat_map(|it| wrap(&it.sentence(reader))));
 
-    let dht =
-        |answers| if answers { "answers" } else { "DOES NOT ANSWER: friends cannot find a new address through it" };
+    let dht = |answers| match answers {
+        true if status.dht_refuses => "answers, but STORES NOTHING: friends cannot find a new address through it",
+        true => "answers",
+        false => "DOES NOT ANSWER: friends cannot find a new address through it",
+    };
     sheet.section("DHT", status.dht_answers.map(|answers| dht(answers).to_owned()));
 
     let shared = if status.uplink.is_shared { ", filled by something else in this home" } else { "" };

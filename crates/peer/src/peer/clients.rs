@@ -247,6 +247,7 @@ impl Peer {
             go_between: net.me.via.map(|via| via.id),
             mapped: self.mapped,
             dht_answers: self.dht.answers,
+            dht_refuses: self.dht.refuses,
             cell: self.player.cell(),
             contacts: net.overlay.len() as u32,
             contact_addrs: net

@@ -208,8 +208,12 @@ impl Peer {
             Input::DiscoveredInAncestor(found) => {
                 self.announcer.iter_mut().for_each(|it| it.on_discovered(net, &found))
             }
-            Input::DhtRound { answered, sent } => {
-                self.dht = DhtUse { answers: Some(answered), sent: self.dht.sent.saturating_add(sent) }
+            Input::DhtRound { answered, stored, sent } => {
+                self.dht = DhtUse {
+                    answers: Some(answered),
+                    refuses: answered && !stored,
+                    sent: self.dht.sent.saturating_add(sent),
+                }
             }
             Input::Leave if self.course == Course::Running => {
                 self.course = Course::Leaving;

@@ -187,8 +187,9 @@ impl Seat {
         if was != Life::Stopped {
             self.desk.process_stopped();
         }
-        // One that is told to leave before it has set its handlers up simply dies of the signal.
-        let left = was == Life::Leaving && (status.success() || status.signal() == Some(libc::SIGTERM));
+        // One that is told to leave before it has started simply ends, by the signal or as if by it.
+        let is_terminated = status.signal() == Some(libc::SIGTERM) || status.code() == Some(128 + libc::SIGTERM);
+        let left = was == Life::Leaving && (status.success() || is_terminated);
         (was != Life::Stopped && !left).then_some(status)
     }
 

@@ -186,7 +186,10 @@ impl Sim {
         let sought = sought.map(|(all, lost)| [("cells_sought", all as f64), ("cells_not_found", lost as f64)]);
         let lab = lab.into_iter().chain(sought.into_iter().flatten());
         let lab = lab.map(|(name, value)| (name.to_owned(), value)).collect();
-        self.judge.finish(now, Machine { wall_s: began.elapsed().as_secs_f64(), machines: 1, busy, lab, ..Machine::default() })
+        self.judge.finish(
+            now,
+            Machine { wall_s: began.elapsed().as_secs_f64(), machines: 1, busy, lab, ..Machine::default() },
+        )
     }
 
     fn feed(&mut self) {

@@ -214,7 +214,13 @@ pub fn reach(status: &Status, others: &[IpAddr], listen: SocketAddr, reader: &Re
 
 /// Nothing, unless this peer has asked the DHT.
 pub fn dht(status: &Status, reader: &Reader) -> Option<Finding> {
-    let said = if status.dht_answers? {
+    let said = if status.dht_refuses {
+        let advice = format!("Give this peer a host name, with {}.", reader.name(Setting::ADVERTISE));
+        (
+            Notable,
+            format!("It answers, but has not stored this peer's address, so friends cannot find it there. {advice}"),
+        )
+    } else if status.dht_answers? {
         let sent = bytes(status.uplink.sent.get("dht").copied().unwrap_or(0));
         (Fine, format!("It answers, so friends can find this peer at a new address. That has taken about {sent}."))
     } else {
@@ -300,6 +306,7 @@ mod tests {
             lineage: Vec::new(),
             mapped: None,
             dht_answers: None,
+            dht_refuses: false,
             detours: 0,
             narrow_paths: 0,
             cell: None,
