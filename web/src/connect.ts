@@ -1,6 +1,7 @@
 /** Both pages find their peer at their own origin, and their secrets in the address that the peer printed. */
 
 import { Client, Sight } from "@driftmoor/client";
+import { sleeperEvenWhileHidden } from "./game/timer";
 import { askWhetherMovedOn, attend, openSocket, token } from "./tab";
 
 export { launcher, token } from "./tab";
@@ -22,7 +23,7 @@ export function connect(): Client {
     if (failedCalls++ > 0) askWhetherMovedOn(() => client.close());
     return openSocket();
   };
-  const client: Client = new Client({ sight, isListening, open });
+  const client: Client = new Client({ sight, isListening, open, sleep: sleeperEvenWhileHidden() });
   let greeted = client.hello;
   client.on("change", () => {
     if (client.connected) failedCalls = 0;

@@ -240,7 +240,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     tokio::spawn(async move {
         // Whoever gets an answer may take it that the folder holds a world.
         let _ = has_world.wait_for(|has_world| *has_world).await;
-        http::serve(app, served, listener, tabs, mail).await
+        http::serve(app, served, listener, tabs, options.allow_origin.into(), mail).await
     });
     let event_loop = EventLoop::new(peer, clock, udp, disk, log, new_invite).offering(offer);
     tokio::select! {

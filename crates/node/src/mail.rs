@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, OnceLock, PoisonError, Weak};
 use std::task::{Context, Poll, Waker, ready};
 
-use axum::extract::ws::Message;
+use axum::extract::ws::{CloseFrame, Message, close_code};
 use futures_util::{Sink, SinkExt};
 use peer::{ClientId, Input, Peer};
 use protocol::Reply;
@@ -54,16 +54,29 @@ pub struct Outbox {
     writer: Arc<OnceLock<Weak<Mutex<dyn Write + Send>>>>,
     /// Wakes the client's task.
     unsent: Arc<Notify>,
+    last_word: Arc<OnceLock<CloseFrame>>,
 }
 
 /// The way from an outbox to its client. Any thread may use it, and the client's task carries on where one had to stop.
-struct Writer<S> {
+struct Writer<S: Sink<Message> + Unpin> {
     sink: S,
     replies: mpsc::UnboundedReceiver<Queued>,
     /// Of the replies that the sink may still hold.
     room: Vec<OwnedSemaphorePermit>,
     task: Waker,
     has_failed: bool,
+    last_word: Arc<OnceLock<CloseFrame>>,
+}
+
+/// However the client's task ends, the client is told why, if that takes no waiting.
+impl<S: Sink<Message> + Unpin> Drop for Writer<S> {
+    fn drop(&mut self) {
+        let leaving = || CloseFrame { code: close_code::AWAY, reason: "the peer is leaving".into() };
+        let frame = Message::Close(Some(self.last_word.get_or_init(leaving).clone()));
+        if !self.has_failed && matches!(self.poll(), Poll::Ready(Ok(()))) && self.sink.start_send_unpin(frame).is_ok() {
+            let _ = self.sink.poll_flush_unpin(&mut Context::from_waker(&self.task));
+        }
+    }
 }
 
 trait Write {
@@ -107,8 +120,11 @@ pub type Queued = (String, OwnedSemaphorePermit);
 impl Outbox {
     pub fn new(json: Json) -> (Self, mpsc::UnboundedReceiver<Queued>) {
         let (queue, replies) = mpsc::unbounded_channel();
-        let (overflow, writer, unsent) = Default::default();
-        (Self { json, queue, room: Arc::new(Semaphore::new(MAX_BACKLOG)), overflow, writer, unsent }, replies)
+        let (overflow, writer, unsent, last_word) = Default::default();
+        (
+            Self { json, queue, room: Arc::new(Semaphore::new(MAX_BACKLOG)), overflow, writer, unsent, last_word },
+            replies,
+        )
     }
 
     /// It waits here until it is sent. Once one reply has not fitted, none is taken, so that the client never sees a gap.
@@ -142,7 +158,8 @@ impl Outbox {
         replies: mpsc::UnboundedReceiver<Queued>,
     ) {
         let task = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-        let writer = Arc::new(Mutex::new(Writer { sink, replies, room: Vec::new(), task, has_failed: false }));
+        let (room, last_word) = (Vec::new(), self.last_word.clone());
+        let writer = Arc::new(Mutex::new(Writer { sink, replies, room, task, has_failed: false, last_word }));
         let _ = self.writer.set(Arc::downgrade(&writer) as _);
         let mut failure = std::future::poll_fn(|_| {
             let mut writer = writer.lock().unwrap_or_else(PoisonError::into_inner);
@@ -152,6 +169,11 @@ impl Outbox {
         loop {
             tokio::select! { () = &mut failure => return, () = self.unsent.notified() => {} }
         }
+    }
+
+    /// What the close frame is to say, if not that the peer is leaving.
+    pub fn close_with(&self, code: u16, reason: String) {
+        let _ = self.last_word.set(CloseFrame { code, reason: reason.into() });
     }
 
     pub async fn overflowed(&self) {

@@ -40,7 +40,7 @@ pub struct Options {
     #[arg(long, value_name = "WHETHER", ignore_case = true)]
     #[serde(deserialize_with = "chosen")]
     pub lan: Option<Switch>,
-    /// When to ask your router to forward the port, by NAT-PMP or UPnP [default: if-hidden]
+    /// When to ask your router to forward the port, by NAT-PMP, PCP or UPnP [default: if-hidden]
     #[arg(long, value_name = "WHEN", ignore_case = true)]
     #[serde(deserialize_with = "chosen")]
     pub map_port: Option<MapPort>,
@@ -48,6 +48,9 @@ pub struct Options {
     #[arg(long, value_name = "ADDR", value_parser = loopback)]
     #[serde(deserialize_with = "configured_loopback")]
     pub http: Option<SocketAddr>,
+    /// Lets a page at this origin, such as https://tools.example.org, call the client API. It needs the token too. May be repeated
+    #[arg(long, value_name = "ORIGIN")]
+    pub allow_origin: Vec<WebOrigin>,
     /// What others see you as. It counts only when your avatar is born: after that, rename it in the game
     #[arg(long)]
     pub name: Option<String>,
@@ -115,6 +118,7 @@ impl Options {
             lan: self.lan.or(others.lan),
             map_port: self.map_port.or(others.map_port),
             http: self.http.or(others.http),
+            allow_origin: if self.allow_origin.is_empty() { others.allow_origin } else { self.allow_origin },
             name: self.name.or(others.name),
             always_on: self.always_on || others.always_on,
             max_upload: self.max_upload.or(others.max_upload),
@@ -124,6 +128,29 @@ impl Options {
             leave_with_input: self.leave_with_input,
             log_format: self.log_format.or(others.log_format),
         }
+    }
+}
+
+/// As a browser writes it in a request's `Origin`.
+#[derive(Clone, Deserialize)]
+#[serde(try_from = "String")]
+pub struct WebOrigin(pub String);
+
+impl FromStr for WebOrigin {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let page = url::Url::parse(text).ok().filter(|page| ["http", "https"].contains(&page.scheme()));
+        let page = page.ok_or("an origin begins with http:// or https://, as in https://tools.example.org")?;
+        Ok(Self(page.origin().ascii_serialization()))
+    }
+}
+
+impl TryFrom<String> for WebOrigin {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
     }
 }
 

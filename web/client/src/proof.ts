@@ -1,6 +1,6 @@
 /** While a peer is away, any user of the machine can listen on its port. So the token is proven, and never sent. */
 
-import type { Socket } from "./client";
+import type { Socket } from "./core";
 
 type Dial = (url: string, subprotocol: string) => Socket;
 

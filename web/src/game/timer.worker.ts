@@ -1,1 +1,2 @@
-onmessage = ({ data: afterMs }: MessageEvent<number>) => setTimeout(() => postMessage(null), afterMs);
+onmessage = ({ data: { afterMs, id } }: MessageEvent<{ afterMs: number; id?: number }>) =>
+  setTimeout(() => postMessage(id), afterMs);

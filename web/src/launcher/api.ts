@@ -52,6 +52,7 @@ export interface NewWorld {
     | "backup-anyway"
     | "rehearsal"
     | { invite: string }
+    | { "invite-as-newcomer": string }
     | { follow: string }
     | { afresh: string };
   name: string;

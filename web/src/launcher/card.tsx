@@ -46,7 +46,8 @@ export function Card({ world, refresh }: { world: api.World; refresh: () => Prom
     const output = await api.ask(number, "backup");
     const link = document.createElement("a");
     link.href = URL.createObjectURL(await api.download(number));
-    link.download = `${titleOf(world)} ${new Date().toISOString().slice(0, 10)}.driftmoor`;
+    // Swedish writes the local date as year, month and day.
+    link.download = `${titleOf(world)} ${new Date().toLocaleDateString("sv")}.driftmoor`;
     link.click();
     return output;
   }

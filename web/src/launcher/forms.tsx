@@ -2,9 +2,9 @@
 
 import { limits } from "@driftmoor/client";
 import type { ComponentChildren } from "preact";
-import { useLayoutEffect, useRef, useState } from "preact/hooks";
+import { useContext, useLayoutEffect, useRef, useState } from "preact/hooks";
 import * as api from "./api";
-import { Dialog, Failure, Field, titleOf, useWork } from "./parts";
+import { Dialog, Failure, Field, TellLateFailure, titleOf, useWork } from "./parts";
 
 export type Way = "found" | "join" | "backup" | "rehearsal";
 
@@ -71,8 +71,9 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
     await upload();
     const oldKey = async () => (await api.ask(Number(avatar), "key-for-successor")).out;
     const key = avatar === "key" ? String(form.get("key")) : Number(avatar) ? await oldKey() : null;
-    const origin =
-      way === "join" ? { invite: String(form.get("invite")) } : avatar === "new" ? "backup-as-newcomer" : way;
+    const invite = String(form.get("invite"));
+    const joining = avatar === "new" ? { "invite-as-newcomer": invite } : { invite };
+    const origin = way === "join" ? joining : avatar === "new" ? "backup-as-newcomer" : way;
     const file_name = (form.get("backup") as File | null)?.name;
     const settings = way === "rehearsal" ? { ...UNSET, title: "Rehearsal", "map-port": "never" } : settingsIn(form);
     const wanted: api.NewWorld = { origin, name, key, file_name, settings };
@@ -82,7 +83,7 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
       next.current = rejoined ? () => setRejoined(rejoined) : close;
     } catch (error) {
       if (!(error instanceof api.NeedsConsent)) throw error;
-      const agreed = way === "join" ? { follow: String(form.get("invite")) } : "backup-anyway";
+      const agreed = way === "join" ? { follow: invite } : "backup-anyway";
       const go = () => upload().then(() => api.add({ ...wanted, origin: agreed }));
       next.current = () => setChoice({ words: error.message, go });
     }
@@ -120,7 +121,7 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
       <Dialog title="You are in this world already" close={close}>
         <p>
           It is “{titleOf(rejoined)}”. The settings that you chose are saved. You keep your avatar and its name, which
-          you can change in the game.
+          you can change in the game. For a second player on this machine, join again and choose a new avatar.
         </p>
       </Dialog>
     );
@@ -141,6 +142,7 @@ export function NewWorld({ way, worlds, close }: { way: Way; worlds: api.World[]
           <select value={avatar} onChange={({ currentTarget }) => setAvatar(currentTarget.value)}>
             <option value="">Mine, if I played that world here</option>
             {way === "backup" && <option value="new">A new one</option>}
+            {mayRejoin && <option value="new">A new one, for another player on this machine</option>}
             {worlds
               .filter((world) => way === "backup" || !world.has_moved)
               .map((world) => (
@@ -222,13 +224,18 @@ interface FormProps {
 
 function Form({ title, verb, about, close, submit, children }: FormProps) {
   const { busy, error, attempt } = useWork();
+  const tellLate = useContext(TellLateFailure);
   // It may be closed while it is busy, and `close` would then close another.
   const isOpen = useRef(true);
   useLayoutEffect(() => () => void (isOpen.current = false), []);
   function onSubmit(event: SubmitEvent) {
     event.preventDefault();
     const form = new FormData(event.currentTarget as HTMLFormElement);
-    void attempt(() => submit(form).then(() => isOpen.current && close()));
+    const failed = (failure: Error) => {
+      if (isOpen.current) throw failure;
+      tellLate(`${title}: ${failure.message}`);
+    };
+    void attempt(() => submit(form).then(() => isOpen.current && close(), failed));
   }
   return (
     <Dialog title={title} close={close}>

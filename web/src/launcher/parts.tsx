@@ -1,6 +1,6 @@
 /** What the launcher's cards and forms are made of. */
 
-import type { ComponentChildren } from "preact";
+import { type ComponentChildren, createContext } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { World } from "./api";
 
@@ -34,12 +34,21 @@ export function Failure({ words }: { words: string | null }) {
   ) : null;
 }
 
+/** What had the focus before the first of a run of dialogs. A browser gives it back only if a dialog is closed in place. */
+let opener: HTMLElement | undefined;
+
+/** Tells of a failure whose form has been closed meanwhile. */
+export const TellLateFailure = createContext<(words: string) => void>(() => {});
+
 export function Dialog({ title, close, children }: { title: string; close: () => void; children: ComponentChildren }) {
   const dialog = useRef<HTMLDialogElement>(null);
   useLayoutEffect(() => {
+    if (!document.querySelector("dialog[open]") && document.activeElement !== document.body)
+      opener = document.activeElement as HTMLElement;
     dialog.current!.showModal();
     // A second press of the key that opened it must agree to nothing that has yet to be read.
     if (document.activeElement?.matches("button")) dialog.current!.querySelector("h2")!.focus();
+    return () => void setTimeout(() => document.querySelector("dialog[open]") || opener?.focus());
   }, []);
   return (
     <dialog ref={dialog} onClose={close} aria-label={title}>

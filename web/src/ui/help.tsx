@@ -12,7 +12,7 @@ const CONTROLS = [
   ["G, F", "Shape the ground, friends"],
   ["M, L, P", "Map, logbook, paint"],
   ["I, Tab", "Satchel, any button"],
-  ["Enter, Esc", "Chat, close"],
+  ["Enter, Esc", "Chat, leave it or close"],
   ["Wheel, Pinch, Z", "Zoom, overview"],
 ] as const;
 

@@ -23,12 +23,12 @@ export function Author({ player, name }: { player: PeerId | null; name: string }
 }
 
 /** Any one of a crowd can be found, by name or by key. */
-export function useSearch<P extends Person>(people: P[]) {
+export function useSearch<P extends Person>(people: P[], { Row = "li" as "li" | "div", listed = LISTED } = {}) {
   const [typed, setTyped] = useState("");
   const sought = typed.trim().toLowerCase();
   const found = people.filter(({ player, name }) => name.toLowerCase().includes(sought) || player.startsWith(sought));
   const field = (people.length >= SEARCHED_FROM || typed !== "") && (
-    <li key="search" class="search">
+    <Row key="search" class="search">
       <input
         type="search"
         aria-label="Find somebody"
@@ -36,13 +36,13 @@ export function useSearch<P extends Person>(people: P[]) {
         value={typed}
         onInput={({ currentTarget }) => setTyped(currentTarget.value)}
       />
-      {found.length > LISTED && (
+      {found.length > listed && (
         <small>
-          The first {LISTED} of {found.length}
+          The first {listed} of {found.length}
         </small>
       )}
       {found.length === 0 && <small>Nobody here is called that.</small>}
-    </li>
+    </Row>
   );
-  return [found.slice(0, LISTED), field] as const;
+  return [found.slice(0, listed), field] as const;
 }

@@ -15,7 +15,7 @@ import { useRef, useState } from "preact/hooks";
 import { biomeInfo } from "../game/names";
 import { nameOf, withKey } from "../game/people";
 import { kindsOf, type Props, Stacks, Window } from "./parts";
-import { Who } from "./people";
+import { useSearch, Who } from "./people";
 import { portrait } from "./pictures";
 
 /** In a crowd, this many offers are listed at first. */
@@ -56,13 +56,19 @@ export function Trade({ game }: Props) {
       Number(a.offer.to === null && a.slot !== game.me) - Number(b.offer.to === null && b.slot !== game.me) ||
       a.offer.id - b.offer.id,
   );
-  const [rows, section] = useSteadyRows(standing);
+  const [all, section] = useSteadyRows(standing);
+  const here = view.avatars.filter((it, slot): it is Figure => !!it && slot !== game.me);
+  const [found, search] = useSearch(here, { Row: "div", listed: Infinity });
+  const sought = new Set(found.map(({ player }) => player));
+  const isSearching = found.length < here.length;
+  const rows = all.filter(({ slot, figure }) => !isSearching || slot === game.me || sought.has(figure.player));
   return (
     <Window game={game} title="Trade" about="Both sides change hands at once, or neither does.">
-      <Proposal game={game} />
+      <Proposal game={game} found={found} />
       <section class="offers" ref={section}>
         <h3>Offers</h3>
-        {rows.length === 0 && <em>Nobody has an offer for you just now. Make one!</em>}
+        {search}
+        {all.length === 0 && <em>Nobody has an offer for you just now. Make one!</em>}
         {rows.slice(0, listed).map((it) => (
           <Standing key={it.offer.id} game={game} {...it} />
         ))}
@@ -76,14 +82,19 @@ export function Trade({ game }: Props) {
   );
 }
 
-function Proposal({ game }: Props) {
+function Proposal({ game, found }: Props & { found: Figure[] }) {
   const [[give, setGive], [want, setWant]] = [useState<Kind[]>([]), useState<Kind[]>([])];
   const { view } = game.scene;
   const free = game.attempts.freeItems();
   const given = pick(free, { kinds: give, any: 0 });
   const partner = game.panel?.name === "trade" ? game.panel.partner : undefined;
   const others = view.avatars.filter((it, slot) => it && slot !== game.me) as Figure[];
-  const to = others.find(({ player }) => player === partner)?.player ?? null;
+  const chosen = others.find(({ player }) => player === partner);
+  const to = chosen?.player ?? null;
+  const friends = new Set(game.mail.friends.map(({ player }) => player));
+  const choices = (chosen && !found.includes(chosen) ? [chosen, ...found] : found).toSorted(
+    (a, b) => Number(friends.has(b.player)) - Number(friends.has(a.player)),
+  );
   const hasLeft = Boolean(partner) && to === null;
 
   const more = (kinds: Kind[], kind: Kind) => [...kinds, kind].slice(0, limits.MAX_TRADED);
@@ -133,8 +144,9 @@ function Proposal({ game }: Props) {
           >
             <option value="">anybody here</option>
             {hasLeft && <option value={partner}>somebody who has left</option>}
-            {others.map(({ player, name }) => (
+            {choices.map(({ player, name }) => (
               <option key={player} value={player}>
+                {friends.has(player) && "★ "}
                 {withKey({ player, name })}
               </option>
             ))}

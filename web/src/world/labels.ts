@@ -6,7 +6,7 @@ import { nameOf } from "../game/people";
 import { itemPicture } from "../ui/pictures";
 import type { Crowd, Walker } from "./crowd";
 
-/** In a crowd only the nearest are named, and whoever speaks or is pointed at. More could not be read. */
+/** In a crowd only the nearest are named, and friends, and whoever speaks or is pointed at. More could not be read. */
 const [ALL_NAMED_UP_TO, NEAREST, MAX_SPEAKING, MAX_FLOATING] = [24, 8, 5, 12];
 const CHOOSE_EVERY_MS = 300;
 const SPEECH_MS = 6000;
@@ -70,13 +70,16 @@ export class Labels {
     const far = ({ at }: Walker) => (at.x - game.here.x) ** 2 + (at.y - game.here.y) ** 2;
     const nearest = legible(present.sort((a, b) => far(a) - far(b)));
     const speaking = present.filter(({ player }) => this.speech.has(player));
-    const named = new Set([...nearest, ...speaking, this.pointedAt, walkers[game.me ?? -1]]);
+    const friends = new Set(game.mail.friends.map(({ player }) => player));
+    const befriended = present.filter(({ player }) => friends.has(player)).slice(0, ALL_NAMED_UP_TO);
+    const named = new Set([...nearest, ...speaking, ...befriended, this.pointedAt, walkers[game.me ?? -1]]);
     for (const [walker, tag] of this.tags) if (!named.has(walker) && this.tags.delete(walker)) tag.remove();
     for (const walker of named) {
       if (!walker) continue;
       const tag = this.tags.get(walker) ?? this.tag(walker);
       const offer = offerOf(game.scene.view, walkers.indexOf(walker), game.tick);
       tag.classList.toggle("mine", walker.player === game.player);
+      tag.classList.toggle("friend", friends.has(walker.player));
       tag.classList.toggle("offering", !!offer && (offer.to === null || offer.to === game.me));
       const [label, name] = [tag.querySelector("bdi")!, nameOf(walker)];
       if (label.textContent !== name) label.textContent = name;

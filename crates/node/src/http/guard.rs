@@ -1,24 +1,29 @@
 //! Keeping out other users of this machine, and other pages in the player's browser.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
-use axum::extract::Request;
 use axum::extract::ws::{Message, WebSocket};
+use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, StatusCode, Uri, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use client::proof::{CHALLENGE, Challenges, Side};
 
+use crate::options::WebOrigin;
+
 type Verdict = Result<Response, (StatusCode, &'static str)>;
 
 /// `Host` stops a page whose own name has been pointed at loopback, and `Origin` one that calls across origins.
-pub async fn same_origin(request: Request, next: Next) -> Verdict {
+/// Only the client API, and no page or tab, is open to the `allowed` origins.
+pub async fn same_origin(State(allowed): State<Arc<[WebOrigin]>>, request: Request, next: Next) -> Verdict {
     let headers = request.headers();
     let host = headers.get(header::HOST).and_then(|host| host.to_str().ok()).filter(|host| is_loopback(host));
     let host = host.ok_or((StatusCode::FORBIDDEN, "Ask for this page by a loopback address or as localhost.\n"))?;
-    if headers.get(header::ORIGIN).is_some_and(|origin| *origin != format!("http://{host}")) {
-        return Err((StatusCode::FORBIDDEN, "Only the peer's own page may call it.\n"));
+    let is_allowed = |origin: &HeaderValue| request.uri().path() == "/api" && allowed.iter().any(|it| *origin == it.0);
+    if headers.get(header::ORIGIN).is_some_and(|origin| *origin != format!("http://{host}") && !is_allowed(origin)) {
+        return Err((StatusCode::FORBIDDEN, "Only the peer's own page may call it. See --allow-origin.\n"));
     }
     Ok(next.run(request).await)
 }

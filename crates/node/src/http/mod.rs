@@ -25,8 +25,16 @@ use tokio::sync::mpsc;
 
 use crate::App;
 use crate::mail::Mail;
+use crate::options::WebOrigin;
 
-pub async fn serve(app: App, dir: PathBuf, listener: Listener, tabs: Tabs, mail: mpsc::Sender<Mail>) {
+pub async fn serve(
+    app: App,
+    dir: PathBuf,
+    listener: Listener,
+    tabs: Tabs,
+    origins: Arc<[WebOrigin]>,
+    mail: mpsc::Sender<Mail>,
+) {
     let (tabs, clients) = (Arc::new(tabs), Arc::new(Clients::new(app, dir, mail)));
     tokio::spawn(outbox::keep_posting(Arc::downgrade(&tabs), clients.clone()));
     let sockets = |token: &str| {
@@ -43,7 +51,7 @@ pub async fn serve(app: App, dir: PathBuf, listener: Listener, tabs: Tabs, mail:
         .route("/healthz", get(health::healthz))
         .route("/metrics", get(health::metrics))
         .fallback(async move |uri: Uri| page::respond(app, uri.path()))
-        .layer(middleware::from_fn(guard::same_origin))
+        .layer(middleware::from_fn_with_state(origins, guard::same_origin))
         .with_state(clients);
     let service = router.into_make_service_with_connect_info::<Caller>();
     if let Err(error) = axum::serve(listener, service).await {

@@ -1,8 +1,9 @@
 //! The client API's WebSocket: one JSON object a message, each way.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade, close_code};
 use axum::extract::{ConnectInfo, FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
@@ -22,6 +23,8 @@ use crate::mail::Queued;
 
 /// The library clears this much before every read, and most requests are under a hundred bytes.
 const READ_BUFFER: usize = 4 << 10;
+/// Closing a socket with unread bytes resets it, and the client might then never see the close frame.
+const LINGER: Duration = Duration::from_secs(1);
 
 /// A request for a WebSocket, by a caller that has shown the token or offers to prove it.
 pub struct Call {
@@ -89,16 +92,22 @@ pub async fn left(call: Call) -> Response {
 }
 
 async fn talk(socket: WebSocket, (visit, replies): (Visit, UnboundedReceiver<Queued>), json: Json) {
-    let (sink, stream) = socket.split();
+    let (sink, mut stream) = socket.split();
     tokio::select! {
-        () = visit.outbox.serve(sink, replies) => {}
-        () = read(stream, &visit, json) => {}
-        () = visit.outbox.overflowed() => tracing::warn!("disconnected a client that did not read its replies"),
+        () = visit.outbox.serve(sink, replies) => return,
+        read = read(&mut stream, &visit, json) => if read.is_ok() { return },
+        () = visit.outbox.overflowed() => return tracing::warn!("disconnected a client that did not read its replies"),
     }
+    drop(visit);
+    tokio::time::sleep(LINGER).await;
 }
 
-async fn read(mut stream: SplitStream<WebSocket>, visit: &Visit, json: Json) {
-    while let Some(Ok(message)) = stream.next().await {
+async fn read(stream: &mut SplitStream<WebSocket>, visit: &Visit, json: Json) -> Result<(), axum::Error> {
+    while let Some(message) = stream.next().await {
+        let message = message.inspect_err(|_| {
+            let why = format!("a request must be a well-formed message of at most {MAX_REQUEST} bytes");
+            visit.outbox.close_with(close_code::POLICY, why);
+        })?;
         let request = match message {
             Message::Text(text) => (json.read)(&text).map_err(|error| error.to_string()),
             Message::Binary(_) => Err("requests are text messages, not binary ones".to_owned()),
@@ -112,4 +121,5 @@ async fn read(mut stream: SplitStream<WebSocket>, visit: &Visit, json: Json) {
             }
         }
     }
+    Ok(())
 }

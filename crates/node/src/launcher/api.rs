@@ -67,7 +67,7 @@ pub fn router(launcher: Arc<Launcher>) -> Router {
         .route_layer(middleware::from_fn_with_state(launcher.clone(), require_token))
         .route("/api/token", post(redeem))
         .fallback(file)
-        .layer(middleware::from_fn(guard::same_origin))
+        .layer(middleware::from_fn_with_state(Arc::default(), guard::same_origin))
         .with_state(launcher)
 }
 

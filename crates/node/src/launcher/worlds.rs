@@ -101,7 +101,10 @@ enum Origin {
     Invite(String),
     /// The same, from a player who has been shown what its world lacks of one that it succeeds.
     Follow(String),
-    /// The same, but in a new folder even if one has this world and key.
+    /// An invite for another player on this machine, who gets a folder and an avatar of their own.
+    #[serde(rename = "invite-as-newcomer")]
+    InviteAsNewcomer(String),
+    /// As `Invite`, but in a new folder even if one has this world and key.
     Afresh(String),
     /// The backup that was last uploaded.
     Backup,
@@ -211,6 +214,10 @@ impl Launcher {
                     }
                     self.set_aside(number).await?;
                 }
+            }
+            Origin::InviteAsNewcomer(pasted) => {
+                ensure!(!parting::is_for_a_move(pasted), parting::NEEDS_ITS_KEY);
+                command.arg("join").env("DRIFTMOOR_INVITE", pasted.parse::<Invite>()?.to_string());
             }
             Origin::BackupAsNewcomer => _ = command.args(["new", "--from"]).arg(self.upload()),
             Origin::Backup | Origin::BackupAnyway => {

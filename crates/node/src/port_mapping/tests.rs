@@ -1,4 +1,3 @@
-
 use std::net::UdpSocket;
 use std::sync::{Arc, Mutex};
 use std::thread::spawn;

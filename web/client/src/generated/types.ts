@@ -986,6 +986,10 @@ mapped: string | null,
  */
 dht_answers: boolean | null,
 /**
+ * It answered, but stored no record of where this peer is.
+ */
+dht_refuses: boolean,
+/**
  * Where the player is, once known.
  */
 cell: CellId | null,
