@@ -21,7 +21,8 @@ pub async fn same_origin(State(allowed): State<Arc<[WebOrigin]>>, request: Reque
     let headers = request.headers();
     let host = headers.get(header::HOST).and_then(|host| host.to_str().ok()).filter(|host| is_loopback(host));
     let host = host.ok_or((StatusCode::FORBIDDEN, "Ask for this page by a loopback address or as localhost.\n"))?;
-    let is_allowed = |origin: &HeaderValue| request.uri().path() == "/api" && allowed.iter().any(|it| *origin == it.0);
+    let is_api = request.uri().path() == "/api";
+    let is_allowed = |origin: &HeaderValue| is_api && allowed.iter().any(|it| *origin == it.0);
     if headers.get(header::ORIGIN).is_some_and(|origin| *origin != format!("http://{host}") && !is_allowed(origin)) {
         return Err((StatusCode::FORBIDDEN, "Only the peer's own page may call it. See --allow-origin.\n"));
     }
