@@ -1,6 +1,7 @@
 //! Who is who: a peer, and the player at it, are one Ed25519 key.
 
-use std::sync::{Mutex, OnceLock, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
@@ -26,25 +27,59 @@ impl PeerId {
             return true;
         }
         let bound = bind(purpose, message);
-        let claim = Hash::of([self.0, bound, signature.0, signature.1].as_flattened());
+        if STAND_INS_HOLD.load(Ordering::Relaxed) && *signature == self.stand_in(bound) {
+            report(SignatureWork::Checked(Hash(bound).short() ^ Hash(self.0).short()));
+            return true;
+        }
+        let claim = self.claim(bound, signature);
         report(SignatureWork::Checked(claim.short()));
-        let place = || PROVEN[claim.short() as usize % PROVEN.len()].lock().unwrap_or_else(PoisonError::into_inner);
-        if *place() == Some(claim) {
+        if *place_of(claim) == Some(claim) {
             return true;
         }
         let signature = ed25519_dalek::Signature::from_components(signature.0, signature.1);
         let holds = VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(&bound, &signature).is_ok());
         if holds {
-            *place() = Some(claim);
+            *place_of(claim) = Some(claim);
         }
         holds
+    }
+
+    fn claim(&self, bound: [u8; 32], signature: &Signature) -> Hash {
+        Hash::of([self.0, bound, signature.0, signature.1].as_flattened())
+    }
+
+    fn stand_in(&self, bound: [u8; 32]) -> Signature {
+        Signature(bound, self.0)
     }
 }
 
 /// The hashes of claims that were lately found true: key, message and signature together. It changes no answer, only
-/// how long one takes. A peer checks a log's signatures again whenever it wakes the cell, and in a simulation all of a
-/// group or a crowd check the same one. There is room for the few seconds in which a large world does that.
-static PROVEN: [Mutex<Option<Hash>>; 4096] = [const { Mutex::new(None) }; _];
+/// how long one takes. A peer checks a log's signatures again whenever it wakes the cell.
+static PROVEN: OnceLock<Box<[Mutex<Option<Hash>>]>> = OnceLock::new();
+const PROVEN_BY_A_PEER: usize = 4096;
+/// All peers of a simulation share them.
+const PROVEN_BY_A_WORLD: usize = 1 << 17;
+
+fn proven(room: usize) -> &'static [Mutex<Option<Hash>>] {
+    PROVEN.get_or_init(|| (0..room).map(|_| Mutex::default()).collect())
+}
+
+fn place_of(claim: Hash) -> MutexGuard<'static, Option<Hash>> {
+    let proven = proven(PROVEN_BY_A_PEER);
+    proven[claim.short() as usize % proven.len()].lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// How a simulated peer saves its process the work of signatures. A real peer takes no shortcut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortcut {
+    /// Its signatures are real, and are noted as proven when they are made. So only forgeries and old ones are checked.
+    Remember,
+    /// It signs with a stand-in of the same size, which holds for one signer, message and purpose. Anybody could forge
+    /// one, and only a process that has taken this shortcut accepts it.
+    StandIn,
+}
+
+static STAND_INS_HOLD: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy, Debug)]
 pub enum SignatureWork {
@@ -71,11 +106,20 @@ pub struct Signature([u8; 32], [u8; 32]);
 
 /// A peer's private key.
 #[derive(Clone)]
-pub struct Identity(pub(crate) SigningKey);
+pub struct Identity(pub(crate) SigningKey, Option<Shortcut>);
 
 impl Identity {
     pub fn from_secret(secret: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&secret))
+        Self(SigningKey::from_bytes(&secret), None)
+    }
+
+    /// Only for the simulator.
+    pub fn simulated(self, shortcut: Shortcut) -> Self {
+        match shortcut {
+            Shortcut::Remember => _ = proven(PROVEN_BY_A_WORLD),
+            Shortcut::StandIn => STAND_INS_HOLD.store(true, Ordering::Relaxed),
+        }
+        Self(self.0, Some(shortcut))
     }
 
     pub fn secret(&self) -> [u8; 32] {
@@ -89,14 +133,27 @@ impl Identity {
     /// Signs `message`. The signature is good for no other `purpose`.
     pub fn sign(&self, purpose: &str, message: &[u8]) -> Signature {
         report(SignatureWork::Made);
-        let signature = self.0.sign(&bind(purpose, message));
-        Signature(*signature.r_bytes(), *signature.s_bytes())
+        let bound = bind(purpose, message);
+        if self.1 == Some(Shortcut::StandIn) {
+            return self.id().stand_in(bound);
+        }
+        let signature = self.0.sign(&bound);
+        let signature = Signature(*signature.r_bytes(), *signature.s_bytes());
+        if self.1 == Some(Shortcut::Remember) {
+            let claim = self.id().claim(bound, &signature);
+            *place_of(claim) = Some(claim);
+        }
+        signature
     }
 
     /// What only this peer and `other` can work out, by X25519 of their keys. `None` if that is no key that keeps a secret.
     pub fn pair_key(&self, purpose: &str, other: PeerId) -> Option<PairKey> {
         // It takes about as long as checking a signature.
         report(SignatureWork::Checked(Hash::of([self.id().0, other.0].as_flattened()).short()));
+        if self.1 == Some(Shortcut::StandIn) {
+            let pair = [self.id().min(other).0, self.id().max(other).0];
+            return Some(PairKey(bind(purpose, pair.as_flattened())));
+        }
         let other = VerifyingKey::from_bytes(&other.0).ok().filter(|it| !it.is_weak())?;
         Some(PairKey(bind(purpose, other.to_montgomery().mul_clamped(self.0.to_scalar_bytes()).as_bytes())))
     }
@@ -128,6 +185,27 @@ mod tests {
         assert!(!bob.id().signed("trade", b"an axe", &signature));
         assert!(!ada.id().signed("trade", b"a boat", &signature));
         assert!(!ada.id().signed("drop", b"an axe", &signature));
+    }
+
+    #[test]
+    fn a_stand_in_holds_only_in_a_process_that_simulates_and_for_one_claim() {
+        let [ada, bob] = [1, 2].map(|it| Identity::from_secret([it; 32]));
+        let forged = ada.id().stand_in(bind("trade", b"an axe"));
+        assert!(!ada.id().signed("trade", b"an axe", &forged));
+        let ada = ada.simulated(Shortcut::StandIn);
+        let signature = ada.sign("trade", b"an axe");
+        assert!(ada.id().signed("trade", b"an axe", &signature));
+        assert!(!bob.id().signed("trade", b"an axe", &signature));
+        assert!(!ada.id().signed("trade", b"a boat", &signature));
+        assert!(!ada.id().signed("drop", b"an axe", &signature));
+    }
+
+    #[test]
+    fn a_remembered_signature_is_the_real_one() {
+        let ada = Identity::from_secret([4; 32]);
+        let signature = ada.clone().simulated(Shortcut::Remember).sign("trade", b"an axe");
+        assert_eq!(signature, ada.sign("trade", b"an axe"));
+        assert!(!ada.id().signed("trade", b"a boat", &signature));
     }
 
     #[test]

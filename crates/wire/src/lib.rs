@@ -40,7 +40,7 @@ pub use contact::{Contact, Reach, RendezvousPeer, is_local};
 pub use fastrand::Rng;
 pub use host_name::{BadHostName, HostName, NamedPeer};
 pub use ids::{ActionId, CellId, Epoch, Index, MemberId, Tick, Version};
-pub use keys::{Identity, PairKey, PeerId, PlayerId, Signature, SignatureWork, meter_signatures};
+pub use keys::{Identity, PairKey, PeerId, PlayerId, Shortcut, Signature, SignatureWork, meter_signatures};
 pub use lineage::{Branch, Chain, Grant, Lineage, Link, MAX_DEPTH, Screening};
 pub use order::{Charter, Order, OrderTerms, Rank, Recovery, Staff};
 pub use packed::{PackedMap, Spread};

@@ -47,6 +47,9 @@ enum Command {
         /// Run a light model in place of QUIC and TLS [default: true for over 4,000 peers]
         #[arg(long, value_name = "BOOL")]
         model_quic: Option<bool>,
+        /// Sign with Ed25519, and not with a quick stand-in. A run with liars always does
+        #[arg(long)]
+        real_signatures: bool,
         /// Report where the actions' time went. The run itself is the same either way [default: true for up to 10,000 peers]
         #[arg(long, value_name = "BOOL")]
         breakdown: Option<bool>,
@@ -79,10 +82,10 @@ fn main() -> ExitCode {
 /// Says whether everything held.
 fn run(command: Command) -> anyhow::Result<bool> {
     let report = match command {
-        Command::Sim { play, threads, record, seek, model_quic, breakdown } => {
+        Command::Sim { play, threads, record, seek, model_quic, real_signatures, breakdown } => {
             allocator::suit_to_large_worlds();
             rayon::ThreadPoolBuilder::new().num_threads(threads.unwrap_or(0)).build_global()?;
-            simulate(&play, record, breakdown, Options { seek, model_quic, ..Options::default() })?
+            simulate(&play, record, breakdown, Options { seek, model_quic, real_signatures, ..Options::default() })?
         }
         Command::Live(live) => return live.run(),
         Command::Swarm(swarm) => return swarm.run(),

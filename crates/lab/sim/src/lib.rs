@@ -12,6 +12,7 @@
 //!
 //! What is real: every line of the peer, QUIC and its cryptography included, and every byte of its datagrams and
 //! records. What is modelled: links, disks, and in a world of over 4,000 peers, QUIC itself ([`Options::model_quic`]).
+//! So are signatures, unless somebody lies or a script plays ([`Options::real_signatures`]).
 //! What is left out: the time that computing takes, and the bytes of the starting world's pages, which are stand-ins with
 //! a size and a hash.
 

@@ -23,7 +23,7 @@ impl Host {
         let is_founder = matches!(origin, Origin::Found);
         let boot = Boot {
             game: game::guard::guarded(self.guest.as_ref().map_or(self.game, |guest| guest.game)),
-            identity: population.identity(no),
+            identity: population.identity(no).simulated(context.network.shortcut()),
             world: *population.world(),
             addr: address::of(population.addresses(), Endpoint { peer: no, port: self.line.router.port() }),
             name: population.name(no),

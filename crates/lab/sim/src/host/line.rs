@@ -30,7 +30,14 @@ pub struct Network {
     pub addresses: stage::Addresses,
     pub cuts: Cuts,
     pub models_quic: bool,
+    pub models_signatures: bool,
     pub intercept: Option<Intercept>,
+}
+
+impl Network {
+    pub fn shortcut(&self) -> wire::Shortcut {
+        if self.models_signatures { wire::Shortcut::StandIn } else { wire::Shortcut::Remember }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

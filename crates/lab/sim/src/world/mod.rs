@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use judge::{Breakdown, Happening, Judge, Machine, Report, Setup};
 use peer::Origin;
 use rayon::prelude::*;
-use stage::scenario::{Nat, Start};
+use stage::scenario::{Kind, Nat, Start};
 use stage::{Director, FOUNDER, Order, PeerNo, Population, Scenario, StartingWorld, judging};
 use wire::{CellId, Chain, Invite, Lineage, Planted, Time};
 
@@ -37,6 +37,8 @@ const MAX_REAL_QUIC: u32 = 4000;
 pub struct Options {
     /// Whether a light model takes the place of QUIC and TLS. Left out, it goes by the size of the world.
     pub model_quic: Option<bool>,
+    /// Sign with Ed25519, and not with a quick stand-in. A run with liars or a script always does.
+    pub real_signatures: bool,
     /// A bug that every peer has.
     pub planted: Planted,
     /// A folder in which the judge keeps all facts, so that they can be checked again.
@@ -99,6 +101,9 @@ impl Sim {
         sim.engine.network.addresses = sim.population.addresses().clone();
         let is_large = scenario.peers.online > MAX_REAL_QUIC;
         sim.engine.network.models_quic = sim.options.model_quic.unwrap_or(is_large);
+        let has_liars = scenario.events.iter().any(|event| matches!(event.kind, Kind::Lie { .. }));
+        let Options { scripted, real_signatures, .. } = sim.options;
+        sim.engine.network.models_signatures = !(real_signatures || scripted || has_liars);
         sim.make_homes(PeerNo(scenario.peers.online - 1));
         if scenario.world.start == Start::Seeded {
             sim.seed();
@@ -181,6 +186,7 @@ impl Sim {
             ("judge_wall_s_per_simulated_s", pace(judging)),
             ("audit_wall_s", (began.elapsed() - played).as_secs_f64()),
             ("quic_modelled", f64::from(self.engine.network.models_quic)),
+            ("signatures_modelled", f64::from(self.engine.network.models_signatures)),
             ("steps", self.engine.steps() as f64),
         ];
         let sought = sought.map(|(all, lost)| [("cells_sought", all as f64), ("cells_not_found", lost as f64)]);
