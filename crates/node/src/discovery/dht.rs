@@ -38,11 +38,9 @@ const LONGEST_ROUND: Duration = Duration::from_secs(60);
 /// A lookup asks about twenty nodes for the item.
 const MAX_VERSIONS: usize = 64;
 
-/// With their IP and UDP headers: a query, and a write of the record with its key and signature.
-const QUERY_BYTES: u64 = 135;
-const WRITE_BYTES: u64 = RECORD_LEN as u64 + 300;
-/// A record is written to so many of the closest nodes.
-const HOLDERS: u32 = 20;
+/// With their IP and UDP headers: a query with the ping that the crate sends beside it, and a write of the record.
+const QUERY_BYTES: u64 = 234;
+const WRITE_BYTES: u64 = RECORD_LEN as u64 + 270;
 
 pub(super) async fn search(
     listen: SocketAddr,
@@ -165,9 +163,9 @@ impl Rendezvous {
             }
         }
         let outcome = lookup.outcome.recv().await;
-        // A new node looks itself up too, and again once it knows its address.
-        let lookups = if is_new { 2 } else { 1 };
-        self.sent.fetch_add(lookups * u64::from(outcome.queried) * QUERY_BYTES, Ordering::Relaxed);
+        // A new node looks itself up too. Each of the two visits counts half of that.
+        let queries = u64::from(outcome.queried + if is_new { outcome.queried / 2 } else { 0 });
+        self.sent.fetch_add(queries * QUERY_BYTES, Ordering::Relaxed);
         if outcome.valid_responses() == 0 {
             return None;
         }
@@ -180,7 +178,7 @@ impl Rendezvous {
         if is_stale || is_missing {
             // What others say of themselves is better than what we remember of them.
             let record = self.keys.encrypt(&merge([own, named.clone(), contacts.to_vec()]));
-            self.sent.fetch_add(u64::from(outcome.valid_responses().min(HOLDERS)) * WRITE_BYTES, Ordering::Relaxed);
+            self.sent.fetch_add(u64::from(outcome.valid_responses()) * WRITE_BYTES, Ordering::Relaxed);
             let put = node.put_mutable(MutableItem::new(signer, &record, seq.saturating_add(1), None), None).await;
             // After a clash with another writer, the nodes do store records.
             self.is_refused.fetch_or(is_missing && matches!(put, Err(PutMutableError::Query(_))), Ordering::Relaxed);
