@@ -43,6 +43,7 @@ export async function actionsSoFar() {
   const text = `sentinel ${peer.actions.length}`;
   await page.getByLabel("Say something").fill(text);
   await page.keyboard.press("Enter");
+  await page.getByLabel("Say something").blur();
   await expect.poll(() => peer.actions.at(-1)?.action).toEqual({ say: { text } });
   return peer.actions.map(({ action }) => action).filter((action) => !("say" in action));
 }

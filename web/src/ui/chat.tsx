@@ -27,7 +27,7 @@ export function Chat({ game }: Props) {
   const draft = useDraft(game, "chat", limits.MAX_SAY);
   const list = useHeldLines({ game });
   const say = (event: SubmitEvent) => {
-    const isBlank = draft.isBlank;
+    const isBlank = !game.drafts.get("chat").trim();
     draft.submit((text) => game.act({ say: { text } }))(event);
     list.toNewest();
     // Enter on an empty line leaves the chat, as Escape does.
