@@ -89,6 +89,7 @@ Why things are as they are, with the numbers and the wrong guesses.
 - [Whose votes count while a roster changes](roster-ahead.md)
 - [Home routers: calling a peer that lets no stranger in](routers.md)
 - [Routers that do not simply grant a port](port-mapping.md)
+- [Where the time goes, at full size](where-the-time-goes.md)
 - [Believing a new address, a reset and a retry](path-validation.md)
 - [A peer with several addresses](addresses.md)
 - [A path that drops long packets](narrow-paths.md)

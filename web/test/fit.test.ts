@@ -44,7 +44,7 @@ test("chat that is scrolled back holds its place, and says that there are newer 
 });
 
 test("typing on after a line of chat walks nowhere", async () => {
-  await page.keyboard.press("Enter");
+  await page.getByLabel("Say something").focus();
   await page.keyboard.type("hello\nwas that sad\n");
   const said = () => peer.actions.map(({ action }) => action);
   await expect.poll(said).toEqual([{ say: { text: "hello" } }, { say: { text: "was that sad" } }]);
