@@ -23,7 +23,7 @@ const GAME: [&str; 3] = ["rules", "bot", "api"];
 const PLUMBING: [&str; 3] = ["link", "overlay", "group"];
 /// The modules of `peer`, likewise: each may import only those before it.
 const PEER_MODULES: &str = "io sizes placement cell backup figures message lineages net disk authority routes chunks feed \
-    env alarms friends discovery coordinator player host admission inquiries overview cuts stored succession genesis peer \
+    env alarms friends discovery doors coordinator player host admission inquiries overview cuts stored succession genesis peer \
     lies formats";
 /// The floors of `node`, from the ground up. Each module may import only those before it.
 const NODE_FLOORS: [&str; 3] = [

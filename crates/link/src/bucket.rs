@@ -25,6 +25,10 @@ impl Bucket {
         self.empty_at = (self.empty_at.max(now) + cost).min(now + brim);
     }
 
+    pub fn refund(&mut self, cost: Duration) {
+        self.empty_at = self.falls_to(cost);
+    }
+
     pub fn level(&self, now: Time) -> Duration {
         self.empty_at - now
     }

@@ -47,6 +47,8 @@ pub enum Frame {
     Addresses(SocketAddr, Option<SocketAddr>),
     /// "Dial this open peer, so that I can try it as our forwarder." See `forwarders`.
     Meet(RendezvousPeer),
+    /// A visitor has renewed the loan under which its door speaks for it.
+    Loan(wire::Loan),
 }
 
 /// How a peer learns where it is. See `reach`.

@@ -8,7 +8,7 @@
 //!   first to notice raises an [alarm](Links::alarm), and the others check for themselves.
 //! - **Which way?** Where a pair cannot talk, a third peer forwards their datagrams unread (`paths`, `forwarders`), so a peer that only
 //!   we cannot reach is not down. A peer behind a home router finds that out (`reach`), and is called through a rendezvous peer
-//!   while a hole is punched.
+//!   while a hole is punched. One without UDP sends everything through a door (`carrier`).
 //! - **When?** Every byte passes one scheduler, which keeps the home router's queue short and does the waiting here, by
 //!   [`Class`]. Its pace comes from `probing` for the capacity and from watching the `uplink` for a queue. What they find
 //!   is told to others as [`Vitals`], by which duties are given out. So is the [`Location`] that round trips show (`locating`).
@@ -21,6 +21,7 @@
 
 mod api;
 mod bucket;
+mod carrier;
 mod downlink;
 mod families;
 mod forwarders;
@@ -42,6 +43,7 @@ mod trace;
 mod transport;
 mod twins;
 mod uplink;
+mod visitors;
 mod vitals;
 
 use std::collections::VecDeque;
@@ -49,6 +51,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 pub use api::{Class, Condition, Filter, HANDSHAKE_BYTES, Health, MAX_MESSAGE, Output, Stay, Usage, Vitals, is_ping};
+pub use carrier::DoorCall;
 pub use location::Location;
 pub use messages::Care;
 pub use trace::Traced;
@@ -88,6 +91,9 @@ pub struct Links {
     line: Line,
     locating: Locating,
     seeking: Bucket,
+    carrier: carrier::Carrier,
+    /// It runs at a door, under a borrowed key.
+    is_visitor: bool,
     outputs: VecDeque<Output>,
     filter: Option<Filter>,
 }
@@ -110,6 +116,8 @@ impl Links {
             line: Line::default(),
             locating: Locating::default(),
             seeking: Bucket::default(),
+            carrier: carrier::Carrier::new(),
+            is_visitor: identity.lender().is_some(),
             outputs: VecDeque::new(),
             filter: None,
         }
@@ -146,12 +154,18 @@ impl Links {
             self.tend_trial(now);
         }
         if self.probing.wake <= now {
-            self.tend_probing(now);
+            match self.has_own_line() {
+                true => self.tend_probing(now),
+                false => self.probing.wake = Time::NEVER,
+            }
+        }
+        if self.carrier.wake <= now {
+            self.tend_carrier(now);
         }
     }
 
     pub fn next_wake(&self) -> Time {
-        let news = if self.outputs.is_empty() { Time::NEVER } else { Time(0) };
+        let news = if self.outputs.is_empty() { self.carrier.wake } else { Time(0) };
         self.table.next_wake().min(self.transport.next_wake()).min(self.outside.wake).min(self.probing.wake).min(news)
     }
 
@@ -169,6 +183,7 @@ impl Links {
         self.transport.evict_hoarders();
         self.transport.flush(now);
         self.watch_uplink(now);
+        self.load(now);
         self.transport.outgoing.drain(..)
     }
 

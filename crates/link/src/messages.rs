@@ -94,7 +94,11 @@ impl Links {
 
     /// The same. If it is a call for which there is no room, no partner gives way to it, and nobody who `belongs`.
     pub fn receive_among(&mut self, now: Time, from: SocketAddr, datagram: &[u8], belongs: impl Fn(PeerId) -> bool) {
-        self.transport.receive(now, from, datagram);
+        let Some(sender) = self.unload(now, from, datagram) else { return };
+        self.transport.receive(now, sender, datagram);
+        if !self.transport.arrivals.is_empty() {
+            self.carrier.hear(now, from);
+        }
         self.transport.make_room(now, |peer| belongs(peer) || self.table.get(peer).is_some_and(Link::is_known));
         self.transport.evict_hoarders();
         while let Some(arrival) = self.transport.arrivals.pop_front() {
@@ -203,6 +207,7 @@ impl Links {
                 Frame::Trial(trial) if matches!(path, Path::Direct(_)) => self.take_trial(now, slot, trial),
                 Frame::Trial(_) => {}
                 Frame::Addresses(addr, alt) => self.take_addresses(slot, addr, alt),
+                Frame::Loan(loan) => self.transport.renew_loan(from.id, loan),
                 Frame::Meet(forwarder) => _ = self.transport.dial_for(now, from.id, &forwarder.contact()),
             }
         }

@@ -123,7 +123,11 @@ impl Links {
     /// Says where the shell believes that this peer can be reached: at the start, and whenever that changes.
     pub fn listen_at(&mut self, now: Time, addr: SocketAddr) {
         let outside = &mut self.outside;
-        (outside.listening, outside.reach, outside.doubted_at) = (Some(addr), Reach::Unknown, None);
+        outside.listening = Some(addr);
+        if self.transport.doors.own.is_some() {
+            return;
+        }
+        (outside.reach, outside.doubted_at) = (Reach::Unknown, None);
         outside.has_compared = false;
         self.transport.own_addr = Some(addr);
         self.doubt_reach(now);
@@ -162,6 +166,18 @@ impl Links {
         self.move_to(now, self.outside.addr, via);
     }
 
+    /// Says that this peer can be reached only through that door, or with `None` that it has UDP again.
+    pub(crate) fn stand_behind(&mut self, now: Time, door: Option<Contact>) {
+        let outside = &mut self.outside;
+        (outside.step, outside.wake, outside.doubt_due) = (Step::Resting, Time::NEVER, Time::NEVER);
+        (outside.reach, outside.score) = (Reach::Symmetric, HIDDEN);
+        match (door, outside.listening) {
+            (Some(door), _) => self.move_to(now, Some(wire::carried_addr(&self.me.0, 1)), Some(door.into())),
+            (None, Some(addr)) => self.listen_at(now, addr),
+            (None, None) => {}
+        }
+    }
+
     fn move_to(&mut self, now: Time, addr: Option<SocketAddr>, via: Option<RendezvousPeer>) {
         let before = self.own_contact();
         (self.outside.addr, self.outside.via) = (addr, via);
@@ -181,7 +197,7 @@ impl Links {
         let outside = &mut self.outside;
         if let Some(next) = outside.doubted_at.map(|at| at + MIN_DOUBT_GAP).filter(|&next| now < next) {
             (outside.doubt_due, outside.wake) = (next, outside.wake.min(next));
-        } else if outside.listening.is_some() {
+        } else if outside.listening.is_some() && self.transport.doors.own.is_none() {
             (outside.doubted_at, outside.sighting, outside.is_fickle) = (Some(now), None, None);
             outside.score = if outside.reach.is_hidden() { -1 } else { 0 };
             (outside.step, outside.wake, outside.gap) = (Step::Resting, now, FIRST_GAP);

@@ -208,7 +208,8 @@ impl Links {
         let parts = [line.round_trip_ms.unwrap_or(u16::MAX), handicap_ms(reach), disk_ms];
         let remoteness_ms = parts.into_iter().fold(0, u16::saturating_add);
         let (condition, goodbye_rank) = (self.liveness.condition, self.liveness.goodbye_rank);
-        Vitals { condition, goodbye_rank, reach, remoteness_ms, ..line.vitals }
+        let vitals = Vitals { condition, goodbye_rank, reach, remoteness_ms, ..line.vitals };
+        if self.has_own_line() { vitals } else { vitals.with_nothing_to_spare() }
     }
 
     /// Must come before anything is sent.

@@ -57,6 +57,7 @@ pub(crate) enum Record {
     LeftBehind,
     /// The signers whose last rulings this founder has yet to fetch from the root.
     Handovers,
+    Doors,
 }
 
 impl Record {

@@ -39,6 +39,7 @@ mod coordinator;
 pub mod cuts;
 mod discovery;
 mod disk;
+mod doors;
 mod env;
 mod feed;
 mod figures;
@@ -62,14 +63,16 @@ mod sizes;
 pub mod stored;
 pub mod succession;
 
+pub use cell::login_in;
 pub use discovery::{Outlook, SearchSchedule};
 pub use inquiries::Ceilings;
 pub use io::{
     Batch, Boot, ClientId, Counter, Edit, Effect, Falsehood, Falsehoods, Guard, Input, Key, Limits, Mark, Note, Origin,
     Rare, Unreadable,
 };
-pub use link::{MAX_DATAGRAM, Usage};
+pub use link::{DoorCall, MAX_DATAGRAM, Usage};
 pub use message::respell;
 pub use peer::trace::{ActionKey, Gist};
+pub use peer::visitor::visitors_records;
 pub use peer::{Peer, hostile};
 pub use sizes::{LARGE_WORLD, SMALL_WORLD};

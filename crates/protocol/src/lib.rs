@@ -270,6 +270,14 @@ impl<A> Request<A> {
     pub fn act(id: ActionId, action: A, retry: bool) -> Self {
         Self::Act { id, action, retry, nonce: None, cell: None }
     }
+
+    /// That of a question.
+    pub fn tag(&self) -> Option<Tag> {
+        match *self {
+            Self::Subscribe { .. } | Self::Act { .. } => None,
+            Self::Look { tag, .. } | Self::Audit { tag, .. } | Self::Peek { tag, .. } | Self::Mailbox { tag, .. } | Self::Post { tag, .. } | Self::Snapshot { tag, .. } | Self::Changes { tag, .. } | Self::Copy { tag, .. } | Self::Collect { tag, .. } | Self::Read { tag, .. } | Self::Status { tag, .. } | Self::Invite { tag, .. } | Self::Invitations { tag, .. } | Self::Withdraw { tag, .. } | Self::WithdrawLong { tag, .. } | Self::Expel { tag, .. } | Self::Vouch { tag, .. } | Self::Forecast { tag, .. } | Self::Moderate { tag, .. } | Self::Report { tag, .. } | Self::Inbox { tag, .. } | Self::Resolve { tag, .. } | Self::Locate { tag, .. } | Self::Intervene { tag, .. } | Self::DrawKey { tag, .. } | Self::Order { tag, .. } | Self::Publish { tag, .. } | Self::Tables { tag, .. } | Self::Overview { tag, .. } => Some(tag),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, TS)]

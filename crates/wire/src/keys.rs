@@ -1,13 +1,13 @@
 //! Who is who: a peer, and the player at it, are one Ed25519 key.
 
-use std::sync::{Mutex, OnceLock, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use ts_rs::TS;
 
-use crate::Hash;
 use crate::codec::hex_bytes;
+use crate::{Hash, Lender, Loan};
 
 /// A peer's public key.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, TS)]
@@ -69,13 +69,35 @@ fn report(work: SignatureWork) {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signature([u8; 32], [u8; 32]);
 
-/// A peer's private key.
+impl Signature {
+    /// Holds for nothing.
+    pub(crate) const VOID: Self = Self([0; 32], [0; 32]);
+}
+
+/// A peer's private key, or the key that a door has been [lent](Loan) in place of a visitor's.
 #[derive(Clone)]
-pub struct Identity(pub(crate) SigningKey);
+pub struct Identity(pub(crate) SigningKey, pub(crate) Option<Arc<Lender>>);
 
 impl Identity {
     pub fn from_secret(secret: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&secret))
+        Self(SigningKey::from_bytes(&secret), None)
+    }
+
+    /// This key, standing in for the player's. `None` unless the player has lent that to it.
+    pub fn borrowing(self, player: PlayerId, world: Hash, loan: Loan) -> Option<Self> {
+        let is_lent = loan.key == self.id() && loan.is_from(player, world);
+        is_lent.then(|| Self(self.0, Some(Arc::new(Lender::new(player, loan)))))
+    }
+
+    pub fn lender(&self) -> Option<&Lender> {
+        self.1.as_deref()
+    }
+
+    /// The result of some signing or sealing, unless that is void because the lender has yet to answer.
+    pub fn attempt<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
+        let misses = || self.lender().map(Lender::misses);
+        let before = misses();
+        Some(work()).filter(|_| misses() == before)
     }
 
     pub fn secret(&self) -> [u8; 32] {
@@ -83,11 +105,16 @@ impl Identity {
     }
 
     pub fn id(&self) -> PeerId {
-        PeerId(self.0.verifying_key().to_bytes())
+        self.lender().map_or_else(|| PeerId(self.0.verifying_key().to_bytes()), |lender| lender.player)
     }
 
-    /// Signs `message`. The signature is good for no other `purpose`.
+    /// Signs `message`. The signature is good for no other `purpose`. A borrower can only [attempt](Self::attempt) it.
     pub fn sign(&self, purpose: &str, message: &[u8]) -> Signature {
+        self.lender().map_or_else(|| self.sign_with_own_key(purpose, message), |lender| lender.sign(purpose, message))
+    }
+
+    /// The same, but a borrower signs with the lent key.
+    pub fn sign_with_own_key(&self, purpose: &str, message: &[u8]) -> Signature {
         report(SignatureWork::Made);
         let signature = self.0.sign(&bind(purpose, message));
         Signature(*signature.r_bytes(), *signature.s_bytes())

@@ -3,19 +3,24 @@
 //! The nonce is a keyed hash of what is sealed. So nothing random is drawn, and a post that is repeated comes to the same bytes,
 //! by which its mailbox knows it. Nothing but the two keys goes in, so a seal opens on any machine and in any world.
 
+use std::sync::Arc;
+
 use crypto_box::aead::Aead;
 use crypto_box::{PublicKey, SalsaBox, SecretKey};
 use ed25519_dalek::VerifyingKey;
 
-use crate::{Identity, PlayerId, encode};
+use crate::{Data, Identity, Lender, PlayerId, Question, encode};
 
 const NONCE: usize = 24;
 const TAG: usize = 16;
 
 /// One player's end of what it shares with another, or with itself.
-pub struct Seal {
-    cipher: SalsaBox,
-    nonce_key: [u8; 32],
+pub struct Seal(Keys);
+
+enum Keys {
+    Own { cipher: SalsaBox, nonce_key: [u8; 32] },
+    /// The visitor's browser does the work, so its door learns no key.
+    Borrowed { lender: Arc<Lender>, other: PlayerId },
 }
 
 impl Seal {
@@ -25,25 +30,42 @@ impl Seal {
     /// `None` if `other` is no sound key.
     pub fn between(me: &Identity, other: PlayerId) -> Option<Self> {
         let theirs = VerifyingKey::from_bytes(&other.0).ok().filter(|key| !key.is_weak())?;
+        if let Some(lender) = me.1.clone() {
+            return Some(Self(Keys::Borrowed { lender, other }));
+        }
         let theirs = PublicKey::from_bytes(theirs.to_montgomery().to_bytes());
-        Some(Self {
+        Some(Self(Keys::Own {
             cipher: SalsaBox::new(&theirs, &SecretKey::from_bytes(me.0.to_scalar_bytes())),
             nonce_key: blake3::derive_key("driftmoor seal nonce", [me.secret(), other.0].as_flattened()),
-        })
+        }))
     }
 
     /// Equal bytes look equal when sealed only if their `context` is equal too. It is not needed to open them.
     pub fn close(&self, context: &[u8], plain: &[u8]) -> Vec<u8> {
-        let hash = blake3::keyed_hash(&self.nonce_key, &encode(&(context, plain)));
-        let nonce = &hash.as_bytes()[..NONCE];
-        [nonce, &self.cipher.encrypt(nonce.into(), plain).expect("a vector has room for the tag")].concat()
+        match &self.0 {
+            Keys::Own { cipher, nonce_key } => {
+                let hash = blake3::keyed_hash(nonce_key, &encode(&(context, plain)));
+                let nonce = &hash.as_bytes()[..NONCE];
+                [nonce, &cipher.encrypt(nonce.into(), plain).expect("a vector has room for the tag")].concat()
+            }
+            Keys::Borrowed { lender, other } => {
+                lender.ask(Question::Seal { other: *other, context: data(context), plain: data(plain) }).unwrap_or_default()
+            }
+        }
     }
 
     /// `None` if it was altered, or sealed between others.
     pub fn open(&self, sealed: &[u8]) -> Option<Vec<u8>> {
         let (nonce, rest) = sealed.split_at_checked(NONCE)?;
-        self.cipher.decrypt(nonce.into(), rest).ok()
+        match &self.0 {
+            Keys::Own { cipher, .. } => cipher.decrypt(nonce.into(), rest).ok(),
+            Keys::Borrowed { lender, other } => lender.ask(Question::Open { other: *other, sealed: data(sealed) }),
+        }
     }
+}
+
+fn data(bytes: &[u8]) -> Data {
+    Data(bytes.to_vec().into())
 }
 
 #[test]

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::versions::{INVITE_VERSION, INVITE_VERSIONS};
 use crate::{
-    Admission, Ancestor, CellId, Code, Contact, Hash, Lineage, NamedPeer, PeerId, Permit, RulesId, WIRE_VERSION,
-    decode, encode,
+    Admission, Ancestor, CellId, Code, Contact, Door, Hash, Lineage, NamedPeer, PeerId, Permit, RulesId, WIRE_VERSION,
+    decode, decode_head, encode,
 };
 
 /// Begins a secret whose next four bytes are a date, for which invites have no field. That leaves it 192 secret bits.
@@ -129,6 +129,9 @@ pub struct Invite {
     pub names: Vec<NamedPeer>,
     /// A Bloom filter of the expulsions that its maker knew of. It tells an invite that may pardon one from a spare one.
     pub expelled: u64,
+    /// For those without UDP. Only its text has them, behind all that earlier releases wrote: a peer keeps them in its log.
+    #[serde(skip)]
+    pub doors: Vec<Door>,
 }
 
 impl Invite {
@@ -138,7 +141,7 @@ impl Invite {
         let maker = self.contacts.first().map(|old| newer.contacts.iter().find(|it| it.id == old.id).unwrap_or(old));
         let contacts =
             maker.into_iter().chain(newer.contacts.iter().filter(|it| Some(*it) != maker)).copied().collect();
-        Self { contacts, cell: newer.cell, names: newer.names.clone(), ..self }
+        Self { contacts, cell: newer.cell, names: newer.names.clone(), doors: newer.doors.clone(), ..self }
     }
 
     /// Whose home cell has the permit, or is to get it.
@@ -167,12 +170,17 @@ pub enum BadInvite {
 
 const PREFIX: &str = "driftmoor-";
 const CHECKSUM: usize = 4;
+/// The protocol that an invite names if it has doors, since no earlier one can read that.
+const DOORS_VERSION: u16 = 24;
 /// More than the longest long invite. Reading base 58 takes time that grows with the square of the length.
 const MAX_LEN: usize = 20_000;
 
 impl fmt::Display for Invite {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = [&INVITE_VERSION.to_le_bytes(), &encode(self)[..]].concat();
+        let mut bytes = match &self.doors[..] {
+            [] => [&INVITE_VERSION.to_le_bytes(), &encode(self)[..]].concat(),
+            doors => [&DOORS_VERSION.to_le_bytes(), &encode(&(self, doors))[..]].concat(),
+        };
         bytes.extend_from_slice(&Hash::of(&bytes).0[..CHECKSUM]);
         write!(f, "{PREFIX}{}", bs58::encode(bytes).into_string())
     }
@@ -218,8 +226,13 @@ impl Invite {
             invite.world.width > 0
                 && invite.world.contains(invite.cell)
                 && invite.names.iter().all(|named| named.host.is_valid())
+                && invite.doors.iter().all(|door| door.url.is_valid())
         };
-        decode(body).ok().filter(sound).ok_or(BadInvite::Damaged)
+        let read = decode_head::<Self>(body).and_then(|(invite, rest)| match rest {
+            [] => Ok(invite),
+            doors => Ok(Self { doors: decode(doors)?, ..invite }),
+        });
+        read.ok().filter(sound).ok_or(BadInvite::Damaged)
     }
 }
 
@@ -240,6 +253,7 @@ mod tests {
             contacts: vec![inviter],
             names,
             expelled: 0,
+            doors: Vec::new(),
         }
     }
 
@@ -247,6 +261,14 @@ mod tests {
     fn the_formats_of_invites_change_only_with_their_version() {
         let schema = formats::Schema::default().with::<Invite>();
         formats::check!("invite", WIRE_VERSION, format!("{schema}\n{}\nworld {}\n", invite(), invite().world.id()));
+    }
+
+    #[test]
+    fn doors_are_in_an_invites_text_and_change_nothing_that_is_stored() {
+        let door = Door { peer: invite().contacts[0].into(), url: "example.org".parse().unwrap(), is_trusted: true };
+        let with_doors = Invite { doors: vec![door], ..invite() };
+        assert_eq!(encode(&with_doors), encode(&invite()));
+        assert_eq!(with_doors.to_string().parse(), Ok(with_doors));
     }
 
     #[test]

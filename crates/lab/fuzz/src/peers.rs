@@ -44,6 +44,7 @@ pub fn invite() -> Invite {
         contacts: vec![contact(0)],
         names: Vec::new(),
         expelled: 0,
+        doors: Vec::new(),
     }
 }
 

@@ -30,5 +30,5 @@ pub mod trace;
 mod world;
 
 pub use host::{Intercept, Transcript, Verdict};
-pub use loopback::{Folder, Loopback};
+pub use loopback::{Folder, Loopback, Page};
 pub use world::{Options, Sim};

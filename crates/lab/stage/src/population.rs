@@ -219,7 +219,7 @@ impl Population {
         let secrets = &mut Secrets::from_seed(&wire::encode(&(self.scenario.seed, serial)));
         let (code, permit) = Permit::issue(&self.identity(maker.0), maker.1, Terms::default(), secrets);
         let (world, permit) = (self.world, Some(Box::new(permit)));
-        Invite { world, rules: rules::id(), code, permit, cell, contacts, names: Vec::new(), expelled: 0 }
+        Invite { world, rules: rules::id(), code, permit, cell, contacts, names: Vec::new(), doors: Vec::new(), expelled: 0 }
     }
 
     pub fn name(&self, peer: PeerNo) -> String {

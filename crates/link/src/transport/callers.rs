@@ -75,8 +75,10 @@ impl Accounts {
 
     fn admit_dial(&mut self, now: Time, payer: Payer, kbit: u32) -> bool {
         let cost = (time_to_send(DIAL_BYTES, kbit) * DIAL_PARTS).max(LEAST_DIAL);
+        // A peer without UDP needs its door for every dial.
+        let gap = if wire::is_carried(payer.home) { DIAL / FORWARDER_HOMES } else { DIAL };
         self.all_dials.level(now) <= CREDIT
-            && self.dials.entry(payer).or_default().admit(now, DIAL, DIAL_CREDIT)
+            && self.dials.entry(payer).or_default().admit(now, gap, DIAL_CREDIT)
             && self.all_dials.admit(now, cost, CREDIT)
     }
 
@@ -188,9 +190,26 @@ impl Transport {
         else {
             return;
         };
-        if self.has_room_for(self.payer(path)) {
+        if !self.loans.includes(id) && self.has_room_for(self.payer(path)) {
             self.session(id).payer = self.payer(path);
         }
+    }
+
+    /// A door calls for many visitors from one address, so it is charged for them as a forwarder is. Returns whether it can pay.
+    pub(super) fn charge_to_door(&mut self, now: Time, id: SessionId) -> bool {
+        let payer = self.session(id).payer;
+        if payer.is_forwarder || self.session(id).quic.is_dialler() {
+            return true;
+        }
+        let door = Payer { is_forwarder: true, ..payer };
+        if !self.has_room_for(door) || !self.accounts.admit(now, door, true) {
+            return false;
+        }
+        for is_proven in [false, true] {
+            self.accounts.calls.entry((payer, is_proven)).or_default().refund(HANDSHAKE);
+        }
+        self.session(id).payer = door;
+        true
     }
 
     /// Dials somebody at another peer's request, unless that has asked too often. Returns whether there is a session.

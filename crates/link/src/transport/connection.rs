@@ -43,6 +43,11 @@ pub trait Caller: Send + Sync {
 pub trait Connection: Send + Sync {
     fn is_dialler(&self) -> bool;
 
+    /// Once it is open: the loan that the other side has shown, if it is a visitor's peer. Its date has not been checked.
+    fn loan(&self) -> Option<wire::Loan> {
+        None
+    }
+
     /// Returns whether the packet was new, and from the peer. Then [`poll`](Self::poll) until it returns nothing.
     fn receive(&mut self, now: Time, packet: &[u8]) -> bool;
 

@@ -190,6 +190,16 @@ pub enum Item {
     },
     /// The forwarder has dropped a probe for want of room.
     Busy,
+    /// From a peer without UDP to its door: the way to somebody whom it is calling. See [`doors`](super::doors).
+    Introduce(Box<wire::Contact>),
+    /// Between two forwarders, where the first cannot reach the receiver.
+    Onward {
+        from: PeerId,
+        addr: SocketAddr,
+        to: PeerId,
+        class: Class,
+        datagram: Bytes,
+    },
 }
 
 /// Why a datagram is to be forwarded. A forwarder that is short of room begins nothing new, so that what has begun can end.

@@ -1,7 +1,7 @@
 //! Who may connect. Three things are settled inside the ordinary handshake, with no byte or round trip added:
 //!
 //! - **Identity.** Each side's certificate is its raw Ed25519 key (RFC 7250), and a dialler checks that it is the one
-//!   that it dialled.
+//!   that it dialled. A visitor's has a [`Loan`] behind the key, and the lent key signs.
 //! - **The world.** What each side signs is not the TLS transcript but its hash, keyed by the world's secret. Only a
 //!   holder of both the key and the secret can make that signature, and it is good for this one connection. A dial's
 //!   first connection id also carries a tag from the secret, so that a stranger costs no signature and gets no answer.
@@ -23,7 +23,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{AlertDescription, CertificateError, DigitallySignedStruct, Error, SignatureScheme};
-use wire::{Hash, Identity, PeerId, World};
+use wire::{Hash, Identity, Loan, PeerId, World};
 
 use super::datagram::SessionId;
 use super::quic;
@@ -40,6 +40,7 @@ const TAG_BITS: u64 = 0xfff;
 #[derive(Clone)]
 pub struct Credentials {
     identity: Identity,
+    world_id: Hash,
     world_key: [u8; 32],
     /// What nobody else can guess, and a seed repeats: the ids of sessions, and QUIC's own random numbers.
     secrets: blake3::OutputReader,
@@ -50,7 +51,7 @@ impl Credentials {
         let mut secrets = blake3::Hasher::new_derive_key("driftmoor sessions");
         let secrets = secrets.update(&identity.secret()).update(&entropy.to_le_bytes()).finalize_xof();
         let world_key = blake3::derive_key("driftmoor world key", &wire::encode(world));
-        Self { identity: identity.clone(), world_key, secrets }
+        Self { identity: identity.clone(), world_id: world.id(), world_key, secrets }
     }
 
     pub fn draw_session(&mut self) -> SessionId {
@@ -89,14 +90,13 @@ impl Credentials {
             ..provider::default_provider()
         });
         let ours = Arc::new(self.clone());
-        let certificate = [KEY_PREFIX, &self.identity.id().0].concat();
-        let key = Arc::new(CertifiedKey::new(vec![certificate.into()], ours.clone()));
+        let key = Arc::new(OwnKey { credentials: ours.clone(), offered });
 
         let mut dial = rustls::ClientConfig::builder_with_provider(crypto.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(ours.clone())
-            .with_client_cert_resolver(Arc::new(rustls::client::AlwaysResolvesClientRawPublicKeys::new(key.clone())));
+            .with_client_cert_resolver(key.clone());
         dial.alpn_protocols = vec![release.into()];
         dial.enable_sni = false;
         dial.resumption = rustls::client::Resumption::disabled();
@@ -104,7 +104,7 @@ impl Credentials {
         let mut answer = rustls::ServerConfig::builder_with_provider(crypto)
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(ours.clone())
-            .with_cert_resolver(Arc::new(OwnKey { key, offered }));
+            .with_cert_resolver(key);
         answer.alpn_protocols = vec![release.into()];
         answer.send_tls13_tickets = 0;
         answer.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
@@ -128,7 +128,9 @@ impl Credentials {
 
     fn verify(&self, transcript: &[u8], key: &CertificateDer, signed: &DigitallySignedStruct) -> Verdict {
         let signature = wire::decode(signed.signature()).map_err(|_| CertificateError::BadSignature)?;
-        let sound = key_in(key)?.signed(PURPOSE, &self.keyed(transcript), &signature);
+        let (peer, loan) = read(key)?;
+        let sound = loan.is_none_or(|loan| loan.is_from(peer, self.world_id))
+            && loan.map_or(peer, |loan| loan.key).signed(PURPOSE, &self.keyed(transcript), &signature);
         sound.then(HandshakeSignatureValid::assertion).ok_or(CertificateError::BadSignature.into())
     }
 }
@@ -138,10 +140,10 @@ pub fn name_of(peer: PeerId) -> String {
     format!("{}.peer", BASE32_DNSSEC.encode(&peer.0))
 }
 
-/// Who is at the other end of a finished handshake.
-pub fn peer_of(connection: &Connection) -> Option<PeerId> {
+/// Who is at the other end of a finished handshake, and by which loan.
+pub fn peer_of(connection: &Connection) -> Option<(PeerId, Option<Loan>)> {
     let keys = connection.crypto_session().peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?;
-    key_in(keys.first()?).ok()
+    read(keys.first()?).ok()
 }
 
 /// The protocol that the last caller has named. TLS refuses a stranger's without saying which it was.
@@ -156,15 +158,39 @@ impl Offered {
 
 #[derive(Debug)]
 struct OwnKey {
-    key: Arc<CertifiedKey>,
+    credentials: Arc<Credentials>,
     offered: Arc<Offered>,
+}
+
+impl OwnKey {
+    /// Made for each handshake, since a loan is renewed.
+    fn certified(&self) -> Option<Arc<CertifiedKey>> {
+        let identity = &self.credentials.identity;
+        let loan = identity.lender().map(|lender| wire::encode(&lender.loan())).unwrap_or_default();
+        let certificate = [KEY_PREFIX, &identity.id().0, &loan].concat();
+        Some(Arc::new(CertifiedKey::new(vec![certificate.into()], self.credentials.clone())))
+    }
+}
+
+impl rustls::client::ResolvesClientCert for OwnKey {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        self.certified()
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
 }
 
 impl rustls::server::ResolvesServerCert for OwnKey {
     fn resolve(&self, hello: rustls::server::ClientHello) -> Option<Arc<CertifiedKey>> {
         let protocol = hello.alpn().and_then(|mut names| super::releases::protocol_in(names.next()?));
         self.offered.0.store(protocol.unwrap_or(0), Ordering::Relaxed);
-        Some(self.key.clone())
+        self.certified()
     }
 
     fn only_raw_public_keys(&self) -> bool {
@@ -183,8 +209,15 @@ pub fn releases_differ(error: &ConnectionError) -> bool {
 }
 
 fn key_in(certificate: &CertificateDer) -> Result<PeerId, CertificateError> {
-    let key = certificate.strip_prefix(KEY_PREFIX).and_then(|key| key.try_into().ok());
-    key.map(PeerId).ok_or(CertificateError::BadEncoding)
+    Ok(read(certificate)?.0)
+}
+
+fn read(certificate: &CertificateDer) -> Result<(PeerId, Option<Loan>), CertificateError> {
+    match certificate.strip_prefix(KEY_PREFIX).and_then(<[u8]>::split_first_chunk) {
+        Some((&key, [])) => Ok((PeerId(key), None)),
+        Some((&key, loan)) if let Ok(loan) = wire::decode(loan) => Ok((PeerId(key), Some(loan))),
+        _ => Err(CertificateError::BadEncoding),
+    }
 }
 
 impl fmt::Debug for Credentials {
@@ -205,7 +238,7 @@ impl SigningKey for Credentials {
 
 impl Signer for Credentials {
     fn sign(&self, transcript: &[u8]) -> Result<Vec<u8>, Error> {
-        Ok(wire::encode(&self.identity.sign(PURPOSE, &self.keyed(transcript))).into())
+        Ok(wire::encode(&self.identity.sign_with_own_key(PURPOSE, &self.keyed(transcript))).into())
     }
 
     fn scheme(&self) -> SignatureScheme {

@@ -21,10 +21,12 @@ mod callers;
 pub mod connection;
 mod datagram;
 mod dialling;
+mod doors;
 mod fragments;
 mod halves;
 mod handshake;
 pub mod hostile;
+mod loans;
 mod meter;
 mod mtu;
 mod quic;
@@ -135,6 +137,8 @@ pub struct Transport {
     pub dialling: Dialling,
     /// Its family is dialled first.
     pub own_addr: Option<SocketAddr>,
+    pub doors: doors::Doors,
+    pub loans: loans::Loans,
 
     me: PeerId,
     credentials: Credentials,
@@ -188,6 +192,8 @@ impl Transport {
             stray_at: Time(0),
             dialling: Dialling::new(),
             own_addr: None,
+            doors: Default::default(),
+            loans: loans::Loans::new(world),
             me: identity.id(),
             credentials,
             tokens: Tokens::new(identity, world, entropy),
@@ -312,7 +318,9 @@ impl Transport {
         if let (Stage::Handshake(handshake), Some(alt)) = (&mut self.session(id).stage, to.alt) {
             handshake.fallback = Some(Path::Direct(alt.get())).filter(|it| !handshake.ruled_out.contains(it));
         }
-        if let Some(via) = to.via.filter(|via| via.id != to.id && self.dial(now, &via.contact()).is_some()) {
+        if self.doors.own.is_some() {
+            self.try_own_door(now, id, &to);
+        } else if let Some(via) = to.via.filter(|via| via.id != to.id && self.dial(now, &via.contact()).is_some()) {
             self.try_path(now, id, Path::Via(via.id), true);
         }
         id
@@ -439,6 +447,8 @@ impl Transport {
             let idle = self.sessions.values().filter(|it| now - it.heard >= IDLE + SWEEP || is_spent(it));
             idle.map(|session| session.id).collect::<Vec<_>>().into_iter().for_each(|id| _ = self.forget(id));
             self.accounts.forget_the_paid(now);
+            self.end_lapsed_loans();
+            self.doors.sweep(now);
             self.introduced.retain(|_, at| now - *at < HANDSHAKE_TIMEOUT);
             self.holes.retain(|_, began| now - *began < HOLE);
             self.sweep_at = if self.sessions.is_empty() { Time::NEVER } else { now + SWEEP };
@@ -486,6 +496,8 @@ impl Transport {
                 }
                 Item::Witness(Some(peer)) => self.introduced.extend(self.is_dialling(peer).then_some((peer, now))),
                 Item::Busy => self.dialling.struggle(now),
+                Item::Introduce(to) => self.on_introduce(now, from, &to),
+                item @ Item::Onward { .. } => self.on_onward(now, from, item),
                 item => self.forward(now, from, item),
             }
         }
@@ -533,6 +545,8 @@ impl Transport {
                 | Item::Forwarded { .. }
                 | Item::Witness(_)
                 | Item::Busy
+                | Item::Introduce(_)
+                | Item::Onward { .. }
                 | Item::Challenge(_)
                 | Item::Response(_) => {
                     others.push(item);
@@ -616,6 +630,7 @@ impl Transport {
             session.payer = payer;
         }
         self.transfer_charge(id);
+        self.take_loan(now, id)?;
         self.usage.handshakes += 1;
         self.introduced.remove(&peer);
         self.trace.note(|| Traced::Opened(peer));

@@ -128,7 +128,7 @@ impl QuinnConnection {
     fn open(&mut self) -> Option<PeerId> {
         Class::ALL.iter().try_for_each(|_| self.quic.streams().open(Dir::Uni).map(drop))?;
         self.keys = Some([self.key_of(self.quic.side())?, self.key_of(!self.quic.side())?]);
-        handshake::peer_of(&self.quic)
+        Some(handshake::peer_of(&self.quic)?.0)
     }
 
     fn key_of(&self, sender: Side) -> Option<LessSafeKey> {
@@ -141,6 +141,10 @@ impl QuinnConnection {
 impl Connection for QuinnConnection {
     fn is_dialler(&self) -> bool {
         self.quic.side().is_client()
+    }
+
+    fn loan(&self) -> Option<wire::Loan> {
+        handshake::peer_of(&self.quic)?.1
     }
 
     fn receive(&mut self, now: Time, packet: &[u8]) -> bool {

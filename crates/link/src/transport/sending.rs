@@ -29,7 +29,7 @@ const FRAGMENT_AFTER: Duration = Duration::from_millis(800);
 /// Under congestion only its fourth does.
 const FRAGMENT_AT_LAST: Duration = Duration::from_millis(2000);
 /// Partners hear from each other more often than this.
-const IN_TOUCH: Duration = Duration::from_secs(4);
+pub(super) const IN_TOUCH: Duration = Duration::from_secs(4);
 
 /// A datagram, and the way that it is to go.
 pub struct Parcel {
@@ -217,6 +217,11 @@ impl Transport {
         {
             prober.inspect(|&prober| self.queue_item(now, prober, Class::Event, &Item::Busy));
             return self.usage.dropped += 1;
+        }
+        if let Some(next) = self.next_forwarder(now, to) {
+            self.usage.forwarded += datagram.len() as u64;
+            let onward = Item::Onward { from: from.id, addr: from.addr, to, class, datagram };
+            return self.queue_item(now, next, class, &onward);
         }
         if let Purpose::Probe(Some(addr)) | Purpose::Lookup(Some(addr)) = purpose {
             self.dial_for(now, from.id, &Contact::new(to, addr));

@@ -30,6 +30,7 @@ fn invite_to_nowhere(socket: &UdpSocket) -> String {
         contacts: vec![inviter],
         names: Vec::new(),
         expelled: 0,
+        doors: Vec::new(),
     }
     .to_string()
 }

@@ -106,6 +106,10 @@ pub(crate) fn has_standing(net: &Net, host: &Host, from: PeerId, message: &Messa
 /// Whether the routing table may have this peer. If it would like to and cannot tell, the peer is asked.
 pub(crate) fn is_trusted(net: &mut Net, contact: Contact) -> bool {
     let is_admitted = net.lineages.is_admitted(contact.id);
+    // A visitor hosts nothing, and is gone with its page.
+    if net.links.lent_key(contact.id).is_some() {
+        return false;
+    }
     net.links.set_admitted(contact.id, is_admitted);
     if !is_admitted && net.overlay.has_place_for(contact) {
         net.ask_lineage(&contact);

@@ -9,6 +9,8 @@ use super::{Command, Fact, FencingToken, Login, RECORDED_ACTIONS, RequestKey, Se
 use crate::sizes::CROWD;
 
 const PURPOSE: &str = "driftmoor consent";
+/// A visitor's page signs only for this purpose, and so no action. The login's number comes first, for the page to read.
+const LENT_LOGIN: &str = "driftmoor lent login";
 /// Players who may leave a crowd while an action waits for its entry. If more do, it is sent again.
 const LEAVERS: usize = 4;
 
@@ -27,11 +29,35 @@ impl Consent<'_> {
     pub const ASTRAY: Hash = Hash([0; 32]);
 
     pub fn sign(&self, world: &World, player: &Identity) -> Signature {
-        player.sign(PURPOSE, &encode(&(world, self)))
+        let (purpose, text) = self.text(world);
+        match self {
+            Self::Login(_) | Self::Start(..) => player.sign(purpose, &text),
+            Self::Action(..) | Self::UnorderedAction(..) => player.sign_with_own_key(purpose, &text),
+        }
     }
 
-    fn is_given(&self, world: &World, player: PlayerId, signature: &Signature) -> bool {
-        player.signed(PURPOSE, &encode(&(world, self)), signature)
+    fn is_given(&self, world: &World, signer: PlayerId, signature: &Signature) -> bool {
+        let (purpose, text) = self.text(world);
+        signer.signed(purpose, &text, signature)
+    }
+
+    fn text(&self, world: &World) -> (&'static str, wire::Bytes) {
+        match self {
+            Self::Login(login) | Self::Start(login, _) if login.lent.is_some() => {
+                (LENT_LOGIN, encode(&(login.number.to_le_bytes(), world, self)))
+            }
+            _ => (PURPOSE, encode(&(world, self))),
+        }
+    }
+}
+
+/// The number of the login that a visitor's page is asked to sign, if it is asked that.
+pub fn login_in(question: &wire::Question) -> Option<u32> {
+    match question {
+        wire::Question::Sign { purpose, message } if purpose == LENT_LOGIN => {
+            message.0.first_chunk().copied().map(u32::from_le_bytes)
+        }
+        _ => None,
     }
 }
 
@@ -66,12 +92,13 @@ impl State {
         };
         let signed = |token, key, sequence: Option<Sequence>, action: Hash, signature| {
             of_action(token, key, &|player| {
-                let login = self.sessions[&player].1.login.number;
+                let login = self.sessions[&player].1.login;
+                let (signer, login) = (login.signer(player), login.number);
                 let consent = match sequence {
                     Some(sequence) => Consent::Action(self.id(), login, key, sequence, action),
                     None => Consent::UnorderedAction(self.id(), login, key, action),
                 };
-                consent.is_given(world, player, signature)
+                consent.is_given(world, signer, signature)
             })
         };
         let of_session = |consent: Consent, player: wire::Contact, asked, signature| {
@@ -119,7 +146,7 @@ mod tests {
     use super::*;
 
     const HERE: CellId = CellId(0);
-    const LOGIN: Login = Login { number: 1, nonce: [0; 8] };
+    const LOGIN: Login = Login::new(1, [0; 8]);
 
     fn world() -> World {
         World { admission: wire::Admission::Relaxed, ..World::new([1; 32], 1, 1) }
@@ -164,6 +191,30 @@ mod tests {
         let mut state = cell_of(1);
         register(&mut state, 1, 0);
         assert_eq!(Vec::from_iter(state.homed.into_keys()), [key(0).id()]);
+    }
+
+    #[test]
+    fn a_door_acts_only_under_the_login_that_its_visitor_has_signed_for_it() {
+        let (mut state, action, door) = (cell_of(1), Action::Gather { node: None }, key(7));
+        let log_in = |state: &mut State, login, signer: &Identity| {
+            let signature = Box::new(Consent::Login(login).sign(&world(), signer));
+            let (player, out) = (Contact::new(key(0).id(), NOWHERE), &mut Applied::default());
+            let setting = &mut Setting { world: &world(), planted: Planted::default(), epoch: Epoch(1), out };
+            state.obey(setting, Command::Login { player, login, asked: 1, signature });
+        };
+        let door_acts = |state: &State| {
+            let login = state.session(key(0).id()).unwrap().1.login.number;
+            counts(state, (1, 1), &action, |it, hash| Some(Consent::Action(HERE, login, it, nth(1), hash).sign(&world(), &door)))
+        };
+        let lent = |number| Login { lent: Some(door.id()), ..Login::new(number, [0; 8]) };
+        log_in(&mut state, lent(2), &door);
+        assert!(!door_acts(&state));
+        log_in(&mut state, lent(2), &key(0));
+        assert!(door_acts(&state));
+        log_in(&mut state, Login::new(3, [0; 8]), &key(0));
+        log_in(&mut state, lent(2), &key(0));
+        log_in(&mut state, lent(4), &door);
+        assert!(!door_acts(&state));
     }
 
     #[test]

@@ -6,14 +6,10 @@ use protocol::{Outcome, Refusal};
 use serde::{Deserialize, Serialize};
 use wire::{ActionId, Bytes, RendezvousPeer, World, encode};
 
-use super::{Fingerprint, Ordinal, RequestKey};
+use super::{Fingerprint, Login, Ordinal, RequestKey};
 
 /// How many outcomes an avatar remembers. They cross every border with it, at about two dozen bytes each.
 pub(crate) const RECORDED_ACTIONS: usize = 40;
-
-/// By how much one login's number may exceed the last. A player takes its number from a coordinator, and one that was talked into the
-/// highest could never log in again.
-const MAX_LOGIN_STEP: u32 = 1 << 10;
 
 /// The purpose under which an earlier release signed some actions.
 pub(crate) const SIGNED_ACTION: &str = "driftmoor action";
@@ -30,25 +26,6 @@ impl FencingToken {
     pub fn advance(&mut self) -> Self {
         self.0 = self.0.wrapping_add(1);
         *self
-    }
-}
-
-/// One run of a player's peer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Login {
-    pub number: u32,
-    /// Tells apart two runs that chose the same number.
-    pub nonce: [u8; 8],
-}
-
-impl Login {
-    pub fn fences(self, other: Self) -> bool {
-        self.number >= other.number && self != other
-    }
-
-    /// Whether `other` cannot follow it.
-    pub fn bars(self, other: Self) -> bool {
-        self.fences(other) || other.number.saturating_sub(self.number) > MAX_LOGIN_STEP
     }
 }
 

@@ -184,7 +184,9 @@ impl Inquiries {
         scene.stale.get_or_insert(Staleness::OutOfTouch);
         let Subject::StaleRead(reading) = &inquiry.subject else { return };
         let read = reading.among(game.letters(&scene.private), hashes.unwrap_or_default());
-        scene.private = game.unseal(scene.private, net.me.id, &|sender| wire::Seal::between(&net.identity, sender));
+        let unseal = || game.unseal(scene.private.clone(), net.me.id, &|sender| wire::Seal::between(&net.identity, sender));
+        let Some(private) = net.identity.attempt(unseal) else { return };
+        scene.private = private;
         if player.show_from_afar(net, inquiry.asker(), inquiry.tag, proposals, scene, read) {
             self.open.remove(at);
             return;
@@ -192,6 +194,13 @@ impl Inquiries {
         inquiry.behind += 1;
         if inquiry.behind == 1 {
             (inquiry.next, self.wake) = (net.now, Some(net.now));
+        }
+    }
+
+    /// A visitor's page has answered, perhaps by opening the letters that a stale read had brought.
+    pub fn on_signed(&mut self, now: Time) {
+        for inquiry in self.open.iter_mut().filter(|it| matches!(it.subject, Subject::StaleRead(_))) {
+            (inquiry.next, self.wake) = (now, Some(now));
         }
     }
 

@@ -82,8 +82,11 @@ impl ReadMarks {
                 *last_serial = last_serial.wrapping_add(1);
                 *last_serial
             });
-            let mark = Box::new(player.posting(Mail::read_mark(&env.net.identity, &env.net.world, me, letter)));
-            env.request(tree::home_of(&env.net.world, me), CellRequest::Mail(serial, mark, player.login()));
+            let Net { identity, world, .. } = &env.net;
+            if let Some(mark) = identity.attempt(|| Mail::read_mark(identity, world, me, letter)) {
+                let mark = Box::new(player.posting(mark));
+                env.request(tree::home_of(&env.net.world, me), CellRequest::Mail(serial, mark, player.login()));
+            }
             unsaved.next = now + ASK_AGAIN;
         }
     }

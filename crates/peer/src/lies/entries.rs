@@ -89,7 +89,7 @@ impl Entries {
         {
             self.inflated.push(login.nonce);
             **signature = own_signature(env, Consent::Login(Login::default()));
-            env.net.answer(player, state.id(), Answer::Fenced(Login { number: u32::MAX - 1, nonce: [0; 8] }));
+            env.net.answer(player, state.id(), Answer::Fenced(Login::new(u32::MAX - 1, [0; 8])));
         }
     }
 
@@ -121,7 +121,7 @@ impl Entries {
 
     fn in_the_name_of(&self, env: &mut Env, state: &State, victim: PlayerId, lie: Falsehood) -> Option<Vec<Command>> {
         let ((token, session), player) = state.session(victim).zip(state.contact(victim))?;
-        let last_login = Login { number: u32::MAX, nonce: [0; 8] };
+        let last_login = Login::new(u32::MAX, [0; 8]);
         let key = |id| RequestKey::new(ActionId(id), None, &[]);
         let sequence = Sequence::new(Ordinal(session.decided().0.saturating_add(1)), None);
         let consent = |key, hash| Consent::Action(state.id(), session.login.number, key, sequence, hash);
@@ -157,7 +157,7 @@ impl Entries {
                 return Some((1..=RECORDED_ACTIONS as u64 + 1).map(|nth| abort(key(ID_LIMIT - nth))).collect());
             }
             ForgeLogin => {
-                let login = Login { number: session.login.number.saturating_add(1), nonce: [0; 8] };
+                let login = Login::new(session.login.number.saturating_add(1), [0; 8]);
                 Command::Login {
                     player,
                     login,

@@ -95,6 +95,8 @@ pub(crate) enum Message {
     Signing(CellId, SigningTalk),
     Overview(OverviewTalk),
     Vetting(CellId, VettingTalk),
+    /// Those that the sender knows. If it is one, that comes first.
+    Doors(Vec<wire::Door>),
 }
 
 /// What a sender must have shown for its message to count.
@@ -128,7 +130,7 @@ impl Message {
             Self::Poll(_, PollTalk::Answer(_)) => Needs::Admission,
             Self::Group(..) | Self::Append(..) | Self::Answer(..) | Self::Deposit { .. } => Needs::Seat,
             Self::Friends { .. } | Self::HostName(_) | Self::Providers(None) | Self::Copies(_) => Needs::Admission,
-            Self::Overview(_) => Needs::Admission,
+            Self::Overview(_) | Self::Doors(_) => Needs::Admission,
             Self::Signing(..) | Self::Vetting(..) => Needs::Seat,
             Self::Request(_, request) => request.needs(),
             Self::Route(_, talk) => match talk {
@@ -238,6 +240,7 @@ impl Message {
             Self::Poll(..)
             | Self::Friends { .. }
             | Self::HostName(_)
+            | Self::Doors(_)
             | Self::Providers(_)
             | Self::Admission(_)
             | Self::Overview(_)

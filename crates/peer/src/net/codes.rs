@@ -6,6 +6,7 @@ use serde::Serialize;
 use wire::{CellId, Map, PairKey, PeerId, encode};
 
 use super::Net;
+use crate::cell::Login;
 use crate::message::Code;
 
 /// Several times the players of the cells in which one peer votes. A key takes as long to derive as a signature to check.
@@ -15,9 +16,10 @@ const MAX_KEYS: usize = 256;
 pub(crate) struct PairKeys(Map<PeerId, Option<PairKey>>);
 
 impl Net {
-    /// By which `player` can tell that this peer has said that of `cell`.
-    pub fn code_for(&mut self, player: PeerId, cell: CellId, said: &impl Serialize) -> Option<Code> {
-        self.code(player, self.me.id, cell, said)
+    /// By which `player` can tell that this peer has said that of `cell`. A visitor's door has only the key of its `login`.
+    pub fn code_for(&mut self, player: PeerId, login: Option<Login>, cell: CellId, said: &impl Serialize) -> Option<Code> {
+        let key = login.map_or_else(|| self.links.lent_key(player), |login| login.lent);
+        self.code(key.unwrap_or(player), self.me.id, cell, said)
     }
 
     pub fn is_code_of(&mut self, voter: PeerId, cell: CellId, said: &impl Serialize, code: Code) -> bool {

@@ -432,6 +432,7 @@ fn class_of(message: &Message) -> Class {
         Message::Request(..) | Message::Answer(..) | Message::Route(..) => Class::Event,
         Message::Feed(..) | Message::Compare(..) => Class::Event,
         Message::Chunk(_, ChunkTalk::Have) | Message::Providers(Some(_)) => Class::Repair,
+        Message::Doors(_) => Class::Lookup,
         Message::Overlay(_) | Message::HostName(_) | Message::Seat(_, SeatTalk::PollCandidate { .. }) => Class::Lookup,
         // Recruiting is how a coordinator that is overloaded gets relief.
         Message::Seat(..) | Message::Offer(..) => Class::Commit,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use group::Standing;
 use link::Condition;
 use overlay::Key;
-use wire::{PeerId, Reach, Time};
+use wire::{Contact, PeerId, Reach, Time};
 
 use super::Net;
 
@@ -31,6 +31,8 @@ pub(crate) struct RendezvousPeers {
     /// The one of them that was chosen for being near.
     near: Option<PeerId>,
     next_look: Time,
+    /// A visitor's, which is the only one that it needs.
+    pub door: Option<Contact>,
 }
 
 impl RendezvousPeers {
@@ -40,6 +42,9 @@ impl RendezvousPeers {
 
     pub fn tend(&mut self, net: &mut Net) {
         let reach = net.links.own_vitals().reach;
+        if let Some(door) = self.door.or(net.links.own_door()) {
+            return self.hold_only(net, door, reach.is_hidden());
+        }
         // After a restart others call by the contact that they remember, before we have found out whether we still need it.
         // Among a few, all are partners anyway.
         let is_hidden = reach.is_hidden();
@@ -80,6 +85,20 @@ impl RendezvousPeers {
         }
         let via = best.and_then(|&peer| net.links.contact(peer));
         net.links.set_rendezvous_peer(net.now, via.map(Into::into));
+    }
+
+    fn hold_only(&mut self, net: &mut Net, door: Contact, is_hidden: bool) {
+        let wanted = Vec::from_iter(is_hidden.then_some(door.id));
+        if self.held != wanted {
+            if is_hidden {
+                net.hold(door);
+            }
+            for peer in std::mem::replace(&mut self.held, wanted) {
+                net.release(peer);
+            }
+            self.near = None;
+        }
+        net.links.set_rendezvous_peer(net.now, is_hidden.then(|| door.into()));
     }
 
     fn hold_a_nearer(&mut self, net: &mut Net) -> Option<()> {

@@ -176,7 +176,7 @@ fn cost_of(message: &Message) -> Option<Duration> {
         // A lookup.
         Message::Request(_, CellRequest::Invited(_)) => 2000,
         // A write to the disk.
-        Message::HostName(_) => 1000,
+        Message::HostName(_) | Message::Doors(_) => 1000,
         // Up to half a megabyte to send, or to hash.
         Message::Providers(_) => 2000,
         _ => return None,

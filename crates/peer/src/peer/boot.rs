@@ -16,6 +16,7 @@ use crate::cell::Clocks;
 use crate::chunks::Chunks;
 use crate::discovery::{DhtUse, HostNames};
 use crate::disk::{Disk, Record, Stamp};
+use crate::doors::Doors;
 use crate::env::Env;
 use crate::feed::Feeds;
 use crate::friends::Friends;
@@ -98,6 +99,7 @@ impl Peer {
         // They are on the disk already.
         net.lineages.bans.take_records();
         net.date_bans();
+        net.links.set_date(date);
         let habit = record(Record::Habit).and_then(|habit| decode::<Habit>(habit).ok()).unwrap_or_default().next_run();
         net.links.set_latest_rules(game.id().version);
         net.links.set_stay(habit.stay());
@@ -154,6 +156,7 @@ impl Peer {
         let last_seen = record(Record::LastSeen).filter(|_| host.doubt().max(doubt) <= Some(Doubt::Unproven));
         player.recall(game, last_seen, record(Record::Shown));
         player.recall_position(record(Record::SeenPosition));
+        let doors = Doors::load(&mut env, record(Record::Doors), invite.map_or(&[], |invite| &invite.doors));
         let inquiries = Inquiries::new(&mut env.net);
         let chores_at = now + CHORES * rng.u32(..100) / 100;
         let announcer = Announcer::load(&env.net, game.base(), record(Record::Announcements));
@@ -166,6 +169,8 @@ impl Peer {
             approval_request: Default::default(),
             friends,
             host_names,
+            doors,
+            visitor: None,
             announcer,
             successors: Heard::load(&world, record(Record::Successors), record(Record::Announcements)),
             allowances: Allowances::default(),
@@ -190,7 +195,7 @@ impl Peer {
             saved_contacts: 0,
             saved_addresses: 0,
             was_hidden,
-            is_visitor: false,
+            only_collects: false,
             course: Course::Running,
             unsynced: Vec::new(),
         };

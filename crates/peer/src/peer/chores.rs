@@ -26,6 +26,7 @@ impl Peer {
         self.tend_bans();
         self.overviews.forget_old_sums(self.env.net.now);
         let Env { net, disk, chunks, feeds, routes, .. } = &mut self.env;
+        net.links.set_date(net.date());
         self.allowances.forget_the_paid(net.now);
         if !self.player.is_arriving(net.now) {
             net.overlay.resume_join(net.now);
@@ -61,6 +62,7 @@ impl Peer {
         self.rounds += 1;
         if self.rounds.is_multiple_of(ROUNDS_A_SAVE) {
             self.host_names.forget_who_was_told();
+            self.doors.forget_who_was_told();
             let Net { lineages, links, overlay, .. } = net;
             lineages.sweep(|peer| links.heard(peer) || overlay.is_in_touch(peer));
         }
@@ -84,7 +86,9 @@ impl Peer {
         self.save_reach();
         self.remember((self.rounds + 1).is_multiple_of(5));
         let name = self.player.name(&self.env);
-        self.friends.tend(&mut self.env, name, self.caught_up_at);
+        if self.visitor.is_none() {
+            self.friends.tend(&mut self.env, name, self.caught_up_at);
+        }
         self.successors.tend(&mut self.env, &self.host);
         self.env.net.ask_for_providers();
         self.host.do_chores(&mut self.env);

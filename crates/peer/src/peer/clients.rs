@@ -188,6 +188,7 @@ impl Peer {
             contacts,
             names,
             expelled: net.lineages.expulsions.filter(),
+            doors: self.doors.for_an_invite(net),
         }
     }
 

@@ -111,6 +111,7 @@ impl Peer {
                 link::Output::Restarted(peer) => {
                     self.env.feeds.on_restart(peer);
                     self.friends.on_restart(peer);
+                    self.doors.on_restart(net, peer);
                     self.successors.on_restart(peer);
                     net.lineages.on_restart(peer);
                     self.host.on_restart(peer);
@@ -171,6 +172,7 @@ impl Peer {
                 // Its last words would put it back into the table.
                 env.net.is_leaving(from.id).then(|| env.net.overlay.lost(from.id));
                 self.host_names.tell(&mut env.net, &from);
+                self.doors.greet(&mut env.net, &from);
                 elsewhere.inspect(|&cell| self.direct_newcomer(from, cell));
             }
             Message::Successor(talk) => self.successors.on_talk(&mut self.env, &self.host, from, talk),
@@ -188,6 +190,7 @@ impl Peer {
             Message::Answer(cell, Answer::Listed(is_listed)) => self.on_listed(cell, is_listed),
             Message::Answer(ROOT, Answer::Order(serial, answer)) => self.on_roots_order(from, serial, *answer),
             Message::HostName(name) => self.host_names.learn(&mut env.disk, NamedPeer { id: from.id, host: name }),
+            Message::Doors(doors) => self.doors.on_told(env, from, doors),
             Message::Order(OrderTalk::Rank(rank)) => env.net.on_rank(&from, rank),
             Message::Order(OrderTalk::Latest(order)) => _ = env.take_order(*order),
             Message::Overview(talk) => self.on_overview_talk(from, talk),

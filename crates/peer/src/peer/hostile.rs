@@ -332,7 +332,7 @@ impl Peer {
                 Message::Answer(cell, Answer::Outcome(key, Outcome::Saved { cell, version: Version(1) }))
             }
             Lie::Overloaded(key) => Message::Answer(cell, Answer::Overloaded(key)),
-            Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login { number: u32::MAX, nonce: [0; 8] })),
+            Lie::Fenced => Message::Answer(cell, Answer::Fenced(Login::new(u32::MAX, [0; 8]))),
             Lie::Forked => Message::Answer(cell, Answer::Forked),
             Lie::TooOld(member) => {
                 let (ancestry, (proof, lacked)) = (crate::message::Ancestry::TooOldToTell, Default::default());
@@ -523,7 +523,7 @@ impl Peer {
                 )
             }
             Demand::SessionRequest(asked) => {
-                let login = Login { number: 1 << 10, nonce: [0; 8] };
+                let login = Login::new(1 << 10, [0; 8]);
                 Message::Request(
                     cell,
                     CellRequest::Enter(Box::new(Entrance {

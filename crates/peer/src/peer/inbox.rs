@@ -52,12 +52,15 @@ impl Peer {
         self.env.net.inbox_cell().unwrap_or(tree::ROOT)
     }
 
-    fn submit(&mut self, asker: Asker, cell: CellId, matter: Matter, nonce: Option<u64>) {
+    pub(super) fn submit(&mut self, asker: Asker, cell: CellId, matter: Matter, nonce: Option<u64>) {
         if wire::encoded_len(&matter) > game::MAX_INTERVENTION {
             return self.decline(asker, format!("that was not sent: it has over {} bytes", game::MAX_INTERVENTION));
         }
-        let request = self.sign_for(cell, matter, nonce);
-        self.ask_cell(asker, cell, request);
+        let (identity, nonce) = (self.env.net.identity.clone(), nonce.unwrap_or_else(|| self.env.net.rng.u64(..)));
+        match identity.attempt(|| self.sign_for(cell, matter.clone(), Some(nonce))) {
+            Some(request) => self.ask_cell(asker, cell, request),
+            None => self.wait_for_the_page(asker, super::visitor::Waiting::Submission(asker, cell, matter, nonce)),
+        }
     }
 
     pub(super) fn sign_for(&mut self, cell: CellId, matter: Matter, nonce: Option<u64>) -> ModerationRequest {

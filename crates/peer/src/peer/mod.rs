@@ -5,6 +5,7 @@ mod boot;
 mod chores;
 mod clients;
 mod dispatch;
+mod doors;
 mod filing;
 #[cfg(test)]
 mod gate_tests;
@@ -27,6 +28,7 @@ mod succession;
 #[cfg(test)]
 pub(crate) mod tests;
 pub(crate) mod trace;
+pub(crate) mod visitor;
 mod waiting;
 
 use std::net::SocketAddr;
@@ -45,6 +47,7 @@ pub(crate) use self::invites::Spared;
 use crate::admission::{Applicant, BanSync, Gate, Gossip};
 use crate::discovery::{self, DhtUse, HostNames};
 use crate::disk::Waiter;
+use crate::doors::Doors;
 use crate::env::Env;
 use crate::friends::Friends;
 use crate::host::Host;
@@ -74,6 +77,8 @@ pub struct Peer {
     friends: Friends,
     status_askers: Vec<waiting::StatusAsker>,
     host_names: HostNames,
+    doors: Doors,
+    visitor: Option<Box<visitor::Visitor>>,
     announcer: Option<Box<Announcer>>,
     successors: Heard,
     allowances: Allowances,
@@ -102,7 +107,7 @@ pub struct Peer {
     /// As the disk has it.
     was_hidden: bool,
     /// See [`Self::only_visit`].
-    is_visitor: bool,
+    only_collects: bool,
     course: Course,
     unsynced: Vec<(Time, Batch)>,
 }
@@ -189,6 +194,7 @@ impl Peer {
             Input::PartRead(collector, data) => Host::serve_part(net, *collector, data),
             Input::CopiesRead(holdings) => self.successors.on_copies_read(holdings),
             Input::ClientCame(client) => self.greet(client),
+            Input::Request(client, request) if self.visitor.is_some() => self.on_visitors_request(client, request),
             Input::Request(client, request) => self.on_request(client, request),
             Input::ClientLeft(client) => {
                 self.player.forget(client);

@@ -16,13 +16,16 @@ impl Peer {
     /// Before the first input: it has come only to collect. It takes no seat and does not log in, so its folder can be thrown
     /// away, and another folder of the same key loses nothing by it.
     pub fn only_visit(&mut self) {
-        self.is_visitor = true;
+        self.only_collects = true;
         self.player.stand_by();
     }
 
     pub(super) fn is_concerned_by(&self, message: &Message) -> bool {
         use Message::{Admission, Bans, Chunk, Copies, Friends, Order, Overlay, Route, Successor};
-        !self.is_visitor
+        if self.visitor.is_some() {
+            return super::visitor::concerns_a_visitor(message);
+        }
+        !self.only_collects
             // By these it finds out whether the world still runs.
             || matches!(message, Route(..) | Message::Answer(..))
             || matches!(

@@ -162,7 +162,14 @@ impl Player {
     }
 
     pub(super) fn enter(&mut self, env: &mut Env, cell: CellId) {
-        let start = (!self.logged_in && cell == self.home(env)).then(|| self.beginning.order(env, self.login));
+        let signed = env.net.identity.attempt(|| {
+            let start = (!self.logged_in && cell == self.home(env)).then(|| self.beginning.order(env, self.login));
+            (start, Consent::Login(self.login).sign(&env.net.world, &env.net.identity))
+        });
+        let Some((start, signature)) = signed else {
+            self.awaits_signature = true;
+            return env.routes.warm(&mut env.net, cell);
+        };
         let vitals = env.net.links.own_vitals();
         let (perch, config) =
             (env.feeds.perch(cell), env.routes.vouched(env.net.now, cell).map_or(Index(0), |hint| hint.config));
@@ -173,7 +180,6 @@ impl Player {
         // Only a call or an assignment tells the feed whose batches to believe.
         let is_called = env.routes.hint(cell).is_some_and(|hint| env.feeds.believes_coordinator_of(cell, hint));
         let fresh_at = shown.filter(is_fresh).filter(|_| env.routes.is_in_a_crowd() && is_called).map(|it| it.version);
-        let signature = Consent::Login(self.login).sign(&env.net.world, &env.net.identity);
         let entrance = Entrance {
             login: self.login,
             signature,

@@ -36,6 +36,7 @@ impl Sharing {
                 | Record::Permits
                 | Record::LeftBehind
                 | Record::Handovers
+                | Record::Doors
                 | Record::Habit
                 | Record::Hidden,
             ) => Self::Dropped,

@@ -3,6 +3,7 @@
 //! A [`Sim`](crate::Sim) draws its own keys and addresses, has one world, and its judge must see that from the beginning. This is
 //! for what it cannot run: worlds that an earlier release stored, and successors.
 
+mod doors;
 mod succession;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,6 +14,8 @@ use api::{Outcome, Reply, Request, Scene, Status};
 use peer::{Boot, ClientId, Edit, Effect, Guard, Input, Key, Origin, Peer};
 use rules::Action;
 use wire::{ActionId, Blob, Bytes, Contact, Hash, Identity, Invite, Planted, PlayerId, Time, World};
+
+pub use self::doors::Page;
 
 const CLIENT: ClientId = ClientId(1);
 /// Of a datagram, and of anything that a disk does.
@@ -67,6 +70,9 @@ struct Machine {
     replies: Vec<Reply>,
     is_online: bool,
     deaf_to: Option<usize>,
+    is_door: bool,
+    has_udp: bool,
+    page: Option<Page>,
 }
 
 impl Machine {
@@ -79,6 +85,9 @@ impl Machine {
             replies: Vec::new(),
             is_online: true,
             deaf_to: None,
+            is_door: false,
+            has_udp: true,
+            page: None,
         }
     }
 
@@ -160,7 +169,8 @@ impl Loopback {
     }
 
     fn boot(&mut self, peer: usize, origin: Origin) {
-        let Folder { game, identity, world, addr, records, chunks, guard, .. } = self.folder(peer).clone();
+        let identity = self.key_to_run(peer);
+        let Folder { game, world, addr, records, chunks, guard, .. } = self.folder(peer).clone();
         let boot = Boot {
             game,
             identity,
@@ -179,6 +189,7 @@ impl Loopback {
         let process = self.machines[peer].process.insert(Peer::boot(self.now, boot).expect("the folder opens"));
         process.allow_stand_ins();
         is_always_on.then(|| process.set_always_on());
+        self.set_up_doors(peer);
         self.step(peer, Some(Delivery::Input(Input::ClientCame(CLIENT))));
         self.request(peer, Request::Subscribe { resume: None, seen: Vec::new() });
     }
@@ -260,6 +271,7 @@ impl Loopback {
     }
 
     fn step(&mut self, peer: usize, delivery: Option<Delivery>) {
+        let date = self.date().as_secs() as u32;
         let (machine, mut effects) = (&mut self.machines[peer], Vec::new());
         let Some(process) = &mut machine.process else { return };
         crate::trace::enter(self.now, stage::PeerNo(peer as u32));
@@ -269,16 +281,14 @@ impl Loopback {
             None => {}
         }
         process.flush(self.now, &mut effects);
+        let (key, world) = (&machine.folder.identity, &machine.folder.world);
+        while machine.page.as_mut().is_some_and(|page| page.attend(process, (self.now, date), key, world.id())) {
+            process.flush(self.now, &mut effects);
+        }
         machine.wake = process.next_wake().max(Time(self.now.0 + 1));
-        let from = machine.folder.addr;
         for effect in effects {
             let delivery = match effect {
-                Effect::Transmit { to, datagram } => self
-                    .machines
-                    .iter()
-                    .position(|it| it.folder.addr == to && it.is_online && self.machines[peer].is_online)
-                    .filter(|&to| self.machines[to].deaf_to != Some(peer))
-                    .zip(Some(Delivery::Datagram(from, datagram))),
+                Effect::Transmit { to, datagram } => self.route(peer, to, datagram),
                 effect => self.machines[peer].carry_out(effect).map(|input| (peer, Delivery::Input(input))),
             };
             self.under_way.extend(delivery.map(|(to, delivery)| (self.now + DELAY, to, delivery)));

@@ -101,7 +101,7 @@ impl Play {
             (65..75, Some(at)) => {
                 let number = self.logins.get_mut(&me).unwrap();
                 *number += self.rng.u32(..2);
-                let login = Login { number: *number, nonce: [0; 8] };
+                let login = Login::new(*number, [0; 8]);
                 (at, vec![Command::OldLogin { player: contact, login, asked: 1 }])
             }
             (75..110, _) => {
@@ -134,7 +134,7 @@ impl Play {
         let start = Start { name: draw::text(&mut self.rng), cell, beside: Some(self.keys[0].id()) };
         (
             self.home_of(player.id),
-            vec![Command::OldRegister { player, login: Login { number: 1, nonce: [0; 8] }, start }],
+            vec![Command::OldRegister { player, login: Login::new(1, [0; 8]), start }],
         )
     }
 

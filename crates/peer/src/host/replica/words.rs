@@ -84,15 +84,16 @@ impl Replica {
         players.sort_unstable();
         players.dedup();
         let events = state.events();
-        let code_for = |player| Some((KeyTag::of(player), env.net.code_for(player, cell, &events)?));
+        let code_for = |player| Some((KeyTag::of(player), env.net.code_for(player, state.last_session(player).map(|it| it.login), cell, &events)?));
         Some(WordTalk::Events(events, players.into_iter().filter_map(code_for).collect()))
     }
 
     /// Returns whether our log has the action as saved.
     fn tell_outcome(&mut self, env: &mut Env, coordinator: &Contact, player: PlayerId, key: RequestKey) -> bool {
-        let outcome = self.logged_state(env).and_then(|state| state.outcome_of(player, key));
+        let Some(state) = self.logged_state(env) else { return false };
+        let (outcome, login) = (state.outcome_of(player, key), state.last_session(player).map(|it| it.login));
         let saved = outcome.filter(|it| matches!(it, Outcome::Saved { .. }));
-        let Some(code) = saved.and_then(|saved| env.net.code_for(player, self.cell, &(key, saved))) else {
+        let Some(code) = saved.and_then(|saved| env.net.code_for(player, login, self.cell, &(key, saved))) else {
             return false;
         };
         self.send_word(&mut env.net, coordinator, WordTalk::Outcome(player, key, code));

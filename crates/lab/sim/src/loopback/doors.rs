@@ -1,0 +1,115 @@
+//! Doors, machines without UDP, and visitors. A WebSocket is as perfect as the rest of the network.
+
+use std::net::SocketAddr;
+
+use peer::Peer;
+use wire::{Bytes, CARRIER, Identity, Loan, Time, carried_addr, is_carried};
+
+use super::{Delivery, Loopback};
+
+/// As long as a page lends for.
+const LOAN_S: u32 = 600;
+
+/// A visitor's browser. Its folder has the lasting key and the invite, and its machine is a process of the door's.
+#[derive(Clone, Default)]
+pub struct Page {
+    pub door: usize,
+    pub memory: Bytes,
+    pub last_login: u32,
+    /// It answers nothing and renews nothing, though its door plays on.
+    pub is_closed: bool,
+    /// The lent key, and until when.
+    pub loan: Option<(wire::PeerId, u32)>,
+}
+
+impl Loopback {
+    /// From its next start on.
+    pub fn make_door(&mut self, peer: usize) {
+        (self.machines[peer].is_always_on, self.machines[peer].is_door) = (true, true);
+    }
+
+    pub fn set_udp(&mut self, peer: usize, passes: bool) {
+        self.machines[peer].has_udp = passes;
+    }
+
+    /// The door that it has a WebSocket to.
+    pub fn door_of(&self, peer: usize) -> Option<usize> {
+        let (call, _) = self.machines[peer].process.as_ref()?.door_call()?;
+        self.everybody().into_iter().find(|&door| self.id(door) == call.door)
+    }
+
+    /// Starts it as a visitor.
+    pub fn visit(&mut self, peer: usize, page: Page) {
+        self.machines[peer].page = Some(page);
+        self.start(&[peer]);
+    }
+
+    pub fn page(&mut self, visitor: usize) -> &mut Page {
+        self.machines[visitor].page.as_mut().expect("it is a visitor")
+    }
+
+    /// The key that a start of this machine runs under.
+    pub(super) fn key_to_run(&mut self, peer: usize) -> Identity {
+        let (until, secret) = (self.date().as_secs() as u32 + LOAN_S, wire::Hash::of(&wire::encode(&(peer, self.now.0))));
+        let machine = &mut self.machines[peer];
+        let (player, world) = (&machine.folder.identity, machine.folder.world.id());
+        let Some(page) = &mut machine.page else { return player.clone() };
+        machine.folder.records = peer::visitors_records(&page.memory).into_iter().collect();
+        let key = Identity::from_secret(secret.0);
+        page.loan = Some((key.id(), until));
+        let loan = Loan::sign(player, world, key.id(), until);
+        key.borrowing(player.id(), world, loan).expect("the loan is sound")
+    }
+
+    /// Between a boot and the first input.
+    pub(super) fn set_up_doors(&mut self, peer: usize) {
+        let page = self.machines[peer].page.as_ref().map(|page| (self.folder(page.door).contact(), page.last_login));
+        let machine = &mut self.machines[peer];
+        let Some(process) = &mut machine.process else { return };
+        if machine.is_door {
+            process.open_door(format!("door{peer}.example.org").parse().expect("it is a name"));
+        }
+        if let Some((door, last_login)) = page {
+            process.enter_by(door, door, last_login);
+        }
+    }
+
+    /// Whose machine a datagram reaches.
+    pub(super) fn route(&self, peer: usize, to: SocketAddr, datagram: Vec<u8>) -> Option<(usize, Delivery)> {
+        let (from, stand_in) = (self.folder(peer).addr, |peer: usize| carried_addr(&[peer as u8], 1));
+        let mut all = self.everybody().into_iter();
+        let (to, from) = match to {
+            CARRIER => (self.door_of(peer)?, stand_in(peer)),
+            _ if is_carried(to) => (all.find(|&it| stand_in(it) == to && self.door_of(it) == Some(peer))?, CARRIER),
+            _ if !self.machines[peer].has_udp => return None,
+            _ => (all.find(|&it| self.folder(it).addr == to && self.machines[it].has_udp && self.machines[it].is_online)?, from),
+        };
+        let passes = self.machines[peer].is_online && self.machines[to].is_online && self.machines[to].deaf_to != Some(peer);
+        passes.then_some((to, Delivery::Datagram(from, datagram)))
+    }
+}
+
+impl Page {
+    /// After a turn of its peer. Returns whether that has been given anything.
+    pub(super) fn attend(&mut self, peer: &mut Peer, (now, date): (Time, u32), key: &Identity, world: wire::Hash) -> bool {
+        let questions = peer.take_questions();
+        if self.is_closed {
+            return false;
+        }
+        self.memory = peer.take_memory().unwrap_or(self.memory.clone());
+        if let Some((lent, until)) = self.loan.as_mut().filter(|(_, until)| date + LOAN_S > until + 60) {
+            *until = date + LOAN_S;
+            return peer.renew_loan(now, Loan::sign(key, world, *lent, *until)) | self.answer(peer, now, key, &questions);
+        }
+        self.answer(peer, now, key, &questions)
+    }
+
+    fn answer(&mut self, peer: &mut Peer, now: Time, key: &Identity, questions: &[wire::Question]) -> bool {
+        if questions.is_empty() {
+            return false;
+        }
+        self.last_login = questions.iter().filter_map(peer::login_in).fold(self.last_login, u32::max);
+        peer.on_answers(now, questions.iter().map(|it| (it.id(), it.answer(key))));
+        true
+    }
+}

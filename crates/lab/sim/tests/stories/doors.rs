@@ -1,0 +1,246 @@
+//! Peers without UDP, and visitors who have only a browser.
+
+use std::time::Duration;
+
+use api::{Outcome, Reply, Request};
+use driftmoor_sim::{Folder, Loopback, Page};
+use rules::{Action, Letter};
+use wire::{ActionId, CellId, Identity, Invite, World};
+
+const ADA: usize = 0;
+const DOORS: [usize; 2] = [1, 2];
+
+fn secs(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+fn folder(key: usize, machine: usize, world: World, invite: Option<Invite>) -> Folder {
+    let (records, chunks, guard) = Default::default();
+    let (identity, addr) = (Identity::from_secret([key as u8; 32]), ([203, 0, 113, machine as u8 + 1], 7470).into());
+    Folder { game: &rules::Driftmoor, identity, world, addr, invite, records, chunks, guard }
+}
+
+/// A machine that has Ada's invite, and has not started.
+fn invited(world: &mut Loopback) -> usize {
+    let wanted = |reply| if let Reply::Invite { invite, .. } = reply { invite.parse().ok() } else { None };
+    let invite = world.ask(ADA, |tag| Request::Invite { tag, options: Default::default() }, wanted).unwrap();
+    let number = world.everybody().len();
+    world.add(folder(number, number, world.folder(ADA).world, Some(invite)));
+    number
+}
+
+/// Ada, two doors, and so many more hosts.
+fn world(hosts: usize) -> Loopback {
+    let world = World { admission: wire::Admission::Relaxed, sandbox: true, ..World::new([1; 32], 1, 16) };
+    let world = world.founded_by(Identity::from_secret([0; 32]).id());
+    let mut world = Loopback::new(secs(1_800_000_000), [folder(ADA, ADA, world, None)]);
+    world.found(ADA);
+    for _ in 0..DOORS.len() + hosts {
+        let peer = invited(&mut world);
+        if DOORS.contains(&peer) {
+            world.make_door(peer);
+        }
+        world.start(&[peer]);
+    }
+    world.run_for(secs(20));
+    world
+}
+
+fn say(text: &str) -> Action {
+    Action::Say { text: text.into() }
+}
+
+/// How long it takes to be shown its cell, and to save an action.
+#[track_caller]
+fn time_to_play(world: &mut Loopback, peer: usize) -> Duration {
+    let began = world.date();
+    world.save(peer, say("hello")).unwrap();
+    world.date() - began
+}
+
+#[track_caller]
+fn sails_about(world: &mut Loopback, peer: usize) {
+    for step in 1..4 {
+        let cell = CellId((world.look(peer).unwrap().cell.0 + step) % 16);
+        world.save(peer, Action::Sail { cell }).unwrap();
+        assert!(time_to_play(world, peer) < secs(1));
+    }
+}
+
+fn without_udp(world: &mut Loopback) -> usize {
+    let peer = invited(world);
+    world.set_udp(peer, false);
+    world.start(&[peer]);
+    peer
+}
+
+fn visitor(world: &mut Loopback, door: usize) -> usize {
+    let peer = invited(world);
+    world.visit(peer, Page { door, ..Page::default() });
+    peer
+}
+
+/// The same browser, whose old door is not told.
+fn moved_to(world: &mut Loopback, visitor: usize, door: usize) -> usize {
+    let (number, old) = (world.everybody().len(), world.folder(visitor).clone());
+    world.add(folder(visitor, number, old.world, old.invite));
+    let page = Page { door, ..world.page(visitor).clone() };
+    world.page(visitor).is_closed = true;
+    world.visit(number, page);
+    number
+}
+
+fn outcome_of(world: &mut Loopback, peer: usize, request: Request) -> Outcome {
+    let outcome = |reply| if let Reply::Outcome { outcome, .. } = reply { Some(outcome) } else { None };
+    world.ask(peer, |_| request.clone(), outcome).unwrap()
+}
+
+#[test]
+fn a_newcomer_without_udp_plays_through_a_door_and_leaves_it_when_udp_returns() {
+    for hosts in [0, 10] {
+        let mut world = world(hosts);
+        let bo = without_udp(&mut world);
+        let took = time_to_play(&mut world, bo);
+        assert!(took < secs(4) && world.door_of(bo).is_some(), "{took:?}");
+        sails_about(&mut world, bo);
+        world.run_for(secs(40));
+        assert!(time_to_play(&mut world, bo) < secs(1));
+
+        world.set_udp(bo, true);
+        world.run_for(secs(10));
+        assert_eq!(world.door_of(bo), None);
+        world.run_for(secs(30));
+        assert_eq!(world.status(bo).detours, 0);
+        sails_about(&mut world, bo);
+    }
+}
+
+#[test]
+fn a_peer_that_loses_udp_and_then_its_door_plays_on_and_remembers_the_doors_after_a_restart() {
+    let mut world = world(6);
+    let bo = 5;
+    world.set_udp(bo, false);
+    assert!(time_to_play(&mut world, bo) < secs(6));
+    let door = world.door_of(bo).unwrap();
+    world.kill(&[door]);
+    assert!(time_to_play(&mut world, bo) < secs(6));
+    assert!(world.door_of(bo).is_some_and(|other| other != door));
+    world.kill(&[bo]);
+    world.start(&[bo]);
+    time_to_play(&mut world, bo);
+}
+
+#[test]
+fn two_peers_behind_different_doors_reach_each_other() {
+    let mut world = world(0);
+    let pair = DOORS.map(|door| {
+        let peer = invited(&mut world);
+        world.set_udp(peer, false);
+        world.block(peer, DOORS[0] + DOORS[1] - door);
+        world.start(&[peer]);
+        time_to_play(&mut world, peer);
+        peer
+    });
+    world.run_for(secs(60));
+    assert_eq!(pair.map(|peer| world.door_of(peer)), DOORS.map(Some));
+    for status in pair.map(|peer| world.status(peer)) {
+        assert_eq!((status.contacts, status.partners, status.partners_down), (4, 4, 0));
+    }
+}
+
+#[test]
+fn peers_that_have_udp_call_no_door() {
+    let mut world = world(2);
+    for _ in 0..300 {
+        world.run_for(Duration::from_millis(100));
+        assert!(world.everybody().into_iter().all(|peer| world.door_of(peer).is_none()));
+    }
+}
+
+#[test]
+fn a_visitor_plays_and_hosts_nothing_for_longer_than_a_loan() {
+    for hosts in [0, 10] {
+        let mut world = world(hosts);
+        let (contacts, cy) = (world.status(ADA).contacts, visitor(&mut world, DOORS[0]));
+        let took = time_to_play(&mut world, cy);
+        assert!(took < secs(2), "{took:?}");
+        sails_about(&mut world, cy);
+        world.run_for(secs(if hosts == 0 { 700 } else { 30 }));
+        let is_stale = |reply: &Reply| matches!(reply, Reply::Stale { why: Some(_), .. });
+        assert!(!world.replies(cy).iter().any(is_stale) && time_to_play(&mut world, cy) < secs(1));
+        assert_eq!((world.status(cy).hosted.len(), world.status(ADA).contacts), (0, contacts));
+    }
+}
+
+#[test]
+fn an_action_that_is_repeated_at_another_door_is_applied_once_and_the_old_door_is_fenced() {
+    let mut world = world(4);
+    let old = visitor(&mut world, DOORS[0]);
+    time_to_play(&mut world, old);
+    let act = |id, text, retry| Request::Act { id: ActionId(id), action: say(text), retry, nonce: Some(7), cell: None };
+    let first = outcome_of(&mut world, old, act(50, "once", false));
+
+    let (began, new) = (world.date(), moved_to(&mut world, old, DOORS[1]));
+    assert_eq!(outcome_of(&mut world, new, act(50, "once", true)), first);
+    assert!(matches!(first, Outcome::Saved { .. }) && world.date() - began < secs(2));
+    assert!(!matches!(outcome_of(&mut world, old, act(60, "forged", false)), Outcome::Saved { .. }));
+    time_to_play(&mut world, new);
+    let chat = world.look(new).unwrap().view.chat;
+    assert_eq!(["once", "forged"].map(|text| chat.iter().filter(|line| line.text == text).count()), [1, 0]);
+}
+
+#[test]
+fn a_door_can_act_for_a_visitor_who_has_gone_only_until_the_loan_lapses() {
+    let mut world = world(0);
+    let cy = visitor(&mut world, DOORS[0]);
+    time_to_play(&mut world, cy);
+    world.page(cy).is_closed = true;
+    world.run_for(secs(500));
+    time_to_play(&mut world, cy);
+    world.run_for(secs(110));
+    let outcome = outcome_of(&mut world, cy, Request::act(ActionId(90), say("late"), false));
+    assert!(!matches!(outcome, Outcome::Saved { .. }));
+    assert!(world.look(ADA).unwrap().view.chat.iter().all(|line| line.text != "late"));
+}
+
+#[test]
+fn a_visitor_writes_and_reads_sealed_letters_and_reports_but_may_not_give_the_owners_commands() {
+    let mut world = world(2);
+    let cy = visitor(&mut world, DOORS[0]);
+    time_to_play(&mut world, cy);
+    let posted = |reply| if let Reply::Posted { breach, .. } = reply { Some(breach) } else { None };
+    for (from, to, text) in [(cy, ADA, "ping"), (ADA, cy, "pong")] {
+        let letter = Letter { sent: 100, text: text.into(), home: None, festival: None };
+        let (action, reader) = (Action::Letter { name: "A".into(), letter, nonce: Some(1) }, world.id(to));
+        let post = |tag| Request::Post { tag, to: reader, action: action.clone(), nonce: None };
+        assert_eq!(world.ask(from, post, posted), Ok(None));
+        let mailbox = |reply| if let Reply::Peek { scene, .. } = reply { Some(scene) } else { None };
+        let scene = world.ask(to, |tag| Request::Peek { tag, cell: None }, mailbox).unwrap();
+        let texts = Vec::from_iter(scene.friends.iter().flat_map(|it| &it.received).map(|it| it.text.clone()));
+        assert_eq!(texts, [text]);
+    }
+    let player = world.id(DOORS[1]);
+    assert_eq!(world.ask(cy, |tag| Request::Report { tag, player, text: "rude".into() }, posted), Ok(None));
+
+    let error = |reply| if let Reply::Error { message, .. } = reply { Some(message) } else { None };
+    for request in [Request::Vouch { tag: 1, accept_loss: false }, Request::Snapshot { tag: 2, cell: CellId(0) }] {
+        assert!(world.ask(cy, |_| request.clone(), error).unwrap().contains("installed peer"));
+    }
+}
+
+#[test]
+fn a_banned_visitor_is_out_at_every_door() {
+    let mut world = world(2);
+    let cy = visitor(&mut world, DOORS[0]);
+    time_to_play(&mut world, cy);
+    let change = Some(protocol::Moderation::Ban { players: vec![world.id(cy)], seconds: None });
+    let listed = |reply| matches!(reply, Reply::Bans { .. }).then_some(());
+    world.ask(ADA, |tag| Request::Moderate { tag, change: change.clone(), nonce: None }, listed).unwrap();
+    world.run_for(secs(5));
+    let again = moved_to(&mut world, cy, DOORS[1]);
+    for peer in [cy, again] {
+        let outcome = outcome_of(&mut world, peer, Request::act(ActionId(90), say("back"), false));
+        assert!(matches!(outcome, Outcome::Refused { .. }), "{outcome:?}");
+    }
+    assert!(matches!(world.status(again).admission, protocol::Admission::Banned { .. }));
+}

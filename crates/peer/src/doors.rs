@@ -1,0 +1,173 @@
+//! Which doors this peer knows of.
+//!
+//! A door tells everybody whom it meets in the overlay, and names the other doors that it knows. They answer with theirs, and it
+//! greets any that are new to it, so the doors soon know each other. Peers keep the list on disk, and put it in their invites.
+//!
+//! Any door will do for a peer without UDP, since it reads nothing. A visitor's door serves the page that holds the key, so only
+//! a [trusted](Doors::is_trusted) one is offered to a visitor.
+
+use std::cmp::Reverse;
+
+use serde::{Deserialize, Serialize};
+use wire::{Contact, Door, DoorUrl, Lineage, PeerId, Screening, Set, decode, encode};
+
+use crate::disk::Record;
+use crate::env::Env;
+use crate::message::Message;
+use crate::net::Net;
+use crate::sizes::SMALL_WORLD;
+
+const MAX_KNOWN: usize = 16;
+/// Each makes an invite about ninety letters longer.
+const IN_AN_INVITE: usize = 3;
+/// As many as a peer can have sessions.
+const MAX_TOLD: usize = 4096;
+/// A door that was last heard this many seconds before the latest was is taken to be closed, if there are others.
+const STALE: u32 = 600;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Known {
+    door: Door,
+    /// When it last spoke for itself, in seconds since 1970. Zero for hearsay, and for one that has restarted since.
+    heard: u32,
+    round_trip_ms: Option<u16>,
+}
+
+#[derive(Default)]
+pub(crate) struct Doors {
+    pub own: Option<DoorUrl>,
+    /// The best first.
+    known: Vec<Known>,
+    told: Set<PeerId>,
+}
+
+impl Doors {
+    pub fn load(env: &mut Env, record: Option<&wire::Bytes>, invited: &[Door]) -> Self {
+        let known = record.and_then(|record| decode(record).ok()).unwrap_or_default();
+        let mut doors = Self { known, ..Self::default() };
+        for door in invited {
+            doors.learn(env, door.clone(), false);
+        }
+        doors.tell_the_links(&mut env.net);
+        doors
+    }
+
+    pub fn url_of(&self, door: PeerId) -> Option<&DoorUrl> {
+        self.known.iter().map(|it| &it.door).find(|it| it.peer.id == door).map(|it| &it.url)
+    }
+
+    /// Our own first, then the nearest.
+    pub fn all(&self, net: &Net) -> impl Iterator<Item = Door> {
+        let own = self.own.clone().map(|url| Door { peer: net.me.into(), url, is_trusted: true });
+        let others = self.known.iter().filter(|it| !net.lineages.is_expelled(it.door.peer.id));
+        own.into_iter().chain(others.map(|it| it.door.clone()))
+    }
+
+    pub fn for_an_invite(&self, net: &Net) -> Vec<Door> {
+        let mut doors = Vec::from_iter(self.all(net));
+        // A link needs one that is trusted.
+        if let Some(at) = doors.iter().position(|door| door.is_trusted) {
+            doors[..=at].rotate_right(1);
+        }
+        doors.truncate(IN_AN_INVITE);
+        doors
+    }
+
+    /// If this peer is a door, it says so.
+    pub fn greet(&mut self, net: &mut Net, to: &Contact) {
+        if self.own.is_some() {
+            self.tell(net, to);
+        }
+    }
+
+    fn tell(&mut self, net: &mut Net, to: &Contact) {
+        if self.told.len() < MAX_TOLD && net.links.lent_key(to.id).is_none() && self.told.insert(to.id) {
+            let doors = self.all(net).collect();
+            net.send(to, Message::Doors(doors));
+        }
+    }
+
+    pub fn on_told(&mut self, env: &mut Env, from: Contact, doors: Vec<Door>) {
+        let is_door = doors.first().is_some_and(|door| door.peer.id == from.id);
+        let trusts_teller = is_door && Self::is_trusted(&env.net, from.id);
+        let lacks_some = self.known.iter().any(|known| doors.iter().all(|it| it.peer.id != known.door.peer.id));
+        for door in doors.into_iter().take(1 + MAX_KNOWN).filter(|door| door.url.is_valid()) {
+            let is_first_hand = door.peer.id == from.id;
+            if self.own.is_some() && door.peer.id != env.net.me.id {
+                self.tell(&mut env.net, &door.peer.contact());
+            }
+            let is_trusted = trusts_teller && (is_first_hand || door.is_trusted);
+            self.learn(env, Door { is_trusted, ..door }, is_first_hand);
+        }
+        if is_door && lacks_some {
+            self.tell(&mut env.net, &from);
+        }
+    }
+
+    /// It is run by this player, by somebody above it in the tree of invites, or by the staff. An always-on machine has a key of
+    /// its own, so in a small world a guest of any of those counts too.
+    fn is_trusted(net: &Net, door: PeerId) -> bool {
+        let is_above = |key: PeerId| {
+            net.lineages.own.as_ref().is_some_and(|own| own.passes_through(key))
+                || net.lineages.bans.staff().is_some_and(|staff| staff.includes(key))
+        };
+        let inviter = net.lineage(door).and_then(Lineage::inviter).map(Lineage::peer);
+        is_above(door)
+            || net.overlay.len() < SMALL_WORLD
+                && net.lineages.screening_of(door) == Screening::None
+                && inviter.is_some_and(is_above)
+    }
+
+    fn learn(&mut self, env: &mut Env, mut door: Door, is_first_hand: bool) {
+        let (net, id) = (&mut env.net, door.peer.id);
+        let old = self.known.iter().position(|it| it.door.peer.id == id);
+        if id == net.me.id || !is_first_hand && old.is_some_and(|at| self.known[at].heard > 0 || !door.is_trusted) {
+            return;
+        }
+        let old = old.map(|at| self.known.remove(at));
+        door.is_trusted |= old.as_ref().is_some_and(|old| old.door.is_trusted && old.door.url == door.url);
+        let is_news = old.as_ref().is_none_or(|old| old.door != door || old.heard == 0);
+        let round_trip_ms = net.links.rough_rtt(id).map(|rtt| rtt.as_millis().min(u16::MAX.into()) as u16);
+        let heard = if is_first_hand { net.date().as_secs().max(1) as u32 } else { 0 };
+        self.known.push(Known { door, heard, round_trip_ms });
+        self.rank(net);
+        if is_news {
+            env.disk.put_casually(Record::Doors, encode(&self.known));
+            env.disk.hurry();
+        }
+    }
+
+    fn rank(&mut self, net: &mut Net) {
+        // No number of strangers' doors can push out those for visitors.
+        self.known.sort_by_key(|it| (!it.door.is_trusted, Reverse(it.heard)));
+        self.known.truncate(MAX_KNOWN);
+        let latest = self.known.iter().map(|it| it.heard).max().unwrap_or(0);
+        self.known.sort_by_key(|it| (latest - it.heard > STALE, it.round_trip_ms.unwrap_or(u16::MAX)));
+        self.tell_the_links(net);
+    }
+
+    fn tell_the_links(&self, net: &mut Net) {
+        if self.own.is_none() && net.identity.lender().is_none() {
+            net.links.set_doors(self.known.iter().map(|it| it.door.peer.contact()));
+        }
+    }
+
+    pub fn open(&mut self, net: &mut Net, url: DoorUrl) {
+        self.own = Some(url);
+        net.links.set_doors(std::iter::empty());
+    }
+
+    /// It has forgotten what it was told, and may be a door no more.
+    pub fn on_restart(&mut self, net: &mut Net, peer: PeerId) {
+        self.told.remove(&peer);
+        if let Some(known) = self.known.iter_mut().find(|it| it.door.peer.id == peer) {
+            known.heard = 0;
+            self.rank(net);
+        }
+    }
+
+    /// A message may be lost with its connection, so everybody is told again now and then.
+    pub fn forget_who_was_told(&mut self) {
+        self.told.clear();
+    }
+}

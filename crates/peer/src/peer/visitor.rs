@@ -1,0 +1,159 @@
+//! The peer that a door runs for one visitor, under a [borrowed](wire::Loan) key.
+//!
+//! It is an ordinary peer with no disk, which takes no seat and has no place in anybody's routing table. So a visitor is shown,
+//! promised and barred exactly what any player is. What must outlast the run is the page's to keep: see [`Peer::take_memory`].
+
+use group::Era;
+use protocol::{Moderation, Reply, Request, Tag};
+use serde::{Deserialize, Serialize};
+use wire::{Bytes, CellId, Chain, Contact, Hash, Loan, Question, Seal, Time, decode, encode};
+
+use super::Peer;
+use crate::cell::{Mail, Matter, Whereabouts};
+use crate::disk::Record;
+use crate::lineages::Bans;
+use crate::message::Message;
+use crate::{ClientId, Key};
+
+type Asker = (ClientId, Tag);
+
+/// Requests that wait for the page to sign or seal.
+const MAX_WAITING: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Visitor {
+    waiting: Vec<Waiting>,
+    /// What the page was last given to keep, in short.
+    remembered: Option<(bool, Option<Whereabouts>, usize)>,
+    changes_of_muted: usize,
+}
+
+pub(super) enum Waiting {
+    Post(ClientId, Request),
+    Submission(Asker, CellId, Matter, u64),
+}
+
+/// It comes back from a stranger's browser, and can mislead only that stranger's own player.
+#[derive(Serialize, Deserialize)]
+struct Memory {
+    chain: Option<Chain>,
+    whereabouts: Option<(Whereabouts, u32, Era)>,
+    muted: (Key, Bytes),
+}
+
+/// For [`Boot::records`](crate::Boot::records), from what [`Peer::take_memory`] gave in an earlier run.
+pub fn visitors_records(memory: &[u8]) -> Vec<(Key, Bytes)> {
+    let Ok(Memory { chain, whereabouts, muted }) = decode(memory) else { return Vec::new() };
+    let mut records = Vec::from_iter(Some(muted).filter(|(key, _)| Bans::is_record_of_muted(*key)));
+    records.extend(chain.map(|chain| (Record::Lineage.key(), encode(&chain))));
+    records.extend(whereabouts.map(|it| (Record::Whereabouts.key(), encode(&it))));
+    records.sort_by_key(|(key, _)| *key);
+    records
+}
+
+/// Whether it has nothing to do with hosting.
+pub(super) fn concerns_a_visitor(message: &Message) -> bool {
+    use Message::{Append, Compare, Copies, Deposit, Doors, Friends, Group, Offer, Seat, Signing, Vetting};
+    !matches!(message, Seat(..) | Offer(..) | Group(..) | Append(..) | Signing(..) | Vetting(..) | Compare(..))
+        && !matches!(message, Deposit { .. } | Friends { .. } | Copies(_) | Doors(_))
+}
+
+impl Peer {
+    /// Before the first input of a peer with a borrowed key. `door` is how others reach the door's own peer, and `nearby` how this
+    /// one does. `last_login` is the highest that the page has signed.
+    pub fn enter_by(&mut self, door: Contact, nearby: Contact, last_login: u32) {
+        self.visitor = Some(Box::default());
+        self.rendezvous_peers.door = Some(door);
+        self.player.log_in_above(last_login);
+        crate::discovery::dial(&mut self.env.net, nearby);
+    }
+
+    /// What the page must be asked. It may have more after any turn.
+    pub fn take_questions(&mut self) -> Vec<Question> {
+        self.env.net.identity.lender().map(wire::Lender::take_questions).unwrap_or_default()
+    }
+
+    /// Each with the [id](Question::id) of its question.
+    pub fn on_answers(&mut self, now: Time, answers: impl IntoIterator<Item = (Hash, Option<Vec<u8>>)>) {
+        self.set_time(now);
+        let (Some(lender), Some(visitor)) = (self.env.net.identity.lender(), &mut self.visitor) else { return };
+        for (question, answer) in answers {
+            lender.take_answer(question, answer);
+        }
+        for waiting in std::mem::take(&mut visitor.waiting) {
+            match waiting {
+                Waiting::Post(client, request) => self.on_visitors_request(client, request),
+                Waiting::Submission(asker, cell, matter, nonce) => self.submit(asker, cell, matter, Some(nonce)),
+            }
+        }
+        self.player.on_signed(now);
+        self.inquiries.on_signed(now);
+    }
+
+    /// Returns whether it is a renewal of the loan that this peer runs under.
+    pub fn renew_loan(&mut self, now: Time, loan: Loan) -> bool {
+        let net = &mut self.env.net;
+        let is_renewed = net.identity.lender().is_some_and(|lender| lender.renew(net.world.id(), loan));
+        if is_renewed {
+            net.links.show_loan(now, loan);
+        }
+        is_renewed
+    }
+
+    /// What the page should bring to its next door, if that has changed: the lineage, where the avatar is, and who is muted.
+    pub fn take_memory(&mut self) -> Option<Bytes> {
+        let (visitor, lineages) = (self.visitor.as_mut()?, &self.env.net.lineages);
+        // A lineage from a long invite holds for one run only.
+        let (own, whereabouts) = (lineages.own.as_ref().filter(|_| self.applicant.is_none()), self.player.whereabouts());
+        let gist = Some((own.is_some(), whereabouts.map(|(lead, ..)| lead), visitor.changes_of_muted));
+        (std::mem::replace(&mut visitor.remembered, gist) != gist).then(|| {
+            encode(&Memory { chain: own.map(|it| it.chain()), whereabouts, muted: lineages.bans.record_of_muted() })
+        })
+    }
+
+    /// Only what a player does is served. The rest needs a folder, or a signature that should not be a door's to ask for.
+    pub(super) fn on_visitors_request(&mut self, client: ClientId, mut request: Request) {
+        let net = &mut self.env.net;
+        match &mut request {
+            Request::Post { tag, to, action, nonce } => {
+                let (tag, nonce) = (*tag, *nonce.get_or_insert_with(|| net.rng.u64(..)));
+                let seal = || self.env.game.seal(action.clone(), &Seal::between(&net.identity, *to)?).ok();
+                let sign = |sealed| net.identity.attempt(|| Mail::signed(&net.identity, &net.world, *to, sealed, nonce));
+                // What cannot be sealed gets its refusal below.
+                let is_ready = action.len() > game::MAX_ACTION
+                    || net.identity.attempt(seal).is_some_and(|sealed| sealed.is_none_or(|it| sign(it).is_some()));
+                if !is_ready {
+                    return self.wait_for_the_page((client, tag), Waiting::Post(client, request));
+                }
+            }
+            Request::Moderate { change: Some(Moderation::Mute { .. } | Moderation::Unmute { .. }), .. } => {
+                if let Some(visitor) = &mut self.visitor {
+                    visitor.changes_of_muted += 1;
+                }
+            }
+            Request::Subscribe { .. }
+            | Request::Act { .. }
+            | Request::Look { .. }
+            | Request::Audit { .. }
+            | Request::Peek { .. }
+            | Request::Mailbox { .. }
+            | Request::Read { .. }
+            | Request::Status { .. }
+            | Request::Report { .. }
+            | Request::Moderate { change: None, .. } => {}
+            other => return self.refuse(client, other.tag(), "that needs an installed peer, to which you can move your key"),
+        }
+        self.on_request(client, request)
+    }
+
+    pub(super) fn wait_for_the_page(&mut self, (client, tag): Asker, waiting: Waiting) {
+        match self.visitor.as_mut().filter(|visitor| visitor.waiting.len() < MAX_WAITING) {
+            Some(visitor) => visitor.waiting.push(waiting),
+            None => self.refuse(client, Some(tag), "too many requests wait for this page's signature"),
+        }
+    }
+
+    fn refuse(&mut self, client: ClientId, tag: Option<Tag>, why: &str) {
+        self.env.net.reply(client, Reply::Error { tag, message: why.into() });
+    }
+}
