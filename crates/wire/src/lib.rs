@@ -43,7 +43,7 @@ pub use door::{BadDoorUrl, CARRIER, Door, DoorUrl, carried_addr, is_carried};
 pub use fastrand::Rng;
 pub use host_name::{BadHostName, HostName, NamedPeer};
 pub use ids::{ActionId, CellId, Epoch, Index, MemberId, Tick, Version};
-pub use keys::{Identity, PairKey, PeerId, PlayerId, Signature, SignatureWork, meter_signatures};
+pub use keys::{Identity, PairKey, PeerId, PlayerId, Shortcut, Signature, SignatureWork, meter_signatures};
 pub use lineage::{Branch, Chain, Grant, Lineage, Link, MAX_DEPTH, Screening};
 pub use loan::{Lender, Loan, Question};
 pub use order::{Charter, Order, OrderTerms, Rank, Recovery, Staff};

@@ -30,7 +30,7 @@ impl Seal {
     /// `None` if `other` is no sound key.
     pub fn between(me: &Identity, other: PlayerId) -> Option<Self> {
         let theirs = VerifyingKey::from_bytes(&other.0).ok().filter(|key| !key.is_weak())?;
-        if let Some(lender) = me.1.clone() {
+        if let Some(lender) = me.2.clone() {
             return Some(Self(Keys::Borrowed { lender, other }));
         }
         let theirs = PublicKey::from_bytes(theirs.to_montgomery().to_bytes());
