@@ -1,3 +1,5 @@
+import { readFileSync } from "node:fs";
+import { transformWithOxc } from "vite";
 import { defineConfig, type Plugin } from "vitest/config";
 
 /** `npm run dev` serves the page with live reload, and passes `/api` on to the peer at this address. */
@@ -7,7 +9,7 @@ const peer = process.env.DRIFTMOOR_HTTP;
 const preloadAll: Plugin = {
   name: "preload-all",
   transformIndexHtml: (html, { path, bundle = {} }) =>
-    Object.values(path === "/index.html" ? bundle : {})
+    Object.values(["/index.html", "/visit.html"].includes(path) ? bundle : {})
       .filter((file) => file.type === "chunk" && !file.isEntry && !html.includes(file.fileName))
       .map(({ fileName }) => ({
         tag: "link",
@@ -16,14 +18,27 @@ const preloadAll: Plugin = {
       })),
 };
 
+/** A service worker must keep its name, and lie at the top. */
+const visitWorker: Plugin = {
+  name: "visit-worker",
+  enforce: "post",
+  async generateBundle(_, bundle) {
+    const files = Object.keys(bundle).flatMap((name) => (name.startsWith("assets/") ? `/${name}` : []));
+    const path = `${import.meta.dirname}/src/visit/offline.ts`;
+    const { code } = await transformWithOxc(readFileSync(path, "utf8"), path);
+    const source = `const FILES = ${JSON.stringify(files)};\n${code}`;
+    this.emitFile({ type: "asset", fileName: "visit-worker.js", source });
+  },
+};
+
 export default defineConfig({
-  plugins: [preloadAll],
+  plugins: [preloadAll, visitWorker],
   build: {
     outDir: "dist/page",
     // The page's content security policy allows no inline fonts.
     assetsInlineLimit: 0,
     chunkSizeWarningLimit: 800,
-    rolldownOptions: { input: ["index.html", "atlas.html", "launcher.html"] },
+    rolldownOptions: { input: ["index.html", "atlas.html", "launcher.html", "visit.html"] },
   },
   server: {
     proxy: peer

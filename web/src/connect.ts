@@ -11,12 +11,7 @@ const EPOCHS_AN_ERA = 1_000_000;
 const isListening = () => fetch("/healthz", { cache: "no-store" }).then(Boolean, () => false);
 
 export function connect(): Client {
-  // So that not even a reload shows an island as older than it has been seen.
-  const sight = new Sight(JSON.parse(sessionStorage.getItem(`seen ${token}`) ?? "[]"));
-  // Unless the island was set back.
-  let isNewEra = false;
-  const seen = () => (isNewEra || sight.waiting === "set_back" ? [] : sight.positions());
-  addEventListener("pagehide", () => sessionStorage.setItem(`seen ${token}`, JSON.stringify(seen())));
+  const [sight, watchEras] = recallSight(`${token}`);
   let failedCalls = 0;
   const open = () => {
     if (failedCalls++ > 0) askWhetherMovedOn(() => client.close());
@@ -30,14 +25,27 @@ export function connect(): Client {
     greeted = client.hello;
   });
 
+  watchEras(client);
+  return client;
+}
+
+/** What this tab has seen under that name, and a function that must be given the client that has the sight. */
+export function recallSight(name: string): [Sight, (client: Client) => void] {
+  // So that not even a reload shows an island as older than it has been seen.
+  const sight = new Sight(JSON.parse(sessionStorage.getItem(`seen ${name}`) ?? "[]"));
+  // Unless the island was set back.
+  let isNewEra = false;
+  const seen = () => (isNewEra || sight.waiting === "set_back" ? [] : sight.positions());
+  addEventListener("pagehide", () => sessionStorage.setItem(`seen ${name}`, JSON.stringify(seen())));
+
   // The ground and the neighbours that the page remembers may be of the history that was given up.
   const eras = new Map<number, number>();
-  client.on("view", () => {
+  const onView = () => {
     const { cell, epoch } = sight.scene!;
     const era = Math.floor(epoch / EPOCHS_AN_ERA);
     isNewEra ||= era > (eras.get(cell) ?? era);
     eras.set(cell, era);
     if (isNewEra) location.reload();
-  });
-  return client;
+  };
+  return [sight, (client) => client.on("view", onView)];
 }

@@ -1,49 +1,13 @@
-/** The game's page: `world/` draws on a canvas, and `ui/` lays elements over it. Both only read the {@link Game}. */
+/** The game's page, as a player's own peer serves it. */
 
 import { render } from "preact";
-import { guardClicks } from "./clicks";
 import { connect, token } from "./connect";
-import { Game } from "./game/game";
-import { listenToKeys } from "./game/keys";
-import { sound } from "./game/sound";
-import "./style/game.css";
-import { Hotspots } from "./ui/hotspots";
-import { Hud } from "./ui/hud";
+import { play } from "./play";
 import { Splash } from "./ui/notices";
-import { raiseStage } from "./world/stage";
 
-/** A crowd changes the scene in every frame, but nobody reads that fast. Time alone changes it too. */
-const [RENDER_AT_MOST_EVERY_MS, RENDER_AT_LEAST_EVERY_MS] = [50, 250];
-
-const element = (id: string) => document.getElementById(id)!;
-
-async function play(): Promise<void> {
-  if (!token) return render(<Splash client={null} />, element("page"));
+if (token) {
   const client = connect();
-  const splash = () => render(<Splash client={client} />, element("page"));
-  const stop = client.on("change", splash);
-  splash();
-  await client.until();
-  stop();
-
-  const game = new Game(client);
-  let [due, rendered] = [false, 0];
-  const show = () => {
-    [due, rendered] = [false, performance.now()];
-    document.body.classList.toggle("stale", game.scene.stale !== null);
-    document.body.classList.toggle("siting", !!(game.siting || game.paving || game.sculpting));
-    render(<Hud game={game} />, element("page"));
-    render(<Hotspots game={game} />, element("hotspots"));
-  };
-  game.watch(() => {
-    if (!due) setTimeout(show, rendered + RENDER_AT_MOST_EVERY_MS - performance.now());
-    due = true;
-  });
-  setInterval(() => game.changed(), RENDER_AT_LEAST_EVERY_MS);
-  guardClicks(element("page"));
-  listenToKeys(game);
-  sound.listen(game);
-  await raiseStage(game, element("world"), element("overlay"));
+  void play(client, () => <Splash client={client} />);
+} else {
+  render(<Splash client={null} />, document.getElementById("page")!);
 }
-
-play();

@@ -56,10 +56,10 @@ export function askWhetherMovedOn(ifSo: () => void): void {
   };
 }
 
-/** To be called whenever the peer has been reached anew. */
-export function attend(): void {
+/** To be called whenever the peer has been reached anew. A visitor has no peer, and brings a socket of its own. */
+export function attend(open = () => openSocket("/tab")): void {
   line?.close();
-  const socket = openSocket("/tab");
+  const socket = open();
   socket.onmessage = ({ data }) => {
     news = JSON.parse(data);
     unsaved.forEach((value, name) => (news!.preferences[name] ?? null) === value && unsaved.delete(name));

@@ -27,9 +27,9 @@ const PEER_MODULES: &str = "io sizes placement cell backup figures message linea
     lies formats";
 /// The floors of `node`, from the ground up. Each module may import only those before it.
 const NODE_FLOORS: [&str; 3] = [
-    "app words text_file quantities panics logging clock sockets udp mail waiting new_invite event_loop discovery \
+    "app words text_file quantities panics logging clock sockets udp mail carrier waiting new_invite event_loop discovery \
     port_mapping options picked_ports providers founder reports banned_keys backup",
-    "http host",
+    "http door host",
     "key succession launcher cli",
 ];
 

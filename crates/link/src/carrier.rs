@@ -210,8 +210,8 @@ impl Links {
         tracing::info!("no UDP gets through, so this peer plays through the door of {:.8}", door.id);
         self.carrier.state = State::Carried { door, heard: now, udp_answers: 0, awaits_udp: false };
         (self.carrier.failures, self.carrier.wake) = (0, now + CARRIED_GAP);
-        let dialled = self.table.select(|link| link.is_partner() || self.transport.has_session(link.id()));
-        self.transport.go_through(now, door);
+        let dialled = self.table.select(|link| link.is_partner() || link.used_at.is_some() && !link.is_cold(now));
+        self.transport.go_through(now, door, |peer| Some(self.table.get(peer)?.contact));
         self.outputs.extend(self.transport.reset_by.drain(..).map(Output::Reset));
         self.stand_behind(now, Some(door));
         self.try_contact(now, &door);

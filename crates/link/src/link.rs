@@ -31,6 +31,8 @@ pub struct Link {
     pub is_caller: bool,
     /// The layers above say that it belongs to the world.
     pub is_admitted: bool,
+    /// Its last session was opened by a door, with this key.
+    pub lent_key: Option<Box<PeerId>>,
     pub card: Option<Card>,
     pub card_at: Time,
     /// How much farther or nearer it is than its card says, if that is plain.
@@ -76,6 +78,7 @@ impl Link {
             holds: 0,
             is_caller: false,
             is_admitted: false,
+            lent_key: None,
             card: None,
             card_at: now,
             misstated_ms: 0,

@@ -223,6 +223,7 @@ impl Links {
     fn greet(&mut self, now: Time, slot: Slot, path: Path, is_stranger: bool) {
         self.take_path(now, slot, path);
         let link = &mut self.table[slot];
+        link.lent_key = self.transport.loan_of(link.id()).map(|loan| Box::new(loan.key));
         (link.unanswered, link.called_at) = (0, is_stranger.then_some(now));
         if is_stranger && !link.is_direct() && self.outside.reach == Reach::Open {
             self.doubt_reach(now);

@@ -22,7 +22,7 @@ impl Links {
 
     /// The key under which a door speaks for this peer, if it is a visitor.
     pub fn lent_key(&self, peer: PeerId) -> Option<PeerId> {
-        self.transport.loan_of(peer).map(|loan| loan.key)
+        self.table.get(peer)?.lent_key.as_deref().copied()
     }
 
     /// Tells everybody with whom this visitor has a session that its loan has been renewed.

@@ -20,6 +20,7 @@ use wire::{Admission, Contact, Hash, Identity, Invite, PeerId, Planted, Provider
 pub use self::hosting::Hosting;
 use crate::backup::copies::Keeping;
 use crate::backup::refound::Refounding;
+use crate::carrier::Carriers;
 use crate::clock::Clock;
 use crate::event_loop::EventLoop;
 use crate::founder::WayIn;
@@ -32,7 +33,7 @@ use crate::picked_ports::PickedPorts;
 use crate::port_mapping::MapPort;
 use crate::udp::Udp;
 use crate::words::reader::{self, Reader, Setting, no_key, no_world};
-use crate::{App, discovery, http, port_mapping, random, sockets};
+use crate::{App, discovery, door, http, port_mapping, random, sockets};
 
 /// Time for a first dial to fail.
 const LONELY_AFTER: Duration = Duration::from_secs(4);
@@ -94,6 +95,7 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     (profile.listen, profile.http) = (sockets::with_scope(profile.listen), sockets::with_scope(profile.http));
     let udp = Udp::bind(options.listen.unwrap_or(profile.listen))?;
     let Site { listener, addr: http, authority } = Site::bind(options.http.unwrap_or(profile.http))?;
+    let door = door::Settings::of(&options)?;
     let mut picked = PickedPorts::read(dir);
     if hosting.is_first_run() {
         picked.note(Setting::LISTEN, options.listen, profile.listen, udp.addr);
@@ -212,6 +214,10 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     if options.always_on {
         peer.set_always_on();
     }
+    let door = door.filter(|_| !is_visit);
+    if let Some(door) = &door {
+        peer.open_door(door.url().clone());
+    }
     let max_upload_kbit = options.max_upload.map(|upload| upload.kbit().get());
     peer.set_limits(peer::Limits {
         disk: contents.room,
@@ -236,13 +242,15 @@ pub async fn host(app: App, dir: &Path, start: Start, options: Options, hosting:
     tokio::spawn(follow_the_network(udp.addr, addr, advertised.is_some(), invited_by, mail.clone()));
     tokio::spawn(tell_of_admission(mail.clone()));
     discovery::start(&profile, peer.sought_ancestor(), max_upload_kbit, &mail);
+    let keeper = door::Keeper { app, world, name: profile.name.clone(), contact: peer.contact(), udp: udp.addr, folder: folder.clone(), mail: mail.clone() };
+    let (_door, carriers) = (door.map(|door| door.open(keeper)).transpose()?, Carriers::new(mail.clone()));
     let served = dir.to_owned();
     tokio::spawn(async move {
         // Whoever gets an answer may take it that the folder holds a world.
         let _ = has_world.wait_for(|has_world| *has_world).await;
         http::serve(app, served, listener, tabs, mail).await
     });
-    let event_loop = EventLoop::new(peer, clock, udp, disk, log, new_invite).offering(offer);
+    let event_loop = EventLoop::new(peer, clock, udp, disk, log, new_invite).offering(offer).with_carriers(carriers);
     tokio::select! {
         ended = event_loop.start(mailbox)? => ended.context("the peer has failed. Please report this, and start it again"),
         ended = out_of_time => ended.map_err(Into::into),

@@ -17,9 +17,11 @@
 mod app;
 mod backup;
 mod banned_keys;
+mod carrier;
 pub mod cli;
 mod clock;
 mod discovery;
+mod door;
 mod event_loop;
 mod founder;
 mod host;

@@ -29,6 +29,23 @@ pub enum Mail {
     Admission(oneshot::Sender<protocol::Admission>),
     Reach(oneshot::Sender<(Reach, SocketAddr)>),
     Until(Condition, oneshot::Sender<()>),
+    Doorstep(oneshot::Sender<Doorstep>),
+    Carried(Carried),
+}
+
+/// What a door needs to know of its own peer.
+pub struct Doorstep {
+    pub contact: wire::Contact,
+    pub doors: Vec<wire::Door>,
+}
+
+/// News of the WebSockets that carry datagrams, each of which has an address.
+pub enum Carried {
+    /// A peer has called our door.
+    Opened(SocketAddr, mpsc::Sender<Vec<u8>>),
+    Datagram(SocketAddr, wire::Bytes),
+    /// Our own, to a door.
+    Closed(peer::DoorCall),
 }
 
 pub type Condition = Box<dyn Fn(&Peer) -> bool + Send>;
@@ -106,14 +123,21 @@ pub type Queued = (String, OwnedSemaphorePermit);
 
 impl Outbox {
     pub fn new(json: Json) -> (Self, mpsc::UnboundedReceiver<Queued>) {
+        Self::with_room(json, MAX_BACKLOG)
+    }
+
+    pub fn with_room(json: Json, bytes: usize) -> (Self, mpsc::UnboundedReceiver<Queued>) {
         let (queue, replies) = mpsc::unbounded_channel();
         let (overflow, writer, unsent) = Default::default();
-        (Self { json, queue, room: Arc::new(Semaphore::new(MAX_BACKLOG)), overflow, writer, unsent }, replies)
+        (Self { json, queue, room: Arc::new(Semaphore::new(bytes)), overflow, writer, unsent }, replies)
     }
 
     /// It waits here until it is sent. Once one reply has not fitted, none is taken, so that the client never sees a gap.
     pub fn push(&self, reply: Reply) {
-        let json = (self.json.write)(reply);
+        self.push_text((self.json.write)(reply));
+    }
+
+    pub fn push_text(&self, json: String) {
         match self.room.clone().try_acquire_many_owned(json.len().try_into().unwrap_or(u32::MAX)) {
             Ok(room) => _ = self.queue.send((json, room)),
             Err(_) => {

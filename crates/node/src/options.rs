@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow};
 use clap::ValueEnum;
 use serde::{Deserialize, Deserializer};
 use store::Dht;
-use wire::{BadHostName, HostName};
+use wire::{BadDoorUrl, BadHostName, DoorUrl, HostName};
 
 use crate::logging::LogFormat;
 use crate::port_mapping::MapPort;
@@ -57,6 +57,33 @@ pub struct Options {
     /// This machine stays on, and so keeps a small world open. It needs no player
     #[arg(long)]
     pub always_on: bool,
+    // Gains a way in for friends who have no UDP, or only a browser. Off, since it opens a TCP port to strangers and spends
+    // this machine's line on others. Turn it on where a peer stays on and can be reached. See journal/doors.md.
+    /// Let friends in through this machine, from a browser or from a network without UDP. Give the name or address at which they reach it, such as play.example.org, or `home` for plain HTTP in your own home. Unless it is given a certificate it gets one from Let's Encrypt, whose terms you then accept
+    #[arg(long, value_name = "URL", help_heading = "A door")]
+    #[serde(deserialize_with = "parsed")]
+    pub door: Option<DoorAddress>,
+    /// Where the door listens (TCP) [default: every address, on the port of --door]
+    #[arg(long, value_name = "ADDR", help_heading = "A door")]
+    pub door_listen: Option<SocketAddr>,
+    /// Listen here in plain HTTP, for a reverse proxy that sets X-Forwarded-For
+    #[arg(long, value_name = "ADDR", help_heading = "A door")]
+    pub door_behind_proxy: Option<SocketAddr>,
+    /// The door's certificate and its chain, in PEM. It is read again when it changes
+    #[arg(long, value_name = "FILE", help_heading = "A door")]
+    pub door_cert: Option<PathBuf>,
+    /// That certificate's key, in PEM
+    #[arg(long, value_name = "FILE", help_heading = "A door")]
+    pub door_key: Option<PathBuf>,
+    /// The directory of the ACME authority to ask [default: Let's Encrypt's]
+    #[arg(long, value_name = "URL", help_heading = "A door")]
+    pub door_acme: Option<String>,
+    /// The certificate that signs that directory's, in PEM [default: those that the system trusts]
+    #[arg(long, value_name = "FILE", help_heading = "A door")]
+    pub door_acme_root: Option<PathBuf>,
+    /// The most visitors at once. More are sent to another door [default: 250 for each core]
+    #[arg(long, value_name = "N", help_heading = "A door")]
+    pub door_visitors: Option<u32>,
     // Gains a bound on what is sent: a flood through 800kbit sent 717. Off, since the peer finds its line's rate by
     // itself, and a limit makes it host less. Set it on a metered line. See journal/limits.md.
     /// The most to send, headers included, such as 2mbit or 800kbit (a second) [default: what the line allows]
@@ -117,6 +144,14 @@ impl Options {
             http: self.http.or(others.http),
             name: self.name.or(others.name),
             always_on: self.always_on || others.always_on,
+            door: self.door.or(others.door),
+            door_listen: self.door_listen.or(others.door_listen),
+            door_behind_proxy: self.door_behind_proxy.or(others.door_behind_proxy),
+            door_cert: self.door_cert.or(others.door_cert),
+            door_key: self.door_key.or(others.door_key),
+            door_acme: self.door_acme.or(others.door_acme),
+            door_acme_root: self.door_acme_root.or(others.door_acme_root),
+            door_visitors: self.door_visitors.or(others.door_visitors),
             max_upload: self.max_upload.or(others.max_upload),
             max_disk: self.max_disk.or(others.max_disk),
             marks: self.marks.or(others.marks),
@@ -142,6 +177,21 @@ impl FromStr for Advertised {
             Ok(addr) => Ok(Self::Addr(addr)),
             Err(_) => text.parse().map(Self::Name),
         }
+    }
+}
+
+#[derive(Clone)]
+pub enum DoorAddress {
+    /// Plain HTTP, at this machine's address on its own network.
+    Home,
+    Url(DoorUrl),
+}
+
+impl FromStr for DoorAddress {
+    type Err = BadDoorUrl;
+
+    fn from_str(text: &str) -> Result<Self, BadDoorUrl> {
+        if text.eq_ignore_ascii_case("home") { Ok(Self::Home) } else { text.parse().map(Self::Url) }
     }
 }
 

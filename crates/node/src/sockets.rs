@@ -43,7 +43,7 @@ pub fn listen_everywhere(reader: &Reader, port: u16) -> String {
 }
 
 /// `[::]` takes IPv4 too, which on Windows has to be asked for.
-fn bind_udp(addr: SocketAddr) -> io::Result<UdpSocket> {
+pub fn bind_udp(addr: SocketAddr) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(addr), Type::DGRAM, None)?;
     if addr.is_ipv6() {
         socket.set_only_v6(false)?;

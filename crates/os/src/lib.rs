@@ -255,6 +255,12 @@ pub fn prepare_to_host() -> io::Result<()> {
     system::prepare_to_host()
 }
 
+/// Lets this process have as many sockets and files as the system would grant it. A door has two for each visitor.
+pub fn allow_many_files() {
+    #[cfg(unix)]
+    system::allow_many_files()
+}
+
 /// The ways in which the user or the system asks this process to end. While this exists, none of them ends it at once.
 pub struct StopRequests(system::StopRequests);
 

@@ -14,6 +14,7 @@ mod outcome;
 mod overview;
 mod status;
 mod successor;
+pub mod visit;
 
 use std::sync::Arc;
 

@@ -23,6 +23,9 @@ pub struct Status {
     pub go_between: Option<PeerId>,
     /// The address that the router forwards to this peer because it asked.
     pub mapped: Option<SocketAddr>,
+    /// The address of the door that carries all its traffic, since no UDP gets through.
+    #[serde(default)]
+    pub through_door: Option<String>,
     /// Whether BitTorrent's DHT answered when it was last asked. It is not asked if it is off, or if other peers do that.
     pub dht_answers: Option<bool>,
     /// Where the player is, once known.

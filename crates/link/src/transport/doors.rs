@@ -33,14 +33,20 @@ impl Doors {
 }
 
 impl Transport {
-    /// From now on every dial goes through this door. No open session has a path any more.
-    pub fn go_through(&mut self, now: Time, door: Contact) {
+    /// From now on every dial goes through this door. No session has a path any more, so those with something to send are dialled again.
+    pub fn go_through(&mut self, now: Time, door: Contact, contact_of: impl Fn(PeerId) -> Option<Contact>) {
         self.doors.own = Some(door);
-        for id in Vec::from_iter(self.sessions.keys().copied()) {
-            self.reset_by.extend(self.sessions.get(&id).filter(|it| it.is_open()).and_then(|it| it.peer));
-            self.forget(id);
-        }
+        let old = Vec::from_iter(self.sessions.keys().copied());
+        let old = Vec::from_iter(old.into_iter().filter_map(|id| self.forget(id)));
         self.dial(now, &door);
+        for session in old {
+            let Some(contact) = session.peer.and_then(&contact_of) else { continue };
+            if session.is_open() {
+                self.reset_by.push(contact.id);
+            } else if let Some(id) = self.dial(now, &contact) {
+                self.session(id).inherit(*session);
+            }
+        }
     }
 
     pub(super) fn try_own_door(&mut self, now: Time, id: SessionId, to: &Contact) {

@@ -1,11 +1,11 @@
 //! `driftmoor invite`, `invites`, `withdraw` and `expel`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
 use protocol::{Expellee, Forecast, Guest, Invitation, InviteOptions, Rejection};
 use wire::{Invite, PeerId, Screening};
@@ -42,6 +42,9 @@ pub enum Command {
         /// Its guests wait outside until a moderator has approved of them
         #[arg(long)]
         approval: bool,
+        /// Print only the link by which it can be played in a browser. That takes a door
+        #[arg(long)]
+        link: bool,
     },
     /// Show who invited whom: your invites, those who came by them, their invites, and so on
     Invites {
@@ -90,7 +93,7 @@ impl Command {
         let client = &Client::in_folder(dir.to_owned()).await?;
         let below = async |top: Top| Tree::below(client, top.of.unwrap_or(client.player())).await;
         match self {
-            Self::Invite { uses, expires, label, probation, approval } => {
+            Self::Invite { uses, expires, label, probation, approval, link: wants_link } => {
                 let screening = probation.then_some(Screening::Probation).or(approval.then_some(Screening::Approval));
                 let seconds = expires.map(|span| u32::try_from(span.as_secs()).unwrap_or(u32::MAX));
                 let text = client.invite_with(InviteOptions { uses, seconds, label, long: None, screening }).await?;
@@ -98,9 +101,13 @@ impl Command {
                 let long = "note: your home cell did not answer, so this invite carries its own permit. It is longer, \
                             and only an expulsion can shut out a holder who runs altered code";
                 let caveat = crate::founder::caveat(&invite, &super::reader::Reader::of(dir));
-                let notes = invite.permit.is_some().then(|| long.into()).into_iter().chain(caveat);
+                let link = super::link::of(&invite);
+                let code = link.as_deref().filter(|_| std::io::stderr().is_terminal()).and_then(super::link::qr_code);
+                let offer = link.as_ref().filter(|_| !wants_link).map(|link| format!("To play in a browser:\n\n{link}\n\nTo join with the program:\n"));
+                let notes = invite.permit.is_some().then(|| long.into()).into_iter().chain(caveat).chain(code).chain(offer);
                 notes.for_each(|note| _ = writeln!(std::io::stderr(), "{note}"));
-                Ok(text)
+                let no_door = "this peer knows of no door that it would trust with a visitor. Run a peer with --door, or ask the staff to";
+                if wants_link { link.context(no_door) } else { Ok(text) }
             }
             Self::Invites { all, top, json } => {
                 let lineage = client.status().await?.lineage;

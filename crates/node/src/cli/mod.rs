@@ -3,6 +3,7 @@
 mod doctor;
 mod hyphens;
 mod invitations;
+mod link;
 mod moderation;
 mod names;
 mod orders;

@@ -19,9 +19,10 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use wire::{Blob, Map, Time};
 
+use crate::carrier::Carriers;
 use crate::clock::Clock;
 use crate::logging::LogFormat;
-use crate::mail::{self, Condition, MAX_TURN, Mail, Outbox};
+use crate::mail::{self, Carried, Condition, Doorstep, MAX_TURN, Mail, Outbox};
 use crate::new_invite::NewInvite;
 use crate::udp::Udp;
 
@@ -47,6 +48,7 @@ pub struct EventLoop {
     new_invite: Option<NewInvite>,
     /// Takes friends' questions about the folder.
     offer: Option<SyncSender<Collector>>,
+    carriers: Option<Carriers>,
     clients: Map<ClientId, Outbox>,
     awaited: Vec<(Condition, oneshot::Sender<()>)>,
     glance_at: Time,
@@ -72,6 +74,7 @@ impl EventLoop {
             log,
             new_invite,
             offer: None,
+            carriers: None,
             clients: Map::default(),
             awaited: Vec::new(),
             glance_at: Time(0),
@@ -88,6 +91,10 @@ impl EventLoop {
         Self { offer: Some(offer), ..self }
     }
 
+    pub fn with_carriers(self, carriers: Carriers) -> Self {
+        Self { carriers: Some(carriers), ..self }
+    }
+
     /// Says when the next turn is due, unless the peer has left.
     fn turn(&mut self, has_datagrams: bool, mail: &mut Vec<Mail>) -> Option<Time> {
         let (due, mut now) = (self.wake?, self.now());
@@ -98,7 +105,9 @@ impl EventLoop {
             let take = |from, datagram: &[u8]| {
                 let read_at = self.clock.now();
                 now = self.clock.at(read_at);
-                self.peer.receive(now, from, datagram)
+                if !wire::is_carried(from) {
+                    self.peer.receive(now, from, datagram)
+                }
             };
             self.is_flooded = self.udp.receive(MAX_TURN, take) >= MAX_TURN;
         }
@@ -107,6 +116,9 @@ impl EventLoop {
         self.new_invite.take_if(|invite| invite.settle(&self.peer));
         self.turned_at = now;
         self.wake = Some(if self.is_flooded { now } else { self.peer.next_wake().min(now + NAP) });
+        if let Some(carriers) = &mut self.carriers {
+            carriers.follow(self.peer.door_call());
+        }
         self.carry_out();
         if now >= self.glance_at {
             self.glance_at = now + GLANCE;
@@ -133,6 +145,12 @@ impl EventLoop {
                 Input::ClientCame(client)
             }
             Mail::Until(condition, waiter) => return self.awaited.push((condition, waiter)),
+            Mail::Carried(Carried::Datagram(from, datagram)) => return self.peer.receive(now, from, &datagram),
+            Mail::Carried(Carried::Opened(addr, queue)) => return self.carriers.as_mut().map_or((), |it| it.open(addr, queue)),
+            Mail::Carried(Carried::Closed(call)) => return self.peer.on_door_closed(now, call),
+            Mail::Doorstep(asker) => {
+                return asker.send(Doorstep { contact: self.peer.contact(), doors: self.peer.doors() }).unwrap_or(());
+            }
             Mail::Outlook(asker) => return asker.send(self.peer.outlook()).unwrap_or(()),
             Mail::Admission(asker) => return asker.send(self.peer.admission()).unwrap_or(()),
             Mail::Reach(asker) => return asker.send(self.peer.reach()).unwrap_or(()),
@@ -149,6 +167,11 @@ impl EventLoop {
         let mut has_replies = false;
         for effect in self.effects.drain(..) {
             match effect {
+                Effect::Transmit { to, datagram } if wire::is_carried(to) => {
+                    if let Some(carriers) = &self.carriers {
+                        carriers.send(to, datagram);
+                    }
+                }
                 Effect::Transmit { to, datagram } => self.udp.send(to, &datagram),
                 Effect::Write(batch) => self.batches.push(batch),
                 Effect::StoreChunk(chunk, Blob::Bytes(bytes)) => self.disk.store_chunk(chunk.hash, bytes),

@@ -148,6 +148,7 @@ pub fn at_limit(limit: Limit, reader: &Reader) -> String {
 
 fn reach(status: &Status) -> impl Iterator<Item = String> {
     let kind = match status.reach {
+        _ if status.through_door.is_some() => "behind a firewall that passes no UDP",
         Reach::Unknown if status.is_hidden => "behind a router, of a kind that is not known yet",
         Reach::Unknown => "not known yet",
         Reach::Open => "open: anybody can call this peer",
@@ -155,6 +156,7 @@ fn reach(status: &Status) -> impl Iterator<Item = String> {
         Reach::Symmetric => "behind a symmetric router: only open peers are reached directly",
     };
     let details = [
+        status.through_door.as_ref().map(|door| format!("all goes through the door at {door}")),
         status.mapped.map(|mapped| format!("the router forwards {mapped}")),
         status.go_between.map(|peer| format!("strangers call through {peer:.8}")),
         (status.detours > 0).then(|| format!("{} of the partners by way of a third peer", status.detours)),

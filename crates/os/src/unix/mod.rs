@@ -116,6 +116,20 @@ pub fn set_option(socket: &UdpSocket, (level, name, value): (i32, i32, i32)) {
     unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, (&raw const value).cast(), 4) };
 }
 
+#[allow(unsafe_code)]
+pub fn allow_many_files() {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both take a pointer to one `rlimit`, which outlives them.
+    unsafe {
+        if libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) == 0 {
+            // macOS has no hard limit, and refuses more than this.
+            let most = if cfg!(target_os = "macos") { 10_240 } else { limit.rlim_max };
+            limit.rlim_cur = limit.rlim_cur.max(limit.rlim_max.min(most));
+            libc::setrlimit(libc::RLIMIT_NOFILE, &limit);
+        }
+    }
+}
+
 pub fn prepare_to_host() -> io::Result<()> {
     // Tokio's handler stays for good, and the signal would otherwise end the process.
     signal(SignalKind::from_raw(libc::SIGXFSZ)).map(drop)

@@ -247,6 +247,7 @@ impl Peer {
             is_hidden: net.links.own_vitals().reach.is_hidden(),
             go_between: net.me.via.map(|via| via.id),
             mapped: self.mapped,
+            through_door: net.links.own_door().and_then(|door| Some(self.doors.url_of(door.id)?.to_string())),
             dht_answers: self.dht.answers,
             cell: self.player.cell(),
             contacts: net.overlay.len() as u32,

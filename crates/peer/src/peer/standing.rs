@@ -39,11 +39,12 @@ impl Peer {
         let net = &mut self.env.net;
         match net.lineages.is_admitted(from.id) {
             true if net.links.state(from.id).1 == link::Condition::Leaving => {}
+            true if net.links.lent_key(from.id).is_some() => {}
             true => net.overlay.heard(net.now, from),
             false => admission::shut_out(net, from.id),
         }
         if net.lineages.is_admitted(from.id) {
-            net.links.set_admitted(from.id, true);
+            net.links.set_admitted(from.id, net.links.lent_key(from.id).is_none());
             self.env.routes.on_admitted(net, from.id);
         } else if net.lineage(from.id).is_some_and(|it| net.lineages.is_kept_waiting(it)) {
             net.send(&from, Message::Bans(BanTalk::IsApproved(from.id)));

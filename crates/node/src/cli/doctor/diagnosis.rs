@@ -299,6 +299,7 @@ mod tests {
             admission: protocol::Admission::Admitted,
             lineage: Vec::new(),
             mapped: None,
+            through_door: None,
             dht_answers: None,
             detours: 0,
             narrow_paths: 0,

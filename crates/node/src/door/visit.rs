@@ -1,0 +1,181 @@
+//! A visitor's WebSocket: the welcome, the loan, and then the client protocol with the [door's own messages](protocol::visit).
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::{Duration, UNIX_EPOCH};
+
+use axum::Extension;
+use axum::extract::State;
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::http::HeaderMap;
+use axum::response::Response;
+use futures_util::StreamExt;
+use futures_util::stream::SplitStream;
+use protocol::visit::{DoorRefusal, FromDoor, MAX_MEMORY, ToDoor};
+use protocol::{MAX_REQUEST, Reply};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::timeout;
+use wire::{Admission, Identity, Invite, PlayerId};
+
+use super::Door;
+use super::limits::Pace;
+use super::listener::Caller;
+use super::visitor::{Arrival, FromPage, Visitor};
+use crate::mail::Outbox;
+
+pub const PATH: &str = "/door/visit";
+/// For the page's first message.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A page answers each of the door's pulses now and then, even in a tab that is hidden. A locked phone does not.
+const PAGE_SILENCE: Duration = Duration::from_secs(30);
+/// A few whole cells.
+const MAX_BACKLOG: usize = 4 << 20;
+const READ_BUFFER: usize = 4 << 10;
+const MESSAGES_A_SECOND: u32 = 50;
+const KILOBYTES_A_SECOND: u32 = 64;
+const BURST: Duration = Duration::from_secs(4);
+
+/// Who is here, and how to tell each that it has come again.
+#[derive(Default)]
+pub struct Present(Mutex<HashMap<PlayerId, Weak<Notify>>>);
+
+impl Present {
+    fn all(&self) -> MutexGuard<'_, HashMap<PlayerId, Weak<Notify>>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Ends the player's earlier visit, whose page may have gone without a word. Returns whether there was one.
+    fn replace(&self, player: PlayerId, this: &Arc<Notify>) -> bool {
+        let mut all = self.all();
+        all.retain(|_, visit| visit.strong_count() > 0);
+        all.insert(player, Arc::downgrade(this)).and_then(|it| it.upgrade()).inspect(|it| it.notify_one()).is_some()
+    }
+}
+
+pub struct Refusal(pub DoorRefusal, pub String);
+
+fn unfit(why: impl ToString) -> Refusal {
+    Refusal(DoorRefusal::Unfit, why.to_string())
+}
+
+pub fn full() -> Refusal {
+    Refusal(DoorRefusal::Full, "this door has no room just now".into())
+}
+
+pub fn json(message: &FromDoor) -> String {
+    serde_json::to_string(message).expect("a door's messages all serialise")
+}
+
+pub async fn answer(
+    State(door): State<Arc<Door>>,
+    Extension(caller): Extension<Caller>,
+    headers: HeaderMap,
+    upgrade: WebSocketUpgrade,
+) -> Response {
+    let ip = caller.ip(&headers, door.is_behind_proxy);
+    let upgrade = upgrade.max_message_size(MAX_REQUEST).max_frame_size(MAX_REQUEST).read_buffer_size(READ_BUFFER);
+    upgrade.on_upgrade(async move |socket| {
+        talk(&door, ip, socket).await;
+        drop(caller);
+    })
+}
+
+async fn talk(door: &Door, ip: IpAddr, socket: WebSocket) {
+    let ((sink, stream), (outbox, replies)) = (socket.split(), Outbox::with_room(door.app.json, MAX_BACKLOG));
+    let serve = async {
+        if let Err(Refusal(why, message)) = admit_and_serve(door, ip, stream, &outbox).await {
+            outbox.push_text(json(&FromDoor::DoorRefuses { why, message }));
+            outbox.send_now();
+        }
+    };
+    tokio::select! {
+        biased;
+        () = outbox.serve(sink, replies) => {}
+        () = serve => {}
+        () = outbox.overflowed() => {}
+    }
+}
+
+async fn admit_and_serve(door: &Door, ip: IpAddr, mut stream: SplitStream<WebSocket>, outbox: &Outbox) -> Result<(), Refusal> {
+    let key = Identity::from_secret(crate::random());
+    outbox.push_text(json(&welcome(door, &key)));
+    outbox.send_now();
+    let Ok(Some(Ok(Message::Text(first)))) = timeout(PATIENCE, stream.next()).await else { return Ok(()) };
+    let arrival = read_arrival(door, key, &first)?;
+
+    let replaced = Arc::new(Notify::new());
+    let was_here = door.present.replace(arrival.identity.id(), &replaced);
+    let mut place = door.visitors.take(ip).filter(|_| was_here || !door.load.is_high());
+    if place.is_none() && was_here {
+        // The earlier visit gives up its place at its next turn.
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        place = door.visitors.take(ip);
+    }
+    let _place = place.ok_or_else(full)?;
+
+    let (mut visitor, (requests, inbox)) = (Visitor::start(door, arrival, outbox.clone())?, mpsc::channel(1));
+    tokio::select! {
+        () = read(door, stream, outbox, requests) => unreachable!("it waits for ever once the page has gone"),
+        ended = visitor.run(inbox) => ended,
+        () = replaced.notified() => Err(Refusal(DoorRefusal::Replaced, "you are now playing in another tab or on another device".into())),
+    }
+}
+
+fn welcome(door: &Door, key: &Identity) -> FromDoor {
+    let step = door.step.borrow();
+    FromDoor::DoorWelcome {
+        world: door.world.id(),
+        is_guarded: door.world.admission == Admission::Guarded,
+        door: step.contact.id,
+        name: door.name.clone(),
+        key: key.id(),
+        doors: step.doors.iter().filter(|it| it.is_trusted).map(|it| it.url.to_string()).collect(),
+    }
+}
+
+fn read_arrival(door: &Door, key: Identity, text: &str) -> Result<Arrival, Refusal> {
+    let first = serde_json::from_str(text).map_err(|error| unfit(format!("not a visit: {error}")))?;
+    let ToDoor::DoorVisit { player, loan, invite, name, last_login, memory } = first else {
+        return Err(unfit("a page begins with `door_visit`"));
+    };
+    if !door.world.admission.admits(player) {
+        return Err(unfit("this key was made for a local world, and this is none"));
+    }
+    if u64::from(loan.until) <= UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() {
+        return Err(unfit("this device's clock is behind the door's. Set it, and load the page again"));
+    }
+    let identity = loan.to(key.id()).and_then(|loan| key.borrowing(player, door.world.id(), loan));
+    let identity = identity.ok_or_else(|| unfit("the loan is not signed by this player, for this door's key"))?;
+    let mut invite: Invite = invite.parse().map_err(unfit)?;
+    if invite.world != door.world {
+        return Err(unfit("this link is for another world than the one that this door now serves. Ask for a new link"));
+    }
+    // The door knows the way in, and dials no list of a stranger's.
+    invite.contacts.truncate(1);
+    (invite.names, invite.doors) = Default::default();
+    let memory = if memory.0.len() <= MAX_MEMORY { memory.0 } else { Default::default() };
+    Ok(Arrival { identity, invite, name, last_login, memory })
+}
+
+/// Once the page has gone it drops `requests`, upon which the visitor's peer says goodbye.
+async fn read(door: &Door, mut stream: SplitStream<WebSocket>, outbox: &Outbox, requests: mpsc::Sender<FromPage>) {
+    let mut pace = Pace::new(MESSAGES_A_SECOND, KILOBYTES_A_SECOND, BURST);
+    while let Ok(Some(Ok(message))) = timeout(PAGE_SILENCE, stream.next()).await {
+        let Message::Text(text) = message else {
+            pace.pay(message.into_data().len()).await;
+            continue;
+        };
+        let request = (door.app.json.read)(&text).map(FromPage::Request);
+        match request.or_else(|error| serde_json::from_str(&text).map(FromPage::Door).map_err(|_| error)) {
+            Ok(message) => _ = requests.send(message).await,
+            Err(why) => {
+                outbox.push(Reply::Error { tag: None, message: format!("not a request: {why}") });
+                outbox.send_now();
+            }
+        }
+        pace.pay(text.len()).await;
+    }
+    drop(requests);
+    std::future::pending().await
+}

@@ -1,0 +1,209 @@
+//! The shell around one visitor's peer: a task, a UDP port, and no disk.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::pin::pin;
+use std::time::{Duration, UNIX_EPOCH};
+
+use peer::{Boot, ClientId, Effect, Input, MAX_DATAGRAM, Origin, Peer};
+use protocol::visit::{DoorRefusal, FromDoor, ToDoor};
+use protocol::{Admission, Request};
+use tokio::net::UdpSocket;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+use wire::{Bytes, Contact, Data, Identity, Invite, PeerId, Time};
+
+use super::Door;
+use super::visit::{Refusal, full, json};
+use crate::clock::Clock;
+use crate::mail::Outbox;
+use crate::sockets;
+
+const PAGE: ClientId = ClientId(0);
+/// The page hears something this often, and so can tell within seconds that its door has gone.
+const PULSE: Duration = Duration::from_secs(1);
+/// After a pause this long the page has gone to another door, and this peer's packets would only mislead the cell.
+const GIVEN_UP: Duration = Duration::from_secs(4);
+/// Datagrams in one turn, so that a flood at one port holds up no other visitor.
+const MAX_TURN: usize = 64;
+
+pub struct Arrival {
+    pub identity: Identity,
+    pub invite: Invite,
+    pub name: String,
+    pub last_login: u32,
+    pub memory: Bytes,
+}
+
+pub enum FromPage {
+    Request(Request),
+    Door(ToDoor),
+}
+
+pub struct Visitor {
+    peer: Box<Peer>,
+    lent_key: PeerId,
+    clock: Clock,
+    udp: UdpSocket,
+    is_ipv6: bool,
+    outbox: Outbox,
+    spoke_at: Time,
+    effects: Vec<Effect>,
+}
+
+impl Visitor {
+    pub fn start(door: &Door, arrival: Arrival, outbox: Outbox) -> Result<Self, Refusal> {
+        let Arrival { identity, invite, name, last_login, memory } = arrival;
+        let udp = sockets::bind_udp(SocketAddr::new(door.udp.ip(), 0)).map_err(|_| full())?;
+        let udp = udp.set_nonblocking(true).and_then(|()| UdpSocket::from_std(udp)).map_err(|_| full())?;
+        let (keeper, port) = (door.step.borrow().contact, udp.local_addr().map_err(|_| full())?.port());
+        let own = sockets::reachable_at(door.udp, &[keeper.addr]).map_or(keeper.addr.ip(), |own| own.ip());
+        // A router may not loop its own public address back.
+        let nearby = match (own == keeper.addr.ip(), door.udp.ip()) {
+            (false, ip) if ip.is_unspecified() => Ipv4Addr::LOCALHOST.into(),
+            _ => own,
+        };
+        let lent_key = identity.lender().map_or(identity.id(), |lender| lender.loan().key);
+        let boot = Boot {
+            game: door.app.game,
+            identity,
+            world: door.world,
+            addr: SocketAddr::new(own, port),
+            name,
+            origin: Origin::Invited(invite),
+            date: UNIX_EPOCH.elapsed().unwrap_or_default(),
+            entropy: u128::from_le_bytes(crate::random()),
+            records: peer::visitors_records(&memory),
+            chunks: Vec::new(),
+            guard: Default::default(),
+            planted: Default::default(),
+        };
+        let mut peer = Peer::boot(Time(0), boot).map_err(|error| Refusal(DoorRefusal::Unfit, error.to_string()))?;
+        peer.enter_by(keeper, Contact::new(keeper.id, SocketAddr::new(nearby, door.udp.port())), last_login);
+        peer.handle(Time(0), Input::ClientCame(PAGE));
+        let (peer, clock, is_ipv6) = (Box::new(peer), Clock::start(), door.udp.is_ipv6());
+        Ok(Self { peer, lent_key, clock, udp, is_ipv6, outbox, spoke_at: Time(0), effects: Vec::new() })
+    }
+
+    /// Until the page has gone and the peer has said goodbye, or the world turns the player away.
+    pub async fn run(&mut self, mut page: mpsc::Receiver<FromPage>) -> Result<(), Refusal> {
+        let (mut timer, mut has_page) = (pin!(sleep(Duration::ZERO)), true);
+        let mut due = Time(0);
+        loop {
+            let message = tokio::select! {
+                message = page.recv(), if has_page => Some(message),
+                _ = self.udp.readable() => None,
+                () = &mut timer => None,
+            };
+            let now = self.now();
+            if now - due > GIVEN_UP {
+                return Ok(());
+            }
+            self.peer.set_wall_clock(now, UNIX_EPOCH.elapsed().unwrap_or_default());
+            let now = self.receive(now);
+            match message {
+                Some(Some(message)) => self.obey(now, message),
+                Some(None) => {
+                    has_page = false;
+                    self.peer.handle(now, Input::Leave);
+                }
+                None => {}
+            }
+            if !self.flush(now) {
+                return Ok(());
+            }
+            // One who waits for approval stays, to be let in.
+            let admission = self.peer.admission();
+            if admission.is_turned_away() && admission != Admission::Unapproved {
+                return Err(Refusal(DoorRefusal::Unfit, admission.to_string()));
+            }
+            let wake = self.peer.next_wake().min(self.spoke_at + PULSE).max(now);
+            if std::mem::replace(&mut due, wake) != wake || timer.is_elapsed() {
+                timer.as_mut().reset(Instant::now() + (wake - self.now()));
+            }
+            // `readable` does not give way by itself.
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    fn now(&mut self) -> Time {
+        let now = self.clock.now();
+        self.clock.at(now)
+    }
+
+    /// Returns the time of the last datagram.
+    fn receive(&mut self, mut now: Time) -> Time {
+        let mut buffer = [0; MAX_DATAGRAM + 1];
+        for _ in 0..MAX_TURN {
+            let Ok((len, from)) = self.udp.try_recv_from(&mut buffer) else { break };
+            let from = SocketAddr::new(from.ip().to_canonical(), from.port());
+            if !wire::is_carried(from) {
+                now = self.now();
+                self.peer.receive(now, from, &buffer[..len]);
+            }
+        }
+        now
+    }
+
+    fn obey(&mut self, now: Time, message: FromPage) {
+        match message {
+            FromPage::Request(request) => self.peer.handle(now, Input::Request(PAGE, request)),
+            FromPage::Door(ToDoor::DoorAnswers { answers }) => {
+                self.peer.on_answers(now, answers.into_iter().map(|(id, answer)| (id, answer.map(|it| it.0.into()))))
+            }
+            FromPage::Door(ToDoor::DoorRenew { loan }) => {
+                if let Some(loan) = loan.to(self.lent_key) {
+                    self.peer.renew_loan(now, loan);
+                }
+            }
+            FromPage::Door(ToDoor::DoorPulse | ToDoor::DoorVisit { .. }) => {}
+        }
+    }
+
+    /// Returns whether the peer still runs.
+    fn flush(&mut self, now: Time) -> bool {
+        let (mut has_spoken, mut runs) = (false, true);
+        loop {
+            let mut inputs = Vec::new();
+            self.peer.flush(now, &mut self.effects);
+            for effect in self.effects.drain(..) {
+                match effect {
+                    Effect::Transmit { to, .. } if wire::is_carried(to) => {}
+                    Effect::Transmit { mut to, datagram } => {
+                        if let (true, IpAddr::V4(ip)) = (self.is_ipv6, to.ip()) {
+                            to.set_ip(ip.to_ipv6_mapped().into());
+                        }
+                        // Tokio would not send before it has seen the socket writable.
+                        let _ = socket2::SockRef::from(&self.udp).send_to(&datagram, &to.into());
+                    }
+                    Effect::Reply(_, reply) => {
+                        self.outbox.push(reply);
+                        has_spoken = true;
+                    }
+                    Effect::Write(batch) => inputs.push(Input::Written { seq: batch.seq }),
+                    Effect::ReadChunk(hash) => inputs.push(Input::ChunkRead(hash, None)),
+                    Effect::Exit => runs = false,
+                    _ => {}
+                }
+            }
+            if inputs.is_empty() {
+                break;
+            }
+            for input in inputs {
+                self.peer.handle(now, input);
+            }
+        }
+        let questions = Vec::from_iter(self.peer.take_questions().into_iter().map(|it| (it.id(), it)));
+        let asks = (!questions.is_empty()).then_some(FromDoor::DoorAsks { questions });
+        let memory = self.peer.take_memory().map(|memory| FromDoor::DoorMemory { memory: Data(memory) });
+        let pulse = (!has_spoken && now - self.spoke_at >= PULSE).then_some(FromDoor::DoorPulse);
+        for message in [asks, memory, pulse].iter().flatten() {
+            self.outbox.push_text(json(message));
+            has_spoken = true;
+        }
+        if has_spoken {
+            self.spoke_at = now;
+            self.outbox.send_now();
+        }
+        runs
+    }
+}

@@ -1,0 +1,265 @@
+/** A visitor's way to the world: one door at a time, which looks to a `Client` like a peer's socket. See `docs/DOORS.md`. */
+
+import type { Socket } from "@driftmoor/client";
+import type { Key } from "./key";
+import { answer, lend, type Question } from "./lender";
+
+/** A door speaks every second. */
+const SILENCE_MS = 2500;
+/** A door that has not answered by then is still waited for, but the next is called too. */
+const HEAD_START_MS = 500;
+const WELCOME_WITHIN_MS = 6000;
+const [PULSE_MS, RENEW_MS] = [5000, 60_000];
+/** A vanished door's visitors spread over so many of the nearest. */
+const SPREAD = 3;
+const MOST_DOORS = 24;
+
+export interface Welcome {
+  type: "door_welcome";
+  world: string;
+  is_guarded: boolean;
+  door: string;
+  name: string;
+  key: string;
+  doors: string[];
+}
+
+type FromDoor =
+  | Welcome
+  | { type: "door_refuses"; why: "full" | "unfit" | "replaced"; message: string }
+  | { type: "door_asks"; questions: [string, Question][] }
+  | { type: "door_memory"; memory: string }
+  | { type: "door_pulse" };
+
+/** All that a visitor has of one world, beside the key. */
+export interface Ticket {
+  world: string;
+  invite: string;
+  name: string;
+  /** In the order in which they are tried. Each was named by the link, or by a door that was. */
+  doors: string[];
+  /** The highest that has been signed. The next is above it, and so fences every door that has one. */
+  lastLogin: number;
+  memory: string;
+}
+
+export interface Reached {
+  url: string;
+  socket: WebSocket;
+  welcome: Welcome;
+}
+
+type Dial = (url: string) => WebSocket;
+const dialInBrowser: Dial = (url) => new WebSocket(url);
+
+/** The first of these doors to answer as is `wanted`, if any does. */
+export function reach(urls: string[], wanted: (it: Welcome) => boolean, dial = dialInBrowser): Promise<Reached | null> {
+  return new Promise((resolve) => {
+    const [untried, calling] = [[...urls], new Set<WebSocket>()];
+    let headStart: ReturnType<typeof setTimeout> | undefined;
+    const hangUp = (socket: WebSocket) => {
+      calling.delete(socket);
+      socket.onmessage = socket.onclose = null;
+      socket.close();
+    };
+    const callNext = (): void => {
+      clearTimeout(headStart);
+      const url = untried.shift();
+      if (url === undefined) return calling.size === 0 ? resolve(null) : undefined;
+      let socket: WebSocket;
+      try {
+        socket = dial(`${url.replace(/^http/, "ws")}/door/visit`);
+      } catch {
+        // A page on HTTPS may not call a door on plain HTTP.
+        return callNext();
+      }
+      const fail = () => {
+        if (!calling.has(socket)) return;
+        hangUp(socket);
+        callNext();
+      };
+      calling.add(socket);
+      headStart = setTimeout(callNext, HEAD_START_MS);
+      setTimeout(fail, WELCOME_WITHIN_MS);
+      socket.onclose = fail;
+      socket.onerror = () => {};
+      socket.onmessage = ({ data }) => {
+        const welcome = parse(data);
+        if (welcome?.type !== "door_welcome" || !wanted(welcome)) return fail();
+        clearTimeout(headStart);
+        calling.delete(socket);
+        calling.forEach(hangUp);
+        socket.onmessage = socket.onclose = null;
+        resolve({ url, socket, welcome });
+      };
+    };
+    callNext();
+  });
+}
+
+function parse(text: string): FromDoor | null {
+  try {
+    return JSON.parse(text);
+  } catch {
+    return null;
+  }
+}
+
+export interface Options {
+  key: Key;
+  ticket: Ticket;
+  /** The ticket has changed, or one of the fields of {@link Doors}. */
+  onChange: () => void;
+  dial?: Dial;
+}
+
+export class Doors {
+  /** The door in use. */
+  at: Reached | null = null;
+  /** Why no door has taken the visitor yet, or with `isFinal`, why none will. */
+  trouble: { message: string; isFinal: boolean } | null = null;
+
+  constructor(readonly options: Options) {}
+
+  /** For a `Client`, which calls it again whenever the last has closed. */
+  open(): Socket {
+    const line = new Line(this);
+    void line.connect();
+    return line;
+  }
+
+  set(at: Reached | null, trouble: Doors["trouble"] = null): void {
+    [this.at, this.trouble] = [at, trouble];
+    this.options.onChange();
+  }
+
+  /** It goes to the end of the list. */
+  demote(url: string): void {
+    const { ticket } = this.options;
+    const others = ticket.doors.filter((it) => it !== url);
+    const next = others.splice(Math.floor(Math.random() * Math.min(SPREAD, others.length)), 1);
+    ticket.doors = [...next, ...others, url];
+  }
+}
+
+class Line implements Socket {
+  onmessage: Socket["onmessage"] = null;
+  onclose: Socket["onclose"] = null;
+  onerror: Socket["onerror"] = null;
+
+  private at: Reached | null = null;
+  private isClosed = false;
+  /** Once the player is in play, the door has its login and gets no other. */
+  private isLoggedIn = false;
+  private silence?: ReturnType<typeof setTimeout>;
+  private pulsedAt = 0;
+  private lentAt = 0;
+  private readonly full = new Set<string>();
+
+  constructor(private readonly doors: Doors) {}
+
+  async connect(): Promise<void> {
+    const { ticket, key, dial } = this.doors.options;
+    if (this.doors.trouble?.isFinal) return;
+    const untried = ticket.doors.filter((url) => !this.full.has(url));
+    const at = await reach(untried, (it) => it.world === ticket.world, dial);
+    if (this.isClosed) return at?.socket.close();
+    if (!at) {
+      const message = this.full.size ? "Every door that answers is full." : "No door of this world answers.";
+      this.doors.set(null, { message: `${message} This page keeps trying.`, isFinal: false });
+      // Or a full door would be asked four times a second.
+      return void setTimeout(() => this.end(), 1000 + Math.random() * 1000);
+    }
+    this.at = at;
+    ticket.doors = [...new Set([at.url, ...at.welcome.doors, ...ticket.doors])].slice(0, MOST_DOORS);
+    at.socket.onmessage = ({ data }) => this.hear(at, data);
+    at.socket.onclose = () => this.giveUp(at);
+    const { invite, name, lastLogin, memory } = ticket;
+    const loan = lend(key, ticket.world, at.welcome.key);
+    this.say({ type: "door_visit", player: key.player, loan, invite, name, last_login: lastLogin, memory });
+    this.pulsedAt = this.lentAt = Date.now();
+    this.awaitPulse(at);
+    this.doors.set(at);
+  }
+
+  send(text: Parameters<Socket["send"]>[0]): void {
+    this.at?.socket.send(text);
+  }
+
+  close(): void {
+    this.isClosed = true;
+    this.leave();
+  }
+
+  private say(message: object): void {
+    this.send(JSON.stringify(message));
+  }
+
+  private leave(): void {
+    clearTimeout(this.silence);
+    if (!this.at) return;
+    this.at.socket.onmessage = this.at.socket.onclose = null;
+    this.at.socket.close();
+    this.at = null;
+  }
+
+  private end(): void {
+    this.close();
+    (this.onclose as (() => void) | null)?.();
+  }
+
+  private giveUp(at: Reached): void {
+    this.doors.demote(at.url);
+    this.doors.set(null);
+    this.end();
+  }
+
+  /** The second timer lets a page that was itself held up read what has come. */
+  private awaitPulse(at: Reached): void {
+    clearTimeout(this.silence);
+    this.silence = setTimeout(() => (this.silence = setTimeout(() => this.giveUp(at), 50)), SILENCE_MS);
+  }
+
+  private hear(at: Reached, text: string): void {
+    const { ticket, key, onChange } = this.doors.options;
+    this.awaitPulse(at);
+    this.keepUp(at);
+    const message = text.startsWith('{"type":"door_') ? parse(text) : null;
+    if (!message) {
+      this.isLoggedIn ||= text.startsWith('{"type":"events"');
+      (this.onmessage as ((event: { data: string }) => void) | null)?.({ data: text });
+    } else if (message.type === "door_asks") {
+      const allows = (login: number) => {
+        const isAllowed = !this.isLoggedIn || login <= ticket.lastLogin;
+        if (isAllowed) ticket.lastLogin = Math.max(ticket.lastLogin, login);
+        return isAllowed;
+      };
+      const answers = message.questions.map(([id, question]) => [id, answer(key, question, allows)]);
+      onChange();
+      this.say({ type: "door_answers", answers });
+    } else if (message.type === "door_memory") {
+      ticket.memory = message.memory;
+      onChange();
+    } else if (message.type === "door_refuses" && message.why === "full") {
+      this.full.add(at.url);
+      this.leave();
+      this.doors.demote(at.url);
+      void this.connect();
+    } else if (message.type === "door_refuses") {
+      this.doors.set(null, { message: message.message, isFinal: true });
+      this.end();
+    }
+  }
+
+  /** The door's messages drive these, since a hidden tab's timers are slowed. */
+  private keepUp(at: Reached): void {
+    const [{ key, ticket }, now] = [this.doors.options, Date.now()];
+    if (Math.abs(now - this.lentAt) >= RENEW_MS) {
+      this.lentAt = now;
+      this.say({ type: "door_renew", loan: lend(key, ticket.world, at.welcome.key) });
+    } else if (Math.abs(now - this.pulsedAt) >= PULSE_MS) {
+      this.pulsedAt = now;
+      this.say({ type: "door_pulse" });
+    }
+  }
+}

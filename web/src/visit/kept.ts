@@ -1,0 +1,63 @@
+/** What the browser keeps for a visitor. It belongs to the origin of the door that served the page, whichever door is in use. */
+
+import type { Socket } from "@driftmoor/client";
+import type { Ticket } from "./doors";
+import { Key } from "./key";
+
+interface Kept {
+  key: string;
+  /** The player has copied or downloaded this key, or has brought it from elsewhere. */
+  savedKey: string;
+  ticket: Ticket;
+  preferences: Record<string, string>;
+}
+
+/** For a browser that refuses to store anything. */
+const inMemory = new Map<string, string>();
+
+export const isLost = (): boolean => inMemory.size > 0;
+
+export function read<Name extends keyof Kept>(name: Name): Kept[Name] | null {
+  try {
+    return JSON.parse(inMemory.get(name) ?? localStorage.getItem(`visit ${name}`) ?? "null");
+  } catch {
+    return null;
+  }
+}
+
+export function write<Name extends keyof Kept>(name: Name, value: Kept[Name]): void {
+  try {
+    localStorage.setItem(`visit ${name}`, JSON.stringify(value));
+    inMemory.delete(name);
+  } catch {
+    inMemory.set(name, JSON.stringify(value));
+  }
+}
+
+export function keptKey(): Key | null {
+  const text = read("key");
+  return text === null ? null : Key.read(text);
+}
+
+export const isKeySaved = (): boolean => read("savedKey") === read("key");
+
+/** Stands in for the socket on which a peer keeps a page's preferences. */
+export function openPreferences(): Socket {
+  const tell = () => {
+    const news = { page: location.href, token: "", preferences: read("preferences") ?? {} };
+    queueMicrotask(() =>
+      socket.onmessage?.call(socket as WebSocket, new MessageEvent("message", { data: JSON.stringify(news) })),
+    );
+  };
+  const send = (json: unknown) => {
+    const changes: Record<string, string | null> | string[] = JSON.parse(String(json));
+    // No peer carries on with a tab's posts, so there is nobody to claim them from.
+    if (Array.isArray(changes)) return;
+    const all = Object.entries({ ...read("preferences"), ...changes });
+    write("preferences", Object.fromEntries(all.filter((it): it is [string, string] => it[1] !== null)));
+    tell();
+  };
+  const socket: Socket = { send, close: () => {}, onmessage: null, onclose: null, onerror: null };
+  tell();
+  return socket;
+}
