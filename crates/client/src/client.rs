@@ -51,6 +51,11 @@ impl<D: Dialect> Client<D> {
         Self::start(Target::Fixed(address, None)).await
     }
 
+    /// Plays through a door, with no peer. It goes on through another if that one vanishes.
+    pub async fn visiting(visit: crate::Visit) -> Result<Self, Error> {
+        Self::start(Target::Doors(Box::new(visit))).await
+    }
+
     async fn start(mut target: Target) -> Result<Self, Error> {
         let connection = target.open::<D>().await?;
         let (player, world) = (connection.player, connection.world);

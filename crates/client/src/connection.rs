@@ -1,11 +1,12 @@
 //! One WebSocket to a peer: requests out, replies in, and nothing clever.
 
 use std::marker::PhantomData;
+use std::pin::Pin;
 
-use futures_util::stream::{SplitSink, SplitStream};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::{Sink, SinkExt, Stream, StreamExt, TryStreamExt};
 use protocol::{API_VERSION, Dialect, Reply, ReplyIn, RequestIn, WorldInfo};
 use tokio::net::TcpStream;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::http::StatusCode;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, ClientRequestBuilder, Message};
@@ -20,7 +21,9 @@ const READ_BUFFER: usize = 8 << 10;
 /// The answer to a request that the peer cannot read, or whose reply cannot be read.
 pub(crate) const OTHER_RELEASE: &str = "the running peer is of another release, which cannot do that for this one. Quit it, and start it with this program";
 
-type Socket = WebSocketStream<TcpStream>;
+pub(crate) type Socket = WebSocketStream<TcpStream>;
+type Outgoing = Pin<Box<dyn Sink<Message, Error = Error> + Send + Sync>>;
+type Incoming = Pin<Box<dyn Stream<Item = Result<Message, Error>> + Send + Sync>>;
 
 /// An open connection whose `hello` has been read. Its halves may go to different tasks.
 pub struct Connection<D> {
@@ -30,9 +33,9 @@ pub struct Connection<D> {
     pub replies: Replies<D>,
 }
 
-pub struct Requests<D>(SplitSink<Socket, Message>, PhantomData<D>);
+pub struct Requests<D>(Outgoing, PhantomData<D>);
 
-pub struct Replies<D>(SplitStream<Socket>, PhantomData<D>);
+pub struct Replies<D>(Incoming, PhantomData<D>);
 
 impl<D: Dialect> Connection<D> {
     /// Has no time limit of its own: a paused peer accepts the connection and says nothing.
@@ -44,6 +47,10 @@ impl<D: Dialect> Connection<D> {
     pub(crate) async fn reopen(address: &Address, port: &mut Option<u16>) -> Result<Self, Error> {
         let socket = dial(address, "/api", port).await?;
         let (sink, stream) = socket.split();
+        Self::over(Box::pin(sink.sink_map_err(lost)), Box::pin(stream.map_err(lost))).await
+    }
+
+    pub(crate) async fn over(sink: Outgoing, stream: Incoming) -> Result<Self, Error> {
         let mut replies = Replies::<D>(stream, PhantomData);
         match replies.recv().await? {
             Reply::Hello { api: API_VERSION, player, world } => {
@@ -57,7 +64,7 @@ impl<D: Dialect> Connection<D> {
 
 impl<D: Dialect> Requests<D> {
     pub async fn send(&mut self, request: &RequestIn<D>) -> Result<(), Error> {
-        self.0.send(Message::text(serde_json::to_string(request).map_err(lost)?)).await.map_err(lost)
+        self.0.send(Message::text(serde_json::to_string(request).map_err(lost)?)).await
     }
 }
 
@@ -65,7 +72,7 @@ impl<D: Dialect> Replies<D> {
     /// Loses nothing if it is cancelled.
     pub async fn recv(&mut self) -> Result<ReplyIn<D>, Error> {
         loop {
-            match self.0.next().await.transpose().map_err(lost)? {
+            match self.0.next().await.transpose()? {
                 Some(Message::Text(json)) => {
                     return serde_json::from_str(&json).or_else(|why| unreadable::<D>(&json, why));
                 }
@@ -97,19 +104,21 @@ pub(crate) async fn page(address: &Address) -> Result<String, Error> {
 
 async fn dial(address: &Address, path: &str, port: &mut Option<u16>) -> Result<Socket, Error> {
     let stream = TcpStream::connect(address.http).await.map_err(Error::NotRunning)?;
-    stream.set_nodelay(true).map_err(lost)?;
-    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER);
     let (url, challenge) = (format!("ws://{}{path}", address.http), format!("{CHALLENGE}{}", proof::draw()));
     let request = ClientRequestBuilder::new(url.parse().map_err(lost)?).with_sub_protocol(&challenge);
-    let mut socket = match client_async_with_config(request, stream, Some(config)).await {
-        Ok((socket, _)) => socket,
-        Err(tungstenite::Error::Http(response)) if response.status() == StatusCode::UNAUTHORIZED => {
-            return Err(Error::BadToken);
-        }
-        Err(error) => return Err(lost(error)),
-    };
+    let mut socket = upgrade(stream, request).await?;
     exchange_proofs(&mut socket, &address.token, &challenge, port).await?;
     Ok(socket)
+}
+
+pub(crate) async fn upgrade(stream: TcpStream, request: impl IntoClientRequest + Unpin) -> Result<Socket, Error> {
+    stream.set_nodelay(true).map_err(lost)?;
+    let config = WebSocketConfig::default().read_buffer_size(READ_BUFFER);
+    match client_async_with_config(request, stream, Some(config)).await {
+        Ok((socket, _)) => Ok(socket),
+        Err(tungstenite::Error::Http(response)) if response.status() == StatusCode::UNAUTHORIZED => Err(Error::BadToken),
+        Err(error) => Err(lost(error)),
+    }
 }
 
 /// Null if it is no JSON.
@@ -130,6 +139,6 @@ async fn exchange_proofs(socket: &mut Socket, token: &str, client: &str, port: &
     socket.send(Message::text(answer.to_string())).await.map_err(lost)
 }
 
-fn lost(why: impl ToString) -> Error {
+pub(crate) fn lost(why: impl ToString) -> Error {
     Error::Lost(why.to_string())
 }

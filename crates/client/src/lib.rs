@@ -21,6 +21,7 @@ mod connection;
 pub mod proof;
 mod session;
 mod sight;
+mod visit;
 
 use std::path::PathBuf;
 
@@ -28,6 +29,7 @@ pub use address::{Address, URL_FILE};
 pub use client::Client;
 pub use connection::{Connection, Replies, Requests};
 pub use sight::Sight;
+pub use visit::Visit;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

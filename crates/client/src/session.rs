@@ -26,6 +26,7 @@ pub enum Target {
     Folder(PathBuf),
     /// With the peer's own port, once it has said it. A tunnel's may differ.
     Fixed(Address, Option<u16>),
+    Doors(Box<crate::Visit>),
 }
 
 impl Target {
@@ -33,6 +34,7 @@ impl Target {
         let (address, port) = match self {
             Self::Folder(folder) => (Address::in_folder(folder)?, &mut None),
             Self::Fixed(address, port) => (address.clone(), port),
+            Self::Doors(visit) => return visit.connect().await,
         };
         timeout(HELLO_WITHIN, Connection::reopen(&address, port)).await.map_err(|_| Error::TimedOut)?
     }

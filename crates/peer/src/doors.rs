@@ -18,6 +18,10 @@ use crate::net::Net;
 use crate::sizes::SMALL_WORLD;
 
 const MAX_KNOWN: usize = 16;
+/// A door offers a visitor the nearest of all that it knows.
+const MAX_KNOWN_BY_A_DOOR: usize = 128;
+/// Those that one message names beside its sender: the nearest, and as many by lot.
+const TOLD: usize = 6;
 /// Each makes an invite about ninety letters longer.
 const IN_AN_INVITE: usize = 3;
 /// As many as a peer can have sessions.
@@ -82,7 +86,9 @@ impl Doors {
 
     fn tell(&mut self, net: &mut Net, to: &Contact) {
         if self.told.len() < MAX_TOLD && net.links.lent_key(to.id).is_none() && self.told.insert(to.id) {
-            let doors = self.all(net).collect();
+            let mut doors = Vec::from_iter(self.all(net));
+            net.rng.shuffle(doors.get_mut(1 + TOLD..).unwrap_or_default());
+            doors.truncate(1 + 2 * TOLD);
             net.send(to, Message::Doors(doors));
         }
     }
@@ -91,7 +97,7 @@ impl Doors {
         let is_door = doors.first().is_some_and(|door| door.peer.id == from.id);
         let trusts_teller = is_door && Self::is_trusted(&env.net, from.id);
         let lacks_some = self.known.iter().any(|known| doors.iter().all(|it| it.peer.id != known.door.peer.id));
-        for door in doors.into_iter().take(1 + MAX_KNOWN).filter(|door| door.url.is_valid()) {
+        for door in doors.into_iter().take(1 + 2 * TOLD).filter(|door| door.url.is_valid()) {
             let is_first_hand = door.peer.id == from.id;
             if self.own.is_some() && door.peer.id != env.net.me.id {
                 self.tell(&mut env.net, &door.peer.contact());
@@ -140,7 +146,7 @@ impl Doors {
     fn rank(&mut self, net: &mut Net) {
         // No number of strangers' doors can push out those for visitors.
         self.known.sort_by_key(|it| (!it.door.is_trusted, Reverse(it.heard)));
-        self.known.truncate(MAX_KNOWN);
+        self.known.truncate(if self.own.is_some() { MAX_KNOWN_BY_A_DOOR } else { MAX_KNOWN });
         let latest = self.known.iter().map(|it| it.heard).max().unwrap_or(0);
         self.known.sort_by_key(|it| (latest - it.heard > STALE, it.round_trip_ms.unwrap_or(u16::MAX)));
         self.tell_the_links(net);

@@ -63,7 +63,6 @@ mod sizes;
 pub mod stored;
 pub mod succession;
 
-pub use cell::login_in;
 pub use discovery::{Outlook, SearchSchedule};
 pub use inquiries::Ceilings;
 pub use io::{

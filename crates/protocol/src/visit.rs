@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wire::{Data, Hash, PeerId, PlayerId, Question};
 
+pub const PATH: &str = "/door/visit";
 /// A visitor's lineage at its longest, and some hundreds of muted players.
 pub const MAX_MEMORY: usize = 48 << 10;
 

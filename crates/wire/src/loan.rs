@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Data, Hash, Identity, Map, PeerId, PlayerId, Seal, Signature, decode, encode};
 
 const PURPOSE: &str = "driftmoor loan";
+/// The purpose of a login that names a lent key. The login's number comes first in the message, for the lender to read.
+pub const LENT_LOGIN: &str = "driftmoor lent login";
+/// All that a door may have signed: no invite, order, ban or loan, and no action, which is the lent key's to sign.
+const ASKABLE: [&str; 3] = [LENT_LOGIN, "driftmoor mail", "driftmoor moderation"];
 /// More than the letters of a full mailbox.
 const MAX_ANSWERS: usize = 4096;
 
@@ -52,9 +56,16 @@ impl Question {
         Hash::of(&encode(self))
     }
 
-    /// What the holder of the key would say. `None` if it cannot be done.
+    /// The number of the login that is to be signed, if one is.
+    pub fn login(&self) -> Option<u32> {
+        let Self::Sign { purpose, message } = self else { return None };
+        message.0.first_chunk().copied().map(u32::from_le_bytes).filter(|_| purpose == LENT_LOGIN)
+    }
+
+    /// What the holder of the key says. `None` if it cannot be done, or may not be asked.
     pub fn answer(&self, player: &Identity) -> Option<Vec<u8>> {
         match self {
+            Self::Sign { purpose, .. } if !ASKABLE.contains(&purpose.as_str()) => None,
             Self::Sign { purpose, message } => Some(encode(&player.sign(purpose, &message.0)).into()),
             Self::Seal { other, context, plain } => Some(Seal::between(player, *other)?.close(&context.0, &plain.0)),
             Self::Open { other, sealed } => Seal::between(player, *other)?.open(&sealed.0),
@@ -171,7 +182,7 @@ mod tests {
     fn a_borrower_signs_and_seals_as_the_player_only_once_the_player_has_answered() {
         let [ada, bo] = [1, 3].map(|byte| Identity::from_secret([byte; 32]));
         let door = lend(&ada);
-        let work = |me: &Identity| (me.sign("mail", b"hi"), Seal::between(me, bo.id()).unwrap().close(b"1", b"hi"));
+        let work = |me: &Identity| (me.sign("driftmoor mail", b"hi"), Seal::between(me, bo.id()).unwrap().close(b"1", b"hi"));
         assert_eq!([door.attempt(|| work(&door)), door.attempt(|| work(&door))], [None, None]);
         let (lender, questions) = (door.lender().unwrap(), door.lender().unwrap().take_questions());
         assert_eq!(questions.len(), 2);
@@ -180,5 +191,6 @@ mod tests {
         }
         assert_eq!(door.attempt(|| work(&door)), Some(work(&ada)));
         assert!(!ada.id().signed("mail", b"hi", &door.sign_with_own_key("mail", b"hi")));
+        assert_eq!(Question::Sign { purpose: PURPOSE.into(), message: Data::default() }.answer(&ada), None);
     }
 }

@@ -12,6 +12,7 @@ const WELCOME_WITHIN_MS = 6000;
 const [PULSE_MS, RENEW_MS] = [5000, 60_000];
 /** A vanished door's visitors spread over so many of the nearest. */
 const SPREAD = 3;
+const SAMPLED = 6;
 const MOST_DOORS = 24;
 
 export interface Welcome {
@@ -49,11 +50,21 @@ export interface Reached {
   welcome: Welcome;
 }
 
-type Dial = (url: string) => WebSocket;
-const dialInBrowser: Dial = (url) => new WebSocket(url);
+/** The door that answers soonest, of the one that gave this welcome and a few from all along its list. */
+export async function findNearest(own: string, { doors, world }: Welcome): Promise<string[]> {
+  const others = doors.filter((url) => url !== own);
+  const sample = others.filter((_, at) => at % Math.ceil(others.length / SAMPLED) === 0);
+  const reached = others.length ? await reach([own, ...sample], (it) => it.world === world, 0) : null;
+  reached?.socket.close();
+  return [...new Set([...(reached ? [reached.url, ...reached.welcome.doors] : []), own])].slice(0, MOST_DOORS);
+}
 
 /** The first of these doors to answer as is `wanted`, if any does. */
-export function reach(urls: string[], wanted: (it: Welcome) => boolean, dial = dialInBrowser): Promise<Reached | null> {
+export function reach(
+  urls: string[],
+  wanted: (it: Welcome) => boolean,
+  headStartMs = HEAD_START_MS,
+): Promise<Reached | null> {
   return new Promise((resolve) => {
     const [untried, calling] = [[...urls], new Set<WebSocket>()];
     let headStart: ReturnType<typeof setTimeout> | undefined;
@@ -68,7 +79,7 @@ export function reach(urls: string[], wanted: (it: Welcome) => boolean, dial = d
       if (url === undefined) return calling.size === 0 ? resolve(null) : undefined;
       let socket: WebSocket;
       try {
-        socket = dial(`${url.replace(/^http/, "ws")}/door/visit`);
+        socket = new WebSocket(`${url.replace(/^http/, "ws")}/door/visit`);
       } catch {
         // A page on HTTPS may not call a door on plain HTTP.
         return callNext();
@@ -79,7 +90,7 @@ export function reach(urls: string[], wanted: (it: Welcome) => boolean, dial = d
         callNext();
       };
       calling.add(socket);
-      headStart = setTimeout(callNext, HEAD_START_MS);
+      headStart = setTimeout(callNext, headStartMs);
       setTimeout(fail, WELCOME_WITHIN_MS);
       socket.onclose = fail;
       socket.onerror = () => {};
@@ -110,7 +121,6 @@ export interface Options {
   ticket: Ticket;
   /** The ticket has changed, or one of the fields of {@link Doors}. */
   onChange: () => void;
-  dial?: Dial;
 }
 
 export class Doors {
@@ -159,10 +169,10 @@ class Line implements Socket {
   constructor(private readonly doors: Doors) {}
 
   async connect(): Promise<void> {
-    const { ticket, key, dial } = this.doors.options;
+    const { ticket, key } = this.doors.options;
     if (this.doors.trouble?.isFinal) return;
     const untried = ticket.doors.filter((url) => !this.full.has(url));
-    const at = await reach(untried, (it) => it.world === ticket.world, dial);
+    const at = await reach(untried, (it) => it.world === ticket.world);
     if (this.isClosed) return at?.socket.close();
     if (!at) {
       const message = this.full.size ? "Every door that answers is full." : "No door of this world answers.";

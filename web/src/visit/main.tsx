@@ -8,7 +8,7 @@ import { play } from "../play";
 import "../style/visit.css";
 import { attend } from "../tab";
 import { Splash } from "../ui/notices";
-import { Doors, reach, type Ticket, type Welcome } from "./doors";
+import { Doors, findNearest, reach, type Ticket, type Welcome } from "./doors";
 import { drawKey } from "./drawing";
 import { Entrance, KeyPanel, Notice } from "./forms";
 import { isKeySaved, isLost, keptKey, openPreferences, read, write } from "./kept";
@@ -59,10 +59,11 @@ async function getTicket(): Promise<Ticket | null> {
   if (old && read("key") && [old.invite, ""].includes(invite)) return old;
   if (!invite) return null;
   const welcome = await askOwnDoor();
+  const nearest = findNearest(location.origin, welcome);
   const name = read("key") ? (old?.name ?? "") : await meetNewcomer(welcome);
   const kept = read("ticket");
   if (kept?.world === welcome.world) return { ...kept, invite };
-  return { world: welcome.world, invite, name, doors: [location.origin], lastLogin: 0, memory: "" };
+  return { world: welcome.world, invite, name, doors: await nearest, lastLogin: 0, memory: "" };
 }
 
 async function visit(): Promise<void> {

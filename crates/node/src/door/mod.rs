@@ -103,7 +103,7 @@ impl Settings {
             load: limits::Load::watch(),
         });
         let router = Router::new()
-            .route(visit::PATH, get(visit::answer))
+            .route(protocol::visit::PATH, get(visit::answer))
             .route(crate::carrier::PATH, get(carrying::answer))
             .fallback(get(page))
             .with_state(door);

@@ -24,7 +24,6 @@ use super::listener::Caller;
 use super::visitor::{Arrival, FromPage, Visitor};
 use crate::mail::Outbox;
 
-pub const PATH: &str = "/door/visit";
 /// For the page's first message.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A page answers each of the door's pulses now and then, even in a tab that is hidden. A locked phone does not.

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod discovery;
+mod doors;
 mod internet;
 mod narrow_path;
 mod silence;

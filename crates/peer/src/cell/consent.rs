@@ -3,14 +3,12 @@
 //! A signature is twice as long as the rest of an action, and would nearly halve what a crowd can do. So in a crowd an action
 //! that the game calls [trivial](game::Intent::trivial) goes into the log without one. See `journal/forged-entries.md`.
 
-use wire::{CellId, Hash, Identity, PlayerId, Signature, World, encode};
+use wire::{CellId, Hash, Identity, LENT_LOGIN, PlayerId, Signature, World, encode};
 
 use super::{Command, Fact, FencingToken, Login, RECORDED_ACTIONS, RequestKey, Sequence, SessionRecord, Start, State};
 use crate::sizes::CROWD;
 
 const PURPOSE: &str = "driftmoor consent";
-/// A visitor's page signs only for this purpose, and so no action. The login's number comes first, for the page to read.
-const LENT_LOGIN: &str = "driftmoor lent login";
 /// Players who may leave a crowd while an action waits for its entry. If more do, it is sent again.
 const LEAVERS: usize = 4;
 
@@ -48,16 +46,6 @@ impl Consent<'_> {
             }
             _ => (PURPOSE, encode(&(world, self))),
         }
-    }
-}
-
-/// The number of the login that a visitor's page is asked to sign, if it is asked that.
-pub fn login_in(question: &wire::Question) -> Option<u32> {
-    match question {
-        wire::Question::Sign { purpose, message } if purpose == LENT_LOGIN => {
-            message.0.first_chunk().copied().map(u32::from_le_bytes)
-        }
-        _ => None,
     }
 }
 

@@ -108,7 +108,7 @@ impl Page {
         if questions.is_empty() {
             return false;
         }
-        self.last_login = questions.iter().filter_map(peer::login_in).fold(self.last_login, u32::max);
+        self.last_login = questions.iter().filter_map(wire::Question::login).fold(self.last_login, u32::max);
         peer.on_answers(now, questions.iter().map(|it| (it.id(), it.answer(key))));
         true
     }

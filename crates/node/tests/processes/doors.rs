@@ -1,0 +1,235 @@
+//! Doors on loopback: their visitors, their certificates, and what they keep from strangers.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::process::Stdio;
+use std::time::Duration;
+
+use api::Outcome;
+use client::Visit;
+use futures_util::future::join_all;
+use rules::Action;
+use rustix::process::{Signal, kill_process};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::Command;
+use wire::{Identity, Invite};
+
+use crate::world::{World, eventually, fresh, save, within};
+
+type Client = client::Client<api::Driftmoor>;
+
+/// Each peer has an address of its own, so all doors can have one port.
+const PORT: u16 = 7480;
+
+fn address(world: &World, door: usize) -> SocketAddr {
+    (world.ip(door), PORT).into()
+}
+
+/// A founder, and doors that take so many visitors each.
+async fn world_with_doors(count: usize, visitors: &str) -> (World, Invite) {
+    let mut world = World::of(1).await;
+    for door in 1..=count {
+        let (invite, listen) = (world.client(0).invite().await.unwrap(), address(&world, door).to_string());
+        let options = ["--door", &format!("http://{listen}"), "--door-listen", &listen, "--door-visitors", visitors];
+        world.add(&[&["join", &invite], &options[..]].concat()).await;
+    }
+    let names_all = async || world.client(0).invite().await.ok()?.parse::<Invite>().ok().filter(|it| it.doors.len() == count);
+    let invite = eventually("an invite that names the doors", names_all).await;
+    (world, invite)
+}
+
+async fn visitor(invite: &Invite, number: u8) -> (Visit, Result<Client, client::Error>) {
+    let visit = Visit::new(Identity::from_secret([number; 32]), invite.clone(), &format!("V{number}"));
+    (visit.clone(), Client::visiting(visit).await)
+}
+
+fn door_of(world: &World, visit: &Visit) -> usize {
+    world.running().into_iter().find(|&door| visit.door().unwrap().host() == world.ip(door).to_string()).unwrap()
+}
+
+#[tokio::test]
+async fn visitors_of_nearly_full_doors_lose_and_double_nothing_when_one_is_paused_or_killed() {
+    let (mut world, _) = world_with_doors(3, "3").await;
+    // So that the cell keeps its majority.
+    for _ in 0..2 {
+        world.join(0).await;
+    }
+    world.settled(0).await;
+    let invite = world.cli(0, &["invite", "--link"]).await.out.parse().unwrap();
+    let mut visitors = Vec::new();
+    for number in 0..6 {
+        let (visit, client) = eventually("a door with room", async || Some(visitor(&invite, number).await).filter(|it| it.1.is_ok())).await;
+        visitors.push((visit, client.unwrap()));
+    }
+
+    let mut said = Vec::new();
+    for signal in [Signal::STOP, Signal::KILL] {
+        let victim = door_of(&world, &visitors[0].0);
+        let talk = async |(number, (_, client)): (usize, &(Visit, Client))| {
+            let mut lines = Vec::new();
+            for line in 0..4 {
+                if (number, line) == (0, 1) {
+                    kill_process(world.pid(victim), signal).unwrap();
+                }
+                let text = format!("{signal:?} {number} {line}");
+                match client.act_within(Duration::from_secs(60), Action::Say { text: text.clone() }).await {
+                    Outcome::Saved { .. } => lines.push((text, 1)),
+                    Outcome::Refused { .. } => lines.push((text, 0)),
+                    outcome => panic!("{text}: {outcome:?}"),
+                }
+            }
+            lines
+        };
+        said.extend(join_all(visitors.iter().enumerate().map(talk)).await.concat());
+        for (visit, client) in &visitors {
+            eventually("a visitor to go on", async || (door_of(&world, visit) != victim).then_some(())).await;
+            save(client, Action::Say { text: "here".into() }).await;
+        }
+        let _ = kill_process(world.pid(victim), Signal::CONT);
+    }
+    let chat = fresh(world.client(0)).await.view.chat;
+    let shown = said.iter().map(|(text, _)| (text.clone(), chat.iter().filter(|line| line.text == *text).count()));
+    assert_eq!(Vec::from_iter(shown), said);
+    assert!(said.iter().filter(|(_, count)| *count == 1).count() > said.len() / 2);
+    assert!(visitor(&invite, 9).await.1.is_err(), "two doors are left, and both are full");
+}
+
+async fn get(door: SocketAddr, path: &str) -> String {
+    let (mut stream, mut response) = (TcpStream::connect(door).await.unwrap(), Vec::new());
+    stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n").as_bytes()).await.unwrap();
+    let _ = within("an answer", stream.read_to_end(&mut response)).await;
+    String::from_utf8_lossy(&response).lines().next().unwrap_or_default().into()
+}
+
+#[tokio::test]
+async fn a_door_serves_nothing_of_its_owners_and_turns_away_a_stranger_without_an_invite() {
+    let (world, invite) = world_with_doors(1, "9").await;
+    let token = client::Address::in_folder(&world.folder(1)).unwrap().token;
+    let owners = ["/api", &format!("/api?token={token}"), "/api/tab", "/metrics", "/healthz", "/atlas", "/launcher.html"];
+    for path in owners.into_iter().chain(["/key", "/assets/../launcher.html", "/assets/../../key"]) {
+        assert_eq!(get(address(&world, 1), path).await, "HTTP/1.1 404 Not Found", "{path}");
+    }
+    assert!(!get(address(&world, 1), &"/a".repeat(20_000)).await.contains("404"));
+
+    let client = visitor(&invite, 1).await.1.unwrap();
+    save(&client, Action::Say { text: "hello".into() }).await;
+    assert!(client.invite().await.unwrap_err().to_string().contains("installed peer"));
+    assert!(client.status().await.unwrap().hosted.is_empty());
+
+    let elsewhere = Invite { world: wire::World { seed: invite.world.seed + 1, ..invite.world }, ..invite.clone() };
+    assert!(matches!(visitor(&elsewhere, 2).await.1, Err(client::Error::Declined(_))));
+    let (visit, _) = visitor(&Invite { code: wire::Code([0; _]), ..invite }, 3).await;
+    let mut connection = visit.connect::<api::Driftmoor>().await.unwrap();
+    let refusal = async {
+        loop {
+            if let Err(error) = connection.replies.recv().await {
+                break error;
+            }
+        }
+    };
+    assert!(matches!(within("a refusal", refusal).await, client::Error::Declined(_)));
+}
+
+/// Answers one kind of request, `CONNECT`, and only with the right password.
+async fn proxy(listener: TcpListener, door: SocketAddr) {
+    while let Ok((stream, _)) = listener.accept().await {
+        let (mut stream, mut head) = (BufReader::new(stream), String::new());
+        while stream.read_line(&mut head).await.is_ok_and(|len| len > 2) {}
+        if head.starts_with("CONNECT door.invalid:80 ") && head.contains("Basic Ym86c2VjcmV0") {
+            stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n").await.unwrap();
+            let mut onward = TcpStream::connect(door).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut stream, &mut onward).await });
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_peer_that_reaches_nobody_by_udp_calls_a_door_through_its_http_proxy() {
+    let (world, mut invite) = world_with_doors(1, "9").await;
+    let listener = TcpListener::bind((world.ip(2), 0)).await.unwrap();
+    let setting = format!("http://bo:secret@{}", listener.local_addr().unwrap());
+    tokio::spawn(proxy(listener, address(&world, 1)));
+    // Nothing listens there, and only the proxy knows that name.
+    let nowhere = |id| wire::Contact::new(id, (world.ip(9), 9).into());
+    invite.contacts = vec![nowhere(invite.contacts[0].id)];
+    (invite.doors[0].peer, invite.doors[0].url) = (nowhere(invite.doors[0].peer.id).into(), "http://door.invalid".parse().unwrap());
+    let own = format!("{}:0", world.ip(2));
+    let mut join = world.command(2, &["join", &invite.to_string(), "--listen", &own, "--http", &own]);
+    let _peer = join.env("HTTP_PROXY", setting).env_remove("NO_PROXY").env_remove("no_proxy").stdout(Stdio::null()).spawn().unwrap();
+    let client = eventually("a peer to start", async || Client::in_folder(world.folder(2)).await.ok()).await;
+    save(&client, Action::Say { text: "hello".into() }).await;
+}
+
+/// The first certificate that a server shows.
+async fn certificate_at(addr: SocketAddr) -> Option<String> {
+    let mut client = Command::new("openssl");
+    let shown = client.args(["s_client", "-connect", &addr.to_string()]).stdin(Stdio::null()).output().await.ok()?;
+    let text = String::from_utf8(shown.stdout).ok()?;
+    Some(text.split_once("-----BEGIN CERTIFICATE-----")?.1.split_once("-----END")?.0.split_whitespace().collect())
+}
+
+fn has(program: &str) -> bool {
+    let found = std::process::Command::new(program).arg("-help").output().is_ok();
+    assert!(found || std::env::var_os("CI").is_none(), "install {program}");
+    found
+}
+
+/// Writes `NAME.pem` and `NAME.key`. Gives their paths, and the certificate as a server shows it.
+fn self_signed(world: &World, name: &str, host: Ipv4Addr) -> [String; 3] {
+    let made = rcgen::generate_simple_self_signed([host.to_string()]).unwrap();
+    let [chain, key] = ["pem", "key"].map(|end| world.folder(0).with_file_name(format!("{name}.{end}")));
+    std::fs::write(&chain, made.cert.pem()).and(std::fs::write(&key, made.signing_key.serialize_pem())).unwrap();
+    [chain.display().to_string(), key.display().to_string(), data_encoding::BASE64.encode(made.cert.der())]
+}
+
+#[tokio::test]
+async fn a_door_shows_the_certificate_in_its_files_and_the_next_when_they_change() {
+    let mut world = World::empty();
+    let (addr, [chain, key, first]) = (address(&world, 0), self_signed(&world, "door", world.ip(0)));
+    let door = ["new", "--local", "--door", &addr.to_string(), "--door-listen", &addr.to_string(), "--door-cert", &chain];
+    assert!(world.cli(0, &door).await.err.contains("both --door-cert and --door-key"));
+    assert!(world.cli(0, &[&door[..], &["--door-key", &chain]].concat()).await.err.contains("not a certificate and its key"));
+    world.add(&[&door[..], &["--door-key", &key]].concat()).await;
+    if has("openssl") {
+        assert_eq!(certificate_at(addr).await, Some(first));
+        let [.., second] = self_signed(&world, "door", world.ip(0));
+        eventually("the new certificate", async || certificate_at(addr).await.filter(|it| *it == second)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_door_gets_a_certificate_for_a_name_or_an_address_from_an_authority_renews_it_and_keeps_it() {
+    if !has("pebble") || !has("openssl") {
+        return;
+    }
+    let mut world = World::empty();
+    let (authority, port) = (SocketAddr::new(world.ip(9).into(), 14_000), 20_000 + u16::from(world.ip(0).octets()[2]));
+    let [chain, key, _] = self_signed(&world, "pebble", world.ip(9));
+    let config = serde_json::json!({ "pebble": {
+        "listenAddress": authority, "certificate": chain, "privateKey": key, "tlsPort": port, "certificateValidityPeriod": 30,
+    }});
+    let path = world.folder(0).with_file_name("pebble.json");
+    std::fs::write(&path, config.to_string()).unwrap();
+    let mut pebble = Command::new("pebble");
+    pebble.arg("-config").arg(path).env("PEBBLE_VA_NOSLEEP", "1").env("PEBBLE_AUTHZREUSE", "0");
+    let _pebble = pebble.stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    eventually("the authority", async || TcpStream::connect(authority).await.ok()).await;
+
+    for (door, host, ip) in [(0, world.ip(0).to_string(), world.ip(0)), (1, "localhost".into(), Ipv4Addr::LOCALHOST)] {
+        let (addr, directory) = (SocketAddr::new(ip.into(), port), format!("https://{authority}/dir"));
+        let options = ["--door", &format!("{host}:{port}"), "--door-listen", &addr.to_string(), "--door-acme", &directory, "--door-acme-root", &chain];
+        world.add(&[&["new", "--local"], &options[..]].concat()).await;
+        let certified = async || certificate_at(addr).await.filter(|shown| kept_certificate(&world, door).contains(shown));
+        let first = eventually("a certificate", certified).await;
+        eventually("its renewal", async || certified().await.filter(|it| *it != first)).await;
+
+        world.kill(&[door]).await;
+        let last = kept_certificate(&world, door);
+        world.start(door, &[&["run"], &options[..]].concat());
+        eventually("the same after a restart", async || certificate_at(addr).await.filter(|it| last.contains(it))).await;
+    }
+}
+
+fn kept_certificate(world: &World, door: usize) -> String {
+    std::fs::read_to_string(world.folder(door).join("door-certificate.json")).unwrap_or_default().replace("\\n", "")
+}

@@ -1,0 +1,174 @@
+/** A phone with nothing but a link, and real doors. The world is a guarded one, so the page's key must cost work. */
+
+import { type ChildProcess, execFileSync, spawn } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { inFolder } from "@driftmoor/client/node";
+import { type Browser, chromium, type Page } from "playwright-core";
+import { afterAll, beforeAll, expect, test } from "vitest";
+import { Key } from "../src/visit/key";
+import { answer } from "../src/visit/lender";
+import { button } from "./browser";
+import { built } from "./repo";
+
+const root = mkdtempSync(join(tmpdir(), "driftmoor-"));
+const peers = new Map<string, ChildProcess>();
+const faults: string[] = [];
+let browser: Browser;
+
+const PORT = 20_000 + (process.pid % 10_000);
+/** Browsers count a name under `.localhost` as secure, as they do HTTPS. The other is as plain as a home's address. */
+const DOORS = { Secure: `http://door.localhost:${PORT}`, Plain: `http://home.test:${PORT + 1}` };
+
+const run = (peer: string, ...words: string[]) =>
+  execFileSync(built("driftmoor"), [...words, "--dir", join(root, peer)], { encoding: "utf8", stdio: "pipe" }).trim();
+
+async function start(name: string, ...words: string[]): Promise<void> {
+  const quiet = "--listen 127.0.0.1:0 --dht off --lan off --map-port never".split(" ");
+  const places = ["--dir", join(root, name), "--marks", join(root, "marks"), "--state", join(root, "marks")];
+  const again = words[0] === "run" ? quiet.slice(2) : [...quiet, "--name", name];
+  peers.set(name, spawn(built("driftmoor"), [...words, ...again, ...places], { stdio: "ignore" }));
+  await expect.poll(() => run(name, "look")).toBeTruthy();
+}
+
+function doorOptions(name: keyof typeof DOORS): string[] {
+  return ["--door", DOORS[name], "--door-listen", `127.0.0.1:${new URL(DOORS[name]).port}`];
+}
+
+async function phone(): Promise<Page> {
+  const context = await browser.newContext({
+    viewport: { width: 390, height: 780 },
+    hasTouch: true,
+    isMobile: true,
+    reducedMotion: "reduce",
+  });
+  context.setDefaultTimeout(120_000);
+  context.on("weberror", (error) => faults.push(error.error().stack ?? error.error().message));
+  context.on("console", (message) => /Content Security Policy/.test(message.text()) && faults.push(message.text()));
+  return context.newPage();
+}
+
+function linkTo(door: keyof typeof DOORS): string {
+  return `${DOORS[door]}/${new URL(run("Ada", "invite", "--link")).hash}`;
+}
+
+const chat = (): string[] =>
+  JSON.parse(run("Ada", "look", "--json")).scene.view.chat.map(
+    (it: { name: string; text: string }) => `${it.name}: ${it.text}`,
+  );
+
+async function say(page: Page, text: string): Promise<void> {
+  await page.getByLabel("Say something").fill(text);
+  await page.getByLabel("Say something").press("Enter");
+}
+
+async function screenshot(page: Page, name: string): Promise<void> {
+  if (process.env.SCREENS) await page.screenshot({ path: join(process.env.SCREENS, `${name}.png`) });
+}
+
+beforeAll(async () => {
+  const args = ["--disable-3d-apis", "--host-resolver-rules=MAP home.test 127.0.0.1"];
+  browser = await chromium.launch({ executablePath: process.env.CHROMIUM ?? "/usr/bin/chromium", args });
+  await start("Ada", "new");
+  for (const name of ["Secure", "Plain"] as const)
+    await start(name, "join", run("Ada", "invite"), ...doorOptions(name));
+  await expect
+    .poll(() =>
+      JSON.parse(run("Ada", "status", "--json")).hosted.every((it: { voters: unknown[] }) => it.voters.length === 3),
+    )
+    .toBe(true);
+});
+
+afterAll(async () => {
+  await browser.close();
+  peers.forEach((peer) => peer.kill("SIGKILL"));
+  rmSync(root, { recursive: true, maxRetries: 5 });
+  expect(faults).toEqual([]);
+});
+
+test("a phone types a name and plays, goes on when its door is paused, and loads the page without it", async () => {
+  const page = await phone();
+  await page.goto(linkTo("Secure"));
+  await page.getByLabel("Your name").fill("Cy");
+  await expect.poll(() => page.locator(".splash").innerText()).toContain("Secure’s door");
+  await screenshot(page, "visit-entrance");
+  await button(page, "Play").tap();
+  await say(page, "hello");
+  await expect.poll(chat).toContain("Cy: hello");
+  await screenshot(page, "visit-play");
+  await page.evaluate(() => navigator.serviceWorker.ready.then(() => {}));
+
+  const doorInUse = () => page.evaluate(() => JSON.parse(localStorage.getItem("visit ticket")!).doors[0]);
+  const first = peers.get((await doorInUse()) === DOORS.Secure ? "Secure" : "Plain")!;
+  first.kill("SIGSTOP");
+  await say(page, "anybody there?");
+  await expect.poll(chat).toContain("Cy: anybody there?");
+  first.kill("SIGCONT");
+
+  peers.get("Secure")!.kill("SIGSTOP");
+  await page.reload();
+  await say(page, "still me");
+  await expect.poll(chat).toContain("Cy: still me");
+  peers.get("Secure")!.kill("SIGCONT");
+  expect(chat().filter((line) => line.startsWith("Cy"))).toEqual(["Cy: hello", "Cy: anybody there?", "Cy: still me"]);
+  await page.context().close();
+});
+
+test("without WebCrypto a phone plays and reads a sealed letter, and its key moves to another phone and to a peer", async () => {
+  const [page, link] = [await phone(), linkTo("Plain")];
+  await page.goto(link);
+  expect(await page.evaluate(() => crypto.subtle)).toBeUndefined();
+  await page.getByLabel("Your name").fill("Di");
+  await button(page, "Play").tap();
+  await say(page, "from the sofa");
+  await expect.poll(chat).toContain("Di: from the sofa");
+
+  await button(page, "Save your key").tap();
+  await screenshot(page, "visit-key");
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByText("Download it").tap()]);
+  await download.saveAs(join(root, "di.txt"));
+  await button(page, "Close").tap();
+  await button(page, "Your key").waitFor();
+  const saved = readFileSync(join(root, "di.txt"), "utf8");
+
+  const ada = inFolder(join(root, "Ada"));
+  const letter = { sent: 1, text: "sealed words", home: null, festival: null };
+  expect(await ada.post(Key.read(saved).player, { letter: { name: "Ada", letter, nonce: 1 } })).toBe("posted");
+  await button(page, "Friends").tap();
+  await page.getByRole("button", { name: /Ada/ }).first().tap();
+  await page.getByText("sealed words").first().waitFor();
+  await page.locator(".window").getByRole("textbox").last().fill("sealed answer");
+  await page.locator(".window").getByRole("textbox").last().press("Enter");
+  await expect.poll(async () => JSON.stringify(await ada.mailbox())).toContain("sealed answer");
+  ada.close();
+
+  const other = await phone();
+  await other.goto(linkTo("Secure"));
+  await button(other, "I already have a key").tap();
+  await other.getByLabel("Your key").fill(saved.toLowerCase());
+  await button(other, "Use this key").tap();
+  await say(other, "from the bus");
+  await expect.poll(chat).toContain("Di: from the bus");
+  await page.getByText("another tab or on another device").waitFor();
+
+  run("Di", "key", "import", join(root, "di.txt"));
+  await start("Di", "join", link);
+  await expect.poll(() => run("Di", "act", "say", "installed")).toBeTruthy();
+  expect(chat()).toContain("Di: installed");
+  await other.getByText("another tab or on another device").waitFor();
+});
+
+test("a page signs no invite, order, action or loan for its door, and no login that it has not allowed", () => {
+  const key = new Key(new Uint8Array(32).fill(1));
+  const signs = (purpose: string, allows = true) =>
+    answer(key, { sign: { purpose, message: "AQAAAA==" } }, () => allows) !== null;
+  expect(
+    ["invite", "permit", "order", "consent", "loan", "handshake"].filter((it) => signs(`driftmoor ${it}`)),
+  ).toEqual([]);
+  expect([signs("driftmoor mail"), signs("driftmoor lent login"), signs("driftmoor lent login", false)]).toEqual([
+    true,
+    true,
+    false,
+  ]);
+});
