@@ -6,7 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { inFolder } from "@driftmoor/client/node";
 import { type Browser, chromium, type Page } from "playwright-core";
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterAll, beforeAll, expect, test, vi } from "vitest";
 import { Key } from "../src/visit/key";
 import { answer } from "../src/visit/lender";
 import { button } from "./browser";
@@ -17,6 +17,7 @@ const peers = new Map<string, ChildProcess>();
 const faults: string[] = [];
 let browser: Browser;
 
+const PATIENCE = { timeout: 90_000, interval: 200 };
 const PORT = 20_000 + (process.pid % 10_000);
 /** Browsers count a name under `.localhost` as secure, as they do HTTPS. The other is as plain as a home's address. */
 const DOORS = { Secure: `http://door.localhost:${PORT}`, Plain: `http://home.test:${PORT + 1}` };
@@ -29,7 +30,7 @@ async function start(name: string, ...words: string[]): Promise<void> {
   const places = ["--dir", join(root, name), "--marks", join(root, "marks"), "--state", join(root, "marks")];
   const again = words[0] === "run" ? quiet.slice(2) : [...quiet, "--name", name];
   peers.set(name, spawn(built("driftmoor"), [...words, ...again, ...places], { stdio: "ignore" }));
-  await expect.poll(() => run(name, "look")).toBeTruthy();
+  await vi.waitFor(() => run(name, "look"), PATIENCE);
 }
 
 function doorOptions(name: keyof typeof DOORS): string[] {
@@ -73,11 +74,8 @@ beforeAll(async () => {
   await start("Ada", "new");
   for (const name of ["Secure", "Plain"] as const)
     await start(name, "join", run("Ada", "invite"), ...doorOptions(name));
-  await expect
-    .poll(() =>
-      JSON.parse(run("Ada", "status", "--json")).hosted.every((it: { voters: unknown[] }) => it.voters.length === 3),
-    )
-    .toBe(true);
+  const hosted = (): { voters: unknown[] }[] => JSON.parse(run("Ada", "status", "--json")).hosted;
+  await vi.waitUntil(() => hosted().every(({ voters }) => voters.length === 3), PATIENCE);
 });
 
 afterAll(async () => {

@@ -214,6 +214,9 @@ pub fn ignore_icmp_errors(socket: &UdpSocket) {
     system::ignore_icmp_errors(socket)
 }
 
+/// Whether a server that restarts needs `SO_REUSEADDR` for its TCP port. On Windows that would let another program share it.
+pub const REBINDING_NEEDS_REUSE: bool = cfg!(unix);
+
 /// Whether one read of a socket takes as many of the waiting datagrams as it has room for.
 pub const READS_SEVERAL_DATAGRAMS: bool = cfg!(target_os = "linux");
 

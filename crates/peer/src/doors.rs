@@ -77,9 +77,9 @@ impl Doors {
         doors
     }
 
-    /// If this peer is a door, it says so.
+    /// If this peer is a door, it says so. Until both have been admitted, the other could not tell whether to trust it.
     pub fn greet(&mut self, net: &mut Net, to: &Contact) {
-        if self.own.is_some() {
+        if self.own.is_some() && net.lineages.own.is_some() && net.lineages.is_admitted(to.id) {
             self.tell(net, to);
         }
     }

@@ -80,8 +80,7 @@ fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
     if addr.is_ipv6() {
         socket.set_only_v6(false)?;
     }
-    // On Windows this would let another program share the port, and a restart does not need it.
-    socket.set_reuse_address(cfg!(unix))?;
+    socket.set_reuse_address(os::REBINDING_NEEDS_REUSE)?;
     socket.bind(&addr.into())?;
     socket.listen(BACKLOG)?;
     socket.set_nonblocking(true)?;

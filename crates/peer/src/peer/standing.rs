@@ -45,6 +45,7 @@ impl Peer {
         }
         if net.lineages.is_admitted(from.id) {
             net.links.set_admitted(from.id, net.links.lent_key(from.id).is_none());
+            self.doors.greet(net, &from);
             self.env.routes.on_admitted(net, from.id);
         } else if net.lineage(from.id).is_some_and(|it| net.lineages.is_kept_waiting(it)) {
             net.send(&from, Message::Bans(BanTalk::IsApproved(from.id)));
