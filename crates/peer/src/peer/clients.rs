@@ -249,6 +249,7 @@ impl Peer {
             mapped: self.mapped,
             through_door: net.links.own_door().and_then(|door| Some(self.doors.url_of(door.id)?.to_string())),
             dht_answers: self.dht.answers,
+            dht_refuses: self.dht.refuses,
             cell: self.player.cell(),
             contacts: net.overlay.len() as u32,
             contact_addrs: net
